@@ -23,7 +23,8 @@ Nor can a node tell which way a link is cut, since either way is silence on a TC
 ## Who may press the buttons
 
 The console's port refuses a foreign `Origin` or `Host`, and no other page may frame it. It has no token, so another user of the same machine can reach it.
-Therefore it takes only the faults that lose no data; wiping a disk still needs the token in `cluster.json`.
+Therefore it takes the faults that lose no data from anyone, and destroys a datacenter only for whoever has signed in with the token in `cluster.json`. A button that needed no token would be a better demonstration, but would let that other user erase disks.
+It declares lost only a datacenter that `berth dev` has itself destroyed. A declaration is an operator's word that the machines are off, and in production a page cannot know that.
 Call, move and destroy are pinned to the ID on show, so a page that is out of date cannot destroy the key's next actor.
 
 ## What the screenshots showed
@@ -32,6 +33,7 @@ Call, move and destroy are pinned to the ID on show, so a page that is out of da
 - With one datacenter cut, the first demo load showed 221 failures among 442 requests a second. Nodes count each of the SDK's retries, and the load kept adding requests that could not succeed.
   It now has one request under way for each key, and the same cut shows 18 to 34 among about 170.
 - Europe's two datacenters are closer than a label is wide, so their link had none. A label may now sit beside its link. At a phone's width some are still left out, and the Cluster page has them all.
+- With us-west destroyed, the two homes that it was the standby of still showed "Up to date". They had written nothing since, so they had no lag, and no copies either. The page now says that their standby is out of reach.
 
 ## The storm
 

@@ -4,6 +4,7 @@ import { h } from "../dom.js";
 import { millis } from "../format.js";
 import { session } from "../session.js";
 import { ask, order } from "../watch.js";
+import { isDestroyed } from "./faults.js";
 import { action, card, skeleton } from "./parts.js";
 
 /** As in the status, which warns of a longer one. */
@@ -21,8 +22,8 @@ export function copies({ status, dev }) {
   if (!status) return card(props, skeleton(2));
   const tile = (dc) => {
     const processes = dev?.processes.filter((p) => p.dc === dc.name) ?? [];
-    const destroyed = processes.some((p) => p.state === "lost");
-    const [to, detail, tone] = describe(dc, destroyed);
+    const destroyed = isDestroyed(dev, dc.name);
+    const [to, detail, tone] = describe(dc, destroyed, status.datacenters);
     return h(
       "li",
       { key: dc.name, "aria-label": `Copies of ${dc.name}` },
@@ -35,7 +36,7 @@ export function copies({ status, dev }) {
 }
 
 /** Returns the standby's name, how far it has got, and the tone of that. */
-function describe({ state, standby, copied_until: until }, destroyed) {
+function describe({ state, standby, copied_until: until }, destroyed, all) {
   const copied = until && `copied up to ${new Date(until).toLocaleTimeString()}`;
   if (state === "lost") return ["", "Declared lost", "bad"];
   if (destroyed) return ["", copied ? `Destroyed; ${copied}` : "Destroyed", "bad"];
@@ -43,6 +44,9 @@ function describe({ state, standby, copied_until: until }, destroyed) {
   if (!standby) return ["", "Nothing is being copied", "idle"];
   const to = standby.datacenters.join(", ");
   if (!to) return ["", "No standby is in reach", "warn"];
+  // A home that has written nothing since has no lag, though its standby may be gone with every copy.
+  const away = (dc) => standby.datacenters.includes(dc.name) && ["unreachable", "cut off", "lost"].includes(dc.state);
+  if (all.some(away)) return [to, "Its standby is out of reach", "warn"];
   if (standby.seeded_percent !== undefined) return [to, `First copy: ${standby.seeded_percent}% done`, "warn"];
   const tone = standby.lag_seconds < WORRYING_LAG_SECONDS ? "good" : "warn";
   return [to, standby.lag_seconds ? `${millis(standby.lag_seconds * 1000)} behind` : "Up to date", tone];

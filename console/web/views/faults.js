@@ -9,6 +9,11 @@ const CURES = { down: "start", paused: "resume", slow: "resume" };
 
 const fault = (body) => order("fault", body);
 
+/** No heal brings such a datacenter back, nor its links. */
+export const isDestroyed = (dev, dc) => Boolean(dev?.processes.some((p) => p.dc === dc && p.state === "lost"));
+
+const healable = (dev) => dev.cuts.filter((ends) => !ends.some((dc) => isDestroyed(dev, dc)));
+
 /** Heals every link, and starts what is down. */
 async function healAll({ processes }) {
   await fault({ do: "heal" });
@@ -17,7 +22,7 @@ async function healAll({ processes }) {
 
 export function demoButtons(dev) {
   const loaded = dev.load_seconds > 0;
-  const broken = dev.cuts.length > 0 || dev.processes.some((p) => CURES[p.state]);
+  const broken = healable(dev).length > 0 || dev.processes.some((p) => CURES[p.state]);
   const title = loaded
     ? `It stops by itself in ${Math.ceil(dev.load_seconds / 60)} min`
     : "About 200 requests a second, for ten minutes";
@@ -44,11 +49,16 @@ export function processSwitch({ name, state }) {
 }
 
 export function datacenterSwitch(dev, dc, all) {
+  const destroyed = isDestroyed(dev, dc);
   const cuts = dev.cuts.filter((ends) => ends.includes(dc));
-  const isolated = cuts.length === 2 * (all.length - 1);
+  const isolated = !destroyed && cuts.length === 2 * (all.length - 1);
   const word = isolated ? "Heal" : "Cut";
   const run = () => fault({ do: isolated ? "uncut" : "cut", from: [dc] });
-  return h("button.small", { "aria-label": `${word} ${dc}`, class: isolated && "primary", ...action(dc, run) }, word);
+  return h(
+    "button.small",
+    { "aria-label": `${word} ${dc}`, class: isolated && "primary", ...action(dc, run, !destroyed) },
+    word,
+  );
 }
 
 const link = { from: "us-west", way: "one", to: "eu-west" };

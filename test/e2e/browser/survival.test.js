@@ -34,6 +34,8 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   await click(page, `Destroy ${HOME}…`);
   await click(page, `Erase the disks of ${HOME}`);
   await see(page, copiesOf(HOME), "Destroyed; copied up to");
+  const misled = page.locator(".copies li", { hasText: new RegExp(`→ .*${HOME}.*Up to date`) });
+  assert.equal(await misled.count(), 0, "a home is shown as copied to a datacenter that has been destroyed");
   await state(bob, "Reconnecting");
   await draw(bob, harbour.beams); // while the board has no home
   await screenshot(page, "survival-destroyed");
