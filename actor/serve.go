@@ -82,7 +82,7 @@ func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 	}
 	defer s.monitor.Release()
 	slow := time.AfterFunc(slowStart, func() {
-		s.log.Warn("not hosting yet; still trying", "reached_a_node", s.allShards() != nil)
+		s.log.Warn("not ready yet; still trying", "reached_a_node", s.allShards() != nil)
 	})
 	s.run(ctx, s.admitted)
 	if slow.Stop(); ctx.Err() == nil {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"berth.dev/berth/internal/base/memory"
 	"berth.dev/berth/internal/cluster"
@@ -39,6 +41,9 @@ func (c *nodeRunCmd) Run(ctx context.Context) error {
 	if c.Create {
 		return node.Create(config)
 	}
+	// Either would end the node with no drain, and systemd would take that for a clean exit and leave it stopped.
+	// One comes when the reader of its log restarts, and the other from a terminal that closes or a tool that rotates logs.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	slog.SetDefault(slog.With("node", config.Name))
 	stop, err := telemetry.Export(ctx, "berth-node", config.Name)
 	if err != nil {

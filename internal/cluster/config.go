@@ -1,15 +1,15 @@
 package cluster
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
-	"os"
+	"net"
 	"path/filepath"
 	"slices"
 
 	"berth.dev/berth/internal/base/memory"
+	"berth.dev/berth/internal/base/typed"
 )
 
 // Format is the version of a node's file. It rises when a field changes its meaning, or goes.
@@ -70,7 +70,7 @@ type Auth struct {
 
 // LoadConfig reads and checks a node's file.
 func LoadConfig(path string) (*Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -81,13 +81,14 @@ func LoadConfig(path string) (*Config, error) {
 			path, head.Format, Format)
 	}
 	var c Config
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&c); err != nil {
+	if err := typed.DecodeJSON(text, &c); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if !json.Valid(text) {
-		return nil, fmt.Errorf("%s goes on after its closing brace", path)
+	for _, address := range []string{c.Listen, c.HTTP} {
+		// With none, the node would listen on every interface, at a port that nobody knows.
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf(`%s: listen and http must each be such as ":7701" or "127.0.0.1:7701", not %q`, path, address)
+		}
 	}
 	if c.DiskMB != 0 && (c.DiskMB < minDiskMB || c.DiskMB > math.MaxInt32) {
 		return nil, fmt.Errorf("%s: disk_mb is from %d to %d, or 0 for the whole disk", path, minDiskMB, math.MaxInt32)

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"berth.dev/berth/internal/base/typed"
 )
 
 const (
@@ -38,7 +40,7 @@ func FromEnvironment() Source {
 	}
 	if path := os.Getenv("BERTH_TOKEN_FILE"); path != "" {
 		return func(context.Context) (string, error) {
-			text, err := os.ReadFile(path)
+			text, err := typed.ReadFile(path)
 			return strings.TrimSpace(string(text)), err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"berth.dev/berth/internal/base/typed"
 	"berth.dev/berth/internal/cluster"
 )
 
@@ -109,7 +110,7 @@ func lockFolder(dir string) (unlock func(), err error) {
 
 // WriteConfigLike is WriteConfig for a node that has another's settings, and the same keys to check tokens with.
 func WriteConfigLike(dir, sibling, node, listen, http string, view cluster.Cluster) error {
-	text, err := os.ReadFile(ConfigPath(dir, sibling))
+	text, err := typed.ReadFile(ConfigPath(dir, sibling))
 	if err != nil {
 		return err
 	}

@@ -1,17 +1,18 @@
 package provision
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"berth.dev/berth/internal/base/typed"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
@@ -66,18 +67,13 @@ type RoundTrips = map[string]map[string]float64
 
 // ReadPlan reads a plan's file.
 func ReadPlan(path string) (*Plan, error) {
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	var p Plan
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&p); err != nil {
+	if err := typed.DecodeJSON(text, &p); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if !json.Valid(text) {
-		return nil, fmt.Errorf("%s goes on after its closing brace", path)
 	}
 	return &p, nil
 }
@@ -91,6 +87,11 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 	c := &cluster.Cluster{ID: rand.Text(), FoundedAtVersion: wire.NewestVersion, Namespaces: p.Namespaces, Standby: cmp.Or(p.Standby, new(namespace.StandbyByDefault))}
 	if len(c.Namespaces) == 0 {
 		c.Namespaces = []string{"default"}
+	}
+	for _, host := range p.Hosts {
+		if !validHost(strings.TrimPrefix(host, "*.")) {
+			return nil, fmt.Errorf("hosts takes names and IP addresses, with no scheme or port, and not %q", host)
+		}
 	}
 	used, largest := map[string]bool{}, 1
 	for _, planned := range p.Datacenters {
@@ -196,11 +197,18 @@ func (p *Plan) Init(dir string) (Manifest, error) {
 // A machine often does not own the address that others know it by, so only loopback is kept.
 func ListenAddress(address string) string {
 	host, port, err := net.SplitHostPort(address)
-	if n, _ := strconv.Atoi(port); err != nil || host == "" || n < 1 || n > 65535 {
+	if n, _ := strconv.Atoi(port); err != nil || !validHost(host) || n < 1 || n > 65535 {
 		return ""
 	}
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		return address
 	}
 	return ":" + port
+}
+
+var hostName = regexp.MustCompile(`^[\w.-]+$`)
+
+func validHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || hostName.MatchString(host)
 }

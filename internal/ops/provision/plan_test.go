@@ -61,6 +61,9 @@ func TestBadPlanWritesNothing(t *testing.T) {
 		{`"nodes"`, `"machines"`, "unknown field"},
 		{`10.0.0.1:1`, `10.0.0.1`, "a-node-1: address and http"},
 		{`10.0.0.3:1`, `10.0.0.1:1`, "used nowhere else"},
+		{`"10.0.0.1:1`, `" 10.0.0.1:1`, "a-node-1: address and http"},
+		{`"datacenters"`, `"hosts": ["https://lb.example"], "datacenters"`, "no scheme or port"},
+		{`"datacenters"`, `"shards": 12, "shards": 24, "datacenters"`, "given twice"},
 		{`, "c": 90`, ``, "between a and c"},
 		{`"datacenters"`, `"shards": 999, "datacenters"`, "999 shards"},
 	} {

@@ -17,6 +17,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"berth.dev/berth/internal/base/durable"
+	"berth.dev/berth/internal/base/typed"
 	"berth.dev/berth/internal/net/pki"
 	"berth.dev/berth/internal/wire"
 )
@@ -43,7 +44,7 @@ func ReadKeys(path string) (*Keys, error) {
 	if err := pki.NeedProtected(path); err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,15 +1,13 @@
 package workload
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strings"
 
+	"berth.dev/berth/internal/base/typed"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -22,7 +20,7 @@ const (
 
 // Load reads and checks a workload file.
 func Load(path string) (*Workload, error) {
-	data, err := os.ReadFile(path)
+	data, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -82,27 +80,10 @@ func decodeValid(data []byte, entry interface{ validate(*Workload) error }, w *W
 	return entry.validate(w)
 }
 
-// decode refuses unknown fields, and words its errors for someone who is looking at the file.
+// decode leaves out of its errors the name of the type that Parse embeds.
 func decode(data []byte, into any) error {
-	d := json.NewDecoder(bytes.NewReader(data))
-	d.DisallowUnknownFields()
-	err := d.Decode(into)
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntax.Offset], []byte("\n")), err)
-	}
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		if mismatch.Field == "" {
-			return fmt.Errorf("got a JSON %s: want an object", mismatch.Value)
-		}
-		return fmt.Errorf("%s cannot be a JSON %s", strings.TrimPrefix(mismatch.Field, "Workload."), mismatch.Value)
-	}
-	switch {
-	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-		return errors.New("the JSON ends too soon")
-	case err != nil:
-		return errors.New(strings.TrimPrefix(err.Error(), "json: "))
-	case len(bytes.TrimSpace(data[d.InputOffset():])) > 0:
-		return errors.New("there is more after the workload's closing brace")
+	if err := typed.DecodeJSON(data, into); err != nil {
+		return errors.New(strings.TrimPrefix(err.Error(), "Workload."))
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ export interface ServeOptions {
   readonly memory?: number;
   /** Called once every shard can place actors here. A rolling deploy should wait for that. */
   readonly ready?: () => void;
-  /** Ends the host, in good order. If left out, SIGINT or SIGTERM does. */
+  /** Ends the host, in good order. If left out, SIGINT or SIGTERM does, and the process exits within 5 s more, unless it listens for that itself. */
   readonly signal?: AbortSignal;
   /** Hears of connections, and of bugs in handlers. If left out, the console. */
   readonly log?: Log;

@@ -12,6 +12,7 @@ import type { ActorDefinition } from "../definition.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
 import { type Heartbeat, HeartbeatSchema, type Welcome } from "../wire/messages.js";
 import { now } from "./clock.js";
+import { runUntilEnded } from "./ending.js";
 import { compile } from "./kind.js";
 import { Links } from "./links.js";
 import { Memory } from "./memory.js";
@@ -36,18 +37,7 @@ export async function serve(actors: readonly ActorDefinition[], options: ServeOp
   const settings = settle(options);
   const server = new Server(settings, compile(actors, settings.log));
   containHandlerErrors(settings.log);
-  await ended(options.signal);
-  await server.leave();
-}
-
-function ended(signal: AbortSignal | undefined): Promise<unknown> {
-  return new Promise((resolve) => {
-    if (signal?.aborted) return resolve(undefined);
-    if (signal) return signal.addEventListener("abort", resolve, { once: true });
-    // A second signal ends the process at once.
-    const end = () => resolve(process.off("SIGINT", end).off("SIGTERM", end));
-    process.on("SIGINT", end).on("SIGTERM", end);
-  });
+  await runUntilEnded(options.signal, settings.log, () => server.leave());
 }
 
 function cpuTime(): number {
