@@ -113,3 +113,41 @@ func isSurvey(f wire.Frame) bool {
 	_, ok := f.Body.(*wire.Survey)
 	return ok
 }
+
+// countingReader counts the bindings in scans of the whole table. The seeding of a new standby scans one namespace.
+type countingReader struct {
+	memory
+	bindings int
+}
+
+func (r *countingReader) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	r.memory.Scan(from, to, func(key, value []byte) bool {
+		if key[0] == byte(lead.Bindings) && len(to) == 1 {
+			r.bindings++
+		}
+		return visit(key, value)
+	})
+}
+
+func TestTheSearchForOrphansReadsIdleKeysSlowly(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	holder := s.standbyOf(dcA)
+	for i := range 4000 {
+		s.disk(holder)[string(byte(lead.Bindings))+fmt.Sprint(kind, "idle-", i)] = wire.Marshal(&wire.Record{Binding: &wire.Binding{Version: 1, Id: "id", Home: holder}})
+	}
+	s.cut[dcA] = true
+	s.run(prologue)
+	reader := &countingReader{memory: s.disk(holder)}
+	s.leaders[holder].t.Reader = reader
+	s.declareLost(s.anyBut(), dcA)
+	for deadline := s.now + prologue; reader.bindings == 0 && s.now < deadline; {
+		s.run(tick)
+	}
+	s.run(500 * time.Millisecond)
+	if reader.bindings == 0 || reader.bindings > 3000 {
+		t.Errorf("not paced: %d bindings are read in half a second", reader.bindings)
+	}
+	if !s.leaders[holder].dir.Owns(s.leaders[holder].dir.Binding(savedKey)) {
+		t.Error("the orphan waits behind the idle keys")
+	}
+}

@@ -14,10 +14,12 @@ import (
 // any later cut would stop it. So after a loss a home goes through its own actors, and a holder adopts the orphans that it has
 // copies of. Their state is then on its own disks already.
 //
-// A pass reads the records of copies twice, for the orphans whose alarms are due and for those that were at work, and then all
-// bindings. Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
+// A pass reads the records of copies three times: for the orphans whose alarms are due, for those that were at work, and for the
+// rest. Then it reads all bindings. Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
 const (
-	sweepStep = 10 * time.Millisecond
+	// Every shard of every survivor makes a pass, and most find nothing. So a page that the loss has not touched is followed by
+	// idleStep, or reading millions of them would delay the survivors' own actors.
+	sweepStep, idleStep = 10 * time.Millisecond, 80 * time.Millisecond
 	// A step reads at most so many records of copies, or bindings.
 	sweepPage = 256
 	// An alarm counts as due this long before its time, and an actor was at work if it saved this long before its home was lost.
@@ -42,6 +44,7 @@ const (
 	resting phase = iota
 	dueOrphans
 	workingOrphans
+	otherOrphans
 	allBindings
 )
 
@@ -150,15 +153,20 @@ func (s *sweep) ended(key string) {
 func (s *sweep) step() {
 	t := s.r.t
 	s.expireAdoptions()
+	touched := true
 	switch {
 	case t.Congested() || len(s.begun) >= s.window || len(s.r.jobs) > maxJobs/2: // the other half is for callers
 	case s.phase == allBindings:
-		s.readBindings()
+		touched = s.readBindings()
 	case s.phase != resting:
-		s.readRecords()
+		touched = s.readRecords()
+	}
+	wait := sweepStep
+	if !touched && s.next != "" {
+		wait = idleStep
 	}
 	if s.phase != resting || len(s.adopting) > 0 {
-		t.Timers.Set(&s.timer, t.Now+sweepStep)
+		t.Timers.Set(&s.timer, t.Now+wait)
 	}
 }
 
@@ -184,8 +192,8 @@ func (s *sweep) failAdoption(key string) {
 	}
 }
 
-// readRecords adopts those of a page of copies that the phase is for.
-func (s *sweep) readRecords() {
+// readRecords adopts those of a page of copies that the phase is for. It reports whether any is from a home that was lost.
+func (s *sweep) readRecords() (touched bool) {
 	r := s.r
 	var keys []string
 	var records []*wire.CopyRecord
@@ -195,8 +203,9 @@ func (s *sweep) readRecords() {
 	for i, record := range records {
 		if len(s.begun) >= s.window {
 			s.next = keys[i]
-			return
+			return true
 		}
+		touched = touched || r.dir.EverDeclared(record.Home) && record.HasState()
 		if r.dir.EverDeclared(record.Home) && record.HasState() && s.comesFirst(record) {
 			s.take(r.dir.Binding(keys[i]))
 		}
@@ -206,6 +215,7 @@ func (s *sweep) readRecords() {
 	} else {
 		s.phase, s.next = s.phase+1, ""
 	}
+	return touched
 }
 
 func (s *sweep) comesFirst(record *wire.CopyRecord) bool {
@@ -213,11 +223,12 @@ func (s *sweep) comesFirst(record *wire.CopyRecord) bool {
 		s.lastChange[record.Home] = max(s.lastChange[record.Home], record.ChangedAt)
 		return record.Due != 0 && record.Due < wire.Millis(s.r.t.Wall().Add(dueWithin))
 	}
-	return record.ChangedAt+uint64(workedWithin.Milliseconds()) > s.lastChange[record.Home]
+	return s.phase == otherOrphans || record.ChangedAt+uint64(workedWithin.Milliseconds()) > s.lastChange[record.Home]
 }
 
-// readBindings adopts and recovers whatever is left in a page of bindings.
-func (s *sweep) readBindings() {
+// readBindings adopts and recovers whatever is left in a page of bindings, and reports whether anything was.
+func (s *sweep) readBindings() (touched bool) {
+	begun := len(s.begun)
 	var page []*wire.Binding
 	next := s.r.dir.ScanLive([]byte(s.next), func(b *wire.Binding) bool {
 		page = append(page, b)
@@ -226,7 +237,7 @@ func (s *sweep) readBindings() {
 	for _, b := range page {
 		if len(s.begun) >= s.window {
 			s.next = b.Key
-			return
+			return true
 		}
 		if s.r.dir.Owns(b) || s.r.dir.Orphan(b) && s.hasCopy(b) {
 			s.take(s.r.dir.Binding(b.Key)) // the scan does not see what is yet to commit
@@ -236,6 +247,7 @@ func (s *sweep) readBindings() {
 		s.pause = min(max(firstPause, 2*s.pause), longestPause)
 		s.phase, s.restTo = resting, s.r.t.Now+s.pause
 	}
+	return len(s.begun) > begun
 }
 
 func (s *sweep) hasCopy(b *wire.Binding) bool {
