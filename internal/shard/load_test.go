@@ -72,6 +72,22 @@ func TestPagesOfALoadDoNotWaitForEachOther(t *testing.T) {
 	}
 }
 
+func TestReceiptsAreLoadedInSmallPages(t *testing.T) {
+	const slots = 200
+	l := newBigLoad(t)
+	save := &wire.Save{Term: l.host.term, Key: loadKey, Id: l.first.Id, Generation: 1, Seq: loadPages + 1}
+	for i := range slots {
+		save.Entries = append(save.Entries, &wire.Entry{Key: fmt.Appendf([]byte{wire.ReceiptPrefix}, "%08d", i), Value: make([]byte, 1<<10)})
+	}
+	l.say(l.host, save)
+	l.run(3 * tick)
+	l.want = []byte{wire.ReceiptPrefix}
+	l.ask()
+	if l.run(time.Second); l.taken != slots+loadPages || l.sent < loadPages+10 {
+		t.Errorf("%d entries came in %d pages", l.taken, l.sent)
+	}
+}
+
 func TestALoadGoesBackToALostPage(t *testing.T) {
 	t.Parallel()
 	for _, lose := range []int{1, 10, loadPages - 1, loadPages} {

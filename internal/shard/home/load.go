@@ -16,6 +16,8 @@ import (
 const (
 	loadBytesPerSecond = 512 << 20 // of all a shard's loads together
 	loadWindow         = 4         // pages of one load
+	// A host indexes each receipt, so a page of them takes it far longer than one of state. Its other calls wait behind a whole window.
+	receiptPageBytes = 16 << 10
 )
 
 // load is an actor's state on its way to its host, beyond the first page.
@@ -160,8 +162,16 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	var last states.SaveNumber
 	if !blank {
 		last = h.states.StoredLast(a.binding.Id)
-		m.Entries, m.Next = readPage(h.states, a.binding, wire.RestorationKey[0]+1, from)
+		m.Entries, m.Next = readLoadPage(h.states, a.binding, from)
 	}
 	m.LastSave = h.nameSave(m.Id, m.Generation, last)
 	return m
+}
+
+// readLoadPage is readPage for a host.
+func readLoadPage(table *states.Table, b *wire.Binding, from []byte) (entries []*wire.Entry, next []byte) {
+	if len(from) > 0 && from[0] == wire.ReceiptPrefix {
+		return table.Page(states.Of(b), from, receiptPageBytes)
+	}
+	return readPage(table, b, wire.RestorationKey[0]+1, from)
 }
