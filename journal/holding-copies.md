@@ -37,6 +37,7 @@ A spare copy is given up only for a revision and a counter that the present stan
 The record stays, so that a late whole state cannot bring back an older copy.
 
 A copy that gives way across a jump in generations may have writes that its successor lacks, so it is kept for 7 days, and `berth backup salvage` reads it. The rule is coarse. A power cut also makes generations jump, so an actor that is then sent whole, or moves, takes twice its space at the holder for a week.
+At first that held for every actor of a lost datacenter too, since an adoption is such a jump. So a home now names the copy that it recovered an actor from, and that one is erased at once.
 A delta never sets anything aside, since its base proves that nothing was skipped. An actor has at most eight such copies, and the oldest gives way.
 
 ## The setting

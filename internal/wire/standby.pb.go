@@ -262,7 +262,9 @@ type Delta struct {
 	// so it is sent only once they have all been acknowledged. Only its revision and traits count.
 	Page uint32 `protobuf:"varint,10,opt,name=page,proto3" json:"page,omitempty"`
 	// Set on every page but the last.
-	More          bool `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
+	// With a whole state: the revision of the copy that it was recovered from, if it was. That copy need not be set aside.
+	RecoveredFrom *Revision `protobuf:"bytes,20,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Delta) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Delta) GetRecoveredFrom() *Revision {
+	if x != nil {
+		return x.RecoveredFrom
+	}
+	return nil
 }
 
 // CopyTraits is what a new home must know of an actor besides its entries. A holder keeps it, and does not read it.
@@ -1569,11 +1578,13 @@ func (x *ReleaseCopies) GetCopies() []*CopyVersion {
 }
 
 type CopyVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Revision      *Revision              `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Beat          uint64                 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id       string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Revision *Revision              `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Beat     uint64                 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
+	// In a release: as in Delta.
+	RecoveredFrom *Revision `protobuf:"bytes,5,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1636,6 +1647,13 @@ func (x *CopyVersion) GetBeat() uint64 {
 	return 0
 }
 
+func (x *CopyVersion) GetRecoveredFrom() *Revision {
+	if x != nil {
+		return x.RecoveredFrom
+	}
+	return nil
+}
+
 var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
@@ -1654,7 +1672,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"first_life\x18\a \x01(\rR\tfirstLife\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf2\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xad\x03\n" +
 	"\x05Delta\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -1667,7 +1685,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\btransfer\x18\t \x01(\x04R\btransfer\x12\x12\n" +
 	"\x04page\x18\n" +
 	" \x01(\rR\x04page\x12\x12\n" +
-	"\x04more\x18\v \x01(\bR\x04more\"/\n" +
+	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
+	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"/\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
 	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\"S\n" +
@@ -1770,12 +1789,13 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x06copies\x18\x01 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"R\n" +
 	"\rReleaseCopies\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12-\n" +
-	"\x06copies\x18\x02 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"s\n" +
+	"\x06copies\x18\x02 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"\xae\x01\n" +
 	"\vCopyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12.\n" +
 	"\brevision\x18\x03 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12\x12\n" +
-	"\x04beat\x18\x04 \x01(\x04R\x04beatB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x04beat\x18\x04 \x01(\x04R\x04beat\x129\n" +
+	"\x0erecovered_from\x18\x05 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFromB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_standby_proto_rawDescOnce sync.Once
@@ -1827,33 +1847,35 @@ var file_berth_v1_standby_proto_depIdxs = []int32{
 	23, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
 	24, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
-	6,  // 8: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
-	0,  // 9: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	22, // 10: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	22, // 11: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
-	4,  // 12: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
-	11, // 13: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
-	8,  // 14: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	22, // 15: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
-	4,  // 16: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
-	10, // 17: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	21, // 18: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
-	13, // 19: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	24, // 20: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	22, // 21: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	15, // 22: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 23: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	23, // 24: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	22, // 25: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	23, // 26: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	20, // 27: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	20, // 28: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 29: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
+	6,  // 9: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
+	0,  // 10: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
+	22, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	22, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	4,  // 13: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
+	11, // 14: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
+	8,  // 15: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
+	22, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	4,  // 17: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
+	10, // 18: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
+	21, // 19: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	13, // 20: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	24, // 21: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	22, // 22: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	15, // 23: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 24: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	23, // 25: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	22, // 26: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	23, // 27: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	20, // 28: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	20, // 29: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 30: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	22, // 31: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }

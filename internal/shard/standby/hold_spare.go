@@ -49,7 +49,7 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 		return false
 	}
 	h.t.Note("kept a copy of an actor that had left")
-	h.records.retire(r, revision)
+	h.records.retire(r, revision, recoveredFrom(h.states, old, last))
 	h.records.dropTransfer(r)
 	h.states.EraseUncopied(own)
 	due, has := h.states.Read(own, wire.DueKey)
@@ -72,7 +72,7 @@ func (h *Holder) release(acknowledged []*wire.CopyVersion) {
 			continue
 		}
 		h.t.Note("released a spare copy")
-		h.records.retire(r, v.Revision)
+		h.records.retire(r, v.Revision, v.RecoveredFrom)
 		// The record stays, or a late whole state would bring back an older copy that nobody knows of.
 		r.Revision, r.Beat, r.Released, r.Traits = v.Revision, v.Beat, true, nil
 		h.records.put(v.Key, r)

@@ -301,3 +301,16 @@ func TestABriefReceiptThatTakesTheSlotOfAKeptOneEndsIt(t *testing.T) {
 	r.expect(taken, r.delta(r.at(1, 2), r.at(1, 3), "r1"))
 	r.holds(r.at(1, 3), "ua=1")
 }
+
+func TestACopyThatAnActorWasRecoveredFromIsNotSetAside(t *testing.T) {
+	r := newHolderRig(t)
+	r.expect(taken, r.delta(nil, r.at(1, 5), "ua=5"))
+	recovered := r.delta(nil, r.at(1e9, 1), "ua=5")
+	recovered.RecoveredFrom = r.at(1, 5)
+	r.expect(taken, recovered)
+	r.stores(1)
+	recovered = r.delta(nil, r.at(2e9, 1), "ua=5") // the home has gone back unnoticed, to just after that recovery
+	recovered.RecoveredFrom = r.at(1, 5)
+	r.expect(taken, recovered)
+	r.stores(2)
+}

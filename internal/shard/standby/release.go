@@ -41,7 +41,9 @@ func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
 		}
 		r.sender.Confirm(b, func(copied Copied, ok bool) {
 			if ok && copied.Revision != nil && copied.Holder != holder {
-				r.confirmed[holder] = append(r.confirmed[holder], &wire.CopyVersion{Key: b.Key, Id: b.Id, Revision: copied.Revision, Beat: copied.Beat})
+				r.confirmed[holder] = append(r.confirmed[holder], &wire.CopyVersion{
+					Key: b.Key, Id: b.Id, Revision: copied.Revision, Beat: copied.Beat, RecoveredFrom: recoveredFrom(r.local.states, b, copied.number),
+				})
 				r.t.Timers.Set(&r.sending, r.t.Now)
 			}
 		})
