@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"berth.dev/berth/internal/sdkcore/payload"
 )
 
 // A type's own decoder may give another value each time, as one does that fills a slice from a map or reads the clock.
@@ -297,7 +299,7 @@ func atomicPointer(v reflect.Value) reflect.Value {
 		return reflect.Value{}
 	}
 	target := typed.Elem().Elem()
-	if target.PkgPath() != "" && !isOwnPackage(target.PkgPath()) {
+	if target.PkgPath() != "" && !payload.IsOwnPackage(target.PkgPath()) {
 		return reflect.Value{}
 	}
 	return reflect.NewAt(target, address.UnsafePointer())

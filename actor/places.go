@@ -34,9 +34,8 @@ func addressesOf(start unsafe.Pointer, size int) addresses {
 	return addresses{uintptr(start), uintptr(start) + uintptr(size)}
 }
 
-// overlaps returns where each piece of a state's memory starts that overlaps another. For most states that is nil, and no more need be done.
-func (f *footprint) overlaps(root addresses) (starts map[uintptr]bool) {
-	all := append(make([]addresses, 0, 16), root)
+// addresses appends those of each piece of memory in the footprint.
+func (f *footprint) addresses(all []addresses) []addresses {
 	all = slices.Grow(all, len(f.blocks)+len(f.maps))
 	for _, block := range f.blocks {
 		if len(block) > 0 {
@@ -46,6 +45,18 @@ func (f *footprint) overlaps(root addresses) (starts map[uintptr]bool) {
 	for _, m := range f.maps {
 		all = append(all, addressesOf(m.UnsafePointer(), 1))
 	}
+	return all
+}
+
+// walkAddresses does the same for a state of which a footprint does not show all. It costs more.
+func walkAddresses(state reflect.Value, all []addresses) []addresses {
+	f := placeFinder{pieces: all, seen: map[extent]bool{extentOf(state.Addr()): true}}
+	f.walk(state)
+	return f.pieces
+}
+
+// overlaps returns where each piece of memory starts that overlaps another. For most states that is nil, and no more need be done.
+func overlaps(all []addresses) (starts map[uintptr]bool) {
 	slices.SortFunc(all, func(a, b addresses) int { return cmp.Compare(a.from, b.from) })
 	furthest := all[0]
 	for _, next := range all[1:] {
@@ -73,7 +84,9 @@ type span struct {
 
 // placeFinder walks a state in an order that depends only on its value, so that a call which changes nothing finds the same list.
 type placeFinder struct {
-	starts map[uintptr]bool // if it is not nil, memory that starts elsewhere is held only once
+	// A first walk may gather only pieces. The second is given the starts of those that overlap, and gathers their spans.
+	pieces []addresses
+	starts map[uintptr]bool
 	path   []string
 	spans  []span
 	seen   map[extent]bool
@@ -164,14 +177,19 @@ func (f *placeFinder) walkEntries(v reflect.Value) {
 
 // noteReference reports whether what a pointer, slice or map leads to is yet to be walked.
 func (f *placeFinder) noteReference(v reflect.Value, elements int) bool {
-	if f.starts != nil && !f.starts[v.Pointer()] {
+	s := span{addresses: addressesOf(v.UnsafePointer(), 1), of: v.Type().Elem(), isMap: v.Kind() == reflect.Map}
+	if !s.isMap {
+		s.addresses = addressesOf(v.UnsafePointer(), elements*int(s.of.Size()))
+	}
+	switch {
+	case f.starts == nil && s.to > s.from:
+		if f.pieces = append(f.pieces, s.addresses); !hasParts(s.of) {
+			return false
+		}
+	case !f.starts[s.from]:
 		return true
 	}
-	if t := v.Type(); v.Kind() == reflect.Map {
-		f.note(span{addresses: addressesOf(v.UnsafePointer(), 1), of: t.Elem(), isMap: true})
-	} else {
-		f.note(span{addresses: addressesOf(v.UnsafePointer(), elements*int(t.Elem().Size())), of: t.Elem()})
-	}
+	f.note(s)
 	first := !f.seen[extentOf(v)]
 	f.seen[extentOf(v)] = true
 	return first
@@ -179,13 +197,13 @@ func (f *placeFinder) noteReference(v reflect.Value, elements int) bool {
 
 // noteInline leaves out an array, which stands for its elements.
 func (f *placeFinder) noteInline(v reflect.Value) {
-	if v.CanAddr() && v.Kind() != reflect.Array && (f.starts == nil || f.starts[v.UnsafeAddr()]) {
+	if v.CanAddr() && v.Kind() != reflect.Array && f.starts[v.UnsafeAddr()] {
 		f.note(span{addresses: addressesOf(v.Addr().UnsafePointer(), int(v.Type().Size())), of: v.Type(), inline: true})
 	}
 }
 
 func (f *placeFinder) note(s span) {
-	if s.to > s.from {
+	if f.starts != nil && s.to > s.from {
 		s.path = append([]string{}, f.path...)
 		f.spans = append(f.spans, s)
 	}

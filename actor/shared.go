@@ -39,19 +39,20 @@ func (sh sharing[S]) join(state *S, list []byte) (joined sharedValues) {
 	return joined
 }
 
-// list returns the places at which a state holds one value. The footprint is the state's.
+// list returns the places at which a state holds one value. The footprint is the state's, or nil.
 func (sh sharing[S]) list(state *S, f *footprint) []byte {
+	if sh.off {
+		return nil
+	}
 	var starts map[uintptr]bool
-	switch {
-	case sh.off:
+	root := addressesOf(unsafe.Pointer(state), int(unsafe.Sizeof(*state)))
+	if f == nil || f.truncated || sh.hidden {
+		starts = overlaps(walkAddresses(reflect.ValueOf(state).Elem(), []addresses{root}))
+	} else {
+		starts = overlaps(f.addresses(append(make([]addresses, 0, 16), root)))
+	}
+	if starts == nil {
 		return nil
-	case sh.hidden || f.truncated:
-	case len(f.blocks)+len(f.maps) == 0:
-		return nil
-	default:
-		if starts = f.overlaps(addressesOf(unsafe.Pointer(state), int(unsafe.Sizeof(*state)))); starts == nil {
-			return nil
-		}
 	}
 	return listShared(reflect.ValueOf(state).Elem(), starts)
 }
@@ -64,7 +65,7 @@ func (sh sharing[S]) wasGiven(list, savedState, savedList []byte) bool {
 		return true
 	}
 	sh.join(given, savedList)
-	return bytes.Equal(list, listShared(reflect.ValueOf(given).Elem(), nil))
+	return bytes.Equal(list, sh.list(given, nil))
 }
 
 // sharedValue is a map, or a run of elements, that two places hold.

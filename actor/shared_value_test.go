@@ -2,7 +2,6 @@ package actor
 
 import (
 	"encoding/json"
-	"reflect"
 	"testing"
 )
 
@@ -40,7 +39,7 @@ func TestAListOfSharedValuesThatAnotherHostSavedIsFollowedOnlyWhereItHolds(t *te
 	if state.Current != state.Games[0] || state.Games[1].Score != 2 {
 		t.Errorf("the state is %+v", state)
 	}
-	if !shared.wasGiven(listShared(reflect.ValueOf(&state).Elem(), nil), saved, []byte(list)) {
+	if !shared.wasGiven(shared.list(&state, nil), saved, []byte(list)) {
 		t.Error("a read would write the list")
 	}
 }
@@ -59,7 +58,8 @@ func TestWhatADecoderJoinsMayBeChanged(t *testing.T) {
 	if err := decodeState([]byte(`{"games":[{}]}`), &state); err != nil {
 		t.Fatal(err)
 	}
-	joined := newSharing[selection](false).join(&state, listShared(reflect.ValueOf(&state).Elem(), nil))
+	shared := newSharing[selection](false)
+	joined := shared.join(&state, shared.list(&state, nil))
 	if state.Current.Score++; joined.checkUnchanged() != nil {
 		t.Error("the change is refused")
 	}

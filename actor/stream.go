@@ -2,10 +2,10 @@ package actor
 
 import (
 	"bytes"
-	"encoding/json"
 	"time"
 
 	"berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/sdkcore/payload"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/wire/stream"
 )
@@ -45,7 +45,7 @@ func (c *Context) Streaming() bool { return c.call.Streaming() }
 func Stream[S, In, Part, Out any](handle func(ctx *Context, state *S, in In, emit func(Part) error) (Out, error)) Method[S] {
 	return JSON(func(ctx *Context, state *S, in In) (Out, error) {
 		return handle(ctx, state, in, func(part Part) error {
-			body, err := json.Marshal(part)
+			body, err := payload.Marshal(part)
 			if err != nil {
 				return err
 			}

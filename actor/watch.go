@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/sdkcore/payload"
 )
 
 // stateWatch holds one call's typed state, and logs a change that is made to it after the handler has returned.
@@ -184,8 +185,9 @@ type layout struct {
 	elem     *layout       // of a pointer, slice, array or map
 	fields   []fieldLayout // of a struct: those that are indirect
 
-	foreign bool         // the type is another module's and has its own encoding, so nothing in it has a place
-	places  []placeField // of a struct
+	ownEncoding bool         // see hasOwnEncoding
+	foreign     bool         // the type is another module's and has its own encoding, so nothing in it has a place
+	places      []placeField // of a struct
 }
 
 type fieldLayout struct {
@@ -211,7 +213,8 @@ func newLayout(t reflect.Type, begun map[reflect.Type]*layout) *layout {
 	}
 	l := &layout{size: int(t.Size()), indirect: true} // as a type that contains itself is
 	begun[t] = l
-	if l.foreign = encodesItself(t) && !isOwnPackage(t.PkgPath()); !l.foreign && t.Kind() == reflect.Struct {
+	l.ownEncoding = encodesItself(t) || t == reflect.TypeFor[json.RawMessage]()
+	if l.foreign = encodesItself(t) && !payload.IsOwnPackage(t.PkgPath()); !l.foreign && t.Kind() == reflect.Struct {
 		l.places = placeFields(t)
 	}
 	if encodesItself(t) {

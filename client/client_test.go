@@ -104,6 +104,21 @@ func TestOptionsAndJSON(t *testing.T) {
 	}
 }
 
+func TestCallJSONRefusesWhatJSONWouldAlter(t *testing.T) {
+	var calls atomic.Int64
+	c := newDatacenter(t, 1, func(a arrival) {
+		calls.Add(1)
+		a.answer(&wire.Reply{Body: a.Body})
+	}).dial(t)
+	if err := counter(c).CallJSON(t.Context(), "echo", "\xff", nil); err == nil || calls.Load() > 0 {
+		t.Errorf("a string that is not UTF-8 gets %v, after %d calls", err, calls.Load())
+	}
+	var out any
+	if err := counter(c).CallJSON(t.Context(), "echo", int64(637831257272814405), &out); err == nil {
+		t.Errorf("a large integer arrives as %v", out)
+	}
+}
+
 // A fence against creates holds in one datacenter, and the address that a client was given may lead to another after a failover.
 func TestAFenceEndsDoubtOfACreateOnlyInItsOwnDatacenter(t *testing.T) {
 	for name, astray := range map[string]bool{"one datacenter": false, "two datacenters": true} {

@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
+	"berth.dev/berth/internal/sdkcore/payload"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -38,11 +38,12 @@ func (r Ref) Call(ctx context.Context, method string, body []byte, options ...Op
 }
 
 // CallJSON is Call with in encoded as the body, and the reply decoded into out. Either may be nil.
+// What JSON would alter is refused: an unexported field, a string that is not UTF-8, or an integer over 2^53 in an any.
 // A failure to encode or decode is not an [*Error]; after one to decode, the call has taken effect.
 func (r Ref) CallJSON(ctx context.Context, method string, in, out any, options ...Option) (err error) {
 	var body []byte
 	if in != nil {
-		if body, err = json.Marshal(in); err != nil {
+		if body, err = payload.Marshal(in); err != nil {
 			return fmt.Errorf("berth: encoding the call of %s: %w", method, err)
 		}
 	}
@@ -50,7 +51,7 @@ func (r Ref) CallJSON(ctx context.Context, method string, in, out any, options .
 	if err != nil || out == nil {
 		return err
 	}
-	if err := json.Unmarshal(result.Body, out); err != nil {
+	if err := payload.Unmarshal(result.Body, out); err != nil {
 		return fmt.Errorf("berth: decoding the reply of %s: %w", method, err)
 	}
 	return nil

@@ -2,12 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"sync"
 
+	"berth.dev/berth/internal/sdkcore/payload"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/wire/stream"
 	"berth.dev/berth/internal/wire/stream/inbox"
@@ -88,7 +88,7 @@ func JSONParts[Part any](s *Stream) iter.Seq[Part] {
 	return func(yield func(Part) bool) {
 		for body := range s.Parts() {
 			var part Part
-			if err := json.Unmarshal(body, &part); err != nil {
+			if err := payload.Unmarshal(body, &part); err != nil {
 				s.err = fmt.Errorf("berth: decoding a part: %w", err)
 				return
 			}

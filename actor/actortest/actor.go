@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/sdkcore/payload"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -52,14 +53,14 @@ func (a *Actor) callMethod(m *wire.Request) ([]byte, error) {
 
 // Call is [Actor.Call] with in and the reply as JSON.
 func Call[Out any](a *Actor, method string, in any) (out Out, _ error) {
-	body, err := json.Marshal(in)
+	body, err := payload.Marshal(in)
 	if err != nil {
 		return out, fmt.Errorf("actortest: encoding the call of %s: %w", method, err)
 	}
 	if body, err = a.Call(method, body); err != nil || len(body) == 0 {
 		return out, err
 	}
-	if err := json.Unmarshal(body, &out); err != nil {
+	if err := payload.Unmarshal(body, &out); err != nil {
 		return out, fmt.Errorf("actortest: decoding the reply of %s: %w", method, err)
 	}
 	return out, nil

@@ -4,7 +4,7 @@
 
 **Cause.** The check of what is to be saved looked at neither an array's prototype nor any symbol.
 
-**Fix.** Both throw a `TypeError`, as any other instance does (`host/storable.ts`). A symbol that is not enumerable passes, since libraries mark objects so. The tester's script then had both calls refused.
+**Fix.** Both throw a `TypeError`, as any other instance does (`storable.ts`). A symbol that is not enumerable passes, since libraries mark objects so. The tester's script then had both calls refused.
 
 **Tests.** "an instance of a class that extends Array is refused" and "a property whose key is a symbol is refused", in `storable.test.ts`.
 

@@ -35,7 +35,7 @@ Any other module's type is still taken to be what its encoding says, since nothi
 The first design refused a named zone even if the program's own encoding kept it, and held a call that saves nothing to the strict check as well. Both now pass.
 It also proposed a release that only logs. That would have kept a known wrong result as the default.
 
-The check costs nothing more for a state that reads back deeply equal, since it does not run.
+The check costs nothing more for a state that reads back deeply equal, since it does not run. [The figures](../what-a-call-carries.md#cost) are for one that does not.
 
 **Tests.** `TestAnEncodingThatDropsElementsIsRefused` and `TestAnEncodingThatFillsAClearedFieldIsRefused`, with mutants, `TestAnEncodingThatGivesBackAnotherValueIsRefused`, `TestAnEncodingThatAltersAKeyWithAPointerIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
 `TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused`, with a mutant, `TestWhatTheStandardLibraryDoesNotReadBackIsRefused` and `TestAKindWhoseTypeShowsThatItWouldNotReadBackIsRefused` failed before the second fix.

@@ -35,7 +35,7 @@ Unexported fields, and the inside of another module's type, are left to their en
 
 An old host neither updates nor counts the list. So a place is joined only if it still holds an equal value, and the changelog says what to do before going back to one.
 
-**Cost.** A Go host already lists a state's memory to watch for late changes, and now sorts that list. It walks the state again only if two pieces overlap.
+**Cost.** See [the figures](../what-a-call-carries.md#cost). A Go host already lists a state's memory to watch for late changes, and now sorts that list. It walks the state again only if two pieces overlap.
 
 **Tests.** `TestAValueThatTheStateHoldsTwiceIsNotSplitInSilence` has twelve ways of sharing, with and without an encoding of the state's own. It and its neighbours in `actor/actortest` have three mutants, and `shared-object.test.ts` has their likes.
 `TestTheListOfSharedValuesIsSavedAndCountedAsReceipts` has a mutant, and `FuzzJoin` shows that no list changes a state. In the conformance story `shared`, each language joins what the other listed.

@@ -30,7 +30,7 @@ var stories = map[string]func(*story){
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
-	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "wait": tellWait, "bound": tellBound, "shared": tellShared,
+	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "wait": tellWait, "bound": tellBound, "shared": tellShared, "carry": tellCarry,
 }
 
 func TestConformance(t *testing.T) {

@@ -83,6 +83,7 @@ const probe = actor({
     add,
     get: (c) => c.state,
     who: (c) => c.subject,
+    echo: (_, input: unknown) => input,
     pad(c, length: number) {
       add(c);
       return "x".repeat(length);

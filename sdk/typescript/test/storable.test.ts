@@ -4,8 +4,8 @@ import { deepEqual, equal, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
 import { parseState } from "../src/host/context.js";
-import { checkStorable } from "../src/host/storable.js";
 import { actor, raw } from "../src/index.js";
+import { checkStorable } from "../src/storable.js";
 import { TestCluster } from "../src/testing/index.js";
 
 const quiet = { info() {}, warn() {}, error() {} };

@@ -19,7 +19,8 @@ export const alarmsOf = (turn: Turn, program: Program): Alarms => ({
   set(name, at, payload) {
     if (isLate(turn, program, "alarms.set")) return;
     if (!program.hasAlarms) throw new TypeError(`${program.name} sets an alarm, and has no onAlarm`);
-    if (Number.isNaN(new Date(at).getTime())) throw new RangeError(`an alarm cannot be set for ${at}`);
+    if (typeof at === "string") throw new TypeError("an alarm's time is a number or a Date, and not a string");
+    if (Number.isNaN(new Date(Number(at)).getTime())) throw new RangeError(`an alarm cannot be set for ${at}`);
     setAlarm(turn, name, Number(at), encodeStorable(payload, "payload"));
   },
   get(name) {

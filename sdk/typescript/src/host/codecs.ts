@@ -1,9 +1,17 @@
+import { isUtf8 } from "node:buffer";
 import { view } from "../core/bytes.js";
-import { checkStorable, parseStored, stringifyStored } from "./storable.js";
+import { checkStorable, parseStored, stringifySent, stringifyStored, Unsendable } from "../storable.js";
 
 // No bytes stand for undefined. Buffer's own methods are several times cheaper than TextEncoder's for short texts.
 
-export const encodeJson = (value: unknown): Uint8Array => Buffer.from(JSON.stringify(value) ?? "");
+/** For a result or a part. Its caller was to get the value, and so may hear what is wrong with it. */
+export function encodeJson(value: unknown): Uint8Array {
+  try {
+    return Buffer.from(stringifySent(value, "the result"));
+  } catch (error) {
+    throw error instanceof Unsendable ? new Error(error.message) : error;
+  }
+}
 
 /** For what is saved, which must read back as it is. */
 export function encodeStorable(value: unknown, name: string): Uint8Array {
@@ -11,8 +19,11 @@ export function encodeStorable(value: unknown, name: string): Uint8Array {
   return Buffer.from(stringifyStored(value) ?? "");
 }
 
-export const decodeJson = (bytes: Uint8Array): unknown =>
-  bytes.length > 0 ? JSON.parse(view(bytes).toString()) : undefined;
+/** For input, which anybody may have sent. */
+export function decodeJson(bytes: Uint8Array): unknown {
+  if (!isUtf8(bytes)) throw new SyntaxError("it is not UTF-8");
+  return decodeStored(bytes);
+}
 
 export const decodeStored = (bytes: Uint8Array): unknown =>
   bytes.length > 0 ? parseStored(view(bytes).toString()) : undefined;

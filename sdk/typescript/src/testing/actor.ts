@@ -12,7 +12,7 @@ import { BerthError } from "../errors.js";
 import { toAlarm } from "../host/alarms.js";
 import { parseState } from "../host/context.js";
 import { encodeMessage } from "../host/sockets.js";
-import { stringifyStored } from "../host/storable.js";
+import { stringifyStored } from "../storable.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
 import * as wire from "../wire/messages.js";
 import type { ActorRecord, Home } from "./home.js";

@@ -1,5 +1,5 @@
 // JSON.stringify turns a Map into {}, a Date into a string and NaN into null, all without a word.
-// So whatever is to be saved is checked first, and refused unless it would read back as it is.
+// So whatever is to be saved or sent is checked first, and refused unless it would read back as it is.
 
 const MAX_DEPTH = 1000;
 
@@ -19,20 +19,23 @@ function findFlaw(value: unknown, visit: Visit | undefined, depth: number): stri
   if (typeof value === "string" || typeof value === "boolean" || value === null) return undefined;
   if (typeof value === "number") return Number.isFinite(value) ? undefined : ` is ${value}`;
   if (typeof value !== "object") return value === undefined ? " is undefined" : ` is a ${typeof value}`;
-  if (depth === MAX_DEPTH) throw new TypeError(`a value to be saved is circular, or over ${MAX_DEPTH} levels deep`);
+  if (depth === MAX_DEPTH)
+    throw new TypeError(`a value is circular, or over ${MAX_DEPTH} levels deep, which JSON cannot keep`);
 
   // It would come back with one, through which the key "__proto__" changes every object of the host.
-  if (Object.getPrototypeOf(value) === null) return " has no prototype (use c.kv for keys that callers choose)";
+  if (Object.getPrototypeOf(value) === null)
+    return " has no prototype (copy it with { ...object }, or use c.kv for keys that callers choose)";
   if (hasSymbolKey(value)) return " has a property whose key is a symbol";
   // Array.prototype is itself an array in every realm, and a subclass's prototype is not.
   if (Array.isArray(value) && Array.isArray(Object.getPrototypeOf(value))) {
-    if (Object.keys(value).length > value.length) return " is an array with named properties";
+    if (Object.values(value).length > value.length) return " is an array with named properties";
     for (let i = 0; i < value.length; i++) {
       const flaw = findFlaw(value[i], visit, depth + 1);
       if (flaw) return `[${i}]${flaw}`;
     }
   } else if (isPlain(value)) {
-    if (Object.prototype.toString.call(value) === "[object Arguments]") return " is an arguments object";
+    const iterable = Symbol.iterator in value; // far cheaper than the test that follows
+    if (iterable && Object.prototype.toString.call(value) === "[object Arguments]") return " is an arguments object";
     for (const key in value) {
       const property = value[key];
       const flaw = property === undefined ? undefined : findFlaw(property, visit, depth + 1);
@@ -58,12 +61,35 @@ function isPlain(value: object): value is Record<string, unknown> {
 
 /** Like JSON.stringify, but it keeps the sign of -0. Refusing that would fail a call for as little as `Math.round(-0.2)`. */
 export function stringifyStored(value: unknown): string | undefined {
-  return hasNegativeZero(value) ? spellOut(value) : JSON.stringify(value);
+  return mayHaveNumber(value, isNegativeZero, 0) ? spellOut(value) : JSON.stringify(value);
 }
 
-function hasNegativeZero(value: unknown): boolean {
-  if (typeof value !== "object" || value === null) return Object.is(value, -0);
-  return (Array.isArray(value) ? value : Object.values(value)).some(hasNegativeZero);
+export class Unsendable extends TypeError {}
+
+/** Encodes what a call carries. It throws an Unsendable that says what to change, unless the value would arrive as it is. */
+export function stringifySent(value: unknown, name: string): string {
+  if (value === undefined) return "";
+  const flaw = findFlaw(value, undefined, 0);
+  if (!flaw) return stringifyStored(value) as string;
+  throw new Unsendable(
+    `${name}${flaw}, which JSON cannot keep: send plain objects and arrays, a time as a number, and bytes with a raw method`,
+  );
+}
+
+const isNegativeZero = (number: number) => Object.is(number, -0);
+const isLarge = (number: number) => Math.abs(number) > Number.MAX_SAFE_INTEGER;
+
+/** Reports whether a value has such a number, or is too deep to tell. Every call does this, so it allocates nothing. */
+function mayHaveNumber(value: unknown, wanted: (number: number) => boolean, depth: number): boolean {
+  if (typeof value === "number") return wanted(value);
+  if (typeof value !== "object" || value === null) return false;
+  if (depth > MAX_DEPTH) return true;
+  if (Array.isArray(value)) {
+    for (let i = 0; i < value.length; i++) if (mayHaveNumber(value[i], wanted, depth + 1)) return true;
+  } else {
+    for (const key in value) if (mayHaveNumber((value as Record<string, unknown>)[key], wanted, depth + 1)) return true;
+  }
+  return false;
 }
 
 function spellOut(value: unknown): string {
@@ -75,13 +101,15 @@ function spellOut(value: unknown): string {
 
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
-/** Parses what was saved. It throws at an integer that a host in another language saved, and that JavaScript would round. */
+/** Parses what was saved or sent. It throws at a number from another language that JavaScript would change. */
 export function parseStored(text: string): unknown {
   const value = JSON.parse(text);
-  if (!/\d{16}/.test(text)) return value;
+  if (!mayHaveNumber(value, isLarge, 0)) return value;
   for (const [token] of text.matchAll(STRING_OR_NUMBER)) {
-    if (!/^-?\d{16,}$/.test(token) || String(Number(token)) === token) continue;
-    throw new RangeError("a saved value holds an integer over 2^53, which JavaScript would round: save it as a string");
+    if (token[0] === '"') continue;
+    const number = Number(token);
+    if (Number.isFinite(number) && (!/^-?\d{16,}$/.test(token) || String(number) === token)) continue;
+    throw new RangeError("the JSON holds an integer over 2^53, which JavaScript would round: make it a string");
   }
   return value;
 }
