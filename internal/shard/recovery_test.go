@@ -586,3 +586,30 @@ func TestTheStandbyAloneWitnessesAReplicatedWrite(t *testing.T) {
 	s.run(receiptsExpire + prologue)
 	s.wantPages(2, 1)
 }
+
+func TestAnOrphanThatSavedNothingStartsEmptyAfterItsStandbyIsLostToo(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	s.getOrCreate(0, "blank")
+	standby := s.standbyOf(0)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(copyTime)
+	s.destroyDatacenter(standby, prologue)
+	if err := s.tryCall(s.anyBut(), kind+"blank").Error; err != nil {
+		t.Fatalf("wrong hold: %v", err)
+	}
+}
+
+func TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	standby := s.standbyOf(0)
+	s.withoutTheSweep(standby)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(10 * time.Second)
+	if lag := s.leaders[standby].Stats().Standby.LagMs; lag < 9000 {
+		t.Errorf("hidden lag: it is %d ms", lag)
+	}
+	s.destroyDatacenter(standby, prologue)
+	if err := s.tryCall(s.anyBut(), savedKey).Error; err.GetCode() != wire.CodeHeld {
+		t.Fatalf("not held: the error is %v", err)
+	}
+}

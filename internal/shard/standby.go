@@ -5,7 +5,7 @@ import "berth.dev/berth/internal/wire"
 // onStandbyFrame hands a message about copies of actors' state to the end that it is for: the holder, the sender or recovery.
 func (l *Leader) onStandbyFrame(from wire.DC, body wire.Message) {
 	switch m := body.(type) {
-	case *wire.Deltas, *wire.FindCopy, *wire.FetchCopy, *wire.ReleaseCopies:
+	case *wire.Deltas, *wire.FindCopy, *wire.FetchCopy, *wire.ReleaseCopies, *wire.LostWatermarks:
 		l.holder.Receive(from, body)
 	case *wire.DeltasAck:
 		l.sender.OnAck(from, m)

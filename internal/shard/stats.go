@@ -18,7 +18,11 @@ type Stats struct {
 
 // Stats describes the leader as it is now.
 func (l *Leader) Stats() *Stats {
-	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), CopiedUntil: l.copiedUntil(), Standby: l.sender.Report()}
+	report := l.sender.Report()
+	if report != nil {
+		report.LagMs = max(report.LagMs, uint64(l.home.Recovery.Lag().Milliseconds()))
+	}
+	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), CopiedUntil: l.copiedUntil(), Standby: report}
 }
 
 // copiedUntil says what a declaration that a silent datacenter is lost would keep of its actors' state.

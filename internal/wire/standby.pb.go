@@ -1305,6 +1305,60 @@ func (x *Found) GetEntries() []*Entry {
 	return nil
 }
 
+// LostWatermarks passes on the last watermarks of homes that have been declared lost. Its sender has seen every orphan adopted
+// of which it had a copy, so they show that any other had saved nothing, even once the sender is lost too.
+type LostWatermarks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Watermarks    []*SeatWatermark       `protobuf:"bytes,2,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostWatermarks) Reset() {
+	*x = LostWatermarks{}
+	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostWatermarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostWatermarks) ProtoMessage() {}
+
+func (x *LostWatermarks) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostWatermarks.ProtoReflect.Descriptor instead.
+func (*LostWatermarks) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LostWatermarks) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *LostWatermarks) GetWatermarks() []*SeatWatermark {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
 // FetchCopy asks for pages of a copy, which come in one FetchedCopy each.
 type FetchCopy struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1322,7 +1376,7 @@ type FetchCopy struct {
 
 func (x *FetchCopy) Reset() {
 	*x = FetchCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	mi := &file_berth_v1_standby_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1388,7 @@ func (x *FetchCopy) String() string {
 func (*FetchCopy) ProtoMessage() {}
 
 func (x *FetchCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	mi := &file_berth_v1_standby_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1401,7 @@ func (x *FetchCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCopy.ProtoReflect.Descriptor instead.
 func (*FetchCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchCopy) GetNonce() uint64 {
@@ -1408,7 +1462,7 @@ type FetchedCopy struct {
 
 func (x *FetchedCopy) Reset() {
 	*x = FetchedCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[16]
+	mi := &file_berth_v1_standby_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1474,7 @@ func (x *FetchedCopy) String() string {
 func (*FetchedCopy) ProtoMessage() {}
 
 func (x *FetchedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[16]
+	mi := &file_berth_v1_standby_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1487,7 @@ func (x *FetchedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchedCopy.ProtoReflect.Descriptor instead.
 func (*FetchedCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchedCopy) GetNonce() uint64 {
@@ -1488,7 +1542,7 @@ type SpareCopies struct {
 
 func (x *SpareCopies) Reset() {
 	*x = SpareCopies{}
-	mi := &file_berth_v1_standby_proto_msgTypes[17]
+	mi := &file_berth_v1_standby_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1554,7 @@ func (x *SpareCopies) String() string {
 func (*SpareCopies) ProtoMessage() {}
 
 func (x *SpareCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[17]
+	mi := &file_berth_v1_standby_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1567,7 @@ func (x *SpareCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpareCopies.ProtoReflect.Descriptor instead.
 func (*SpareCopies) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SpareCopies) GetCopies() []*CopyVersion {
@@ -1535,7 +1589,7 @@ type ReleaseCopies struct {
 
 func (x *ReleaseCopies) Reset() {
 	*x = ReleaseCopies{}
-	mi := &file_berth_v1_standby_proto_msgTypes[18]
+	mi := &file_berth_v1_standby_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1601,7 @@ func (x *ReleaseCopies) String() string {
 func (*ReleaseCopies) ProtoMessage() {}
 
 func (x *ReleaseCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[18]
+	mi := &file_berth_v1_standby_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1614,7 @@ func (x *ReleaseCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCopies.ProtoReflect.Descriptor instead.
 func (*ReleaseCopies) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseCopies) GetBeat() uint64 {
@@ -1591,7 +1645,7 @@ type CopyVersion struct {
 
 func (x *CopyVersion) Reset() {
 	*x = CopyVersion{}
-	mi := &file_berth_v1_standby_proto_msgTypes[19]
+	mi := &file_berth_v1_standby_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1657,7 @@ func (x *CopyVersion) String() string {
 func (*CopyVersion) ProtoMessage() {}
 
 func (x *CopyVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[19]
+	mi := &file_berth_v1_standby_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1670,7 @@ func (x *CopyVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyVersion.ProtoReflect.Descriptor instead.
 func (*CopyVersion) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyVersion) GetKey() string {
@@ -1770,7 +1824,12 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\funchanged_ms\x18\x04 \x01(\x04R\vunchangedMs\x12!\n" +
 	"\fseeded_until\x18\x05 \x01(\x04R\vseededUntil\x12\x16\n" +
 	"\x06inline\x18\x06 \x01(\bR\x06inline\x12)\n" +
-	"\aentries\x18\a \x03(\v2\x0f.berth.v1.EntryR\aentries\"\x9d\x01\n" +
+	"\aentries\x18\a \x03(\v2\x0f.berth.v1.EntryR\aentries\"]\n" +
+	"\x0eLostWatermarks\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +
+	"\n" +
+	"watermarks\x18\x02 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
+	"watermarks\"\x9d\x01\n" +
 	"\tFetchCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -1810,7 +1869,7 @@ func file_berth_v1_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_berth_v1_standby_proto_goTypes = []any{
 	(DeltaRefusal_Reason)(0), // 0: berth.v1.DeltaRefusal.Reason
 	(*Deltas)(nil),           // 1: berth.v1.Deltas
@@ -1828,54 +1887,56 @@ var file_berth_v1_standby_proto_goTypes = []any{
 	(*CopyQuery)(nil),        // 13: berth.v1.CopyQuery
 	(*FoundCopy)(nil),        // 14: berth.v1.FoundCopy
 	(*Found)(nil),            // 15: berth.v1.Found
-	(*FetchCopy)(nil),        // 16: berth.v1.FetchCopy
-	(*FetchedCopy)(nil),      // 17: berth.v1.FetchedCopy
-	(*SpareCopies)(nil),      // 18: berth.v1.SpareCopies
-	(*ReleaseCopies)(nil),    // 19: berth.v1.ReleaseCopies
-	(*CopyVersion)(nil),      // 20: berth.v1.CopyVersion
-	(*Watermark)(nil),        // 21: berth.v1.Watermark
-	(*Revision)(nil),         // 22: berth.v1.Revision
-	(*Entry)(nil),            // 23: berth.v1.Entry
-	(*Binding)(nil),          // 24: berth.v1.Binding
+	(*LostWatermarks)(nil),   // 16: berth.v1.LostWatermarks
+	(*FetchCopy)(nil),        // 17: berth.v1.FetchCopy
+	(*FetchedCopy)(nil),      // 18: berth.v1.FetchedCopy
+	(*SpareCopies)(nil),      // 19: berth.v1.SpareCopies
+	(*ReleaseCopies)(nil),    // 20: berth.v1.ReleaseCopies
+	(*CopyVersion)(nil),      // 21: berth.v1.CopyVersion
+	(*Watermark)(nil),        // 22: berth.v1.Watermark
+	(*Revision)(nil),         // 23: berth.v1.Revision
+	(*Entry)(nil),            // 24: berth.v1.Entry
+	(*Binding)(nil),          // 25: berth.v1.Binding
 }
 var file_berth_v1_standby_proto_depIdxs = []int32{
 	2,  // 0: berth.v1.Deltas.settings:type_name -> berth.v1.SettingVersion
 	3,  // 1: berth.v1.Deltas.deltas:type_name -> berth.v1.Delta
-	21, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
-	22, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
-	22, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
-	23, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
-	24, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
+	22, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
+	23, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
+	23, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
+	24, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
+	25, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
-	22, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
+	23, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
 	6,  // 9: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
 	0,  // 10: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	22, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	22, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	23, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	23, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
 	4,  // 13: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
 	11, // 14: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
 	8,  // 15: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	22, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	23, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
 	4,  // 17: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
 	10, // 18: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	21, // 19: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	22, // 19: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
 	13, // 20: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	24, // 21: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	22, // 22: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	25, // 21: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	23, // 22: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
 	15, // 23: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
 	7,  // 24: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	23, // 25: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	22, // 26: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	23, // 27: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	20, // 28: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	20, // 29: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 30: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	22, // 31: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 25: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	10, // 26: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	23, // 27: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	24, // 28: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	21, // 29: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	21, // 30: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	23, // 31: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	23, // 32: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }
@@ -1894,7 +1955,7 @@ func file_berth_v1_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_standby_proto_rawDesc), len(file_berth_v1_standby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

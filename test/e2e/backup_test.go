@@ -152,7 +152,7 @@ func TestABackupBringsADatacenterBack(t *testing.T) {
 	if again := restore(lostFile, euCentral); again.RestoredBefore != 2 || restore(wipedFile, usWest).Restored != 1 {
 		t.Errorf("the second time: %+v", again)
 	}
-	if out, _ := w.berth("", "status"); !strings.Contains(out, "held for a restore") {
+	if out, _ := w.berth("", "status"); !strings.Contains(strings.Join(strings.Fields(out), " "), "held for a restore") {
 		t.Errorf("the status does not tell of the hold: %s", out)
 	}
 	run("restore", "release")

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ const (
 
 	// The pause between passes doubles, since a kind may have no host for good.
 	firstPause, longestPause = time.Second, time.Minute
+
+	// Nothing answers the watermarks that are passed on, so they are repeated, ever more seldom.
+	firstPassOn, longestPassOn = time.Second, time.Minute
 
 	// sweptKey is where, in the table Progress, the cause of the last complete pass is saved.
 	sweptKey = "swept"
@@ -82,6 +86,9 @@ type sweep struct {
 	// lastChange has, by home, when a copy last changed, as in CopyRecord. For one that is lost that is about when it was.
 	lastChange map[wire.DC]uint64
 
+	behindSince           time.Duration // when it began on an orphan, or 0 if all that have copies here are adopted
+	passOnAt, passOnAfter time.Duration
+
 	window   int
 	begun    map[string]time.Duration // the actors under way, and since when
 	adopting map[string]time.Duration // those of them that have yet to be adopted
@@ -109,6 +116,7 @@ func (s *sweep) watch() {
 			s.phase, s.again, s.pause, s.restTo = resting, true, 0, 0
 		}
 	}
+	s.watchOrphans()
 	switch {
 	case s.phase != resting:
 	case s.again && r.t.Now >= s.restTo:
@@ -118,6 +126,29 @@ func (s *sweep) watch() {
 		s.pause = 0
 		s.save(s.cause.sum())
 	}
+}
+
+// watchOrphans passes the lost homes' watermarks on, once no orphan has a copy here.
+func (s *sweep) watchOrphans() {
+	now := s.r.t.Now
+	if s.cause.declarations == 0 || s.again || len(s.adopting) > 0 || s.phase != resting && s.phase != allBindings {
+		s.passOnAt, s.passOnAfter = 0, 0
+		return
+	}
+	s.behindSince = 0
+	if now >= s.passOnAt {
+		s.passOnAfter = min(max(firstPassOn, 2*s.passOnAfter), longestPassOn)
+		s.passOnAt = now + s.passOnAfter
+		s.r.Holder.PassOnWatermarks()
+	}
+}
+
+// Lag returns for how long there have been orphans whose only copy may be here. They are in no home's lag until they are adopted.
+func (r *Recoverer) Lag() time.Duration {
+	if r.sweep.behindSince == 0 {
+		return 0
+	}
+	return r.t.Now - r.sweep.behindSince
 }
 
 func (s *sweep) save(sum uint64) {
@@ -264,6 +295,7 @@ func (s *sweep) take(b *wire.Binding) {
 	switch {
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
+		s.behindSince = cmp.Or(s.behindSince, r.t.Now)
 		s.begun[b.Key], s.adopting[b.Key] = r.t.Now, r.t.Now
 		r.dir.Resolve(&directory.Query{
 			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,

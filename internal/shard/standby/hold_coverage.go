@@ -64,3 +64,34 @@ func (h *Holder) CompleteUntil(home wire.DC, life uint32, namespace string, sett
 	}
 	return 0
 }
+
+// maxPassedOn is how many watermarks one frame passes on.
+const maxPassedOn = 1024
+
+// PassOnWatermarks gives every other datacenter the last watermarks of the homes that have been declared lost. An orphan that had
+// saved nothing has no copy to be adopted for, and could otherwise start empty only for as long as this datacenter lasts.
+//
+// Every orphan that has a copy here must have been adopted. Otherwise the watermark could outlive that copy, and pass for proof of none.
+func (h *Holder) PassOnWatermarks() {
+	for home, firstLife := range h.t.Progress.FirstLives {
+		if firstLife == 0 {
+			continue
+		}
+		var lost []*wire.SeatWatermark
+		for _, namespace := range h.t.StandbySettings().On() {
+			_, all := h.coverage.of(wire.DC(home), namespace)
+			for _, w := range all.Watermarks {
+				if w.FirstLife < firstLife {
+					lost = append(lost, w.CloneVT())
+				}
+			}
+		}
+		for page := range slices.Chunk(lost, maxPassedOn) {
+			for dc := range wire.DC(len(h.t.Cluster.Datacenters)) {
+				if h.dir.Hears(dc) {
+					h.t.Send(wire.LeaderAddr(dc), &wire.LostWatermarks{Home: wire.DC(home), Watermarks: page})
+				}
+			}
+		}
+	}
+}

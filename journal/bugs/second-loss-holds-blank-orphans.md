@@ -1,0 +1,15 @@
+# Orphans that had saved nothing were held once their standby was lost too
+
+**How it showed.** In the audit of promises, a datacenter was lost and declared, and the status then showed no lag. Its standby was lost next. 90 orphans of the first, which had never saved and which nobody had called, answered `held_for_restore`.
+
+**Cause.** An orphan with no copy is not adopted in the background. It may start empty only on the strength of its home's watermark, and only the standby had that.
+
+| Option | Verdict |
+|---|---|
+| Adopt those orphans too | Rejected. There may be millions, and each would cost a decision in every datacenter, and then have state. |
+| Put the watermark in the declaration | Rejected. It would outlive the copies. If the standby were lost before it had adopted its orphans, actors that had state would start empty. |
+| Pass it on once every orphan that has a copy is adopted | Chosen. Any orphan that is left then had none. |
+
+Until then the holder also counts its orphans as lag, which nothing had done.
+
+**Tests.** `TestAnOrphanThatSavedNothingStartsEmptyAfterItsStandbyIsLostToo` and `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld` in `internal/shard`.
