@@ -204,7 +204,7 @@ func reservePort(t testing.TB) (net.Listener, error) {
 }
 
 // startTwoOfThree runs two nodes of a datacenter. It returns the third's configuration, and a listener at its address.
-func startTwoOfThree(t *testing.T) (*cluster.Config, net.Listener) {
+func startTwoOfThree(t *testing.T, adjust ...func(*cluster.Config)) (*cluster.Config, net.Listener) {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -228,6 +228,9 @@ func startTwoOfThree(t *testing.T) (*cluster.Config, net.Listener) {
 	load := func(i int) *cluster.Config {
 		cfg, err := cluster.LoadConfig(provision.ConfigPath(dir, fmt.Sprint("a-node-", i+1)))
 		must(err)
+		for _, f := range adjust {
+			f(cfg)
+		}
 		return cfg
 	}
 	var nodes sync.WaitGroup
