@@ -280,20 +280,18 @@ func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
 	copied()
 	checkStored(usWest) // and so the alarms have rung
 	for _, s := range w.kinds {
-		s.call("after", "note", `"seeding;"`, "")
-	}
-	copied()
-	for _, s := range w.kinds {
-		a := s.expect(s.ask("POST", "after/call/note", `"replicated;"`, unique(), "Berth-Durability", "replicated"), `"seeding;replicated;"`)
-		if got := a.Header.Get("Berth-Durability"); got != "replicated" {
-			t.Errorf("a replicated call to an old %s host was answered as %q", s.kind, got)
+		s.call("after", "note", `"later;"`, "")
+		// An old host cannot pass the request on to its handler's own calls, so it must not be taken to have met it.
+		if a := s.admitted("after", "get", "", "Berth-Durability", "replicated"); a.Code != wire.CodeNotReplicated {
+			t.Errorf("a replicated call to an old %s host got %d %s", s.kind, a.Status, a.Body)
 		}
 	}
+	copied()
 
 	w.lose(usWest)
 	checkStored(usEast)
 	for _, s := range w.kinds {
-		if state := w.in(usEast, s).call("after", "get", "", "").Body; !strings.Contains(state, `"log":"seeding;replicated;`) {
+		if state := w.in(usEast, s).call("after", "get", "", "").Body; !strings.Contains(state, `"log":"later;`) {
 			t.Errorf("%s has lost writes that were copied: %s", s.kind, state)
 		}
 	}
