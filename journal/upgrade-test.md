@@ -22,9 +22,10 @@ The old `berth dev` starts nodes from its own path. Once it is up, the test puts
 | `TestAnUpgradeFailsNoCall` | Rolls 15 nodes forward, back and forward again. Each release refills the other's wiped node, and a datacenter is cut off while they are mixed. Then it finishes, tries the old binary on a used and an empty folder, and replaces the hosts. Seventy callers on the old Go and TypeScript clients check every count, and any failed call ends the test. |
 | `TestWhatEachReleaseStoredOpensWhole` | Crashes a release's whole cluster, and starts this one, with new hosts, on what is left. Then it restores the release's backup into another datacenter. |
 | `TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn` | Seeds state that old hosts wrote under old nodes, and recovers it, still with old hosts. |
+| `TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter` | Has new nodes, still at version 1, back up, adopt and restore. The old release then goes on from that, and what it writes must reach a standby later. |
 | `TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade` | Heals a cut to a datacenter that the upgrade skipped. |
 
-The first three share one table of stored things, each row of which writes through the old release and returns its check.
+The first four share one table of stored things, each row of which writes through the old release and returns its check.
 
 A socket cannot outlive the node that it passes through, and every node is restarted. So before each step the test opens one to an actor of each shard, through a node that this step spares, and afterwards requires its attachment.
 The cut fails no call either, and needs no allowance: the callers behind it use only their own actors, and the others use none there.

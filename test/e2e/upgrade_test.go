@@ -259,25 +259,14 @@ func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
 	w.startHosts(w.oldProbes(), usEast, usWest)
 	w.awaitHosts(usEast, usWest)
 	checkStored := w.store()
-	for _, node := range w.processes("node", "") {
-		w.roll(binary, node)
-	}
+	w.rollSingleNodes(binary, everywhere...)
 	w.finishUpgrade()
 
 	w.statusOnce(usEast, "The state of acme and default is kept only in each actor's home")
 	w.newBerth("namespace", "set", "default", "--standby", "on")
 	w.oldBerth("namespace", "set", "default", "--limit", "actors=100000") // which must not undo a setting that it does not know
 	w.statusOnce(usEast, "The state of acme is kept only")
-	copied := func() {
-		written := time.Now()
-		w.until("us-west is copied", func() bool {
-			since := time.Since(written).Seconds()
-			return slices.ContainsFunc(w.status(usWest).Datacenters, func(d status.Datacenter) bool {
-				return d.Name == usWest && d.Standby != nil && d.Standby.SeededPercent == nil && d.Standby.LagSeconds < since
-			})
-		})
-	}
-	copied()
+	w.awaitCopied(usWest)
 	checkStored(usWest) // and so the alarms have rung
 	for _, s := range w.kinds {
 		s.call("after", "note", `"later;"`, "")
@@ -286,13 +275,67 @@ func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
 			t.Errorf("a replicated call to an old %s host got %d %s", s.kind, a.Status, a.Body)
 		}
 	}
-	copied()
+	w.awaitCopied(usWest)
 
 	w.lose(usWest)
 	checkStored(usEast)
 	for _, s := range w.kinds {
 		if state := w.in(usEast, s).call("after", "get", "", "").Body; !strings.Contains(state, `"log":"later;`) {
 			t.Errorf("%s has lost writes that were copied: %s", s.kind, state)
+		}
+	}
+}
+
+// awaitCopied waits until all that a datacenter has answered so far is in its standby.
+func (w *oldWorld) awaitCopied(dc string) {
+	written := time.Now()
+	w.until(dc+" is copied", func() bool {
+		since := time.Since(written).Seconds()
+		return slices.ContainsFunc(w.status(dc).Datacenters, func(d status.Datacenter) bool {
+			return d.Name == dc && d.Standby != nil && d.Standby.SeededPercent == nil && d.Standby.LagSeconds < since
+		})
+	})
+}
+
+// rollSingleNodes is for datacenters of one node, each of which stops meanwhile. So they take turns.
+func (w *oldWorld) rollSingleNodes(binary string, dcs ...string) {
+	for _, dc := range dcs {
+		w.roll(binary, w.processes("node", dc)...)
+	}
+}
+
+// Until the upgrade is finished, the old release must be able to go on from whatever new nodes have done, rare things included.
+// What it then does to the same actors must reach a standby later.
+func TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter(t *testing.T) {
+	w := startOld(t, releases.Last(), 1)
+	w.rollSingleNodes(binary, everywhere...)
+	w.startHosts(w.oldProbes(), usEast, usWest, euWest)
+	w.awaitHosts(usEast, usWest, euWest)
+	w.newBerth("namespace", "create", "fresh")
+	w.newBerth("namespace", "revoke", "fresh", "mallory")
+	checkStored := w.store()
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.newBerth("backup", backup, "--dc", usWest)
+	w.oldBerth("backup", "verify", backup)
+	w.lose(usWest)
+	w.newBerth("restore", backup, "--dc", usEast)
+	w.newBerth("restore", "release", usWest, "--afresh", "--dc", usEast)
+
+	left := []string{usEast, euWest, euCentral, apNortheast}
+	w.rollSingleNodes(w.old.Berth, left...)
+	checkStored(usEast)
+	for _, s := range w.kinds {
+		w.in(usEast, s).call("state", "note", `"went back;"`, "")
+	}
+
+	w.rollSingleNodes(binary, left...)
+	w.finishUpgrade()
+	w.newBerth("namespace", "set", "default", "--standby", "on")
+	w.awaitCopied(usEast)
+	w.lose(usEast)
+	for _, s := range w.kinds {
+		if state := w.in(euWest, s).call("state", "get", "", "").Body; !strings.Contains(state, "went back;") {
+			t.Errorf("%s has lost what it wrote under the old release: %s", s.kind, state)
 		}
 	}
 }
@@ -317,9 +360,7 @@ func TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade(t *testing.T) 
 	counters := w.counters(apNortheast)
 	w.must(w.Cut(w.ctx, []string{apNortheast}, nil, false))
 	w.declareLostOnceSilent(apNortheast)
-	for _, dc := range everywhere[:4] {
-		w.roll(binary, w.processes("node", dc)...)
-	}
+	w.rollSingleNodes(binary, everywhere[:4]...)
 	w.finishUpgrade()
 	counters.add(apNortheast) // it has yet to hear
 
