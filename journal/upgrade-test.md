@@ -36,3 +36,8 @@ The first test takes about 150 s and 88,000 writes, on four cores of a machine w
 
 - To notice the cut, the test first created an actor with its home behind it, and waited for a refusal. None comes: a majority can make any datacenter a home.
 - Pruning the old SDK's development dependencies from the cache also removed `@opentelemetry/api`, which is both one of those and a peer.
+- The roll first used this release's binary with the race detector, as all of `e2e` does. On four busy cores a new node was then paused for 161 ms of each second, far more than its two old neighbours, so it declared itself slow and never became ready.
+  That is Berth working as designed, on a difference that no user has. The roll now builds both releases alike, with the same load and limits. The other tests have no datacenter of mixed nodes, and keep the detector.
+- The test of the standby expected a `replicated` call to an old host to succeed. It is refused on purpose, since that host cannot pass the request on to its handler's own calls.
+
+With the forwarding of `Renew` taken out, the wrongly declared datacenter was still serving 90 s after the heal, so that test does see the fault.

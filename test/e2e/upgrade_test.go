@@ -27,6 +27,10 @@ import (
 
 func TestAnUpgradeFailsNoCall(t *testing.T) {
 	w := startOld(t, releases.Last(), 3)
+	// Neighbours must be built alike. Under the race detector a new node is so much slower than the old ones that, on a busy
+	// machine, it rightly declares itself slow and stays unready. The other tests here mix no datacenter, and keep the detector.
+	binary := filepath.Join(t.TempDir(), "berth")
+	run(t, ".", "go", "build", "-o", binary, "../../cmd/berth")
 	homes := []string{usEast, usWest, euWest}
 	w.startHosts(w.oldProbes(), usEast, usWest, euWest, apNortheast)
 	w.awaitHosts(homes...)
@@ -99,7 +103,7 @@ func TestAnUpgradeFailsNoCall(t *testing.T) {
 	})
 	step("the upgrade is finished", w.finishUpgrade)
 
-	step("the old binary is refused", func() { w.refusesOldBinary(turn(0)[2]) })
+	step("the old binary is refused", func() { w.refusesOldBinary(binary, turn(0)[2]) })
 	step("the hosts are upgraded", func() {
 		defer w.holdSockets(turn(0)[0])()
 		old := w.hosts[usWest]
@@ -197,7 +201,7 @@ func (w *oldWorld) expectFormat(want int, nodes ...dev.Process) {
 }
 
 // refusesOldBinary starts a node of an upgraded cluster with the old binary, on its own disk and then on an empty one.
-func (w *oldWorld) refusesOldBinary(node dev.Process) {
+func (w *oldWorld) refusesOldBinary(binary string, node dev.Process) {
 	w.expectFormat(6, w.processes("node", "")...)
 	w.each(w.Control.Stop, node)
 	out, err := exec.CommandContext(w.ctx, w.old.Berth, "node", "--config", filepath.Join(node.Data, "../node.json")).CombinedOutput()
