@@ -94,7 +94,7 @@ func TestAnUpgradeFailsNoCall(t *testing.T) {
 	w.statusOnce(usEast, "The nodes run different releases: "+w.old.Number+" on 1 and "+release.Number)
 	w.refusesAsNotUpgraded("upgrade finish", last.Name)
 	step("finish waits for a node that is down", func() {
-		w.each(w.Control.Stop, last)
+		w.each(w.Stop, last)
 		if code, _, notes := w.try("upgrade finish"); code != 5 || !strings.Contains(notes, "do not answer: "+last.Name) {
 			t.Fatalf("with a node down, finish exited with %d: %s", code, notes)
 		}
@@ -145,7 +145,7 @@ func (w *oldWorld) holdSockets(through dev.Process) (check func()) {
 	var hearing errgroup.Group
 	for _, v := range sockets {
 		hearing.Go(func() error {
-			defer v.conn.CloseNow()
+			defer func() { _ = v.conn.CloseNow() }()
 			if _, heard, err := v.conn.Read(w.ctx); string(heard) != "ada: still here" {
 				return fmt.Errorf("a socket to a %s actor heard %q: %w", v.kind, heard, err)
 			}
@@ -203,7 +203,7 @@ func (w *oldWorld) expectFormat(want int, nodes ...dev.Process) {
 // refusesOldBinary starts a node of an upgraded cluster with the old binary, on its own disk and then on an empty one.
 func (w *oldWorld) refusesOldBinary(binary string, node dev.Process) {
 	w.expectFormat(6, w.processes("node", "")...)
-	w.each(w.Control.Stop, node)
+	w.each(w.Stop, node)
 	out, err := exec.CommandContext(w.ctx, w.old.Berth, "node", "--config", filepath.Join(node.Data, "../node.json")).CombinedOutput()
 	if err == nil || !strings.Contains(string(out), "has format 6, and this version of Berth reads up to 5") {
 		w.Fatalf("on an upgraded folder, the old binary ended with %v: %s", err, out)
@@ -243,8 +243,12 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 
 			w.up()
 			w.expectFormat(5, w.processes("node", "")...)
-			probes := buildProbes(t)
-			w.startHosts(probes, usEast, usWest)
+			// This release has written each node.json anew, as it does for an added node. The old one gets past that to the folder.
+			config := filepath.Join(w.processes("node", "")[0].Data, "../node.json")
+			if out, _ := exec.Command(w.old.Berth, "node", "--config", config, "--create").CombinedOutput(); !bytes.Contains(out, []byte("already holds a store")) {
+				t.Errorf("the release cannot read a configuration that was written for its cluster: %s", out)
+			}
+			w.startHosts(buildProbes(t), usEast, usWest)
 			w.awaitHosts(usEast, usWest)
 			checkStored(usWest)
 			w.finishUpgrade()
