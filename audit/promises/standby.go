@@ -199,9 +199,9 @@ func (r *run) datacenters(from string) []datacenterStatus {
 }
 
 // awaitNoLag returns the moment that the status shows every datacenter, but those that are gone, as copied. An operator may rely on that at once.
-func (r *run) awaitNoLag(from string, gone ...string) {
+func (r *run) awaitNoLag(limit T, from string, gone ...string) {
 	start, behind := now(), ""
-	if !within(catchUpTime, func() bool {
+	if !within(limit, func() bool {
 		all := r.datacenters(from)
 		i := slices.IndexFunc(all, func(dc datacenterStatus) bool {
 			return !slices.Contains(gone, dc.Name) && (dc.Standby == nil || dc.Standby.Lag >= copyLag.Seconds() || dc.Standby.Seeded != nil)
@@ -212,20 +212,20 @@ func (r *run) awaitNoLag(from string, gone ...string) {
 		}
 		return all != nil && i < 0
 	}) {
-		r.saw("Y13", "after %v the status still shows %s", catchUpTime, behind)
+		r.saw("Y13", "after %v the status still shows %s", limit, behind)
 	}
 	fmt.Println("all of the lag was gone after", (now() - start).Round(ms))
 }
 
 // declareCopied declares a datacenter lost, and records how far the status said that its state was copied.
 func (r *run) declareCopied(l *Loss, left []string) {
-	within(10*sec, func() bool {
+	within(max(l.At+5*sec-now(), sec), func() bool {
 		all := r.datacenters(left[0])
 		i := slices.IndexFunc(all, func(dc datacenterStatus) bool { return dc.Name == l.DC && dc.State == "unreachable" })
 		if i >= 0 && !all[i].CopiedUntil.IsZero() {
 			l.Shown = now() - time.Since(all[i].CopiedUntil)
 		}
-		return i >= 0
+		return l.Shown != 0
 	})
 	r.declare([]string{l.DC}, left)
 }
@@ -328,7 +328,7 @@ func catchUp(r *run, d T) {
 		r.phase(Phase{Name: "healed"}, r.between(300*ms, 2500*ms), uncut)
 	case strings.HasPrefix(how, "once"):
 		r.phase(Phase{Name: "healed", Owed: "C6", Grace: 11 * sec}, 0, uncut)
-		r.awaitNoLag(left[0])
+		r.awaitNoLag(catchUpTime, left[0])
 		from = never
 	case strings.HasPrefix(how, "while"):
 		r.lastWords(dc, except(dc, off[0]))
@@ -370,7 +370,7 @@ func seeding(r *run, _ T) {
 		}
 	})
 	if strings.HasPrefix(how, "after") {
-		r.awaitNoLag(left[0])
+		r.awaitNoLag(catchUpTime, left[0])
 		l := r.demolish(dc, never)
 		r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 		r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
@@ -390,7 +390,7 @@ func seeding(r *run, _ T) {
 	r.replaceAll(dc)
 }
 
-// lostAgain destroys a second datacenter once the first's loss has had time to be repaired: the first's standby, or the one whose standby it was.
+// lostAgain destroys a second datacenter as soon as the status shows that the first's loss is repaired: the first's standby, or the one whose standby it was.
 func lostAgain(r *run, _ T) {
 	how := r.variant("the first's standby", "the one that the first was the standby of", "the first's standby, after the first was replaced", "the first's replacement")
 	r.order0 = r.shuffled()
@@ -410,16 +410,16 @@ func lostAgain(r *run, _ T) {
 		r.replace(gone)
 		gone = nil
 	}
-	r.recovered(l, first, left[0])
 	if strings.HasSuffix(how, "replacement") {
 		second = first
 	}
 	r.phase(Phase{Name: "new copies are made", Owed: "R12", Grace: 6 * sec, Off: []string{first}}, 0, nil)
-	r.awaitNoLag(left[0], gone...)
+	r.awaitNoLag(receiptWait+catchUpTime, left[0], gone...)
 	r.lastWords(second, left)
 	l = r.demolish(second, never)
 	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	by := r.recovered(l, second, left[1])
+	r.recovered(l, first, left[0])
 	for _, k := range kept {
 		r.reclaim(k, "Y4", left[0], by)
 	}
@@ -451,7 +451,7 @@ func takenBack(r *run, d T) {
 	if strings.HasPrefix(how, "the standby") {
 		damage(r.nearest(dc), never)
 		within(d, func() bool { return r.allReady(r.nearest(dc)) })
-		r.awaitNoLag(dc)
+		r.awaitNoLag(catchUpTime, dc)
 	}
 	r.lastWords(dc, o[1:])
 	if damage(dc, never); strings.HasSuffix(how, "recovers") {

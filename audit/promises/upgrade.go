@@ -135,7 +135,7 @@ func upgrade(r *run, d T) {
 		r.replicate()
 	}
 	r.refusesOldNode(o[1])
-	r.awaitNoLag(left[0])
+	r.awaitNoLag(catchUpTime, left[0])
 	r.lastWords(dc, left)
 	l := r.demolish(dc, never)
 	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
