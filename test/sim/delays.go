@@ -24,7 +24,10 @@ func (w *world) awaitsRecovery(key string) *wire.Binding {
 		return nil
 	}
 	home := w.datacenters[b.Home]
-	mayBeOn := slices.ContainsFunc(home.nodes, func(n *node) bool { return w.standbySetting.at(n.addr, w.now).Of(namespace).On })
+	mayBeOn := slices.ContainsFunc(home.nodes, func(n *node) bool {
+		setting := n.standbySettings().Of(namespace)
+		return setting.On || !setting.Known
+	})
 	if !mayBeOn || !home.groups[wire.ShardOf(key, w.plan.shards)].data.unrecovered(b) {
 		return nil
 	}

@@ -130,7 +130,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 			Aside:             func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },
 			Secret:            []byte(lead.Number(uint64(now))),
 			Elsewhere:         noQuotas,
-			Standby:           func() *wire.StandbySettings { return n.w.standbySetting.at(n.addr, n.w.now) },
+			Standby:           n.standbySettings,
 			StandbyQueueBytes: n.w.plan.standby.queueBytes, StandbyTimeout: n.w.plan.standby.timeout,
 			CacheBytes:     cacheBytes(l.shard),
 			CopyCacheBytes: cacheBytes(l.shard),

@@ -25,6 +25,7 @@ type node struct {
 	totals    health.Totals
 	tickedAt  time.Duration
 	pressure  memory.Pressure
+	learnsAt  time.Duration // see standbySettings
 
 	store *nodeStore // nil unless the seed has storeSeeds
 }
@@ -38,6 +39,9 @@ func (w *world) startNode(dc *datacenter, index int) {
 	addr := wire.NodeAddr(dc.index, index)
 	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil}
 	n.receive, n.hangUp, n.restart = n.serve, n.closeLinks, func() { w.startNode(dc, index) }
+	if w.plan.standby.used && old != nil {
+		n.learnsAt = w.now + w.spread(8*time.Second)
+	}
 	n.mesh, n.tickedAt = mesh.New(w.cluster, n.addr, n.clock()), n.clock()
 	for shard := range wire.Shard(w.cluster.Shards) {
 		n.leaders = append(n.leaders, newLeader(n, shard))
@@ -45,7 +49,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 			Cluster: w.cluster, Self: n.addr, Shard: shard,
 			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.noteEvent,
 			RunWait:   n.runWait,
-			Standby:   func() *wire.StandbySettings { return w.standbySetting.at(n.addr, w.now) },
+			Standby:   n.standbySettings,
 			Connected: func(host wire.Addr) bool { return n.connected(w.hosts[host].process) },
 		}))
 	}

@@ -85,3 +85,11 @@ func (w *world) standbyNow() wire.StandbySetting {
 }
 
 func (w *world) standbyOn() bool { return w.standbyNow().On }
+
+// standbySettings returns what a node knows of the setting. One that has restarted knows nothing until it has heard from shard 0.
+func (n *node) standbySettings() *wire.StandbySettings {
+	if n.w.now < n.learnsAt {
+		return nil
+	}
+	return n.w.standbySetting.at(n.addr, n.w.now)
+}

@@ -1,0 +1,30 @@
+# The standby in the simulator
+<!-- topic: The standby copy -->
+
+## The problem
+
+The design's model followed one actor, and took consensus, a move and the reading of a state as single steps. Most faults were expected where the design meets the real code. A wrong copy is also silent: nobody reads it until a datacenter is lost, and then nothing is left to compare it with.
+So a check of what callers see would find a wrong copy only in a run that also happened to recover from it.
+
+## What is checked
+
+Seeds with one more bit turn the standby on, and go with every other feature. One in six turns it on and off while nodes hear of that late, a restarted node does not know the setting for a while, and a third have up to fifteen keys.
+
+- **After every commit** the simulator notes each state that a home has, under its revision, and fails if one revision ever names two states. Every copy on every disk must equal the state that its revision names, and no entry may lie under a number that no record names (`test/sim/copies.go`).
+  That found a former home which kept an [empty copy that outranked real ones](bugs/blank-state-took-an-earlier-number.md), in runs that never recovered from it.
+- **Once faults stop,** and before any call could prompt it, each standby must catch up, its watermark must move, and every spare copy must be released. A check that came after the final calls would miss an actor that the scan had skipped, since a call's Save repairs it.
+
+## What the older checks had to learn
+
+With copying on, 94 of the first 900 seeds failed, and none for a wrong copy. Each was an older check that did not know what a recovery may do. These apply only to seeds that have the standby.
+
+| The check said | Why that no longer holds | What is required now |
+|---|---|---|
+| A quorum, or a datacenter that is cut off, serves its actors | An actor whose home has lost state waits for every datacenter that may have a newer copy. | It serves unless the disks show that it awaits recovery, and needs a datacenter that is still cut off. |
+| Progress within 25 s | A copy is not used until 30 s after its last Save. | The 25 s run from when the holder's disk shows that wait to be over. |
+| No call fails in a cut while a majority and the home are in reach | Both of those. | Such a failure counts as excused only if the home's disk showed the actor awaiting recovery during the call. |
+| A hook is given the time of a backup or of a loss | It may be the time of a copy. | That time must be earlier than every answered write that the copy lacks. |
+| Only an operator's release accepts older state, and only state that is marked as older is erased | A declaration accepts a copy, and a recovery replaces what old disks had. | The recovery must take the newest state that any datacenter has. |
+
+The easy way was to excuse any error whose text speaks of a recovery. Then a recovery that never ended would have passed. `test/sim/delays.go` finds both delays from the disks.
+The first row is a real cost. Without a standby such an actor would have gone on at once with older state, or none.
