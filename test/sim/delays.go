@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -49,23 +48,28 @@ func (w *world) recoveryIsCutOff(k *key) bool {
 }
 
 // waitsForReceipts reports whether some actor must be recovered from a copy that has changed in the last 30 s.
+// That wait goes on if the copy is erased meanwhile, as when the standby is turned off and on again.
 func (w *world) waitsForReceipts() bool {
 	if !w.plan.standby.used {
 		return false
 	}
-	return slices.ContainsFunc(slices.Collect(maps.Keys(w.latest)), func(key string) bool {
-		b := w.awaitsRecovery(key)
+	waits := false
+	for key := range w.latest {
+		b, shard := w.awaitsRecovery(key), wire.ShardOf(key, w.plan.shards)
 		if b == nil {
-			return false
+			continue
 		}
-		shard := wire.ShardOf(key, w.plan.shards)
 		own := w.datacenters[b.Home].groups[shard].data.revision(b)
-		return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+		for _, dc := range w.datacenters {
 			data := dc.groups[shard].data
-			r := data.copyRecord(key)
-			return r.HasState() && r.Revision.Compare(own) > 0 && data.age() < time.Duration(r.ChangedAt)*time.Millisecond+receiptLife
-		})
-	})
+			if r := data.copyRecord(key); r.HasState() && r.Revision.Compare(own) > 0 {
+				left := time.Duration(r.ChangedAt)*time.Millisecond + receiptLife - data.age()
+				w.receiptsExpire[b.Id] = max(w.receiptsExpire[b.Id], w.now+left)
+			}
+		}
+		waits = waits || w.now < w.receiptsExpire[b.Id]
+	}
+	return waits
 }
 
 func (d *disk) age() time.Duration {
@@ -78,6 +82,7 @@ func (d *disk) age() time.Duration {
 // watchRecoveries notes when each key's actor last awaited its recovery.
 func (w *world) watchRecoveries() {
 	w.every(raftTick, func() {
+		w.waitsForReceipts()
 		for _, k := range w.keys {
 			if w.awaitsRecovery(k.name) != nil {
 				k.recoveringAt = w.now

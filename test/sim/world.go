@@ -44,6 +44,7 @@ type world struct {
 	admin    admin
 
 	standbySetting standbySetting
+	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	replicated     replicated
 	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds
 
@@ -97,6 +98,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		hosts: map[wire.Addr]*host{}, decided: map[version]*wire.Binding{}, notes: map[string]int{},
 		saved: map[uint32]bool{}, outcomeQueries: map[string]bool{}, quarantines: map[string]quarantine{},
 		latest: map[string]*wire.Binding{}, declined: map[uint32]bool{}, revisions: map[revised]contents{},
+		receiptsExpire: map[string]time.Duration{},
 	}
 	w.plan, w.alarms.on = w.drawPlan(), seed&alarmSeeds != 0
 	if seed&longSeeds != 0 {
