@@ -4,6 +4,9 @@
 // standby, a former one, or an actor's former home. A home that must recover an actor asks all of them and takes the highest
 // revision, so nobody has to agree on who the standby is. Safety rests on each actor's revision, not on the order of frames.
 //
+// A Sender guarantees that a revision leaves only once it has committed, that a watermark passes no write which the standby has
+// yet to acknowledge, and that its memory is bounded however long that takes. sender.go lists its files.
+//
 // A Holder guarantees that:
 //
 //   - a copy is exactly the state that its revision names, less the entries that are never copied;
