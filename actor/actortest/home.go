@@ -33,6 +33,8 @@ func (h *Host) receive(body wire.Message) {
 	case *wire.Recall:
 		entry := &wire.Entry{Key: m.EntryKey, Value: h.actor(m.Key).entries[string(m.EntryKey)]}
 		h.tell(&wire.Recalled{Id: m.Id, Generation: m.Generation, Entry: entry})
+	case *wire.AwaitCopy:
+		h.tell(&wire.CopyConfirmed{Id: m.Id, Generation: m.Generation, LastSave: m.LastSave})
 	case *wire.Stopped:
 		if a := h.actor(m.Key); a.awake && a.generation == m.Generation {
 			a.evict()

@@ -13,7 +13,16 @@ type state struct {
 
 // Kind returns default/counter. Its method add saves the count plus one, and get reads it.
 // Both ignore the request's body, and answer {"count": N}.
-func Kind() actor.Kind {
+func Kind() actor.Kind { return spec() }
+
+// Replicated returns default/replicated-counter. It is the same, but gives no answer before its count is in a second datacenter.
+func Replicated() actor.Kind {
+	s := spec()
+	s.Name, s.Durability = "replicated-counter", actor.Replicated
+	return s
+}
+
+func spec() actor.Spec[state] {
 	return actor.Spec[state]{
 		Name:        "counter",
 		Methods:     actor.Methods[state]{"add": add, "get": get},

@@ -17,8 +17,6 @@ const (
 	heldShare = 4
 	// A gateway abroad has the same deadline, and would report a timeout if the reason did not reach it before then.
 	reasonTrip = 300 * time.Millisecond
-	// The name of a Save is far shorter. A host may send anything, and the name goes on to the leader.
-	maxSaveName = 64
 )
 
 // heldReply is a host's reply that waits for the second datacenter.
@@ -49,8 +47,7 @@ func (g *Gateway) needStandbyOn(key string) *wire.Error {
 	if setting := settings.Of(namespace); !setting.Known || setting.On {
 		return nil
 	}
-	return wire.Errorf(wire.CodeNotReplicated,
-		"the namespace's state is not copied to a second datacenter: run `berth namespace set %s --standby on`", namespace)
+	return wire.StandbyIsOff(namespace)
 }
 
 // needStandby returns an error if no copy can be made soon of an actor that is homed here.
@@ -64,9 +61,7 @@ func (g *Gateway) needStandby(key string) *wire.Error {
 			return nil
 		}
 	}
-	err := notReplicated("the actor's home, " + g.name(g.Self.DC()) + ", can reach no other datacenter")
-	err.CutOff = true
-	return err
+	return wire.NoStandbyInReach(g.name(g.Self.DC()))
 }
 
 // mayReplicate fails a replicated call that could not be answered, while it can still be told that it did not run.
@@ -98,7 +93,7 @@ func (g *Gateway) hold(r *request, m *wire.Reply) {
 	// Whatever goes wrong from here on, the call may have been saved, and a repeat must go to the same actor.
 	r.mayHaveActed()
 	switch {
-	case len(m.LastSave) == 0 || len(m.LastSave) > maxSaveName:
+	case len(m.LastSave) == 0:
 		// Such a host has not passed the request on to the handler's own calls either.
 		g.fail(r, notReplicated("the actor's host has an SDK that is too old for replicated calls"))
 		return

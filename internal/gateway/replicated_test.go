@@ -99,8 +99,8 @@ func TestAReplicatedCallIsNeverDowngraded(t *testing.T) {
 		s.hostAnswersReplicated(&wire.Reply{Replicated: true})
 		s.callerGets(inDoubt)
 	})
-	t.Run("a host cannot make an ordinary call look replicated", func(t *testing.T) {
-		s := newStandbyStage(t)
+	t.Run("a replicated kind's word does not outlast the standby", func(t *testing.T) {
+		s := newStage(t)
 		s.submit(call())
 		s.leaderAnswers(runs(x, host1, 1))
 		s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: takeSent[*wire.Request](s, host1).Seq, Replicated: true}})
@@ -144,6 +144,9 @@ func TestHeldRepliesKeepNoOrdinaryCallWaiting(t *testing.T) {
 	s.callerGets(outcome{code: wire.CodeOverloaded})
 	if holding < 2*minPlaces || holding > maxPending/2 {
 		t.Errorf("it holds %d replies", holding)
+	}
+	if len(s.g.lines) > 0 || s.g.load > 0 {
+		t.Errorf("they keep places in %d lines, and a load of %d", len(s.g.lines), s.g.load)
 	}
 	s.submit(call())
 	s.hostReplies(host1, nil)

@@ -26,3 +26,10 @@ func (a *ask) awaitCopy(r directory.Result) {
 		l.t.SendNow(a.from, answer)
 	})
 }
+
+// homesStandby is the sender as replicated kinds see it.
+type homesStandby struct{ *standby.Sender }
+
+func (s homesStandby) Await(b *wire.Binding, done func(copied bool)) {
+	s.Sender.Await(b, func(_ standby.Copied, copied bool) { done(copied) })
+}

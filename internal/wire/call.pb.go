@@ -508,7 +508,7 @@ type Reply struct {
 	// The call succeeded with no receipt or fence, so another attempt at it could still write.
 	// Such a reply does not count once its attempt has been repeated.
 	Unsaved bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
-	// The state that this shows is in two datacenters. Only the gateway that has waited for that sets it, and never a host.
+	// The state that this shows is in two datacenters. It is set by the gateway that has waited for that, or by the host of a replicated kind.
 	Replicated bool `protobuf:"varint,17,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	// Host to gateway, for a call with `replicated`: the home's name for the last Save of the state that this shows.
 	LastSave      []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`

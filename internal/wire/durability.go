@@ -24,3 +24,13 @@ func (m *Reply) NeedReplicated() {
 
 // UnconfirmedCopy is the detail of that error.
 const UnconfirmedCopy = "the call succeeded, but no node confirmed that its state is in a second datacenter"
+
+// StandbyIsOff is the error of what must be replicated, in a namespace that is not copied.
+func StandbyIsOff(namespace string) *Error {
+	return Errorf(CodeNotReplicated, "the namespace's state is not copied to a second datacenter: run `berth namespace set %s --standby on`", namespace)
+}
+
+// NoStandbyInReach is the error of what must be replicated, in a home that is cut off.
+func NoStandbyInReach(home string) *Error {
+	return &Error{Code: CodeNotReplicated, Detail: "the actor's home, " + home + ", can reach no other datacenter", CutOff: true}
+}

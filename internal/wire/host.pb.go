@@ -1384,6 +1384,138 @@ func (x *Recalled) GetEntry() *Entry {
 	return nil
 }
 
+// AwaitCopy asks the leader to say when a state that the host has just loaded or saved is in a second datacenter.
+// If that cannot be, the leader ends the generation. A node of protocol 7 never answers.
+type AwaitCopy struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As it came in the State or the Saved.
+	LastSave      []byte `protobuf:"bytes,4,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitCopy) Reset() {
+	*x = AwaitCopy{}
+	mi := &file_berth_v1_host_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitCopy) ProtoMessage() {}
+
+func (x *AwaitCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitCopy.ProtoReflect.Descriptor instead.
+func (*AwaitCopy) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AwaitCopy) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *AwaitCopy) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AwaitCopy) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *AwaitCopy) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
+}
+
+// CopyConfirmed answers an AwaitCopy. It is true whichever leader sends it.
+type CopyConfirmed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	LastSave      []byte                 `protobuf:"bytes,3,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyConfirmed) Reset() {
+	*x = CopyConfirmed{}
+	mi := &file_berth_v1_host_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyConfirmed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyConfirmed) ProtoMessage() {}
+
+func (x *CopyConfirmed) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyConfirmed.ProtoReflect.Descriptor instead.
+func (*CopyConfirmed) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CopyConfirmed) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CopyConfirmed) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CopyConfirmed) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
+}
+
 // Witness comes empty from a shard that may have lost data, whatever its term. The host sends it back with
 // the highest beat that it has had from the shard, which shows whether the writes up to that beat survived.
 //
@@ -1407,7 +1539,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1551,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1564,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -1496,7 +1628,7 @@ type Stopped struct {
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1640,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1653,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stopped) GetKey() string {
@@ -1709,7 +1841,20 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"\xa5\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"j\n" +
+	"\tAwaitCopy\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tlast_save\x18\x04 \x01(\fR\blastSave\"\\\n" +
+	"\rCopyConfirmed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tlast_save\x18\x03 \x01(\fR\blastSave\"\xa5\x01\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12\x12\n" +
@@ -1740,25 +1885,27 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_berth_v1_host_proto_goTypes = []any{
-	(Order_Kind)(0),   // 0: berth.v1.Order.Kind
-	(*Heartbeat)(nil), // 1: berth.v1.Heartbeat
-	(*Lease)(nil),     // 2: berth.v1.Lease
-	(*Quota)(nil),     // 3: berth.v1.Quota
-	(*DiskLimit)(nil), // 4: berth.v1.DiskLimit
-	(*Order)(nil),     // 5: berth.v1.Order
-	(*Load)(nil),      // 6: berth.v1.Load
-	(*State)(nil),     // 7: berth.v1.State
-	(*Trial)(nil),     // 8: berth.v1.Trial
-	(*Entry)(nil),     // 9: berth.v1.Entry
-	(*Save)(nil),      // 10: berth.v1.Save
-	(*Saved)(nil),     // 11: berth.v1.Saved
-	(*Recall)(nil),    // 12: berth.v1.Recall
-	(*Recalled)(nil),  // 13: berth.v1.Recalled
-	(*Witness)(nil),   // 14: berth.v1.Witness
-	(*Stopped)(nil),   // 15: berth.v1.Stopped
-	(*Outbox)(nil),    // 16: berth.v1.Outbox
+	(Order_Kind)(0),       // 0: berth.v1.Order.Kind
+	(*Heartbeat)(nil),     // 1: berth.v1.Heartbeat
+	(*Lease)(nil),         // 2: berth.v1.Lease
+	(*Quota)(nil),         // 3: berth.v1.Quota
+	(*DiskLimit)(nil),     // 4: berth.v1.DiskLimit
+	(*Order)(nil),         // 5: berth.v1.Order
+	(*Load)(nil),          // 6: berth.v1.Load
+	(*State)(nil),         // 7: berth.v1.State
+	(*Trial)(nil),         // 8: berth.v1.Trial
+	(*Entry)(nil),         // 9: berth.v1.Entry
+	(*Save)(nil),          // 10: berth.v1.Save
+	(*Saved)(nil),         // 11: berth.v1.Saved
+	(*Recall)(nil),        // 12: berth.v1.Recall
+	(*Recalled)(nil),      // 13: berth.v1.Recalled
+	(*AwaitCopy)(nil),     // 14: berth.v1.AwaitCopy
+	(*CopyConfirmed)(nil), // 15: berth.v1.CopyConfirmed
+	(*Witness)(nil),       // 16: berth.v1.Witness
+	(*Stopped)(nil),       // 17: berth.v1.Stopped
+	(*Outbox)(nil),        // 18: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
 	3,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
@@ -1767,7 +1914,7 @@ var file_berth_v1_host_proto_depIdxs = []int32{
 	9,  // 3: berth.v1.State.entries:type_name -> berth.v1.Entry
 	3,  // 4: berth.v1.State.quota:type_name -> berth.v1.Quota
 	9,  // 5: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	16, // 6: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	18, // 6: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
 	3,  // 7: berth.v1.Saved.quota:type_name -> berth.v1.Quota
 	9,  // 8: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
 	9,  // [9:9] is the sub-list for method output_type
@@ -1789,7 +1936,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

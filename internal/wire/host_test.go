@@ -11,7 +11,7 @@ import (
 // It goes by the messages' descriptors, so that it also covers fields that are added later.
 func TestNoFieldOfAHostsFrameIsAsLongAsAFrame(t *testing.T) {
 	long := strings.Repeat("x", 3*MaxBody)
-	for _, empty := range []proto.Message{new(Heartbeat), new(Load), new(Save), new(Recall), new(Stopped), new(Trial), new(Reply), new(Part), new(Witness)} {
+	for _, empty := range []proto.Message{new(Heartbeat), new(Load), new(Save), new(Recall), new(Stopped), new(Trial), new(AwaitCopy), new(Reply), new(Part), new(Witness)} {
 		if err := CheckFromHost(empty.(Message)); err != nil {
 			t.Errorf("an empty %T gets {%v}", empty, err)
 		}

@@ -25,6 +25,9 @@ const MaxChain = 16
 // MethodDestroy is listed among a host's methods for each kind that has a hook for being destroyed. Nobody can call it.
 const MethodDestroy = "$destroy"
 
+// MethodReplicated is listed in the same way for each kind that lets out nothing before its state is in a second datacenter.
+const MethodReplicated = "$replicated"
+
 // IDLength is the length of every actor ID: 100 random bits in base 32.
 const IDLength = 20
 

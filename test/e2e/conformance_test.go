@@ -98,6 +98,7 @@ type story struct {
 	kind, dc            string
 	firstLanguage, next language
 	first               *probeHost
+	env                 []string // of every host
 }
 
 // probeHost is a host's process, and all that it has printed.
@@ -116,7 +117,7 @@ func (s *story) host(l language, dc string, env ...string) *probeHost {
 	s.Helper()
 	h := &probeHost{world: s.world, name: fmt.Sprintf("%s-%d", l.name, serial.Add(1))}
 	h.command = exec.Command(l.command[0], append(l.command[1:len(l.command):len(l.command)], s.kind)...)
-	h.command.Env = slices.Concat(os.Environ(), dev.HostEnvironment(s.cluster.Manifest(), dc, h.name), env)
+	h.command.Env = slices.Concat(os.Environ(), dev.HostEnvironment(s.cluster.Manifest(), dc, h.name), s.env, env)
 	h.command.Stdout, h.command.Stderr = h, h
 	var err error
 	h.input, err = h.command.StdinPipe()

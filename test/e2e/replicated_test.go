@@ -59,8 +59,8 @@ func countIn(body string) int {
 	return reply.Count
 }
 
-func replicatedOverHTTP(url, body string) replicatedOutcome {
-	a := fetch("POST", url, body, "Berth-Durability", "replicated", "Berth-Timeout-Ms", "2000")
+func replicatedOverHTTP(url, body, durability string) replicatedOutcome {
+	a := fetch("POST", url, body, "Berth-Durability", durability, "Berth-Timeout-Ms", "2000")
 	return replicatedOutcome{countIn(a.Body), a.Header.Get("Berth-Durability"), a.Code, a.Retryable, a.Executed == "maybe"}
 }
 
@@ -74,7 +74,12 @@ func TestReplicatedWritesOutliveTheirDatacenter(t *testing.T) {
 
 	ref := w.client(home).Actor("default", "counter", "go")
 	writers := []replicatedWriter{
-		{"counter", "http", w.untilRefused(func() replicatedOutcome { return replicatedOverHTTP(actors(home)+"counter/http/call/add", "") })},
+		{"counter", "http", w.untilRefused(func() replicatedOutcome {
+			return replicatedOverHTTP(actors(home)+"counter/http/call/add", "", "replicated")
+		})},
+		{"replicated-counter", "unasked", w.untilRefused(func() replicatedOutcome {
+			return replicatedOverHTTP(actors(home)+"replicated-counter/unasked/call/add", "", "local")
+		})},
 		{"counter", "go", w.untilRefused(func() replicatedOutcome {
 			ctx, cancel := context.WithTimeout(w.ctx, 2*time.Second)
 			defer cancel()
@@ -95,20 +100,24 @@ func TestReplicatedWritesOutliveTheirDatacenter(t *testing.T) {
 			return countIn(string(out)), nil
 		}})
 	}
-	// In these only an inner call writes, to an actor of another shard.
+	// In these only an inner call writes, to an actor of another shard. Either the outer call asks, or its kind does.
 	for _, l := range languages {
-		s := &story{world: w, kind: "replicated-" + l.name, dc: home}
-		inner := "inner"
-		for s.shardOf(inner) == s.shardOf("outer") {
-			inner = unique()
+		for asked, env := range map[string][]string{"replicated": nil, "local": {"PROBE_REPLICATED=1"}} {
+			s := &story{world: w, kind: l.name + "-asked-" + asked, dc: home, env: env}
+			inner := "inner"
+			for s.shardOf(inner) == s.shardOf("outer") {
+				inner = unique()
+			}
+			s.host(l, survivor)
+			s.serves(s.host(l, home), home, "outer", inner)
+			writers = append(writers, replicatedWriter{s.kind, inner, w.untilRefused(func() replicatedOutcome {
+				o := replicatedOverHTTP(s.url("outer")+"/call/relay", fmt.Sprintf(`{"keys": [%q]}`, inner), asked)
+				if o.code == wire.CodeActorError { // the handler returns its own call's error
+					return replicatedOverHTTP(s.url(inner)+"/call/add", "", asked)
+				}
+				return o
+			})})
 		}
-		s.host(l, survivor)
-		s.serves(s.host(l, home), home, "outer", inner)
-		writers = append(writers, replicatedWriter{s.kind, inner, w.untilRefused(func() replicatedOutcome {
-			o := replicatedOverHTTP(s.url("outer")+"/call/relay", fmt.Sprintf(`{"keys": [%q]}`, inner))
-			o.retryable = o.retryable || o.code == wire.CodeActorError // the handler returns its own call's error
-			return o
-		})})
 	}
 
 	if out := w.succeed("actor", "call", "counter", "cli", "add", "--dc", home, "--durability", "replicated", "--json"); !strings.Contains(out, `"replicated"`) {
@@ -152,7 +161,7 @@ func TestReplicatedWritesOutliveTheirDatacenter(t *testing.T) {
 	for i, writer := range writers {
 		var a answer
 		w.until(writer.key+" is recovered", func() bool { a = get(survivor, writer); return !a.Retryable })
-		if writer.kind != "counter" {
+		if !strings.HasSuffix(writer.kind, "counter") {
 			a.Count -= 1000 // which a probe's hook for lost state adds
 		}
 		if a.Status != http.StatusOK || a.Count < answered[i] || answered[i] == 0 {
@@ -181,4 +190,25 @@ func TestAReplicatedCallNeedsItsNamespacesStandby(t *testing.T) {
 	if a := w.do(http.StatusOK, usEast, "POST", "k/call/get", "", "Berth-Durability", "replicated"); a.Count != 1 || a.Header.Get("Berth-Durability") != "replicated" {
 		t.Errorf("with the standby on: %v %s", a.Header, a.Body)
 	}
+}
+
+// All that a host does for a kind works the same if the kind is replicated.
+func TestConformanceOfReplicatedKinds(t *testing.T) {
+	w, languages := startWith(t, dev.Options{NodesPerDC: 3, Standby: new(true)}), buildProbes(t)
+	var all sync.WaitGroup
+	for _, name := range []string{"kill", "drain", "move", "entries", "hooks", "streams", "relay", "alarms", "sockets"} {
+		for i, l := range languages {
+			all.Go(func() {
+				t.Run(name+"/"+l.name, func(t *testing.T) {
+					own := *w
+					own.T = t
+					s := &story{world: &own, kind: name + "-" + l.name, dc: usEast, firstLanguage: l, next: languages[1-i], env: []string{"PROBE_REPLICATED=1"}}
+					s.first = s.host(l, s.dc)
+					s.serves(s.first, s.dc, "k")
+					stories[name](s)
+				})
+			})
+		}
+	}
+	all.Wait()
 }

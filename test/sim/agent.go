@@ -116,7 +116,7 @@ func (h *host) runAgent(c *hosting.Call, shard *hosting.Shard) {
 	if _, done := c.Get(q.done(step)); done {
 		w.failf("took effect twice: %s runs step %d of quest %d, which it has saved", m.Id, step, q.number)
 	}
-	if q.replicated && !m.Replicated {
+	if (q.replicated || step > 0 && w.plan.standby.kindsWait) && !m.Replicated {
 		w.failf("not replicated: %s runs step %d of quest %d as a local call", m.Id, step, q.number)
 	}
 	if c.Streaming() {
@@ -212,6 +212,7 @@ func (h *host) inspectAgent(body wire.Message) bool {
 		m := r.call.Request
 		h.w.inspectRun(h, m.Key, m.Id, m.Generation)
 		h.w.inspectResult(h, m.Key, result{count: r.saw})
+		h.w.requireCountCopied("a part or a call", m.Key, m.Id, r.saw)
 	}
 	return r != nil
 }

@@ -52,7 +52,7 @@ func bit(b bool) byte {
 func (w *world) counterKind() *hosting.Kind {
 	return &hosting.Kind{
 		Name: namespace + "/" + actorName, Methods: []string{method, wire.SocketMethod},
-		SleepAfter: w.plan.sleepAfter, CallTimeout: w.plan.callTimeout, Restores: w.plan.restores,
+		SleepAfter: w.plan.sleepAfter, CallTimeout: w.plan.callTimeout, Restores: w.plan.restores, Replicated: w.plan.standby.kindsWait,
 	}
 }
 

@@ -226,6 +226,7 @@ func (v *visitor) inspectDelivery(number []byte) {
 	if !d.saved {
 		w.failf("delivered before it was saved: %s gets %+v", v.name, d)
 	}
+	w.requireDeedCopied(d, number)
 	var between []*deed
 	start := d.before
 	for ; start != nil && !v.reached(start); start = start.before {

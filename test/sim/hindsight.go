@@ -89,6 +89,7 @@ func (w *world) inspectInspection(from *node, m *wire.Inspected) {
 			shown = parseResult(e.Value).count
 		}
 	}
+	w.requireCountCopied("an inspection", w.keys[w.executions[parseResult(seen.Body).execution].Key].name, m.Id, shown)
 	if count := parseResult(seen.Body).count; shown < count || m.Generation < seen.Generation {
 		w.failf("old inspection: %s shows %s at generation %d with a count of %d, after a caller saw %d with %d",
 			from.name, m.Id, m.Generation, shown, seen.Generation, count)

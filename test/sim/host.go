@@ -216,6 +216,7 @@ func (h *host) released(reply *wire.Reply) {
 	key := w.keys[e.Key].name
 	w.inspectRun(h, key, reply.Id, reply.Generation)
 	w.inspectResult(h, key, result)
+	w.requireCountCopied("a result", key, reply.Id, result.count)
 	w.released(e, reply, w.now)
 }
 

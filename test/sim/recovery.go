@@ -61,7 +61,7 @@ func (w *world) require(start func(errands)) {
 // ask performs a plain operation, and tells whether it got an answer.
 func (w *world) ask(dc *datacenter, k *key, kind wire.Op, done func(reply *wire.Reply, answered bool)) {
 	op := w.newOperation(dc, k, kind)
-	op.Flags = check.Sweep
+	op.Flags |= check.Sweep
 	if kind == wire.Op_CALL {
 		op.Flags |= check.Write
 	}

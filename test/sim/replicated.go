@@ -158,7 +158,7 @@ func (w *world) inspectPromise(p *promise) {
 	losers := w.losers(p)
 	for _, g := range losers {
 		heard := func(dc *datacenter) bool { return dc == g.dc || g.data.seat(dc.index).GetUnsurveyed() == nil }
-		if !p.unwitnessed && len(holders) > 0 && !g.data.progress().Rejoining && !slices.ContainsFunc(holders, heard) {
+		if !p.unwitnessed && !w.plan.standby.kindsWait && len(holders) > 0 && !g.data.progress().Rejoining && !slices.ContainsFunc(holders, heard) {
 			w.note("sim: a shard rejoined without any holder of a replicated write")
 			p.unwitnessed = true
 		}
@@ -180,13 +180,15 @@ func (w *world) inspectPromise(p *promise) {
 // does not count, since a standby's last answer before its own loss may yet have that released.
 func (w *world) hasNoLag(p *promise, holders []*datacenter) bool {
 	key, home := p.op.key, w.datacenters[w.latest[p.op.key.name].Home]
-	progress := home.groups[key.shard].data.progress()
-	streams := progress.Streams
-	if len(streams) == 0 || !slices.Contains(holders, home) || home.groups[key.shard].suspect || progress.Rejoining || w.awaitsRecovery(key.name) != nil {
+	g := home.groups[key.shard]
+	progress := g.data.progress()
+	if len(progress.Streams) == 0 || !slices.Contains(holders, home) || g.suspect || progress.Rejoining || w.awaitsRecovery(key.name) != nil {
 		return false
 	}
-	standby := w.datacenters[streams[0].Standby]
-	return slices.Contains(holders, standby) && standby.groups[key.shard].data.copyRecord(key.name).GetStream() == streams[0].Number
+	stream := progress.Streams[0]
+	standby := w.datacenters[stream.Standby]
+	record := standby.groups[key.shard].data.copyRecord(key.name)
+	return slices.Contains(holders, standby) && record.GetStream() == stream.Number && record.GetRevision().GetArrival() == w.latest[key.name].Generation
 }
 
 // holds reports whether a datacenter has a promised state as its home or its holder, and whether it has set that aside.
@@ -195,8 +197,11 @@ func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
 		stored, _ := (&disk{c}).Get([]byte(string(wire.UserPrefix) + counterKey))
 		return r.includes(parseResult(stored), p.shown)
 	}
-	if b := g.data.binding(p.op.key.name); b.GetId() == p.id && b.Home == g.dc.index && g.data.revision(b) != nil {
-		current = has(g.data.contents(states.Of(b)))
+	// The target of a move has the state before it has heard that the move is decided.
+	for _, b := range []*wire.Binding{g.data.binding(p.op.key.name), g.w.latest[p.op.key.name]} {
+		if b.GetId() == p.id && b.Home == g.dc.index && g.data.revision(b) != nil {
+			current = current || has(g.data.contents(states.Of(b)))
+		}
 	}
 	record := g.data.copyRecord(p.op.key.name)
 	if record.GetId() != p.id {

@@ -19,7 +19,8 @@
 // again about calls that have succeeded (hindsight.go); one with conditionSeeds has calls that write only in some states;
 // one with longSeeds has time for many losses (plan.go);
 // one with afreshSeeds has releases that start actors afresh (afresh.go);
-// one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks, and has calls wait for that (replicated.go);
+// one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks, and has calls wait for that (replicated.go),
+// or with replicatedKindSeeds too has every kind wait (replicated_kinds.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim

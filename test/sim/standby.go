@@ -17,6 +17,8 @@ type standbyPlan struct {
 	used bool
 	// switched says that an operator turns the standby on and off during the run. Otherwise it is on from the start.
 	switched bool
+	// kindsWait says that every kind is replicated: see replicatedKindSeeds.
+	kindsWait bool
 	// A tiny queue makes a sender forget Saves and actors, and send even a counter in pages. A short timeout makes homes change
 	// their standbys. Each is 0 for the default.
 	queueBytes int

@@ -7,7 +7,9 @@ import (
 
 func TestStandby(t *testing.T) {
 	cover(t, seedsToRun(3), inTurn(standbySeeds, 0, 0, alarmSeeds, longSeeds, 0, spaceSeeds, agentSeeds, SocketSeeds, restoreSeeds),
-		append(notesInSource(t, "internal/shard/standby", "internal/shard/recovery"), required(t, aboutStandby)...))
+		append(notesInSource(t, "internal/shard/standby", "internal/shard/recovery"), required(t, func(note string) bool {
+			return aboutStandby(note) && !aboutReplicatedKinds(note)
+		})...))
 }
 
 // aboutStandby tells the notes of corePackages that TestStandby must reach.

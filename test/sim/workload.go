@@ -155,6 +155,9 @@ func (w *world) newOperation(dc *datacenter, k *key, kind wire.Op) *operation {
 	if kind == wire.Op_CALL {
 		op.intent.Method, op.intent.Body = method, order.AppendUint32(nil, uint32(op.Number))
 	}
+	if (kind == wire.Op_CALL || kind == wire.Op_RESCHEDULE) && w.plan.standby.kindsWait {
+		op.Flags |= check.WantsReplicated
+	}
 	w.ops = append(w.ops, op)
 	return op
 }

@@ -46,7 +46,7 @@ type world struct {
 	standbySetting standbySetting
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	replicated     replicated
-	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds
+	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds | replicatedKindSeeds
 
 	shortOfMemory   bool // the seed has memorySeeds
 	nodesShort      bool // the seed has nodeMemorySeeds
@@ -90,7 +90,7 @@ type datacenter struct {
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
 const features = alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
-	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds
+	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -138,6 +138,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&storeSeeds != 0 {
 		w.planStores()
+	}
+	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 {
+		w.planReplicatedKinds()
 	}
 	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)

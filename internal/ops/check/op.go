@@ -167,7 +167,8 @@ const (
 	Placed
 	// OutcomeQuery marks an attempt that asked whether a destroyed actor had saved the call.
 	OutcomeQuery
-	// WantsReplicated marks a call that asked to be answered only once its state was in two datacenters.
+	// WantsReplicated marks a call that asked to be answered only once its state was in two datacenters,
+	// or a call or reschedule of a kind that always waits for that.
 	WantsReplicated
 	// Replicated marks an answer which said that its state was.
 	Replicated

@@ -76,6 +76,8 @@ type work struct {
 	backlog backlog    // for the next Save
 	saving  *wire.Save // in flight
 
+	uncopied uncopied // see replicated.go
+
 	askedIn uint64        // the term in which its Load, Save or Stopped was last sent
 	askAt   time.Duration // when to send it again
 	repeats uint8         // how often it has been sent again to this leader
@@ -177,6 +179,8 @@ func (s *Shard) ask(a *actor) {
 		return
 	}
 	switch {
+	case w.uncopied != nil:
+		s.send(s.leader, &wire.AwaitCopy{Key: a.key, Id: a.id, Generation: a.generation, LastSave: w.uncopied.GetLastSave()})
 	case a.phase == loading && s.leased():
 		s.send(s.leader, &wire.Load{Session: s.session, Key: a.key, Id: a.id, Generation: a.generation, From: w.load.from, LastSave: a.lastSave})
 	case w.saving != nil:
@@ -204,8 +208,11 @@ func (s *Shard) stop(a *actor) {
 	if a.phase >= stopping {
 		return
 	}
-	a.phase = stopping
 	w := s.engage(a)
+	if a.phase == loading {
+		w.uncopied = nil
+	}
+	a.phase = stopping
 	s.turnAway(&w.recalling)
 	s.turnAway(&w.queued)
 	if w.farewell == nothingOwed && a.kind.Sleeps {

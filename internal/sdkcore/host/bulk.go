@@ -28,6 +28,7 @@ type question struct {
 
 func (a *actor) bulkyQuestion() question {
 	switch w := a.work; {
+	case w.uncopied != nil:
 	case a.phase == loading && len(w.load.from) > 0:
 		return question{bytes: wire.PageBytes}
 	case w.saving != nil && w.savingBytes >= minBulk:

@@ -98,7 +98,7 @@ func (s *Shard) sendParts(c *Call) {
 		o.opened, c.attempts, c.expires = true, append(c.attempts[:0], o.to), s.now+stream.MaxWait
 		s.streams[o.key()] = c
 		opening := s.answer(o.to, c.Request, nil, nil)
-		opening.Opened = true
+		opening.Opened, opening.Replicated = true, c.Kind().Replicated
 		s.send(o.to.node, opening)
 	}
 	for _, body := range o.unsent {

@@ -67,6 +67,16 @@ func (d *Directory) Hears(dc wire.DC) bool {
 	return p != nil && !d.lost(p) && !p.unsurveyed() && d.t.Now-max(p.heardAt, d.listeningSince) < silence
 }
 
+// Unsurveyed returns a datacenter that has yet to answer this shard's last rejoin, and has not been declared lost.
+func (d *Directory) Unsurveyed() (_ wire.DC, found bool) {
+	for _, p := range d.peers {
+		if p.unsurveyed() && !d.lost(p) {
+			return p.dc, true
+		}
+	}
+	return 0, false
+}
+
 // NeedMajority returns an error if this datacenter knows that it cannot reach a majority.
 func (d *Directory) NeedMajority() *wire.Error {
 	if !d.Serving() {

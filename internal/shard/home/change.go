@@ -148,6 +148,9 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if !h.changing.Admits(wire.NamespaceOf(c.Binding.Key), maxChanges) {
 		return wire.Errorf(wire.CodeOverloaded, "too many actors are being destroyed, moved or rescheduled")
 	}
+	if err := h.Replicated.mayChange(c); err != nil {
+		return err
+	}
 	if c.Op == wire.Op_RESCHEDULE {
 		return nil
 	}

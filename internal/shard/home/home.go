@@ -43,6 +43,9 @@ type Home struct {
 	// Recovery says which actors must get their state back from another datacenter before anything else.
 	Recovery *recovery.Recoverer
 
+	// Replicated holds back what shows the state of a replicated kind.
+	Replicated *ReplicatedKinds
+
 	// Keep is offered the state of an actor that has left, and reports whether it has taken it over. See standby.Holder.Keep.
 	Keep func(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool
 
@@ -148,7 +151,8 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 		remains: map[string]*remains{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
-	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.onceWitnessed)
+	h.Replicated = newReplicatedKinds(h)
+	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.Replicated.oncePublishable)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
 	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
@@ -182,6 +186,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onStopped(from, m)
 	case *wire.Trial:
 		h.onTrial(from, m)
+	case *wire.AwaitCopy:
+		h.Replicated.onAwaitCopy(from, m)
 	case *wire.Follow:
 		h.outboxes.Receive(from, m)
 	case *wire.Copy:
@@ -194,7 +200,7 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 // Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness or a change.
 func (h *Home) Pending() int {
 	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings)
-	n += h.outboxes.Pending() + h.Recovery.Pending()
+	n += h.outboxes.Pending() + h.Recovery.Pending() + h.Replicated.pending()
 	for _, s := range h.sessions {
 		n += len(s.witness.waiting)
 	}
@@ -249,6 +255,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 			return Route{}, err
 		}
 		if err := h.needMemory(); err != nil {
+			return Route{}, err
+		}
+		if err := h.Replicated.mayWake(b.Key); err != nil {
 			return Route{}, err
 		}
 		s, err := h.place(b, last, avoid)

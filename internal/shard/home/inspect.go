@@ -22,8 +22,12 @@ func (h *Home) Show(to wire.Addr, key string, m *wire.Inspected) {
 	namespace, weight := wire.NamespaceOf(key), m.SizeVT()+answerBytes+len(m.Entries)*entryBytes
 	h.showing.Add(namespace, weight)
 	send := func() {
-		h.showing.Add(namespace, -weight)
-		h.t.SendNow(to, m)
+		h.Replicated.onceInspectable(key, func(err *wire.Error) {
+			if h.showing.Add(namespace, -weight); err != nil {
+				m = &wire.Inspected{Seq: m.Seq, Error: err}
+			}
+			h.t.SendNow(to, m)
+		})
 	}
 	h.t.Confirm(func() { h.onceWitnessed(key, send) })
 }

@@ -45,6 +45,8 @@ type session struct {
 	unasked   loadLine
 	witness   witness
 
+	replicated []string // the kinds that always wait for a second datacenter
+
 	listed   []string      // those of its methods that the catalog has
 	relistAt time.Duration // when the others are tried again, or 0 if there are none
 
@@ -87,8 +89,11 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	for _, method := range stored.Methods {
 		if kind, ok := strings.CutSuffix(method, "/"+wire.MethodDestroy); ok {
 			s.hooked = append(s.hooked, kind)
+		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodReplicated); ok {
+			s.replicated = append(s.replicated, kind)
 		}
 	}
+	h.Replicated.count(s, 1)
 	s.expiry.Fire = func() { h.declareDead(s) }
 	s.silence.Fire = func() { h.onSilence(s) }
 	h.sessions[number], h.byHost[s.host] = s, s
@@ -214,6 +219,7 @@ func (h *Home) endSession(s *session) {
 	h.endSilence(s)
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
+	h.Replicated.count(s, -1)
 	h.dir.Release(s.listed)
 	s.listed = nil
 	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })

@@ -58,6 +58,7 @@ type Outboxes struct {
 	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
 	outdated func(*wire.Binding) bool
 	// onceWitnessed calls a function once an actor's host has heard of every commit so far, or is gone.
+	// For a replicated kind it also waits until a second datacenter has them.
 	onceWitnessed func(key string, fn func())
 }
 

@@ -79,6 +79,7 @@ const probe = actor({
   attachment: "",
   callTimeout: Number(process.env.PROBE_CALL_TIMEOUT_MS ?? 9000),
   boundSockets: Boolean(process.env.PROBE_BOUND),
+  durability: process.env.PROBE_REPLICATED ? "replicated" : "local",
   methods: {
     add,
     get: (c) => c.state,

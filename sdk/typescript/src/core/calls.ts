@@ -242,6 +242,7 @@ export class Calls {
     if (released?.savingSince !== undefined) reply.savingUs = microseconds(this.#now() - released.savingSince);
     if (released && !reply.error) reply.unsaved = !released.wrote && !released.fenced;
     if (released && reply.error) reply.error.endsDoubt = released.fenced;
+    if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";
     if (released?.request.replicated) reply.lastSave = toArray(this.#actor.storage.lastSave);
     shard.send(attempt.node, reply);
   }

@@ -55,6 +55,8 @@ export interface Kind {
   readonly streamIdleTimeout: number;
   /** Each socket that it accepts is to end with the generation. */
   readonly boundSockets: boolean;
+  /** It lets out nothing before its state is in a second datacenter. */
+  readonly replicated: boolean;
   /** Runs the turn's handler. It never rejects. */
   run(turn: Turn): Promise<Outcome>;
   /** Hears of each handler that runs out of time. */

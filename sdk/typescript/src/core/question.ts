@@ -1,4 +1,4 @@
-import type { Load, Save, Stopped } from "../wire/messages.js";
+import type { AwaitCopy, Load, Save, Stopped } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { MIN_BULK, PAGE_BYTES, patience, type Ticket } from "./bulk.js";
 import { RESEND_EVERY } from "./host.js";
@@ -18,7 +18,7 @@ export interface Progress {
   until: number;
 }
 
-/** Says when to send an actor's one open question to the leader: a Load, a Save or Stopped. */
+/** Says when to send an actor's one open question to the leader: a Load, a Save, an AwaitCopy or Stopped. */
 export class Question {
   readonly #actor: Actor;
   #askedIn: bigint | undefined;
@@ -54,7 +54,7 @@ export class Question {
     return now >= this.#againAt && !queued;
   }
 
-  ask(message: Load | Save | Stopped): void {
+  ask(message: Load | Save | AwaitCopy | Stopped): void {
     const { shard } = this.#actor;
     shard.send(shard.leader, message);
     this.#repeats = this.#sentOnThisConnection ? this.#repeats + 1 : 0;

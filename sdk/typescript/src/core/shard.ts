@@ -188,6 +188,9 @@ export class Shard {
         this.quotas.learn(m.quota, this.host.now());
         this.#find(m)?.onSaved(m);
         break;
+      case "berth.v1.CopyConfirmed":
+        this.#find(m)?.onCopyConfirmed(m);
+        break;
       case "berth.v1.Recalled":
         this.#find(m)?.onRecalled(m);
         break;

@@ -153,6 +153,7 @@ export class Stream {
     if (!reader) return;
     const reply = answer(actor.shard.host, actor, reader, NO_REPLY);
     reply.opened = true;
+    reply.replicated = actor.kind?.replicated ?? false;
     actor.shard.send(reader.node, reply);
     actor.shard.streams.set(`${reader.node}/${reader.seq}`, this);
     this.#reader = reader;

@@ -182,9 +182,10 @@ class Server implements Host {
       this.datacenter = datacenter;
       this.#shards = Array.from({ length: shards }, (_, index) => new Shard(this, index));
     }
-    const methods = [...this.kinds.values()].flatMap(({ name, methods, hooks }) =>
-      [...methods, ...(hooks.has("$destroy") ? ["$destroy"] : [])].map((method) => `${name}/${method}`),
-    );
+    const methods = [...this.kinds.values()].flatMap(({ name, methods, hooks, replicated }) => {
+      const marks = [...(hooks.has("$destroy") ? ["$destroy"] : []), ...(replicated ? ["$replicated"] : [])];
+      return [...methods, ...marks].map((method) => `${name}/${method}`);
+    });
     const { version, lease } = this.#settings;
     return { ...this.#beat(), name: this.name, methods, hostVersion: version, lease: toNanoseconds(lease) };
   }

@@ -167,6 +167,9 @@ export class Home implements Host {
         this.tell(create(wire.RecalledSchema, { id: m.id, generation: m.generation, entry }));
         break;
       }
+      case "berth.v1.AwaitCopy":
+        this.tell(create(wire.CopyConfirmedSchema, { id: m.id, generation: m.generation, lastSave: m.lastSave }));
+        break;
       case "berth.v1.Stopped": {
         const record = this.#current(m);
         if (record) this.evict(record);

@@ -33,6 +33,8 @@ const kinds = {
   28: wire.WitnessSchema,
   30: wire.RecallSchema,
   31: wire.RecalledSchema,
+  32: wire.AwaitCopySchema,
+  33: wire.CopyConfirmedSchema,
   70: wire.PartSchema,
   71: wire.FlowSchema,
   80: wire.RingSchema,

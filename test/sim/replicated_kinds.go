@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// replicatedKindSeeds is the bit of a seed with standbySeeds in which every kind is replicated. Each call's answer must say so, and
+// replicated.go holds it to that, with no allowance for a standby that is out of reach during a rejoin. Until some datacenter
+// has lost data, this file also requires that the state behind each result, part, inner call, message and inspection
+// is in two datacenters as it leaves.
+const replicatedKindSeeds = 1 << 59
+
+func (w *world) planReplicatedKinds() {
+	p := &w.plan
+	if p.standby.switched && !w.standbyOn() {
+		w.setStandby(true, 0)
+	}
+	p.standby.kindsWait, p.standby.switched = true, false
+	p.quorumFirst, p.drill = false, nil // both require a datacenter to serve while it is cut off, which such kinds give up
+	if w.surge != nil || p.singleLinks || p.oneHome {
+		// These have hundreds of calls or messages under way. A queue of a few bytes carries only some of them in a round trip.
+		p.standby.queueBytes = 0
+	}
+}
+
+// requireCopied fails unless two datacenters have a state of an actor in which an entry is at least so far along.
+func (w *world) requireCopied(what, key, id, entry string, farEnough func(value []byte) bool) {
+	shard, b := wire.ShardOf(key, w.cluster.Shards), w.latest[key]
+	lostData := func(dc *datacenter) bool { return w.replicated.lostAt[dc.groups[shard]] > 0 }
+	if !w.plan.standby.kindsWait || !b.Live() || b.Id != id || slices.ContainsFunc(w.datacenters, lostData) {
+		return
+	}
+	has := func(c contents) bool {
+		value, _ := (&disk{c}).Get([]byte(string(wire.UserPrefix) + entry))
+		return farEnough(value)
+	}
+	holders := 0
+	for _, dc := range w.datacenters {
+		data := dc.groups[shard].data
+		own, record := data.binding(key), data.copyRecord(key)
+		atHome := func(b *wire.Binding) bool {
+			return b.GetId() == id && b.Home == dc.index && has(data.contents(states.Of(b)))
+		}
+		if atHome(own) || atHome(b) || record.GetId() == id && record.HasState() && has(data.copyContents(record)) {
+			holders++
+		}
+	}
+	if holders < 2 {
+		w.failf("not replicated: %s of %s shows state that is in %d datacenters", what, id, holders)
+	}
+	w.note("sim: a replicated kind let out what was in two datacenters")
+}
+
+func (w *world) requireCountCopied(what, key, id string, count uint32) {
+	if count > 0 {
+		w.requireCopied(what, key, id, counterKey, func(value []byte) bool { return parseResult(value).count >= count })
+	}
+}
+
+func (w *world) requireDeedCopied(d *deed, number []byte) {
+	w.requireCopied("a message", d.key, d.id, deedKey, func(last []byte) bool { return string(last) >= string(number[:4]) })
+}
