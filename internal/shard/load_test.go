@@ -73,7 +73,7 @@ func TestPagesOfALoadDoNotWaitForEachOther(t *testing.T) {
 }
 
 func TestReceiptsAreLoadedInSmallPages(t *testing.T) {
-	const slots = 200
+	const slots = 800
 	l := newBigLoad(t)
 	save := &wire.Save{Term: l.host.term, Key: loadKey, Id: l.first.Id, Generation: 1, Seq: loadPages + 1}
 	for i := range slots {

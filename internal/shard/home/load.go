@@ -17,7 +17,7 @@ const (
 	loadBytesPerSecond = 512 << 20 // of all a shard's loads together
 	loadWindow         = 4         // pages of one load
 	// A host indexes each receipt, so a page of them takes it far longer than one of state. Its other calls wait behind a whole window.
-	receiptPageBytes = 16 << 10
+	receiptPageBytes = 64 << 10
 )
 
 // load is an actor's state on its way to its host, beyond the first page.
