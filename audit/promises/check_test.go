@@ -241,6 +241,10 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			refuse(a[4], "held_for_restore")
 			r.Losses = []*Loss{{DC: "x", At: sec}}
 		}},
+		{"R8", "still not served after the wait for receipts", func(r *Record, a []*Attempt) {
+			r.Copied, r.Lost["x"], r.Faults = true, 15*sec, []*Fault{{"wipe", "x-node-2", 15 * sec, 15 * sec}}
+			a[11].Class, a[11].Done = "own", a[11].Done+5*sec
+		}},
 		{"Y7", "a local call fails for its copy", func(r *Record, a []*Attempt) { refuse(a[4], "not_replicated") }},
 		{"Y8", "a replicated call fails for nothing", func(r *Record, a []*Attempt) {
 			refuse(a[4], "not_replicated")

@@ -26,6 +26,22 @@ func (a *Attempt) promisesCopy(e *Exec) string {
 	return "Y1"
 }
 
+// lastLoss returns when a disk of a datacenter that has lost state (or of any) last failed before a time, or 0.
+func (r *Record) lastLoss(of string, before T) (last T) {
+	for _, f := range r.Faults {
+		if dc, _, _ := strings.Cut(f.Name, "-node-"); (f.Verb == "wipe" || f.Verb == "rollback") && r.Lost[dc] != 0 && (of == "" || of == dc) && f.From < before {
+			last = max(last, f.From)
+		}
+	}
+	return last
+}
+
+// awaitsReceipts says whether a probe's actor may still be in the wait of 30 s that comes before its copy is used.
+func (r *Record) awaitsReceipts(a *Attempt) bool {
+	last := r.lastLoss(a.To, a.Done)
+	return a.Class != "look" && a.Class != "new" && last != 0 && a.Sent < last+recoveryTime
+}
+
 // durabilities checks what each answer says that it got.
 func (v *verdict) durabilities() {
 	for _, a := range v.Attempts {

@@ -97,6 +97,9 @@ func (v *verdict) judge(p *Phase, name string, all []*Attempt) {
 	codes, late, recovered := map[string]int{}, map[string][]*Attempt{}, T(0)
 	for _, a := range all {
 		item, grace := owed(p, a)
+		if v.Copied && v.awaitsReceipts(a) {
+			item = ""
+		}
 		if item != "" && a.Sent >= p.Start+grace {
 			v.counts["requests owed under "+item]++
 		}

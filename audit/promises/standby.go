@@ -16,9 +16,10 @@ const (
 	// uncopied names the scenarios that hold a namespace with no standby to its promises about holds, backups and lost state, or that begin with none.
 	uncopied = withLosses + " movedbackup restoredthere seeding"
 
-	copyLag     = sec      // a local write is copied within this,
-	catchUpTime = 30 * sec // or within this of a heal, an election or the loss of its standby
-	receiptWait = 30 * sec // a recovered actor waits so long after its last write
+	copyLag      = sec      // a local write is copied within this,
+	catchUpTime  = 30 * sec // or within this of a heal, an election or the loss of its standby
+	receiptWait  = 30 * sec // a recovered actor waits so long after its last write
+	recoveryTime = receiptWait + 5*sec
 )
 
 func (r *run) setStandby(to string) {
@@ -36,7 +37,11 @@ func copied(play func(*run, T)) func(*run, T) {
 	return func(r *run, d T) {
 		r.setStandby("on")
 		r.replicating, r.farApart = true, slices.Contains([]string{"copiedtwodisks", "copiedlosses", "copiedstalevoter"}, r.rec.Scenario)
-		play(r, d)
+		r.rec.Copied = true
+		if play(r, d); len(r.rec.Lost) > 0 {
+			r.phase(Phase{Name: "the wait for receipts", Owed: "R4"}, max(0, r.rec.lastLoss("", never)+recoveryTime-now()), nil)
+			r.phase(Phase{Name: "recovered", Owed: "Y6"}, 5*sec, nil)
+		}
 	}
 }
 
@@ -234,7 +239,7 @@ func (r *run) declareCopied(l *Loss, left []string) {
 func (r *run) recovered(l *Loss, home, from string) (by T) {
 	limit := 2 * sec
 	if now() < l.At+receiptWait {
-		limit = l.At + receiptWait + 5*sec - now()
+		limit = l.At + recoveryTime - now()
 	}
 	start := now()
 	each(upTo(ownKeys), func(i int) {

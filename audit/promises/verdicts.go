@@ -76,7 +76,8 @@ var givenUp = map[string]string{
 	"B3": "`clocks-order-backups`, if after a vouch for old disks the clocks contradict the order of two states: the restore leaves that actor as it is, names it and fails",
 	"B4": "`only-copy-erased`, if an operator asks for `restore --overwrite`: that replaces the state of the actors that it names, though they have lost nothing or have written since",
 	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; " +
-		"for `leftover-copy-prevents-hold`, which holds them after any reported loss in a datacenter that has ever had more than three nodes; and for `one-bad-disk`, as R3",
+		"for `leftover-copy-prevents-hold`, which holds them after any reported loss in a datacenter that has ever had more than three nodes; and for `one-bad-disk`, as R3. " +
+		"With the standby on, an actor is served no sooner than 30 s after its last write before the loss",
 	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
 	"X9": "`resent-request-told-no`, in a browser: a call whose actor is destroyed just before it arrives fails with the retryable `stale_actor`, and does not go on to the key's next actor",
 	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once",
