@@ -4,7 +4,7 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { AlarmSchema, ConnectionSchema, type Entry, OutboxSchema } from "../wire/messages.js";
 import { view } from "./bytes.js";
-import { decodeSlot, type SavedSlot } from "./slots.js";
+import { decodeSlotKeys, type SlotKeys } from "./slots.js";
 
 export function garbled(entry: Entry): boolean {
   try {
@@ -16,9 +16,9 @@ export function garbled(entry: Entry): boolean {
 }
 
 /** Returns an entry's slot, unless it is none or is garbled. */
-export function readSlot(entry: Entry): SavedSlot | undefined {
+export function readSlot(entry: Entry): SlotKeys | undefined {
   try {
-    return decodeSlot(entry);
+    return decodeSlotKeys(entry);
   } catch {
     return undefined;
   }
@@ -36,7 +36,7 @@ function read(entry: Entry): unknown {
     case "o":
       return fromBinary(OutboxSchema, entry.value);
     case "r":
-      return decodeSlot(entry);
+      return decodeSlotKeys(entry);
     default:
       return undefined;
   }

@@ -5,7 +5,15 @@ import { toMilliseconds, toNanoseconds } from "../wire/frame.js";
 import type { Bytes } from "./bytes.js";
 import type { Call } from "./call.js";
 import { Queue } from "./queue.js";
-import { fenceKey, type Receipt, type ReceiptClass, type SavedSlot, slotSize, withoutFingerprint } from "./slots.js";
+import {
+  fenceKey,
+  type Receipt,
+  type ReceiptClass,
+  type SavedSlot,
+  type SlotKeys,
+  slotSize,
+  withoutFingerprint,
+} from "./slots.js";
 import { SplitMap } from "./split-map.js";
 
 const LIFE = [30_000, 600_000] as const;
@@ -65,7 +73,7 @@ export class Receipts {
   }
 
   /** Takes one page's slots. All at once, millions would hold up the host for longer than its lease. */
-  load(slots: SavedSlot[]): void {
+  load(slots: SlotKeys[]): void {
     for (const slot of slots.sort((a, b) => Number(a.savedAt - b.savedAt))) this.#enter(slot);
     this.#savedAge = Math.max(this.#savedAge, toMilliseconds(slots.at(-1)?.savedAt ?? 0n));
   }
@@ -131,9 +139,9 @@ export class Receipts {
     const reused = this.#spent.pop();
     this.bytes -= reused?.bytes ?? 0;
     const number = reused?.number ?? this.#nextNumber;
-    const slot = { number, receiptClass, savedAt, receipts };
-    this.#enter(slot);
-    return slot;
+    const keys = receipts.map((receipt) => withoutFingerprint(receipt.idempotencyKey));
+    this.#enter({ number, receiptClass, savedAt, keys, bytes: slotSize(receipts) });
+    return { number, receiptClass, savedAt, receipts };
   }
 
   /** Frees the memory of those that have expired, or of as many as one step may. Reports whether that was all. */
@@ -170,10 +178,9 @@ export class Receipts {
     return surplus.map((slot) => slot.number);
   }
 
-  #enter({ number, receiptClass, savedAt, receipts }: SavedSlot): void {
+  #enter({ number, receiptClass, savedAt, keys, bytes }: SlotKeys): void {
     const until = toMilliseconds(savedAt) + LIFE[receiptClass];
-    const keys = receipts.map((receipt) => withoutFingerprint(receipt.idempotencyKey));
-    const slot = { number, savedAt, until, keys, bytes: slotSize(receipts) };
+    const slot = { number, savedAt, until, keys, bytes };
     let open = this.#open[receiptClass];
     if (!open || open.run.empty || open.until > until) {
       open = this.#open[receiptClass] = { run: new Queue(), until };

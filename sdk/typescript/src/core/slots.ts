@@ -78,14 +78,18 @@ export function encodeSlot({ receiptClass, savedAt, receipts }: SavedSlot): Buff
   return value.subarray(0, at);
 }
 
-export function decodeSlot(entry: Entry): SavedSlot | undefined {
+/** Where a receipt's key and reply are in a slot's value. */
+type Visit = (value: Buffer, keyAt: number, keyEnd: number, replyAt: number, replyEnd: number) => void;
+
+/** Visits each receipt of an entry, and returns what else it has, unless it is no slot. It throws if one is cut short. */
+function parseSlot(entry: Entry, visit: Visit): Omit<SavedSlot, "receipts"> | undefined {
   const [key, value] = [view(entry.key), view(entry.value)];
   const receiptClass = value[0];
   if (key.length !== 9 || key[0] !== RECEIPT_PREFIX || value.length <= SLOT_HEADER) return undefined;
   if (receiptClass !== 0 && receiptClass !== 1) return undefined;
 
   let at = SLOT_HEADER;
-  const readField = () => {
+  const skipField = () => {
     let length = 0;
     for (let shift = 0, byte = 0x80; byte >= 0x80; shift += 7) {
       byte = value.readUInt8(at++);
@@ -93,11 +97,44 @@ export function decodeSlot(entry: Entry): SavedSlot | undefined {
     }
     at += length;
     if (length < 0 || at > value.length) throw new RangeError("a receipt runs past its slot");
-    return value.subarray(at - length, at);
+    return at - length;
   };
+  while (value[at++] === PUT) {
+    const keyAt = skipField();
+    const keyEnd = at;
+    visit(value, keyAt, keyEnd, skipField(), at);
+  }
+  return { number: Number(key.readBigUInt64BE(1)), receiptClass, savedAt: value.readBigUInt64BE(1) };
+}
+
+export function decodeSlot(entry: Entry): SavedSlot | undefined {
   const receipts: Receipt[] = [];
-  while (value[at++] === PUT) receipts.push({ idempotencyKey: fromArray(readField()), reply: readField() });
-  return { number: Number(key.readBigUInt64BE(1)), receiptClass, savedAt: value.readBigUInt64BE(1), receipts };
+  const slot = parseSlot(entry, (value, keyAt, keyEnd, replyAt, replyEnd) => {
+    receipts.push({
+      idempotencyKey: fromArray(value.subarray(keyAt, keyEnd)),
+      reply: value.subarray(replyAt, replyEnd),
+    });
+  });
+  return slot && { ...slot, receipts };
+}
+
+/** As much of a slot as a host keeps in memory. */
+export interface SlotKeys extends Omit<SavedSlot, "receipts"> {
+  /** Without their fingerprints. */
+  readonly keys: readonly Bytes[];
+  /** As slotSize has it. */
+  readonly bytes: number;
+}
+
+/** Makes only one object for each receipt, since an actor that wakes may have millions. */
+export function decodeSlotKeys(entry: Entry): SlotKeys | undefined {
+  const keys: Bytes[] = [];
+  const slot = parseSlot(entry, (value, keyAt, keyEnd) => {
+    let end = keyAt;
+    while (end < keyEnd && value[end] !== 0) end++;
+    keys.push(value.toString("latin1", keyAt, end) as Bytes);
+  });
+  return slot && { ...slot, keys, bytes: 8 + entry.value.length + ENTRY_CHARGE };
 }
 
 export function encodeAge(age: number): Pick<Entry, "key" | "value"> {
