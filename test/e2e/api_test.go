@@ -196,6 +196,13 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	}
 	a.expect(200, node, "PUT "+namespaces+"/late", "") // which the lost one does not confirm
 
+	// A handler's error says which durability it got, if that is replicated.
+	a.expect(200, node, "PUT "+namespaces+"/default", `{"standby": "on"}`)
+	w.until("a replicated call is answered", func() bool {
+		status, _ := a.try(node, "POST "+notesAt+"k/call/fail", "", "Berth-Durability", "replicated")
+		return status == 422
+	})
+
 	// Only a datacenter of three nodes can grow.
 	w.must(w.cluster.Stop())
 	w.checkLogs()
