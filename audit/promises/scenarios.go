@@ -57,7 +57,7 @@ func except(out ...string) []string {
 func (r *run) shuffled() []string {
 	all := slices.Clone(dcs)
 	r.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	if r.farApart && !(all[0] == "us-west" && all[1][:2] == "eu" || all[1] == "us-west" && all[0][:2] == "eu") {
+	if apart := all[0] == "us-west" && all[1][:2] == "eu" || all[1] == "us-west" && all[0][:2] == "eu"; r.farApart && !apart {
 		return r.shuffled()
 	}
 	return all

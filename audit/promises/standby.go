@@ -46,6 +46,7 @@ func copied(play func(*run, T)) func(*run, T) {
 }
 
 // replicate adds calls that ask for a second datacenter: probes, and others on the keys that move, sleep, call other actors and are destroyed.
+// It also adds every sort of request to a kind that always waits.
 func (r *run) replicate() {
 	r.every(25, func() {
 		home := r.somewhere()
@@ -67,6 +68,14 @@ func (r *run) replicate() {
 		} else {
 			r.repeat(a)
 		}
+	})
+	if r.releases != nil {
+		return
+	}
+	r.every(25, func() { i := rand.N(40); r.mixed(fmt.Sprint("r/waits-", i), i >= 30, 0.02) })
+	r.every(1, func() { r.socket(fmt.Sprint("r/waits-", rand.N(40)), r.somewhere(), rand.N(8*sec)) })
+	r.every(2, func() {
+		r.send(Attempt{Order: Order{Name: "alarm", In: rand.N(7 * sec)}, Kind: "set", Class: "alarm", Key: fmt.Sprint("r/alarm-", r.ops.Add(1)), DC: r.somewhere()})
 	})
 }
 

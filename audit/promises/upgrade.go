@@ -148,8 +148,8 @@ func (r *run) refusesOldNode(dc string) {
 	n := nodeName(dc, 1)
 	r.do("stop", n)
 	old := r.spawn("refused.txt", nil, r.releases.oldBerth, "node", "--config", r.dir+"/cluster/nodes/"+n+"/node.json")
-	ended := make(chan error, 1)
-	go func() { ended <- old.Wait() }()
+	ended := make(chan bool)
+	go func() { _ = old.Wait(); close(ended) }()
 	select {
 	case <-ended:
 	case <-time.After(5 * sec):

@@ -49,7 +49,7 @@ var testedBy = map[string]string{
 	"X10": "losses copiedlosses", "R12": "destroyed again", "R13": "", "B13": "restoredthere",
 	"D13": "rules", "D14": "rules", "E15": "rules", "E16": "rules", "E17": "rules", "W7": "rules", "W8": "rules", "W9": "rules", "H7": "rules",
 	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
-	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": "", "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare,
+	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": withCopies, "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare,
 	"U1": "upgrade", "U2": "upgrade", "U3": "upgrade", "U4": "upgrade",
 }
 

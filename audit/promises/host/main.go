@@ -166,7 +166,7 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 	if _, err := file.Write(append(line, '\n')); err != nil {
 		log.Fatal(err)
 	}
-	if kind == "s" && what != "get" && what != "connect" {
+	if (kind == "s" || kind == "r") && what != "get" && what != "connect" {
 		c.Broadcast(actor.Text(string(line)))
 	}
 	time.Sleep(o.Work)
@@ -311,6 +311,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			})
 			return err
 		}
+	case "r":
+		k.Durability = actor.Replicated
+		fallthrough
 	case "s":
 		k.OnConnect = func(c *actor.Context, s *state, conn actor.Conn, r actor.ConnectRequest) error {
 			conn.Attach([]byte(r.Query.Get("name")))
@@ -436,7 +439,7 @@ func main() {
 	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
 	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
 		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second),
-		spec("v", time.Second), spec("z", 300*time.Millisecond), roomKind(), rulesKind()}
+		spec("v", time.Second), spec("z", 300*time.Millisecond), spec("r", 300*time.Millisecond), roomKind(), rulesKind()}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}
