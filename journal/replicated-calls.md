@@ -81,6 +81,9 @@ Writes from the Go client in eu-west, whose standby is 40 ms away, on `berth dev
 A replicated write takes three commits in a row: the Save, the counter that its frame carries, and the copy. That explains the 8 ms over the round trip at the median.
 The target is 15 ms at p99. These runs show 20 to 27, on a machine where one commit took 10 at p99, so they neither meet it nor rule it out.
 
+When the home was cut off, the write in flight failed after 2.4 s with `"maybe"`, and from 3.8 s on each was refused at once with `"no"`. Writes succeeded again within a second of the heal.
+When the standby was destroyed, none failed: one took 1.1 s, or 1.3 s for a replicated kind, and the rest went to the next datacenter. Ordinary writes to the same actor were all answered, none after more than 0.3 s.
+
 ## What the simulator found
 
 `test/sim/replicated.go` follows the lineage of each state that a replicated answer has shown, and looks at every disk after every commit. Most of its first failures were its own, and each taught what the promise means.
