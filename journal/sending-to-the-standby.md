@@ -56,4 +56,3 @@ A Save costs the sender one map lookup and an append, and one allocation for eac
 
 - The ten minutes, and a seeding's place in its scan, are kept only in memory. An election starts each again. The second costs a probe for each actor, and no state.
 - The standby is chosen once. If the nearest datacenter was down then, a farther one stays the standby.
-- Orphans that nobody has adopted are in no home's lag.

@@ -225,6 +225,34 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	})
 	w.each(w.Resume, slow)
 
+	// A datacenter that was copied falls silent. It was another's standby, whose next seeding then cannot end.
+	untilStatusHas := func(field string) {
+		w.until("the status has "+field, func() bool {
+			return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"`+field+`"`)
+		})
+	}
+	w.succeed("namespace", "set", "default", "--standby", "on")
+	var standby string
+	w.until("every home is seeded", func() bool {
+		s := w.status(usEast)
+		for _, d := range s.Datacenters {
+			if d.Standby == nil || d.Standby.SeededPercent != nil {
+				return false
+			}
+			if d.Name == usEast {
+				standby = d.Standby.Datacenters[0]
+			}
+		}
+		return standby != ""
+	})
+	time.Sleep(3 * time.Second) // watermarks are sent once a second
+	w.isolate(standby)
+	untilStatusHas("copied_until")
+	a.expect(200, node, "PUT "+namespaces+"/copied", `{"standby": "on"}`)
+	untilStatusHas("seeded_percent")
+	w.must(w.Heal(w.ctx))
+	w.succeed("namespace", "set", "default", "--standby", "off")
+
 	// A repeat that finds the disks full. They are the smallest, and a file with no data in it takes their room.
 	counter := fetch("GET", node+listing+"/counter/k", "").ID
 	nodes := w.processes("node", usEast)[:3]
