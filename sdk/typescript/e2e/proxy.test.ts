@@ -1,6 +1,6 @@
 // The client behind a proxy that changes paths, against a running `berth dev`. TestBehindAProxy in test/e2e/ runs this.
 
-import { equal, notEqual, ok, throws } from "node:assert/strict";
+import { equal, notEqual, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import type { ActorDefinition } from "@berth/sdk";
 import { Client } from "@berth/sdk/client";
@@ -54,6 +54,7 @@ test("each request reaches its own key", async () => {
   equal(await direct.actor("whiteboard", word).lookup({ consistent: true }), undefined);
 });
 
-test("a name that a proxy could make another of is refused", () => {
-  throws(() => new Client({ url: PROXY_URL, fetch }).actor("x/../counter", word), /is no namespace, actor name/);
+test("a name that a proxy could make another of is refused", async () => {
+  const handle = new Client({ url: PROXY_URL, fetch }).actor("x/../counter", word);
+  await rejects(handle.destroy(), { code: "bad_request", message: /is no namespace, actor name/ });
 });

@@ -11,12 +11,13 @@ const PLAIN_KEY = /^[a-z0-9_-]+$/;
 
 /** Any other key goes in the query. In the path, a proxy could turn "/report" into "report", and the node could not tell. */
 export function locate(namespace: string, name: string, key: string): Locator {
-  const [prefix, kind] = [`/v1/namespaces/${segment(namespace)}`, segment(name)];
-  if (PLAIN_KEY.test(key)) return (route) => `${prefix}/actors/${kind}/${key}${route}`;
+  // Names are checked at each use, so that a bad one fails a request as it would at a node.
+  const prefix = (noun: string) => `/v1/namespaces/${segment(namespace)}/${noun}/${segment(name)}`;
+  if (PLAIN_KEY.test(key)) return (route) => `${prefix("actors")}/${key}${route}`;
   if (key === "") throw new BerthError("bad_request", "a key cannot be empty");
   if (!isWellFormed(key)) throw new BerthError("bad_request", "a key cannot hold half of a surrogate pair");
   const parameter = `berth-key=${encodeURIComponent(key)}`;
-  return (route) => withQuery(`${prefix}/actor/${kind}${route}`, parameter);
+  return (route) => withQuery(prefix("actor") + route, parameter);
 }
 
 export const withQuery = (target: string, query: string): string =>
