@@ -25,7 +25,13 @@ func (w *world) callAll(clients []*client.Client, method string, numbers []int, 
 	var (
 		next atomic.Int64
 		all  sync.WaitGroup
+
+		failures struct {
+			sync.Mutex
+			byText map[string]int
+		}
 	)
+	failures.byText = map[string]int{}
 	took := make([]time.Duration, len(numbers))
 	for range callers {
 		all.Go(func() {
@@ -33,6 +39,9 @@ func (w *world) callAll(clients []*client.Client, method string, numbers []int, 
 				ref, began := clients[i%len(clients)].Actor("default", "counter", fmt.Sprint(numbers[i])), time.Now()
 				result, err := ref.Call(w.ctx, method, nil, options...)
 				for ; err != nil && time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
+					failures.Lock()
+					failures.byText[err.Error()]++
+					failures.Unlock()
 					result, err = ref.Call(w.ctx, method, nil, options...)
 				}
 				if took[i] = time.Since(began); err != nil || string(result.Body) != `{"count":1}` {
@@ -42,6 +51,9 @@ func (w *world) callAll(clients []*client.Client, method string, numbers []int, 
 		})
 	}
 	all.Wait()
+	for text, count := range failures.byText {
+		w.Logf("%d calls were repeated after: %s", count, text)
+	}
 	slices.Sort(took)
 	return took
 }
@@ -85,6 +97,9 @@ func TestHowLongRecoveryTakes(t *testing.T) {
 			}
 			t.Logf("all were recovered in %v; a call took %v at the median, %v at p99 and %v at most",
 				time.Since(began), took[len(took)/2], took[len(took)*99/100], took[len(took)-1])
+			for _, event := range []string{"decided fast", "decided slowly", "recovered a hung version", "adopted an orphan that nobody had called"} {
+				t.Logf("%s: %d", event, w.events(event))
+			}
 			w.callAll(survivors, "get", few, len(few))
 		})
 	}
