@@ -613,3 +613,39 @@ func TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld(t *tes
 		t.Fatalf("not held: the error is %v", err)
 	}
 }
+
+func TestAnActorThatRanWhileTheStandbyWasOffDoesNotWaitOnceItIsOn(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	s.setStandby(false)
+	s.run(copyTime)
+	s.wipeAndRelease()
+	h := s.call(0)
+	s.setStandby(true)
+	s.run(copyTime)
+	s.sleep(h)
+	s.cut[0] = true
+	s.run(prologue)
+	if err := s.tryCall(0, savedKey).Error; err != nil {
+		t.Fatalf("held up: %v", err)
+	}
+}
+
+// The home rejoins without its only witness, and the actor is woken but saves nothing.
+func TestAnActorThatOnlyReadBeforeALossShowedIsRecovered(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	standby := s.standbyOf(0)
+	s.drops = func(f wire.Frame) bool { return f.From.DC() == 0 && f.To.DC() != standby }
+	s.run(100 * tick)
+	old := s.copyDisk(0)
+	s.write(s.call(0), 2, 1)
+	s.replicate()
+	s.restartHosts()
+	s.drops, s.cut[standby] = nil, true
+	s.leadOn(t, 0, old.data, true)
+	s.run(2 * prologue)
+	s.call(0)
+	s.wantPages(1, 1)
+	s.cut[standby] = false
+	s.run(receiptsExpire)
+	s.wantPages(2, 1)
+}

@@ -187,7 +187,7 @@ func (w *world) awaitRecoveries(alive []*datacenter) {
 			for _, g := range dc.groups {
 				for _, e := range g.data.table(lead.Bindings) {
 					key := e.key[1:]
-					if b := g.own(key); b != nil && g.data.unrecovered(b) && g.asleep(key) {
+					if b := g.own(key); b != nil && g.data.unrecovered(b) && !g.ranWithNoStandby(b) {
 						return dc.name + " does not recover " + key
 					}
 					if b := g.data.binding(key); b.Live() && b.HomeLife < g.data.firstLife(b.Home) && g.data.copyRecord(key).HasState() {
@@ -200,8 +200,13 @@ func (w *world) awaitRecoveries(alive []*datacenter) {
 	})
 }
 
-func (g *group) asleep(key string) bool {
-	var p wire.Placement
-	g.data.record(lead.Placements, key, &p)
-	return !g.data.record(lead.Sessions, lead.Number(p.Session), new(wire.Session))
+// ranWithNoStandby reports whether an actor has been woken since its loss, which it may be only while the standby is off.
+func (g *group) ranWithNoStandby(b *wire.Binding) bool {
+	var (
+		p   wire.Placement
+		all wire.Losses
+	)
+	g.data.record(lead.Placements, b.Key, &p)
+	g.data.record(lead.Losses, "", &all)
+	return g.w.plan.standby.switched && int(p.LastLoss) == len(all.Losses) && !g.data.precedesRecovery(b, states.SaveNumber{Generation: p.Generation})
 }

@@ -27,7 +27,9 @@ func (r recovered) Unrecovered(b *wire.Binding, floor uint64) bool {
 		return false
 	}
 	p, _ := h.readPlacement(b.Key)
-	return h.sessions[p.Session] == nil
+	// One that was woken before the loss had shown has an earlier loss in its placement, and is recovered all the same.
+	wokenSince := p.Generation > floor && p.LastLoss == lastLoss(h.losses)
+	return !wokenSince && h.sessions[p.Session] == nil
 }
 
 func (r recovered) Revision(b *wire.Binding) *wire.Revision {

@@ -137,6 +137,15 @@ func (r *Recoverer) Awaits(b *wire.Binding) bool {
 	return (setting.On || !setting.Known) && floor < directory.MaxGeneration && r.home.Unrecovered(b, floor)
 }
 
+// Withholds is Awaits for the sender, whose watermark waits for the actor. The sweep may have passed that while it was being changed.
+func (r *Recoverer) Withholds(b *wire.Binding) bool {
+	awaits := r.Awaits(b)
+	if awaits && len(r.jobs) == 0 && r.sweep.phase == resting {
+		r.sweep.missed()
+	}
+	return awaits
+}
+
 // Need returns nil unless an actor awaits recovery. Then it begins that, ahead of the actors that nobody waits for,
 // and returns a retryable error.
 func (r *Recoverer) Need(b *wire.Binding) *wire.Error {
