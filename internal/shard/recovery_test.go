@@ -649,3 +649,43 @@ func TestAnActorThatOnlyReadBeforeALossShowedIsRecovered(t *testing.T) {
 	s.run(receiptsExpire)
 	s.wantPages(2, 1)
 }
+
+func TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsRecoveredIsHeld(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	standby := s.standbyOf(0)
+	s.withoutTheSweep(standby)
+	s.destroyDatacenter(0, prologue)
+	home := s.anyBut(standby)
+	s.tryCall(home, savedKey) // it is adopted, and waits for its receipts to expire
+	s.drops = nil
+	s.run(10 * time.Second)
+	s.destroyDatacenter(standby, prologue)
+	s.run(receiptsExpire)
+	if err := s.tryCall(home, savedKey).Error; err.GetCode() != wire.CodeHeld {
+		t.Fatalf("not held: the error is %v", err)
+	}
+}
+
+func TestTheSweepComesBackForAnActorWhoseMoveFails(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.setStandby(false)
+	s.run(copyTime)
+	s.putBack(s.copyDisk(0))
+	s.drops = func(f wire.Frame) bool { // the marks are never acknowledged, and the leases never lapse
+		renew, ok := f.Body.(*wire.Renew)
+		if ok {
+			renew.GrantSeq = 0
+		}
+		return false
+	}
+	b := s.latest()
+	s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+		Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 7,
+	}})
+	s.run(10 * tick)
+	s.setStandby(true)
+	s.run(receiptsExpire)
+	if s.latest().Home != 0 || markOf(s.stored(savedKey)) == 0 {
+		t.Fatalf("not recovered: it is {%v}, and has no mark", s.latest())
+	}
+}

@@ -287,8 +287,10 @@ type Adoption struct {
 	HomeLife   uint32                 `protobuf:"varint,2,opt,name=home_life,json=homeLife,proto3" json:"home_life,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The first life of that home that had not been declared lost.
-	FirstLife     uint32 `protobuf:"varint,4,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
-	StateLost     bool   `protobuf:"varint,5,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
+	FirstLife uint32 `protobuf:"varint,4,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	StateLost bool   `protobuf:"varint,5,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
+	// If not 0, the home's standby had no copy of the actor, and had all that it had saved before this time. See LostWatermarks.
+	SeededUntil   uint64 `protobuf:"varint,6,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *Adoption) GetStateLost() bool {
 		return x.StateLost
 	}
 	return false
+}
+
+func (x *Adoption) GetSeededUntil() uint64 {
+	if x != nil {
+		return x.SeededUntil
+	}
+	return 0
 }
 
 // Destroy says which actor a destroy ended.
@@ -549,7 +558,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
 	"\rsecond_copies\x18\xa0\x01 \x03(\x04R\fsecondCopies\x12$\n" +
 	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\x12/\n" +
-	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\"\x99\x01\n" +
+	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\"\xbc\x01\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -559,7 +568,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18\x04 \x01(\rR\tfirstLife\x12\x1d\n" +
 	"\n" +
-	"state_lost\x18\x05 \x01(\bR\tstateLost\"\x98\x01\n" +
+	"state_lost\x18\x05 \x01(\bR\tstateLost\x12!\n" +
+	"\fseeded_until\x18\x06 \x01(\x04R\vseededUntil\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

@@ -110,6 +110,7 @@ func (m *Adoption) CloneVT() *Adoption {
 	r.Generation = m.Generation
 	r.FirstLife = m.FirstLife
 	r.StateLost = m.StateLost
+	r.SeededUntil = m.SeededUntil
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -517,6 +518,11 @@ func (m *Adoption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeededUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeededUntil))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StateLost {
 		i--
 		if m.StateLost {
@@ -805,6 +811,9 @@ func (m *Adoption) SizeVT() (n int) {
 	}
 	if m.StateLost {
 		n += 2
+	}
+	if m.SeededUntil != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeededUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1953,6 +1962,25 @@ func (m *Adoption) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StateLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeededUntil", wireType)
+			}
+			m.SeededUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeededUntil |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -857,8 +857,10 @@ func (x *Coverage) GetWatermarks() []*SeatWatermark {
 type SeatWatermark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Deltas.
-	FirstLife     uint32     `protobuf:"varint,1,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
-	Watermark     *Watermark `protobuf:"bytes,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	FirstLife uint32     `protobuf:"varint,1,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	Watermark *Watermark `protobuf:"bytes,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// It came in a LostWatermarks, so the copies that it stands for are not here.
+	PassedOn      bool `protobuf:"varint,3,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +907,13 @@ func (x *SeatWatermark) GetWatermark() *Watermark {
 		return x.Watermark
 	}
 	return nil
+}
+
+func (x *SeatWatermark) GetPassedOn() bool {
+	if x != nil {
+		return x.PassedOn
+	}
+	return false
 }
 
 // Transfer is a holder's note of a delta or a whole state that comes in pages.
@@ -1306,7 +1315,7 @@ func (x *Found) GetEntries() []*Entry {
 }
 
 // LostWatermarks passes on the last watermarks of homes that have been declared lost. Its sender has seen every orphan adopted
-// of which it had a copy, so they show that any other had saved nothing, even once the sender is lost too.
+// of which it had a copy, so they show that one which is adopted later had saved nothing, even once the sender is lost too.
 type LostWatermarks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
@@ -1789,11 +1798,12 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
-	"watermarks\"a\n" +
+	"watermarks\"~\n" +
 	"\rSeatWatermark\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\x01 \x01(\rR\tfirstLife\x121\n" +
-	"\twatermark\x18\x02 \x01(\v2\x13.berth.v1.WatermarkR\twatermark\"\xce\x01\n" +
+	"\twatermark\x18\x02 \x01(\v2\x13.berth.v1.WatermarkR\twatermark\x12\x1b\n" +
+	"\tpassed_on\x18\x03 \x01(\bR\bpassedOn\"\xce\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1b\n" +

@@ -263,6 +263,7 @@ func (m *SeatWatermark) CloneVT() *SeatWatermark {
 	r := new(SeatWatermark)
 	r.FirstLife = m.FirstLife
 	r.Watermark = m.Watermark.CloneVT()
+	r.PassedOn = m.PassedOn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1267,6 +1268,16 @@ func (m *SeatWatermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassedOn {
+		i--
+		if m.PassedOn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Watermark != nil {
 		size, err := m.Watermark.MarshalToSizedBufferVT(dAtA[:i])
@@ -2303,6 +2314,9 @@ func (m *SeatWatermark) SizeVT() (n int) {
 	if m.Watermark != nil {
 		l = m.Watermark.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PassedOn {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4439,6 +4453,26 @@ func (m *SeatWatermark) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassedOn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

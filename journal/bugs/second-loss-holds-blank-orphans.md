@@ -10,6 +10,9 @@
 | Put the watermark in the declaration | Rejected. It would outlive the copies. If the standby were lost before it had adopted its orphans, actors that had state would start empty. |
 | Pass it on once every orphan that has a copy is adopted | Chosen. Any orphan that is left then had none. |
 
+The first version of that was wrong, as one simulator seed in 1,200 showed within minutes. An orphan was adopted, and waited out its 30 s. The watermark was passed on, the standby was lost, and the actor started empty, with a time after its last write.
+So a watermark that was passed on now counts only in an adoption that is claimed after it came. Such a claim cannot win for an orphan that had a copy, since that one's next version is decided already.
+
 Until then the holder also counts its orphans as lag, which nothing had done.
 
-**Tests.** `TestAnOrphanThatSavedNothingStartsEmptyAfterItsStandbyIsLostToo` and `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld` in `internal/shard`.
+**Tests.** `TestAnOrphanThatSavedNothingStartsEmptyAfterItsStandbyIsLostToo`, `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsRecoveredIsHeld` and `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld` in `internal/shard`.

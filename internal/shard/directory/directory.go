@@ -49,6 +49,8 @@ type Directory struct {
 	HeardOfLosses func([]*wire.Loss)
 	// Declared is called in the batch that saves a declaration of loss, which makes orphans with no change to their bindings.
 	Declared func()
+	// SeededUntil gives the field of that name for the Adoption of an orphan.
+	SeededUntil func(orphan *wire.Binding) uint64
 
 	t              *lead.Term
 	consensus      consensus.Config

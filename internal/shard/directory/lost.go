@@ -154,6 +154,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	claim.Generation = GenerationFloor(b, d.firstLife[b.Home])
 	claim.Adoption = &wire.Adoption{
 		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: d.firstLife[b.Home],
+		SeededUntil: d.SeededUntil(b),
 	}
 	d.propose(record, claim, []*Query{q})
 }

@@ -20,10 +20,12 @@ func (r recovered) LossLife() (life uint32) {
 	return life
 }
 
-// Unrecovered is false of an actor that was woken, or whose change began, before its namespace had a standby.
+func (r recovered) Changing(key string) bool { return r.h.changes[key] != nil }
+
+// Unrecovered is false of an actor that was woken before its namespace had a standby.
 func (r recovered) Unrecovered(b *wire.Binding, floor uint64) bool {
 	h := r.h
-	if h.awake[b.Key] != nil || h.changes[b.Key] != nil || h.states.Last(b.Id).After(states.SaveNumber{Generation: floor}) {
+	if h.awake[b.Key] != nil || h.states.Last(b.Id).After(states.SaveNumber{Generation: floor}) {
 		return false
 	}
 	p, _ := h.readPlacement(b.Key)

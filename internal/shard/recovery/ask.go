@@ -162,6 +162,7 @@ func (r *Recoverer) choose(j *job) {
 	}
 	own := s.query.Has
 	source, adopted := r.source(b)
+	s.seeded = max(s.seeded, source.SeededUntil)
 	switch {
 	case s.best == nil && own == nil && source.Generation == 0 && !s.released && s.seeded > 0:
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.

@@ -38,7 +38,9 @@ const (
 type Home interface {
 	// LossLife returns the life after the home's latest loss of data, or 0. It affects the actors that came before that life.
 	LossLife() uint32
-	// Unrecovered reports whether an actor is stopped, and has not had a new number since the given generation.
+	// Changing reports whether an actor is being destroyed, moved, rescheduled or restored.
+	Changing(key string) bool
+	// Unrecovered reports whether an actor has neither been woken nor had a new number since its loss, which came after a generation.
 	Unrecovered(b *wire.Binding, floor uint64) bool
 	// Revision returns that of the actor's own state, or nil if it has none.
 	Revision(b *wire.Binding) *wire.Revision
@@ -128,6 +130,11 @@ func (r *Recoverer) Awaits(b *wire.Binding) bool {
 	if j := r.jobs[b.Key]; j != nil && j.stage == committing { // the store does not show its entries yet
 		return true
 	}
+	return r.unrecovered(b) && !r.home.Changing(b.Key)
+}
+
+// unrecovered is also true during a change that began before the actor's namespace had a standby. That is left to end first.
+func (r *Recoverer) unrecovered(b *wire.Binding) bool {
 	lossLife := r.home.LossLife()
 	if lossLife <= b.HomeLife && directory.Adoption(b) == nil {
 		return false
@@ -135,15 +142,6 @@ func (r *Recoverer) Awaits(b *wire.Binding) bool {
 	// A setting that is not known may be on. An orphan that has run out of generations can only be destroyed.
 	setting, floor := r.t.StandbyOf(wire.NamespaceOf(b.Key)), directory.GenerationFloor(b, lossLife)
 	return (setting.On || !setting.Known) && floor < directory.MaxGeneration && r.home.Unrecovered(b, floor)
-}
-
-// Withholds is Awaits for the sender, whose watermark waits for the actor. The sweep may have passed that while it was being changed.
-func (r *Recoverer) Withholds(b *wire.Binding) bool {
-	awaits := r.Awaits(b)
-	if awaits && len(r.jobs) == 0 && r.sweep.phase == resting {
-		r.sweep.missed()
-	}
-	return awaits
 }
 
 // Need returns nil unless an actor awaits recovery. Then it begins that, ahead of the actors that nobody waits for,

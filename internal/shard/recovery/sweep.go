@@ -304,5 +304,7 @@ func (s *sweep) take(b *wire.Binding) {
 	case r.dir.Owns(b) && r.Awaits(b):
 		s.begun[b.Key] = r.t.Now
 		r.begin(b)
+	case r.dir.Owns(b) && r.home.Changing(b.Key) && r.unrecovered(b):
+		s.missed() // the change may fail
 	}
 }

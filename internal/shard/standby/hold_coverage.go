@@ -32,7 +32,8 @@ func (c *coverage) of(home wire.DC, namespace string) (key string, _ *wire.Cover
 	return key, c.known[key]
 }
 
-func (c *coverage) advance(home wire.DC, firstLife uint32, mark *wire.Watermark) {
+func (c *coverage) advance(home wire.DC, next *wire.SeatWatermark) {
+	firstLife, mark := next.FirstLife, next.Watermark
 	key, all := c.of(home, mark.Namespace)
 	i, found := slices.BinarySearchFunc(all.Watermarks, firstLife, func(w *wire.SeatWatermark, life uint32) int { return cmp.Compare(w.FirstLife, life) })
 	if !found {
@@ -40,18 +41,23 @@ func (c *coverage) advance(home wire.DC, firstLife uint32, mark *wire.Watermark)
 	} else if old := all.Watermarks[i].Watermark; cmp.Or(cmp.Compare(mark.Beat, old.Beat), cmp.Compare(mark.CompleteUntil, old.CompleteUntil)) <= 0 {
 		return
 	}
-	all.Watermarks[i].Watermark = mark
+	all.Watermarks[i] = next
 	all.Watermarks = all.Watermarks[max(0, len(all.Watermarks)-maxSeatHolders):]
 	c.t.Put(lead.Coverage, key, all)
 }
 
 // latest returns the last watermark of the datacenter that had a seat in the given life, or else of an earlier one, or nil.
-func (c *coverage) latest(home wire.DC, life uint32, namespace string) *wire.Watermark {
+// It also returns nil unless that was passed on, or was not, as the caller wants.
+func (c *coverage) latest(home wire.DC, life uint32, namespace string, passedOn bool) *wire.Watermark {
 	_, all := c.of(home, namespace)
 	for _, w := range slices.Backward(all.Watermarks) {
-		if w.FirstLife <= life {
+		if w.FirstLife > life {
+			continue
+		}
+		if w.PassedOn == passedOn {
 			return w.Watermark
 		}
+		break
 	}
 	return nil
 }
@@ -59,7 +65,17 @@ func (c *coverage) latest(home wire.DC, life uint32, namespace string) *wire.Wat
 // CompleteUntil returns a time before which the copies here have every answered write of a namespace's actors that came to
 // a home in the given life. It is 0 if that home never finished seeding the namespace here under that version of its setting.
 func (h *Holder) CompleteUntil(home wire.DC, life uint32, namespace string, setting uint64) uint64 {
-	if mark := h.coverage.latest(home, life, namespace); mark != nil && mark.Setting == setting {
+	if mark := h.coverage.latest(home, life, namespace, false); mark != nil && mark.Setting == setting {
+		return mark.CompleteUntil
+	}
+	return 0
+}
+
+// SeededUntil returns the time of the watermark that has been passed on for an orphan's home, or 0. It holds only for a claim that
+// is made now. An orphan that was adopted earlier may have had a copy, and have lost that before it was recovered.
+func (h *Holder) SeededUntil(orphan *wire.Binding) uint64 {
+	namespace := wire.NamespaceOf(orphan.Key)
+	if mark := h.coverage.latest(orphan.Home, orphan.HomeLife, namespace, true); mark != nil && mark.Setting == h.t.StandbyOf(namespace).Version {
 		return mark.CompleteUntil
 	}
 	return 0
