@@ -20,7 +20,7 @@ import (
 // transportHeaders are the headers that docs/openapi.yaml leaves to HTTP and to the WebSocket handshake.
 var transportHeaders = []string{
 	"Date", "Content-Type", "Content-Length", "Content-Disposition", "X-Content-Type-Options", "Vary", "Cache-Control",
-	"Connection", "Upgrade", "Sec-Websocket-Accept",
+	"Connection", "Upgrade", "Sec-Websocket-Accept", "Sec-Websocket-Version",
 }
 
 // api makes requests, and holds each one and its response against docs/openapi.yaml. It fails the test if a response has
