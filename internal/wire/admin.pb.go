@@ -1082,7 +1082,11 @@ type LeaderReport struct {
 	// time, in milliseconds since 1970. 0 if it lacks some of a namespace that has a standby.
 	CopiedUntil []uint64 `protobuf:"varint,180,rep,packed,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
 	// Not set if no namespace is copied.
-	Standby       *StandbyReport `protobuf:"bytes,175,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby *StandbyReport `protobuf:"bytes,175,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Not set if no namespace has a list of datacenters.
+	Residency *ResidencyReport `protobuf:"bytes,190,opt,name=residency,proto3" json:"residency,omitempty"`
+	// As copied_until, which is for the namespaces that have no list of datacenters, for those that have each list.
+	CopiedWithin  []*CopiedWithin `protobuf:"bytes,191,rep,name=copied_within,json=copiedWithin,proto3" json:"copied_within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1198,20 @@ func (x *LeaderReport) GetStandby() *StandbyReport {
 	return nil
 }
 
+func (x *LeaderReport) GetResidency() *ResidencyReport {
+	if x != nil {
+		return x.Residency
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetCopiedWithin() []*CopiedWithin {
+	if x != nil {
+		return x.CopiedWithin
+	}
+	return nil
+}
+
 // StandbyReport says how far a shard's standby is behind.
 type StandbyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1207,9 +1225,11 @@ type StandbyReport struct {
 	// It refuses copies for lack of disk space.
 	NoRoom bool `protobuf:"varint,5,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// Some namespace has yet to be copied in full. So many of the keys of such namespaces have been looked at.
-	Seeding       bool   `protobuf:"varint,6,opt,name=seeding,proto3" json:"seeding,omitempty"`
-	KeysSeeded    uint64 `protobuf:"varint,7,opt,name=keys_seeded,json=keysSeeded,proto3" json:"keys_seeded,omitempty"`
-	KeysToSeed    uint64 `protobuf:"varint,8,opt,name=keys_to_seed,json=keysToSeed,proto3" json:"keys_to_seed,omitempty"`
+	Seeding    bool   `protobuf:"varint,6,opt,name=seeding,proto3" json:"seeding,omitempty"`
+	KeysSeeded uint64 `protobuf:"varint,7,opt,name=keys_seeded,json=keysSeeded,proto3" json:"keys_seeded,omitempty"`
+	KeysToSeed uint64 `protobuf:"varint,8,opt,name=keys_to_seed,json=keysToSeed,proto3" json:"keys_to_seed,omitempty"`
+	// A bit for each standby, since namespaces with a list of datacenters may have others than that one.
+	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1316,13 @@ func (x *StandbyReport) GetKeysSeeded() uint64 {
 func (x *StandbyReport) GetKeysToSeed() uint64 {
 	if x != nil {
 		return x.KeysToSeed
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
 	}
 	return 0
 }
@@ -1623,6 +1650,183 @@ func (x *Omens) GetCorrupt() []string {
 	return nil
 }
 
+type CopiedWithin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Datacenters   uint32                 `protobuf:"varint,1,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
+	CopiedUntil   []uint64               `protobuf:"varint,2,rep,packed,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopiedWithin) Reset() {
+	*x = CopiedWithin{}
+	mi := &file_berth_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopiedWithin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopiedWithin) ProtoMessage() {}
+
+func (x *CopiedWithin) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopiedWithin.ProtoReflect.Descriptor instead.
+func (*CopiedWithin) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CopiedWithin) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
+}
+
+func (x *CopiedWithin) GetCopiedUntil() []uint64 {
+	if x != nil {
+		return x.CopiedUntil
+	}
+	return nil
+}
+
+// ResidencyReport says how far a shard is with the namespaces' lists of datacenters.
+type ResidencyReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A checksum of the lists that it has saved, and so obeys under any leader.
+	Sum uint64 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The namespaces for which it has yet to find that nothing is outside.
+	Unmet         []*Outside `protobuf:"bytes,2,rep,name=unmet,proto3" json:"unmet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResidencyReport) Reset() {
+	*x = ResidencyReport{}
+	mi := &file_berth_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResidencyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResidencyReport) ProtoMessage() {}
+
+func (x *ResidencyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResidencyReport.ProtoReflect.Descriptor instead.
+func (*ResidencyReport) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ResidencyReport) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *ResidencyReport) GetUnmet() []*Outside {
+	if x != nil {
+		return x.Unmet
+	}
+	return nil
+}
+
+// Outside is what a shard's last search found outside a namespace's list. Each counts only what is in its own datacenter.
+type Outside struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Actors    uint64                 `protobuf:"varint,2,opt,name=actors,proto3" json:"actors,omitempty"`
+	Copies    uint64                 `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Why some of it cannot leave for now.
+	Obstacle      string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outside) Reset() {
+	*x = Outside{}
+	mi := &file_berth_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outside) ProtoMessage() {}
+
+func (x *Outside) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outside.ProtoReflect.Descriptor instead.
+func (*Outside) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Outside) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Outside) GetActors() uint64 {
+	if x != nil {
+		return x.Actors
+	}
+	return 0
+}
+
+func (x *Outside) GetCopies() uint64 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *Outside) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 var File_berth_v1_admin_proto protoreflect.FileDescriptor
 
 const file_berth_v1_admin_proto_rawDesc = "" +
@@ -1715,7 +1919,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xef\x02\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xe7\x03\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1728,7 +1932,9 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\avouched\x182 \x01(\bR\avouched\x124\n" +
 	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\x12\"\n" +
 	"\fcopied_until\x18\xb4\x01 \x03(\x04R\vcopiedUntil\x122\n" +
-	"\astandby\x18\xaf\x01 \x01(\v2\x17.berth.v1.StandbyReportR\astandby\"\xec\x01\n" +
+	"\astandby\x18\xaf\x01 \x01(\v2\x17.berth.v1.StandbyReportR\astandby\x128\n" +
+	"\tresidency\x18\xbe\x01 \x01(\v2\x19.berth.v1.ResidencyReportR\tresidency\x12<\n" +
+	"\rcopied_within\x18\xbf\x01 \x03(\v2\x16.berth.v1.CopiedWithinR\fcopiedWithin\"\x8e\x02\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -1741,7 +1947,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\vkeys_seeded\x18\a \x01(\x04R\n" +
 	"keysSeeded\x12 \n" +
 	"\fkeys_to_seed\x18\b \x01(\x04R\n" +
-	"keysToSeed\"\x9d\x02\n" +
+	"keysToSeed\x12 \n" +
+	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\x9d\x02\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1771,7 +1978,18 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x12disk_reserve_bytes\x18A \x01(\x04R\x10diskReserveBytes\x12!\n" +
 	"\fdisk_refusal\x18B \x01(\tR\vdiskRefusal\x12\x1b\n" +
 	"\tset_aside\x18P \x03(\tR\bsetAside\x12\x18\n" +
-	"\acorrupt\x18Q \x03(\tR\acorruptJ\x04\b\x04\x10\x05B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\acorrupt\x18Q \x03(\tR\acorruptJ\x04\b\x04\x10\x05\"S\n" +
+	"\fCopiedWithin\x12 \n" +
+	"\vdatacenters\x18\x01 \x01(\rR\vdatacenters\x12!\n" +
+	"\fcopied_until\x18\x02 \x03(\x04R\vcopiedUntil\"L\n" +
+	"\x0fResidencyReport\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12'\n" +
+	"\x05unmet\x18\x02 \x03(\v2\x11.berth.v1.OutsideR\x05unmet\"s\n" +
+	"\aOutside\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
+	"\x06actors\x18\x02 \x01(\x04R\x06actors\x12\x16\n" +
+	"\x06copies\x18\x03 \x01(\x04R\x06copies\x12\x1a\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacleB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_admin_proto_rawDescOnce sync.Once
@@ -1785,7 +2003,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),             // 0: berth.v1.List
 	(*Listed)(nil),           // 1: berth.v1.Listed
@@ -1805,40 +2023,46 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*HostReport)(nil),       // 15: berth.v1.HostReport
 	(*Tally)(nil),            // 16: berth.v1.Tally
 	(*Omens)(nil),            // 17: berth.v1.Omens
-	(*Error)(nil),            // 18: berth.v1.Error
-	(*Entry)(nil),            // 19: berth.v1.Entry
-	(*Members)(nil),          // 20: berth.v1.Members
-	(*Versions)(nil),         // 21: berth.v1.Versions
-	(*Loss)(nil),             // 22: berth.v1.Loss
-	(*Suspect)(nil),          // 23: berth.v1.Suspect
-	(Op)(0),                  // 24: berth.v1.Op
+	(*CopiedWithin)(nil),     // 18: berth.v1.CopiedWithin
+	(*ResidencyReport)(nil),  // 19: berth.v1.ResidencyReport
+	(*Outside)(nil),          // 20: berth.v1.Outside
+	(*Error)(nil),            // 21: berth.v1.Error
+	(*Entry)(nil),            // 22: berth.v1.Entry
+	(*Members)(nil),          // 23: berth.v1.Members
+	(*Versions)(nil),         // 24: berth.v1.Versions
+	(*Loss)(nil),             // 25: berth.v1.Loss
+	(*Suspect)(nil),          // 26: berth.v1.Suspect
+	(Op)(0),                  // 27: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	18, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	21, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	18, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	19, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	21, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	22, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
 	12, // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
 	13, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
 	15, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
 	16, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
 	11, // 8: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	20, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
+	23, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
 	17, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
 	8,  // 11: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	21, // 12: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	24, // 12: berth.v1.Report.versions:type_name -> berth.v1.Versions
 	9,  // 13: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
 	10, // 14: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
 	10, // 15: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	22, // 16: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	23, // 17: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	25, // 16: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	26, // 17: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
 	14, // 18: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
-	24, // 19: berth.v1.Tally.op:type_name -> berth.v1.Op
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 19: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
+	18, // 20: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
+	27, // 21: berth.v1.Tally.op:type_name -> berth.v1.Op
+	20, // 22: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -1857,7 +2081,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -891,7 +891,9 @@ type Ask struct {
 	// With TICKET: the one to use up, if any.
 	Ticket *Ticket `protobuf:"bytes,162,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With AWAIT_COPY: as in Reply.
-	LastSave      []byte `protobuf:"bytes,14,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	LastSave []byte `protobuf:"bytes,14,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	// Of a create: the caller chose home. Otherwise it is only the gateway's own datacenter.
+	NamedHome     bool `protobuf:"varint,170,opt,name=named_home,json=namedHome,proto3" json:"named_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1073,13 @@ func (x *Ask) GetLastSave() []byte {
 		return x.LastSave
 	}
 	return nil
+}
+
+func (x *Ask) GetNamedHome() bool {
+	if x != nil {
+		return x.NamedHome
+	}
+	return false
 }
 
 type Answer struct {
@@ -1322,7 +1331,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"datacenter\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\x06R\x06issuer\x12\x1b\n" +
 	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x06R\x06number\"\xe6\x04\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\"\x86\x05\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1347,7 +1356,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06repeat\x18\xa0\x01 \x01(\bR\x06repeat\x12\x15\n" +
 	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12)\n" +
 	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\x12\x1b\n" +
-	"\tlast_save\x18\x0e \x01(\fR\blastSave\"\xc8\x03\n" +
+	"\tlast_save\x18\x0e \x01(\fR\blastSave\x12\x1e\n" +
+	"\n" +
+	"named_home\x18\xaa\x01 \x01(\bR\tnamedHome\"\xc8\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

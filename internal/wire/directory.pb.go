@@ -1095,7 +1095,9 @@ type Copy struct {
 	Page       uint64   `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
 	Entries    []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Only in the first page.
-	Origin        *CopyOrigin `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *CopyOrigin `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The datacenters of its namespace, as in Namespace. No other may relay it.
+	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1165,13 @@ func (x *Copy) GetOrigin() *CopyOrigin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Copy) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
 }
 
 // Copied says that a page is durable.
@@ -1354,7 +1363,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\vfirst_lives\x18\x03 \x03(\rR\n" +
 	"firstLives\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\rR\x05hears\x12$\n" +
-	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\xc0\x01\n" +
+	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\xe2\x01\n" +
 	"\x04Copy\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1e\n" +
 	"\n" +
@@ -1362,7 +1371,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\x04R\x04page\x12)\n" +
 	"\aentries\x18\x04 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12,\n" +
-	"\x06origin\x18\x05 \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\"\x9d\x01\n" +
+	"\x06origin\x18\x05 \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\x12 \n" +
+	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\x9d\x01\n" +
 	"\x06Copied\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

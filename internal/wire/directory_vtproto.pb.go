@@ -381,6 +381,7 @@ func (m *Copy) CloneVT() *Copy {
 	r.Generation = m.Generation
 	r.Page = m.Page
 	r.Origin = m.Origin.CloneVT()
+	r.Datacenters = m.Datacenters
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1452,6 +1453,13 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Datacenters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Origin != nil {
 		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2000,6 +2008,9 @@ func (m *Copy) SizeVT() (n int) {
 	if m.Origin != nil {
 		l = m.Origin.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Datacenters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4763,6 +4774,25 @@ func (m *Copy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
+			}
+			m.Datacenters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Datacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

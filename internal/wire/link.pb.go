@@ -841,7 +841,9 @@ type Sealed struct {
 	Signature []byte   `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	Bulk      bool     `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// The deadline of an Ask inside. It is outside the signature, since each hop translates it to its own clock.
-	Deadline      int64 `protobuf:"varint,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline int64 `protobuf:"varint,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The datacenters that may relay the frame inside, or 0 if any may.
+	Datacenters   uint32 `protobuf:"varint,6,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +909,13 @@ func (x *Sealed) GetBulk() bool {
 func (x *Sealed) GetDeadline() int64 {
 	if x != nil {
 		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Sealed) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
 	}
 	return 0
 }
@@ -1048,13 +1057,14 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
-	"\x04sync\x18\x03 \x01(\x03R\x04sync\"\x82\x01\n" +
+	"\x04sync\x18\x03 \x01(\x03R\x04sync\"\xa4\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bdeadline\x18\x05 \x01(\x03R\bdeadline\"M\n" +
+	"\bdeadline\x18\x05 \x01(\x03R\bdeadline\x12 \n" +
+	"\vdatacenters\x18\x06 \x01(\rR\vdatacenters\"M\n" +
 	"\vReplication\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04bulk\x18\x02 \x01(\bR\x04bulk\x12\x16\n" +

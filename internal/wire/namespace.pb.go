@@ -90,8 +90,12 @@ type Namespace struct {
 	Standby StandbyChoice `protobuf:"varint,5,opt,name=standby,proto3,enum=berth.v1.StandbyChoice" json:"standby,omitempty"`
 	// The version at which standby last changed. Copies made before then say nothing of the state since.
 	StandbyVersion uint64 `protobuf:"varint,6,opt,name=standby_version,json=standbyVersion,proto3" json:"standby_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A bit for each datacenter that may hold its actors' state, or 0 if any may. It too needs the cluster's version 2.
+	Datacenters uint32 `protobuf:"varint,7,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
+	// The version at which datacenters last changed.
+	DatacentersVersion uint64 `protobuf:"varint,8,opt,name=datacenters_version,json=datacentersVersion,proto3" json:"datacenters_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -176,6 +180,20 @@ func (x *Namespace) GetStandby() StandbyChoice {
 func (x *Namespace) GetStandbyVersion() uint64 {
 	if x != nil {
 		return x.StandbyVersion
+	}
+	return 0
+}
+
+func (x *Namespace) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
+}
+
+func (x *Namespace) GetDatacentersVersion() uint64 {
+	if x != nil {
+		return x.DatacentersVersion
 	}
 	return 0
 }
@@ -298,7 +316,7 @@ var File_berth_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\xa2\x02\n" +
+	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\xf5\x02\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
@@ -307,7 +325,9 @@ const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\tsuspended\x18P \x01(\bR\tsuspended\x12)\n" +
 	"\x10revoked_subjects\x18Q \x03(\tR\x0frevokedSubjects\x121\n" +
 	"\astandby\x18\x05 \x01(\x0e2\x17.berth.v1.StandbyChoiceR\astandby\x12'\n" +
-	"\x0fstandby_version\x18\x06 \x01(\x04R\x0estandbyVersion\"\xf7\x02\n" +
+	"\x0fstandby_version\x18\x06 \x01(\x04R\x0estandbyVersion\x12 \n" +
+	"\vdatacenters\x18\a \x01(\rR\vdatacenters\x12/\n" +
+	"\x13datacenters_version\x18\b \x01(\x04R\x12datacentersVersion\"\xf7\x02\n" +
 	"\x06Limits\x12=\n" +
 	"\x1bsubject_requests_per_second\x18P \x01(\rR\x18subjectRequestsPerSecond\x12=\n" +
 	"\x1bbackend_requests_per_second\x18Q \x01(\rR\x18backendRequestsPerSecond\x12.\n" +

@@ -30,6 +30,8 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Suspended = m.Suspended
 	r.Standby = m.Standby
 	r.StandbyVersion = m.StandbyVersion
+	r.Datacenters = m.Datacenters
+	r.DatacentersVersion = m.DatacentersVersion
 	if rhs := m.Origins; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -128,6 +130,16 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.DatacentersVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatacentersVersion))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Datacenters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.StandbyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyVersion))
@@ -293,6 +305,12 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if m.StandbyVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StandbyVersion))
+	}
+	if m.Datacenters != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
+	}
+	if m.DatacentersVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DatacentersVersion))
 	}
 	if m.Suspended {
 		n += 3
@@ -526,6 +544,44 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StandbyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
+			}
+			m.Datacenters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Datacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatacentersVersion", wireType)
+			}
+			m.DatacentersVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DatacentersVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

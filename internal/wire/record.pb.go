@@ -1210,10 +1210,12 @@ func (x *Progress) GetStreams() []*Stream {
 type Stream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never 0, and never used again by this shard in any datacenter.
-	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Life          uint32 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
-	Standby       uint32 `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
-	StandbyLife   uint32 `protobuf:"varint,4,opt,name=standby_life,json=standbyLife,proto3" json:"standby_life,omitempty"`
+	Number      uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Life        uint32 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	Standby     uint32 `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
+	StandbyLife uint32 `protobuf:"varint,4,opt,name=standby_life,json=standbyLife,proto3" json:"standby_life,omitempty"`
+	// It carries the namespaces that have this list of datacenters, as in Namespace.
+	Datacenters   uint32 `protobuf:"varint,5,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,6 +1278,13 @@ func (x *Stream) GetStandbyLife() uint32 {
 	return 0
 }
 
+func (x *Stream) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
+}
+
 // Watermark says how much of one namespace's state a stream's standby has acknowledged. There is none until it has been seeded.
 type Watermark struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1286,8 +1295,10 @@ type Watermark struct {
 	// The standby has all that was written up to this beat, and every write that was answered before this time.
 	Beat          uint64 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
 	CompleteUntil uint64 `protobuf:"varint,5,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Namespace. A namespace that returns to a stream may have had its copies there released meanwhile.
+	DatacentersVersion uint64 `protobuf:"varint,30,opt,name=datacenters_version,json=datacentersVersion,proto3" json:"datacenters_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
@@ -1351,6 +1362,13 @@ func (x *Watermark) GetBeat() uint64 {
 func (x *Watermark) GetCompleteUntil() uint64 {
 	if x != nil {
 		return x.CompleteUntil
+	}
+	return 0
+}
+
+func (x *Watermark) GetDatacentersVersion() uint64 {
+	if x != nil {
+		return x.DatacentersVersion
 	}
 	return 0
 }
@@ -1748,6 +1766,61 @@ func (x *History) GetTokens() []uint64 {
 	return nil
 }
 
+// Residency is a shard's note of the list of datacenters that it obeys for one namespace.
+type Residency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As Namespace.datacenters_version.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The shard has found no actor outside that list, and holds no state that it may not.
+	Met           bool `protobuf:"varint,2,opt,name=met,proto3" json:"met,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Residency) Reset() {
+	*x = Residency{}
+	mi := &file_berth_v1_record_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Residency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Residency) ProtoMessage() {}
+
+func (x *Residency) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Residency.ProtoReflect.Descriptor instead.
+func (*Residency) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Residency) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Residency) GetMet() bool {
+	if x != nil {
+		return x.Met
+	}
+	return false
+}
+
 var File_berth_v1_record_proto protoreflect.FileDescriptor
 
 const file_berth_v1_record_proto_rawDesc = "" +
@@ -1876,18 +1949,20 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12.\n" +
 	"\x13leftover_until_life\x18| \x01(\rR\x11leftoverUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
-	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\"q\n" +
+	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\"\x93\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +
 	"\astandby\x18\x03 \x01(\rR\astandby\x12!\n" +
-	"\fstandby_life\x18\x04 \x01(\rR\vstandbyLife\"\x96\x01\n" +
+	"\fstandby_life\x18\x04 \x01(\rR\vstandbyLife\x12 \n" +
+	"\vdatacenters\x18\x05 \x01(\rR\vdatacenters\"\xc7\x01\n" +
 	"\tWatermark\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\asetting\x18\x02 \x01(\x04R\asetting\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12%\n" +
-	"\x0ecomplete_until\x18\x05 \x01(\x04R\rcompleteUntil\"2\n" +
+	"\x0ecomplete_until\x18\x05 \x01(\x04R\rcompleteUntil\x12/\n" +
+	"\x13datacenters_version\x18\x1e \x01(\x04R\x12datacentersVersion\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +
@@ -1916,7 +1991,10 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\blog_head\x18\x02 \x01(\x04R\alogHead\x12%\n" +
 	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\"!\n" +
 	"\aHistory\x12\x16\n" +
-	"\x06tokens\x18\x01 \x03(\x06R\x06tokensB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\"7\n" +
+	"\tResidency\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
+	"\x03met\x18\x02 \x01(\bR\x03metB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_record_proto_rawDescOnce sync.Once
@@ -1930,7 +2008,7 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),       // 0: berth.v1.Record
 	(*Placement)(nil),    // 1: berth.v1.Placement
@@ -1950,13 +2028,14 @@ var file_berth_v1_record_proto_goTypes = []any{
 	(*Seat)(nil),         // 15: berth.v1.Seat
 	(*Unsurveyed)(nil),   // 16: berth.v1.Unsurveyed
 	(*History)(nil),      // 17: berth.v1.History
-	(*Binding)(nil),      // 18: berth.v1.Binding
-	(*Stay)(nil),         // 19: berth.v1.Stay
+	(*Residency)(nil),    // 18: berth.v1.Residency
+	(*Binding)(nil),      // 19: berth.v1.Binding
+	(*Stay)(nil),         // 20: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	18, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	19, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	5,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	19, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	20, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
 	7,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
 	7,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
 	15, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
@@ -1983,7 +2062,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,7 +104,9 @@ type Deltas struct {
 	// Only what this standby has already acknowledged counts towards these.
 	Watermarks []*Watermark `protobuf:"bytes,6,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// With watermarks: the first life of the home's datacenter that has not been declared lost, as the home knows it.
-	FirstLife     uint32 `protobuf:"varint,7,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	FirstLife uint32 `protobuf:"varint,7,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// The datacenters of all its namespaces, as in Namespace. No other may relay it.
+	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *Deltas) GetWatermarks() []*Watermark {
 func (x *Deltas) GetFirstLife() uint32 {
 	if x != nil {
 		return x.FirstLife
+	}
+	return 0
+}
+
+func (x *Deltas) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
 	}
 	return 0
 }
@@ -431,9 +440,11 @@ func (x *CopyTraits) GetHostVersion() uint64 {
 
 // DeltasAck says that a frame is durable at the holder, except for the deltas that it lists.
 type DeltasAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Beat          uint64                 `protobuf:"varint,1,opt,name=beat,proto3" json:"beat,omitempty"`
-	Refusals      []*DeltaRefusal        `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Beat     uint64                 `protobuf:"varint,1,opt,name=beat,proto3" json:"beat,omitempty"`
+	Refusals []*DeltaRefusal        `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// As in the frame that it answers.
+	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +491,13 @@ func (x *DeltasAck) GetRefusals() []*DeltaRefusal {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *DeltasAck) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
 }
 
 type DeltaRefusal struct {
@@ -1464,7 +1482,9 @@ type FetchedCopy struct {
 	Next    []byte   `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	Entries []*Entry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The holder no longer has that revision.
-	Gone          bool `protobuf:"varint,6,opt,name=gone,proto3" json:"gone,omitempty"`
+	Gone bool `protobuf:"varint,6,opt,name=gone,proto3" json:"gone,omitempty"`
+	// The datacenters of its namespace, as in Namespace. No other may relay it.
+	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1559,13 @@ func (x *FetchedCopy) GetGone() bool {
 		return x.Gone
 	}
 	return false
+}
+
+func (x *FetchedCopy) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
 }
 
 // SpareCopies asks a home whether the sender, which seems not to be its standby, must still keep its copies of these actors.
@@ -1721,7 +1748,7 @@ var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\x8e\x02\n" +
+	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xb0\x02\n" +
 	"\x06Deltas\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12%\n" +
@@ -1732,7 +1759,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"watermarks\x18\x06 \x03(\v2\x13.berth.v1.WatermarkR\n" +
 	"watermarks\x12\x1d\n" +
 	"\n" +
-	"first_life\x18\a \x01(\rR\tfirstLife\"H\n" +
+	"first_life\x18\a \x01(\rR\tfirstLife\x12 \n" +
+	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xad\x03\n" +
@@ -1752,10 +1780,11 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"/\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
-	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\"S\n" +
+	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\"u\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
-	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\"\xec\x01\n" +
+	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12 \n" +
+	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\xec\x01\n" +
 	"\fDeltaRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x125\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1d.berth.v1.DeltaRefusal.ReasonR\x06reason\x12$\n" +
@@ -1846,14 +1875,15 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12.\n" +
 	"\brevision\x18\x04 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x14\n" +
-	"\x05pages\x18\x06 \x01(\rR\x05pages\"\x9c\x01\n" +
+	"\x05pages\x18\x06 \x01(\rR\x05pages\"\xbe\x01\n" +
 	"\vFetchedCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12)\n" +
 	"\aentries\x18\x05 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12\x12\n" +
-	"\x04gone\x18\x06 \x01(\bR\x04gone\"<\n" +
+	"\x04gone\x18\x06 \x01(\bR\x04gone\x12 \n" +
+	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"<\n" +
 	"\vSpareCopies\x12-\n" +
 	"\x06copies\x18\x01 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"R\n" +
 	"\rReleaseCopies\x12\x12\n" +

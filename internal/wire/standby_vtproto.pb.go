@@ -29,6 +29,7 @@ func (m *Deltas) CloneVT() *Deltas {
 	r.Stream = m.Stream
 	r.CompleteUntil = m.CompleteUntil
 	r.FirstLife = m.FirstLife
+	r.Datacenters = m.Datacenters
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]*SettingVersion, len(rhs))
 		for k, v := range rhs {
@@ -136,6 +137,7 @@ func (m *DeltasAck) CloneVT() *DeltasAck {
 	}
 	r := new(DeltasAck)
 	r.Beat = m.Beat
+	r.Datacenters = m.Datacenters
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]*DeltaRefusal, len(rhs))
 		for k, v := range rhs {
@@ -463,6 +465,7 @@ func (m *FetchedCopy) CloneVT() *FetchedCopy {
 	r.Nonce = m.Nonce
 	r.Key = m.Key
 	r.Gone = m.Gone
+	r.Datacenters = m.Datacenters
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -588,6 +591,13 @@ func (m *Deltas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Datacenters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.FirstLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLife))
@@ -896,6 +906,13 @@ func (m *DeltasAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Datacenters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Refusals) > 0 {
 		for iNdEx := len(m.Refusals) - 1; iNdEx >= 0; iNdEx-- {
@@ -1807,6 +1824,13 @@ func (m *FetchedCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Datacenters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Gone {
 		i--
 		if m.Gone {
@@ -2062,6 +2086,9 @@ func (m *Deltas) SizeVT() (n int) {
 	if m.FirstLife != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLife))
 	}
+	if m.Datacenters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2166,6 +2193,9 @@ func (m *DeltasAck) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Datacenters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2545,6 +2575,9 @@ func (m *FetchedCopy) SizeVT() (n int) {
 	if m.Gone {
 		n += 2
 	}
+	if m.Datacenters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2816,6 +2849,25 @@ func (m *Deltas) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
+			}
+			m.Datacenters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Datacenters |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3502,6 +3554,25 @@ func (m *DeltasAck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
+			}
+			m.Datacenters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Datacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5887,6 +5958,25 @@ func (m *FetchedCopy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Gone = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
+			}
+			m.Datacenters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Datacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
