@@ -46,6 +46,22 @@ A home that lost its own data goes through its actors in the order of their keys
 
 The sweep's window grows while an actor takes under 700 ms, and shrinks otherwise. A fixed one is wrong on some machine: too small for a large one, and on a small one a queue of seconds, in which a call would wait too.
 
+## How long it takes
+
+`TestHowLongRecoveryTakes` creates counters in us-east, destroys that, waits 30 s, and declares it lost. All 25 processes and the callers shared four cores of a machine that was busy with other work, and each figure is from one run.
+So they show the cost beside that of a create, and not what five datacenters could do.
+
+| Actors | Nodes in each datacenter | Creating them | Calls during the recovery | All recovered | Median call | Slowest call |
+|---|---|---|---|---|---|---|
+| 20,000 | 1 | 4.2 s | 8 at a time | 7.8 s | 0.31 s | 0.95 s |
+| 20,000 | 1 | 4.2 s | every actor, 2,048 at a time | 5.9 s | 0.52 s | 1.5 s |
+| 40,000 | 3 | 12 s | every actor, 2,048 at a time | 18 s | 0.84 s | 3.0 s |
+| 100,000 | 3 | 34 s | 8 at a time | 28 s | 0.45 s | 1.3 s |
+| 100,000 | 3 | 30 s | every actor, 2,048 at a time | 59 s | 0.98 s | 19 s |
+
+A recovery in the background costs about as much as a create, and a call goes ahead of it even when the cores are full. Calling every actor costs up to twice that: callers in four datacenters and the sweep claim the same orphans, and about half of those decisions take the slow path.
+The call of 19 s was not explained, and did not recur at 40,000.
+
 ## What is left
 
 - A watermark from a former standby also lets an actor start empty. If the home and its present standby are both lost, an actor that was created since then starts empty, with that old time, and is not held.

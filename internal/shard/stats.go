@@ -25,16 +25,19 @@ func (l *Leader) Stats() *Stats {
 	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), CopiedUntil: l.copiedUntil(), Standby: report}
 }
 
-// copiedUntil says what a declaration that a silent datacenter is lost would keep of its actors' state.
+// copiedUntil says what a declaration that a datacenter is lost would keep of its actors' state.
 func (l *Leader) copiedUntil() []uint64 {
 	settings, times := l.t.StandbySettings(), make([]uint64, len(l.t.Cluster.Datacenters))
 	for dc := range wire.DC(len(times)) {
-		if dc == l.t.DC() || l.dir.Hears(dc) || len(settings.On()) == 0 {
+		if dc == l.t.DC() || len(settings.On()) == 0 {
 			continue
 		}
 		times[dc] = math.MaxUint64
 		for _, namespace := range settings.On() {
 			times[dc] = min(times[dc], l.holder.CompleteUntil(dc, l.t.Life(dc), namespace, settings.Of(namespace).Version))
+			if times[dc] == 0 { // as it is for most homes
+				break
+			}
 		}
 	}
 	return times

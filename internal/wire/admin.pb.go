@@ -1078,7 +1078,7 @@ type LeaderReport struct {
 	Vouched bool `protobuf:"varint,50,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// The first few, by key.
 	Quarantined []*Suspect `protobuf:"bytes,130,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// By datacenter, for those that it does not hear: its copies of their actors have every write that was answered before this
+	// By datacenter: its copies of that one's actors have every write that was answered before this
 	// time, in milliseconds since 1970. 0 if it lacks some of a namespace that has a standby.
 	CopiedUntil []uint64 `protobuf:"varint,180,rep,packed,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
 	// Not set if no namespace is copied.

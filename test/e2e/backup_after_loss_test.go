@@ -157,9 +157,13 @@ func runbook(s *opsSite) (lines []string) {
 	page, err := os.ReadFile("../../docs/operations.md")
 	s.must(err)
 	_, section, _ := strings.Cut(string(page), "### A lost datacenter\n")
-	_, block, _ := strings.Cut(section, "```sh\n")
-	block, _, _ = strings.Cut(block, "```")
-	for line := range strings.Lines(strings.NewReplacer("eu-west", "e", "us-east", "a").Replace(block)) {
+	section, _, _ = strings.Cut(section, "\n## ")
+	var commands string
+	for _, block := range strings.Split(section, "```sh\n")[1:] {
+		block, _, _ = strings.Cut(block, "```")
+		commands += block
+	}
+	for line := range strings.Lines(strings.NewReplacer("eu-west", "e", "us-east", "a").Replace(commands)) {
 		line, _, _ = strings.Cut(strings.TrimPrefix(line, "berth "), "#")
 		if strings.Contains(line, "declare-lost") {
 			line += " --yes"
