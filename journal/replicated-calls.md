@@ -95,3 +95,4 @@ When the standby was destroyed, none failed: one took 1.1 s, or 1.3 s for a repl
 
 Seeds with replicated kinds leave out the healing of a bare quorum and the store's drills, since both require a cut-off datacenter to serve. Those with a surge or hundreds of sockets keep the sender's usual queue:
 one of 64 bytes took several round trips for each Save, and four such seeds ran out of time.
+For the same reason the last replicated call to each key is made for 32 keys at a time. One seed in a thousand had made 200 at once through a tiny queue, and was still answering them after 25 s.

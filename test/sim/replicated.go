@@ -230,8 +230,15 @@ func (w *world) requireReplicated(alive []*datacenter) {
 		w.history.AddFault(check.Fault{Kind: check.NoStandby, Start: off, End: check.Forever})
 		return
 	}
+	// A surge has 200 keys, and a sender with a tiny queue copies only a few in each round trip.
+	for keys := range slices.Chunk(w.keys, 32) {
+		w.requireReplicatedCalls(keys, alive)
+	}
+}
+
+func (w *world) requireReplicatedCalls(keys []*key, alive []*datacenter) {
 	w.require(func(e errands) {
-		for _, k := range w.keys {
+		for _, k := range keys {
 			dc := pick(w, alive...)
 			e.run(fmt.Sprint("a replicated call to ", k.name, " from ", dc.name), func(report func(bool)) {
 				op := w.newOperation(dc, k, wire.Op_CALL)
