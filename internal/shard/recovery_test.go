@@ -689,3 +689,41 @@ func TestTheSweepComesBackForAnActorWhoseMoveFails(t *testing.T) {
 		t.Fatalf("not recovered: it is {%v}, and has no mark", s.latest())
 	}
 }
+
+// The actor loses its state, and a move of it begins, while the standby is off. That move fails once the standby is on.
+func TestAnActorThatHasLostItsStateNeverPassesForOneThatSavedNothing(t *testing.T) {
+	for name, stops := range map[string]func(wire.Frame) bool{
+		"its move stops at its marks": func(f wire.Frame) bool {
+			if renew, ok := f.Body.(*wire.Renew); ok {
+				renew.GrantSeq = 0
+			}
+			return false
+		},
+		"its move stops at its pages": func(f wire.Frame) bool { _, page := f.Body.(*wire.Copy); return page },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCopiedStage(t, 1)
+			s.setStandby(false)
+			s.run(copyTime)
+			s.wipe()
+			s.drops = stops
+			b := s.latest()
+			s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+				Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 7,
+			}})
+			s.run(10 * tick)
+			s.setStandby(true)
+			s.run(receiptsExpire)
+			if err := s.tryCall(0, savedKey).Error; err.GetCode() != wire.CodeHeld {
+				t.Fatalf("not held: it has started empty at home, and the error is %v", err)
+			}
+			s.drops = nil
+			s.destroyDatacenter(0, receiptsExpire)
+			s.run(copyTime)
+			home := s.tryCall(s.anyBut(), savedKey).Binding.Home
+			if err := s.tryCall(home, savedKey).Error; err.GetCode() != wire.CodeHeld {
+				t.Fatalf("not held: it has started empty in its next home, and the error is %v", err)
+			}
+		})
+	}
+}

@@ -829,8 +829,12 @@ func (x *CopySetAside) GetExpires() uint64 {
 
 // Coverage has a holder's latest watermarks of one namespace from one seat: one for each datacenter that has had it, oldest first.
 type Coverage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Watermarks    []*SeatWatermark       `protobuf:"bytes,1,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Watermarks []*SeatWatermark       `protobuf:"bytes,1,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// A watermark no longer stands once a copy that it covers has been given up. These are the home's beat in a release that
+	// came after the last, and the version of the last setting that has had copies erased.
+	ReleasedAt    uint64 `protobuf:"varint,2,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	ErasedUnder   uint64 `protobuf:"varint,3,opt,name=erased_under,json=erasedUnder,proto3" json:"erased_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +874,20 @@ func (x *Coverage) GetWatermarks() []*SeatWatermark {
 		return x.Watermarks
 	}
 	return nil
+}
+
+func (x *Coverage) GetReleasedAt() uint64 {
+	if x != nil {
+		return x.ReleasedAt
+	}
+	return 0
+}
+
+func (x *Coverage) GetErasedUnder() uint64 {
+	if x != nil {
+		return x.ErasedUnder
+	}
+	return 0
 }
 
 type SeatWatermark struct {
@@ -1823,11 +1841,14 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
 	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\x12,\n" +
 	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x04R\aexpires\"C\n" +
+	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\x87\x01\n" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
-	"watermarks\"~\n" +
+	"watermarks\x12\x1f\n" +
+	"\vreleased_at\x18\x02 \x01(\x04R\n" +
+	"releasedAt\x12!\n" +
+	"\ferased_under\x18\x03 \x01(\x04R\verasedUnder\"~\n" +
 	"\rSeatWatermark\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\x01 \x01(\rR\tfirstLife\x121\n" +

@@ -240,6 +240,8 @@ func (m *Coverage) CloneVT() *Coverage {
 		return (*Coverage)(nil)
 	}
 	r := new(Coverage)
+	r.ReleasedAt = m.ReleasedAt
+	r.ErasedUnder = m.ErasedUnder
 	if rhs := m.Watermarks; rhs != nil {
 		tmpContainer := make([]*SeatWatermark, len(rhs))
 		for k, v := range rhs {
@@ -1240,6 +1242,16 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErasedUnder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedUnder))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ReleasedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Watermarks) > 0 {
 		for iNdEx := len(m.Watermarks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2327,6 +2339,12 @@ func (m *Coverage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReleasedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
+	}
+	if m.ErasedUnder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasedUnder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4418,6 +4436,44 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedAt", wireType)
+			}
+			m.ReleasedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedUnder", wireType)
+			}
+			m.ErasedUnder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

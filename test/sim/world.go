@@ -132,6 +132,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&surgeSeeds != 0 {
 		w.planSurge()
+		w.plan.standby.queueBytes = 0 // a queue of a few bytes carries one actor in a round trip, and a surge has over a hundred
 	}
 	if seed&spaceSeeds != 0 {
 		w.planFullDisks()

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -50,6 +51,10 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	h.endCopy(c)
 	h.markIfOlder(c.Binding)
 	h.erasePartial(c.Binding)
+	// Once it is placed it no longer awaits recovery. If the move fails, only a number tells a standby that it is not merely new.
+	if h.stateLost(c.Binding) && h.states.Last(c.Binding.Id) == (states.SaveNumber{}) {
+		h.states.Renumber(c.Binding, generation-1)
+	}
 	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses)}
 	c.copy.secondCopies, c.copy.beganAt = secondCopiesAfterLeaving(c.Binding, h.losses), wire.Millis(h.t.Wall())
 	h.states.ForgetVouch(c.Binding.Id)

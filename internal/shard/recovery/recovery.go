@@ -133,6 +133,12 @@ func (r *Recoverer) Awaits(b *wire.Binding) bool {
 	return r.unrecovered(b) && !r.home.Changing(b.Key)
 }
 
+// Withholds is Awaits for the sender. If its watermark passed an actor whose change then failed, that would show the actor to
+// have saved nothing, and it would start empty.
+func (r *Recoverer) Withholds(b *wire.Binding) bool {
+	return r.Awaits(b) || r.home.Changing(b.Key) && r.unrecovered(b)
+}
+
 // unrecovered is also true during a change that began before the actor's namespace had a standby. That is left to end first.
 func (r *Recoverer) unrecovered(b *wire.Binding) bool {
 	lossLife := r.home.LossLife()

@@ -46,6 +46,31 @@ func (c *coverage) advance(home wire.DC, next *wire.SeatWatermark) {
 	c.t.Put(lead.Coverage, key, all)
 }
 
+// stands reports whether the holder still has all that a watermark says. Otherwise an actor whose copy has been given up could
+// pass for one that had saved nothing, and start empty.
+func stands(all *wire.Coverage, w *wire.SeatWatermark) bool {
+	return w.PassedOn || w.Watermark.Beat > all.ReleasedAt && (all.ErasedUnder == 0 || w.Watermark.Setting > all.ErasedUnder)
+}
+
+// noteRelease belongs in the batch that releases a copy.
+func (c *coverage) noteRelease(home wire.DC, namespace string, beat uint64) {
+	key, all := c.of(home, namespace)
+	if slices.ContainsFunc(all.Watermarks, func(w *wire.SeatWatermark) bool { return !w.PassedOn && stands(all, w) }) {
+		all.ReleasedAt = max(all.ReleasedAt, beat)
+		c.t.Put(lead.Coverage, key, all)
+	}
+}
+
+// noteErasure belongs in the batch that erases a copy because its standby is off. A recovering home may be yet to hear of that.
+func (c *coverage) noteErasure(namespace string, setting uint64) {
+	for home := range wire.DC(len(c.t.Cluster.Datacenters)) {
+		if key, all := c.of(home, namespace); all.ErasedUnder < setting {
+			all.ErasedUnder = setting
+			c.t.Put(lead.Coverage, key, all)
+		}
+	}
+}
+
 // latest returns the last watermark of the datacenter that had a seat in the given life, or else of an earlier one, or nil.
 // It also returns nil unless that was passed on, or was not, as the caller wants.
 func (c *coverage) latest(home wire.DC, life uint32, namespace string, passedOn bool) *wire.Watermark {
@@ -54,7 +79,7 @@ func (c *coverage) latest(home wire.DC, life uint32, namespace string, passedOn 
 		if w.FirstLife > life {
 			continue
 		}
-		if w.PassedOn == passedOn {
+		if w.PassedOn == passedOn && stands(all, w) {
 			return w.Watermark
 		}
 		break
@@ -97,7 +122,7 @@ func (h *Holder) PassOnWatermarks() {
 		for _, namespace := range h.t.StandbySettings().On() {
 			_, all := h.coverage.of(wire.DC(home), namespace)
 			for _, w := range all.Watermarks {
-				if w.FirstLife < firstLife {
+				if w.FirstLife < firstLife && stands(all, w) {
 					lost = append(lost, w.CloneVT())
 				}
 			}

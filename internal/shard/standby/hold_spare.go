@@ -72,6 +72,7 @@ func (h *Holder) release(acknowledged []*wire.CopyVersion) {
 			continue
 		}
 		h.t.Note("released a spare copy")
+		h.coverage.noteRelease(r.Home, wire.NamespaceOf(v.Key), v.Beat)
 		h.records.retire(r, v.Revision, v.RecoveredFrom)
 		// The record stays, or a late whole state would bring back an older copy that nobody knows of.
 		r.Revision, r.Beat, r.Released, r.Traits = v.Revision, v.Beat, true, nil

@@ -23,6 +23,7 @@ const (
 type sweeper struct {
 	t        *lead.Term
 	records  *records
+	coverage *coverage
 	journals *journals
 	spares   *spares
 
@@ -69,6 +70,8 @@ func (s *sweeper) expired(old *wire.CopySetAside) bool { return old.Expires <= s
 func (s *sweeper) tend(key string, r *wire.CopyRecord) {
 	if s.off(key, r) {
 		s.t.Note("erased a copy whose standby was off")
+		namespace := wire.NamespaceOf(key)
+		s.coverage.noteErasure(namespace, s.t.StandbyOf(namespace).Version)
 		s.records.erase(key, r)
 		return
 	}

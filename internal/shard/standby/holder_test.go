@@ -314,3 +314,38 @@ func TestACopyThatAnActorWasRecoveredFromIsNotSetAside(t *testing.T) {
 	r.expect(taken, recovered)
 	r.stores(2)
 }
+
+func TestAFormerStandbyPassesNoWatermarkOn(t *testing.T) {
+	r := newHolderRig(t)
+	m := r.nextFrame(r.delta(nil, r.at(1, 1), "ua=1"))
+	m.Watermarks = []*wire.Watermark{{Namespace: "default", Setting: 1, Stream: 7, Beat: m.Beat, CompleteUntil: 2000}}
+	r.deliver(homeDC, m, taken)
+	passesOn := func() bool {
+		r.t.Progress.FirstLives[homeDC] = 1
+		r.PassOnWatermarks()
+		r.t.Progress.FirstLives[homeDC] = 0
+		r.commit()
+		return lastSent[*wire.LostWatermarks](r) != nil
+	}
+	if !passesOn() {
+		t.Fatal("the standby keeps its watermark to itself")
+	}
+	if r.release(r.at(1, 2), m.Beat+1); passesOn() {
+		t.Fatal("lost state: an actor whose copy was released here would pass for one that had saved nothing")
+	}
+}
+
+func TestAWatermarkEndsWithTheCopiesThatAnOffErases(t *testing.T) {
+	r := newHolderRig(t)
+	m := r.nextFrame(r.delta(nil, r.at(1, 1), "ua=1"))
+	m.Watermarks = []*wire.Watermark{{Namespace: "default", Setting: 1, Stream: 7, Beat: m.Beat, CompleteUntil: 2000}}
+	r.deliver(homeDC, m, taken)
+	r.setStandby(false, 2)
+	r.pass(time.Second, 2)
+	r.stores(0)
+	r.setStandby(true, 1) // neither the next leader here nor the asker has heard of that
+	r.elect()
+	if found := r.ask(&wire.CopyQuery{Home: homeDC, Setting: 1}); found.SeededUntil != 0 {
+		t.Fatalf("lost state: an actor whose copy was erased passes for one that had saved nothing by %d", found.SeededUntil)
+	}
+}
