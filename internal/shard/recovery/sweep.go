@@ -19,8 +19,9 @@ import (
 // rest. Then it reads all bindings. Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
 const (
 	// Every shard of every survivor makes a pass, and most find nothing. So a page that the loss has not touched is followed by
-	// idleStep, or reading millions of them would delay the survivors' own actors.
-	sweepStep, idleStep = 10 * time.Millisecond, 80 * time.Millisecond
+	// idleStep, or reading millions of them would delay the survivors' own actors. But an actor that is known to have been missed
+	// does not wait for a slow pass to end.
+	sweepStep, idleStep = 10 * time.Millisecond, 250 * time.Millisecond
 	// A step reads at most so many records of copies, or bindings.
 	sweepPage = 256
 	// An alarm counts as due this long before its time, and an actor was at work if it saved this long before its home was lost.
@@ -193,7 +194,7 @@ func (s *sweep) step() {
 		touched = s.readRecords()
 	}
 	wait := sweepStep
-	if !touched && s.next != "" {
+	if !touched && s.next != "" && !s.again {
 		wait = idleStep
 	}
 	if s.phase != resting || len(s.adopting) > 0 {
