@@ -151,3 +151,12 @@ func TestTheSearchForOrphansReadsIdleKeysSlowly(t *testing.T) {
 		t.Error("the orphan waits behind the idle keys")
 	}
 }
+
+func TestAHomeThatLostItsDisksPassesIdleKeysQuickly(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.fillWithKeys(4000)
+	s.run(10 * time.Second) // the copy's receipts expire
+	s.wipe()
+	s.run(time.Second)
+	s.wantPages(1, 1)
+}

@@ -19,8 +19,8 @@ import (
 // rest. Then it reads all bindings. Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
 const (
 	// Every shard of every survivor makes a pass, and most find nothing. So a page that the loss has not touched is followed by
-	// idleStep, or reading millions of them would delay the survivors' own actors. But an actor that is known to have been missed
-	// does not wait for a slow pass to end.
+	// idleStep, or reading millions of them would delay the survivors' own actors. But no pass is slowed once an actor has been missed,
+	// or after a loss of this home's own.
 	sweepStep, idleStep = 10 * time.Millisecond, 250 * time.Millisecond
 	// A step reads at most so many records of copies, or bindings.
 	sweepPage = 256
@@ -78,6 +78,8 @@ type sweep struct {
 
 	cause cause
 	saved uint64 // under sweptKey
+	// ownLoss is set if this home may have lost the state of actors that only a pass over all bindings can find.
+	ownLoss bool
 
 	phase  phase
 	next   string // the first key of the next page
@@ -112,6 +114,7 @@ func (s *sweep) watch() {
 		return
 	}
 	if now != s.cause {
+		s.ownLoss = now.lossLife != 0 && (now.lossLife != s.cause.lossLife || s.cause.sum() != s.saved)
 		s.cause = now
 		if sum := now.sum(); sum != 0 && sum != s.saved {
 			s.phase, s.again, s.pause, s.restTo = resting, true, 0, 0
@@ -194,7 +197,7 @@ func (s *sweep) step() {
 		touched = s.readRecords()
 	}
 	wait := sweepStep
-	if !touched && s.next != "" && !s.again {
+	if !touched && s.next != "" && !s.again && !s.ownLoss {
 		wait = idleStep
 	}
 	if s.phase != resting || len(s.adopting) > 0 {
