@@ -727,3 +727,20 @@ func TestAnActorThatHasLostItsStateNeverPassesForOneThatSavedNothing(t *testing.
 		})
 	}
 }
+
+func TestAnActorThatAnOlderReleaseMovedBeforeItSavedAnythingStartsEmpty(t *testing.T) {
+	const key = kind + "blank"
+	s := newCopiedStage(t, 0)
+	s.setStandby(false)
+	b := s.getOrCreate(1, "blank").Binding
+	s.ask(1, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: key, Id: b.Id, Version: b.Version, Home: 0, Token: 7})
+	s.run(copyTime)
+	delete(s.disk(0), string(states.LastKey(b.Id))) // that release gave an arrival no number
+	s.setStandby(true)
+	s.run(copyTime)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(copyTime)
+	if err := s.tryCall(s.latest().Home, key).Error; err != nil {
+		t.Fatalf("wrong hold: %v", err)
+	}
+}

@@ -6,4 +6,6 @@
 
 **Fix.** An actor's first home keeps an empty copy, if its disks show the move and the actor has never lost state. That copy has the lowest revision there is, so it beats nothing. An actor that has arrived anywhere has a number, and needed no such rule.
 
-**Test.** `TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby` in `internal/shard`.
+The audit then found the same in an upgraded cluster, since the last release numbered no arrival. Seeding now sends an empty copy of an actor that has moved, has nothing, and has never lost state.
+
+**Tests.** `TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby` and `TestAnActorThatAnOlderReleaseMovedBeforeItSavedAnythingStartsEmpty` in `internal/shard`.
