@@ -100,7 +100,7 @@ var (
 			"Request": anyone, "Flow": anyone, "Refresh": anyone, "Ping": anyone,
 		},
 		wire.Hello_HOST: {
-			"Heartbeat": "host", "Load": "host", "Save": "host", "Recall": "host", "Stopped": "host", "Trial": "host",
+			"Heartbeat": "host", "Load": "host", "Save": "host", "Recall": "host", "Stopped": "host", "Trial": "host", "AwaitCopy": "host",
 			"Request": anyone, "Refresh": anyone, "Ping": anyone,
 			// These name no key. See TestOnlyTheHostThatWasCalledCanAnswer and TestAHostCannotClaimABeatThatItNeverSaw.
 			"Reply": anyone, "Part": anyone, "Witness": anyone,
