@@ -54,5 +54,5 @@ A Save costs the sender one map lookup and an append, and one allocation for eac
 
 ## What is left
 
-- The ten minutes, and a seeding's place in its scan, are kept only in memory. An election starts each again. The second costs a probe for each actor, and no state.
+- A seeding's place in its scan is kept only in memory. An election starts it again, which costs a probe for each actor, and no state. A shard probes about 5,000 a second, so one with a million actors needs 200 s with no election.
 - The standby is chosen once. If the nearest datacenter was down then, a farther one stays the standby.

@@ -343,6 +343,7 @@ func (m *Stream) CloneVT() *Stream {
 	r.Standby = m.Standby
 	r.StandbyLife = m.StandbyLife
 	r.Datacenters = m.Datacenters
+	r.StalledMs = m.StalledMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1617,6 +1618,11 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalledMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Datacenters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
 		i--
@@ -2531,6 +2537,9 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.Datacenters != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
+	}
+	if m.StalledMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalledMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5550,6 +5559,25 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Datacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledMs", wireType)
+			}
+			m.StalledMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -443,6 +443,8 @@ type DeltasAck struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Beat     uint64                 `protobuf:"varint,1,opt,name=beat,proto3" json:"beat,omitempty"`
 	Refusals []*DeltaRefusal        `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The holder is short of disk space, whether or not this frame needed any.
+	NoRoom bool `protobuf:"varint,3,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// As in the frame that it answers.
 	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -491,6 +493,13 @@ func (x *DeltasAck) GetRefusals() []*DeltaRefusal {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *DeltasAck) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
 }
 
 func (x *DeltasAck) GetDatacenters() uint32 {
@@ -1798,10 +1807,11 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"/\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
-	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\"u\n" +
+	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\"\x8e\x01\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
-	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12 \n" +
+	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12\x17\n" +
+	"\ano_room\x18\x03 \x01(\bR\x06noRoom\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\xec\x01\n" +
 	"\fDeltaRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x125\n" +

@@ -186,11 +186,13 @@ func (r *Recoverer) choose(j *job) {
 		}}
 		best := s.best
 		j.search = search{}
-		if best.Inline {
+		if best.Inline && !r.noRoom() {
 			r.write(j, best.Entries, true)
-		} else {
-			j.giveUp = 0
-			r.enter(j, fetching, &r.fetching)
+			break
+		}
+		j.giveUp = 0
+		if r.enter(j, fetching, &r.fetching); r.noRoom() {
+			r.release(j) // they are told why
 		}
 	}
 	r.t.FlushIfFull()

@@ -25,6 +25,10 @@ type fetch struct {
 	write    Writer // nil before the first page
 }
 
+// noRoom holds every fetch. A lost datacenter may have had more state than fits here, and a disk that it filled would stop
+// this datacenter's own actors too.
+func (r *Recoverer) noRoom() bool { return r.t.DiskSpace().RefusesGrowth() }
+
 func (r *Recoverer) askForPages(j *job) {
 	f := &j.fetch
 	if j.giveUp == 0 {
@@ -32,6 +36,9 @@ func (r *Recoverer) askForPages(j *job) {
 		r.progress(j)
 	}
 	r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
+	if r.noRoom() {
+		return
+	}
 	pages := min(standby.MaxFetchPages, max(1, fetchWindow/r.fetching.active))
 	f.expected = pages * wire.PageBytes
 	m := &wire.FetchCopy{

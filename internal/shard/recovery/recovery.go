@@ -194,6 +194,9 @@ func (r *Recoverer) demand(b *wire.Binding) (*job, *wire.Error) {
 			j.line.urgent = append(j.line.urgent, j)
 		}
 	}
+	if j.stage == fetching && r.noRoom() {
+		return nil, r.t.DiskSpace().Refusal()
+	}
 	if j.stage == expiring {
 		return nil, wire.Errorf(wire.CodeUnavailable, "the actor's state is recovered in %v, once no call that it has saved can be repeated",
 			(j.readyAt - r.t.Now + time.Second).Truncate(time.Second))
@@ -273,7 +276,7 @@ func (r *Recoverer) nudge(j *job) {
 	if r.jobs[j.binding.Key] != j {
 		return
 	}
-	if r.obstacle(j.binding) != nil {
+	if r.obstacle(j.binding) != nil || j.stage == fetching && r.noRoom() {
 		r.release(j) // they are told why
 	}
 	before := len(j.held)

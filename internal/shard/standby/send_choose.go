@@ -20,8 +20,7 @@ const (
 
 // choice is what a sender knows towards picking a standby.
 type choice struct {
-	since   time.Duration // when a datacenter was first in reach while there was no standby, or 0
-	stalled time.Duration // for how long the standby has taken nothing while another was in reach
+	since time.Duration // when a datacenter was first in reach while there was no standby, or 0
 }
 
 // allowed reports whether a datacenter may hold this home's copies.
@@ -87,12 +86,13 @@ func (s *Sender) reviewStandby() {
 	has := len(streams) > 0 && s.allowed(streams[0].Standby)
 	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == streams[0].Standby })
 	switch {
-	case has && s.main.open() && !s.main.noRoom:
-		s.choice = choice{}
+	case has && s.main.open() && s.main.answered > 0 && !s.main.noRoom:
+		s.choice, streams[0].StalledMs = choice{}, 0 // the next frame saves that
 	case !found: // it is this home that is cut off, and the standby may well be the first to be heard again
 	case has:
-		s.choice.stalled += sendEvery
-		if s.choice.stalled >= cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout) {
+		streams[0].StalledMs += uint64(sendEvery.Milliseconds())
+		s.t.SaveProgress()
+		if streams[0].StalledMs >= uint64(cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout).Milliseconds()) {
 			s.beginStream(next)
 		}
 	default:

@@ -118,6 +118,7 @@ func (o *outbound) attach(w *waiter) {
 	isNew := o.actors[w.binding.Key] == nil
 	// A scan answers for any earlier change. Dating this by the watermark would hold that still for as long as any call waits.
 	a := o.check(w.binding, ns, s.now())
+	a.surplus = a.surplus || isNew && len(o.all) > o.maxActors()
 	if o == s.detour {
 		a.whole, a.keepUntil = a.whole || isNew, s.t.Now+detourLife
 	}

@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// leaveRoom says how much a datacenter's disks have free above their reserve.
+func (s *stage) leaveRoom(dc wire.DC, room int64) {
+	s.leaders[dc].t.Space = func() *wire.Space {
+		return &wire.Space{Node: "n7", GrowRoom: room, WriteRoom: room + 16<<20, Reserve: 32 << 20}
+	}
+}
+
+// Each is answered by way of the third datacenter, and the standby takes none of them off the queue.
+func TestCallsThatWaitDoNotGrowTheQueueWhileTheStandbyIsSilent(t *testing.T) {
+	s := newSenderStage(t)
+	const queueBytes, queueActors = 16 << 10, 32
+	s.leaders[0].t.StandbyQueueBytes = queueBytes
+	var savers []*saver
+	for i := range 4 * queueActors {
+		savers = append(savers, s.newSaver(fmt.Sprint(i)))
+	}
+	s.cut[1] = true
+	s.run(3 * time.Second)
+	for _, w := range savers {
+		s.put(w, entry("u", "1"))
+		if _, _, ok := s.await(w); !ok {
+			t.Fatal("a wait has failed")
+		}
+		s.stop(w)
+	}
+	s.run(3 * time.Second)
+	if queued := s.leaders[0].sender.Report().Queued; queued > queueActors {
+		t.Fatalf("unbounded: %d actors are queued", queued)
+	}
+	s.cut[1] = false
+	s.run(10 * time.Second)
+	s.wantCopied(1, savers...)
+}
+
+func TestAStandbyWithNoRoomIsReplacedAlthoughItAnswersProbes(t *testing.T) {
+	s := newSenderStage(t)
+	s.leaders[0].t.StandbyTimeout = 20 * time.Second
+	var savers []*saver
+	for i := range 20 {
+		savers = append(savers, s.newSaver(fmt.Sprint(i)))
+		s.put(savers[i], entry("u", "1"))
+	}
+	s.run(time.Second)
+	s.leaveRoom(1, 1<<20)
+	s.put(savers[0], entry("u", "2"))
+	for _, reader := range savers[1:] {
+		s.run(time.Second + 70*tick)
+		s.await(reader)
+	}
+	s.run(3 * time.Second)
+	s.wantStandby(2)
+	s.wantCopied(2, savers...)
+}
+
+func TestAStandbyWithNoRoomIsNotSentTheSameAgainAndAgain(t *testing.T) {
+	s := newSenderStage(t)
+	s.leaveRoom(1, 1<<20)
+	var savers []*saver
+	for i := range 20 {
+		savers = append(savers, s.newSaver(fmt.Sprint(i)))
+		s.fill(savers[i], 2)
+	}
+	s.sentSince()
+	s.run(30 * time.Second)
+	if _, size := s.sentSince(); size > 20*128<<10 {
+		t.Errorf("%d MiB were sent in vain", size>>20)
+	}
+	s.leaveRoom(1, 1<<30)
+	s.run(3 * time.Second)
+	s.wantCopied(1, savers...)
+}
+
+func TestElectionsDoNotPutOffTheReplacementOfASilentStandby(t *testing.T) {
+	s := newSenderStage(t)
+	w := s.newSaver("k")
+	s.put(w, entry("u", "1"))
+	s.stop(w)
+	s.cut[1] = true
+	for range 3 {
+		s.leaders[0].t.StandbyTimeout = time.Minute
+		s.run(35 * time.Second)
+		s.elect()
+	}
+	s.run(3 * time.Second)
+	s.wantStandby(2)
+	s.wantCopied(2, w)
+}
+
+// Together they write more than the queue holds, and there are more of them than may be sent at a time.
+func TestLargeActorsThatOutrunTheQueueAllCatchUp(t *testing.T) {
+	t.Parallel()
+	s := newUncopiedStage(t)
+	s.leaders[0].t.StandbyQueueBytes = 360 << 10
+	var savers []*saver
+	for i := range 12 {
+		savers = append(savers, s.newSaver(fmt.Sprint(i)))
+		s.fill(savers[i], 16)
+	}
+	s.setStandby(true)
+	for round := range 600 {
+		for _, w := range savers {
+			s.put(w, &wire.Entry{Key: fmt.Append(nil, "u", round%16), Value: bytes.Repeat([]byte{byte(round)}, 4<<10)})
+		}
+	}
+	if s.lag() > 2*time.Second {
+		t.Errorf("they have not caught up while they write: the lag is %v", s.lag())
+	}
+	s.run(5 * time.Second)
+	s.wantCopied(1, savers...)
+}
+
+// The others write faster than they can be sent, so each is due again as soon as it has arrived.
+func TestALargeActorGetsItsTurnAmongOthersThatNeverCatchUp(t *testing.T) {
+	s := newSenderStage(t)
+	s.leaders[0].t.StandbyQueueBytes = 360 << 10
+	var busy []*saver
+	for i := range 4 {
+		busy = append(busy, s.newSaver(fmt.Sprint(i)))
+		s.fill(busy[i], 16)
+	}
+	write := func(length time.Duration) {
+		for until := s.now + length; s.now < until; {
+			for _, w := range busy {
+				s.put(w, &wire.Entry{Key: fmt.Append(nil, "u", w.saves%16), Value: make([]byte, 64<<10)})
+			}
+		}
+	}
+	quiet := s.newSaver("quiet")
+	write(2 * time.Second)
+	s.put(quiet, &wire.Entry{Key: []byte("u1"), Value: make([]byte, 200<<10)}, &wire.Entry{Key: []byte("u2"), Value: make([]byte, 200<<10)})
+	write(10 * time.Second)
+	s.wantCopied(1, quiet)
+}
+
+// Each takes a few round trips, and the next must not wait for a tick.
+func TestStatesOfAFewPagesAreSeededAsFastAsTheyAreAnswered(t *testing.T) {
+	t.Parallel()
+	s := newUncopiedStage(t)
+	var savers []*saver
+	for i := range 80 {
+		savers = append(savers, s.newSaver(fmt.Sprint(i)))
+		s.fill(savers[i], 5)
+	}
+	s.setStandby(true)
+	s.run(4 * time.Second)
+	s.wantCopied(1, savers...)
+}
+
+func TestARecoveryDoesNotFillADiskThatIsFull(t *testing.T) {
+	for _, pages := range []int{0, 4} { // the first comes with the answer
+		t.Run(fmt.Sprint(pages), func(t *testing.T) { recoverWithNoRoom(t, pages) })
+	}
+}
+
+func recoverWithNoRoom(t *testing.T, pages int) {
+	s := newCopiedStage(t, pages)
+	holder := s.standbyOf(0)
+	s.destroyDatacenter(0, prologue)
+	s.run(copyTime)
+	s.leaveRoom(holder, 0)
+	s.run(time.Minute)
+	if err := s.tryCall(holder, savedKey).Error; err.GetCode() != wire.CodeDiskFull || len(s.stored(savedKey)) > 0 {
+		t.Fatalf("with no room it has written %d entries, and a call gets the error %v", len(s.stored(savedKey)), err)
+	}
+	s.leaveRoom(holder, 1<<30)
+	s.run(2 * time.Minute)
+	s.wantPages(1, pages)
+	s.call(holder)
+}
