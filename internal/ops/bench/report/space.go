@@ -66,11 +66,15 @@ func (r *Report) measureSpace(history *check.History) {
 	replicas := int64(min(replicasPerDC, history.Run.NodesPerDC))
 	// A binding is the actor's full name, its ID and its home. A key is the run's name, a dot and six characters.
 	bindingSize := int64(len(testactor.Namespace) + len(testactor.Name) + len(r.Run) + 1 + 6 + wire.IDLength + 1)
+	// Every datacenter holds every binding. The test actor's state is in its home, and in the standby if any write was copied.
+	stateReplicas := replicas
+	if r.CopyLags.p99() != nil {
+		stateReplicas *= 2
+	}
 	var bindings, state int64
 	for i, change := range r.liveChanges(history) {
 		bindings, state = bindings+change.bindings, state+change.stateBytes
-		// Every datacenter holds every binding. The test actor's state is only in its home.
-		r.Space.BindingBytes, r.Space.StateBytes = bindings*bindingSize*replicas*workload.DCs, state*replicas
+		r.Space.BindingBytes, r.Space.StateBytes = bindings*bindingSize*replicas*workload.DCs, state*stateReplicas
 		r.Space.LiveBytes = r.Space.BindingBytes + r.Space.StateBytes
 		r.Timeline[i].LiveBytes = r.Space.LiveBytes
 	}

@@ -31,6 +31,10 @@ func TestSpaceAmplificationIsThePeakOverWhatIsLiveAtTheEnd(t *testing.T) {
 	if r.Space != want || r.SpaceAmplification != 2 || r.Timeline[0].LiveBytes != 16200 || r.Timeline[1].Nodes["b"].DiskBytes != 9000 {
 		t.Errorf("got %v of %+v and %+v", r.SpaceAmplification, r.Space, r.Timeline)
 	}
+	r.CopyLags = CopyLags{"1": 1, "+Inf": 1}
+	if r.measureSpace(history); r.Space.StateBytes != 2*want.StateBytes || r.Space.BindingBytes != want.BindingBytes {
+		t.Errorf("with a standby, got %+v", r.Space)
+	}
 }
 
 // oneKeyReport is of a run with no population, and one new key.
