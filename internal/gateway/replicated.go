@@ -55,9 +55,9 @@ func (g *Gateway) needStandby(key string) *wire.Error {
 	if err := g.needStandbyOn(key); err != nil {
 		return err
 	}
-	view := g.View()
+	view, within := g.View(), g.Standby().Of(wire.NamespaceOf(key)).Within
 	for dc := range wire.DC(len(g.Cluster.Datacenters)) {
-		if dc != g.Self.DC() && !view.CutOff(dc) && !view.Leaderless(dc, g.Shard) {
+		if dc != g.Self.DC() && within.Allows(dc) && !view.CutOff(dc) && !view.Leaderless(dc, g.Shard) {
 			return nil
 		}
 	}

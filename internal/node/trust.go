@@ -71,7 +71,7 @@ func (n *node) handOver(next wire.Addr, f wire.Frame) bool {
 
 // seal signs a frame. Its deadline is repeated outside the signature, where each connection on its way can translate it.
 func seal(credentials *pki.Credentials, f wire.Frame) (_ *wire.Sealed, err error) {
-	sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Bulk: f.Bulk()}
+	sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Bulk: f.Bulk(), Datacenters: uint32(f.Within())}
 	if deadline := wire.ClockReading(f.Body); deadline != nil {
 		sealed.Deadline = *deadline
 	}

@@ -72,7 +72,7 @@ func (a *ask) resolve() {
 func (a *ask) query(need directory.Need, done func(directory.Result)) {
 	q := &directory.Query{
 		Key: a.Key, Need: need, ID: a.Id, Version: a.Version,
-		Create: a.Create, Home: a.Home, Method: a.Method, Repeat: a.Repeat, Fence: a.Fence,
+		Create: a.Create, Home: a.Home, NamedHome: a.NamedHome, Method: a.Method, Repeat: a.Repeat, Fence: a.Fence,
 		Done: done, Expires: a.expires,
 	}
 	if a.WantsCandidates {

@@ -21,15 +21,15 @@ func (a *ask) awaitCopy(r directory.Result) {
 		answer := &wire.Answer{Seq: a.Seq, Done: copied}
 		if !copied { // the gateway asks again, and so learns if the actor has left
 			answer.Error = wire.Errorf(wire.CodeNotReplicated, "no other datacenter takes a copy of the actor's state")
-			answer.Error.CutOff = !l.sender.InReach()
+			answer.Error.CutOff = !l.sender.InReach(a.Key)
 		}
 		l.t.SendNow(a.from, answer)
 	})
 }
 
 // homesStandby is the sender as replicated kinds see it.
-type homesStandby struct{ *standby.Sender }
+type homesStandby struct{ *standby.Senders }
 
 func (s homesStandby) Await(b *wire.Binding, done func(copied bool)) {
-	s.Sender.Await(b, func(_ standby.Copied, copied bool) { done(copied) })
+	s.Senders.Await(b, func(_ standby.Copied, copied bool) { done(copied) })
 }

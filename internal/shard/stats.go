@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
@@ -11,9 +13,11 @@ import (
 type Stats struct {
 	Standings []directory.Standing // by datacenter
 	Undecided int                  // versions in flight, reads and marks
-	// CopiedUntil is as in wire.LeaderReport.
-	CopiedUntil []uint64
-	Standby     *wire.StandbyReport // nil if no namespace is copied
+	// These are as in wire.LeaderReport.
+	CopiedUntil  []uint64
+	CopiedWithin []*wire.CopiedWithin
+	Residency    *wire.ResidencyReport
+	Standby      *wire.StandbyReport // nil if no namespace is copied
 }
 
 // Stats describes the leader as it is now.
@@ -22,22 +26,40 @@ func (l *Leader) Stats() *Stats {
 	if report != nil {
 		report.LagMs = max(report.LagMs, uint64(l.home.Recovery.Lag().Milliseconds()))
 	}
-	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), CopiedUntil: l.copiedUntil(), Standby: report}
+	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.keeper.Report()}
+	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
+	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
+	if len(settings.EverListed()) == 0 {
+		byList[0] = settings.On()
+	} else {
+		for _, namespace := range settings.On() {
+			within := settings.Of(namespace).Within
+			byList[within] = append(byList[within], namespace)
+		}
+	}
+	for _, within := range slices.Sorted(maps.Keys(byList)) {
+		if times := l.copiedUntil(settings, byList[within]); within == 0 {
+			stats.CopiedUntil = times
+		} else {
+			stats.CopiedWithin = append(stats.CopiedWithin, &wire.CopiedWithin{Datacenters: uint32(within), CopiedUntil: times})
+		}
+	}
+	if len(byList[0]) == 0 && len(stats.CopiedWithin) > 0 {
+		stats.CopiedUntil = slices.Repeat([]uint64{math.MaxUint64}, len(stats.CopiedUntil)) // none of those is copied, so none is missing
+	}
+	return stats
 }
 
-// copiedUntil says what a declaration that a datacenter is lost would keep of its actors' state.
-func (l *Leader) copiedUntil() []uint64 {
-	settings, times := l.t.StandbySettings(), make([]uint64, len(l.t.Cluster.Datacenters))
+// copiedUntil says what a declaration that a silent datacenter is lost would keep of its actors' state in some namespaces.
+func (l *Leader) copiedUntil(settings *wire.StandbySettings, namespaces []string) []uint64 {
+	times := make([]uint64, len(l.t.Cluster.Datacenters))
 	for dc := range wire.DC(len(times)) {
-		if dc == l.t.DC() || len(settings.On()) == 0 {
+		if dc == l.t.DC() || l.dir.Hears(dc) || len(namespaces) == 0 {
 			continue
 		}
 		times[dc] = math.MaxUint64
-		for _, namespace := range settings.On() {
+		for _, namespace := range namespaces {
 			times[dc] = min(times[dc], l.holder.CompleteUntil(dc, l.t.Life(dc), namespace, settings.Of(namespace).Version))
-			if times[dc] == 0 { // as it is for most homes
-				break
-			}
 		}
 	}
 	return times

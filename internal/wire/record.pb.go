@@ -1781,7 +1781,8 @@ type Residency struct {
 	// As Namespace.datacenters_version.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The shard has found no actor outside that list, and holds no state that it may not.
-	Met           bool `protobuf:"varint,2,opt,name=met,proto3" json:"met,omitempty"`
+	Met           bool   `protobuf:"varint,2,opt,name=met,proto3" json:"met,omitempty"`
+	Datacenters   uint32 `protobuf:"varint,3,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1828,6 +1829,13 @@ func (x *Residency) GetMet() bool {
 		return x.Met
 	}
 	return false
+}
+
+func (x *Residency) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
 }
 
 var File_berth_v1_record_proto protoreflect.FileDescriptor
@@ -2002,10 +2010,11 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\blog_head\x18\x02 \x01(\x04R\alogHead\x12%\n" +
 	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\"!\n" +
 	"\aHistory\x12\x16\n" +
-	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\"7\n" +
+	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\"Y\n" +
 	"\tResidency\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03met\x18\x02 \x01(\bR\x03metB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x03met\x18\x02 \x01(\bR\x03met\x12 \n" +
+	"\vdatacenters\x18\x03 \x01(\rR\vdatacentersB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_record_proto_rawDescOnce sync.Once

@@ -510,6 +510,7 @@ func (m *Residency) CloneVT() *Residency {
 	r := new(Residency)
 	r.Version = m.Version
 	r.Met = m.Met
+	r.Datacenters = m.Datacenters
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2077,6 +2078,11 @@ func (m *Residency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Datacenters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Met {
 		i--
 		if m.Met {
@@ -2709,6 +2715,9 @@ func (m *Residency) SizeVT() (n int) {
 	}
 	if m.Met {
 		n += 2
+	}
+	if m.Datacenters != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6592,6 +6601,25 @@ func (m *Residency) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Met = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
+			}
+			m.Datacenters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Datacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package wire
 import (
 	"maps"
 	"slices"
+	"strconv"
 )
 
 // The choices of Namespace.Standby.
@@ -20,7 +21,7 @@ func ChooseStandby(on bool) StandbyChoice {
 	return StandbyOff
 }
 
-// StandbySetting says whether one namespace's state is copied to a second datacenter.
+// StandbySetting says whether one namespace's state is copied to a second datacenter, and where it may be.
 type StandbySetting struct {
 	// Known is false while the node lacks the namespace's record. Whoever needs the setting must then wait: a leader that
 	// took it for off would erase copies, or run an actor on state that a copy has overtaken.
@@ -28,6 +29,9 @@ type StandbySetting struct {
 	On    bool
 	// Version is that of the namespace's record in which the setting last changed.
 	Version uint64
+	// Within is the datacenters that may hold its state, and WithinVersion that of the record in which they last changed.
+	Within        Within
+	WithinVersion uint64
 }
 
 // StandbySettings has the setting of every namespace that a node knows. It never changes: a node makes another when a
@@ -36,6 +40,8 @@ type StandbySettings struct {
 	byName map[string]StandbySetting
 	others StandbySetting
 	on     []string
+	listed []string // those that have or had a list of datacenters
+	sum    uint64
 }
 
 // NoStandby says of every name that it is not copied.
@@ -45,12 +51,21 @@ var NoStandby = &StandbySettings{others: StandbySetting{Known: true}}
 func NewStandbySettings(records ...*Namespace) *StandbySettings {
 	s := &StandbySettings{byName: make(map[string]StandbySetting, len(records))}
 	for _, r := range records {
-		s.byName[r.Name] = StandbySetting{Known: true, On: r.Standby == StandbyOn, Version: r.StandbyVersion}
+		s.byName[r.Name] = StandbySetting{
+			Known: true, On: r.Standby == StandbyOn, Version: r.StandbyVersion, Within: Within(r.Datacenters), WithinVersion: r.DatacentersVersion,
+		}
+		if r.DatacentersVersion != 0 {
+			s.listed = append(s.listed, r.Name)
+		}
+		if r.Datacenters != 0 {
+			s.sum += HashKey(r.Name + "/" + strconv.FormatUint(r.DatacentersVersion, 10))
+		}
 		if r.Standby == StandbyOn {
 			s.on = append(s.on, r.Name)
 		}
 	}
 	slices.Sort(s.on)
+	slices.Sort(s.listed)
 	return s
 }
 
@@ -79,4 +94,35 @@ func (s *StandbySettings) On() []string {
 // Equal reports whether two that are not nil say the same of every namespace.
 func (s *StandbySettings) Equal(other *StandbySettings) bool {
 	return s.others == other.others && maps.Equal(s.byName, other.byName)
+}
+
+// EverListed lists the namespaces that have, or have had, a list of datacenters. The caller must not change it.
+func (s *StandbySettings) EverListed() []string {
+	if s == nil {
+		return nil
+	}
+	return s.listed
+}
+
+// ListsSum is equal in two that have the same lists of datacenters, and 0 if there are none.
+func (s *StandbySettings) ListsSum() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.sum
+}
+
+// Without returns settings in which some namespaces are unknown.
+func (s *StandbySettings) Without(namespaces []string) *StandbySettings {
+	if s == nil || len(namespaces) == 0 {
+		return s
+	}
+	rest := *s
+	rest.byName = make(map[string]StandbySetting, len(s.byName))
+	maps.Copy(rest.byName, s.byName)
+	for _, name := range namespaces {
+		rest.byName[name] = StandbySetting{}
+	}
+	rest.on = slices.DeleteFunc(slices.Clone(s.on), func(name string) bool { return !rest.byName[name].Known })
+	return &rest
 }

@@ -1,10 +1,11 @@
 // Package mesh works out, for one node, who leads each shard in each datacenter and
 // which way a frame should go: directly, or through another node when a link is down.
 // It also knows which nodes are slow, and avoids them wherever it has a choice.
-// It is pure. Nothing that it says is relied on for safety: a wrong guess loses a frame.
+// It is pure. A wrong guess only loses a frame. Its one rule is that a frame with a list of datacenters passes through no other.
 package mesh
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -146,6 +147,8 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 	}
 	if view := m.survey(now); !view.equal(m.view) {
 		m.view, changed = view, true
+	} else if !maps.EqualFunc(view.relays, m.view.relays, slices.Equal) { // no request waits for these
+		m.view = view
 	}
 	status := &wire.Status{Leads: slices.Clone(m.leads), Health: m.health.Health()}
 	for _, node := range m.nodes {
@@ -189,6 +192,9 @@ func (m *Mesh) survey(now time.Duration) *View {
 		if via := m.way(node); via != 0 {
 			v.datacenters[node.DC()].via[node.Index()], m.reached[node.DC()] = via, now
 		}
+		if via := v.Via(node); via != 0 && via.DC() != m.self.DC() && via.DC() != node.DC() {
+			v.noteRelays(node, m.relays(node))
+		}
 		if node.DC() == m.self.DC() && m.slow(node) {
 			v.slowNeighbours = append(v.slowNeighbours, node)
 		}
@@ -212,11 +218,7 @@ func (m *Mesh) way(to wire.Addr) wire.Addr {
 	}
 	best, bestScore := wire.Addr(0), -1
 	for _, relay := range m.nodes {
-		if !m.hears(relay, m.self) || !m.hears(relay, to) {
-			continue
-		}
-		// In a one-way cut our neighbours hear the node as well as we do, and would only hand its frames back.
-		if _, heard := m.links[to]; heard && !m.hears(to, relay) {
+		if !m.mayRelay(relay, to) {
 			continue
 		}
 		// No detour if possible, else the most central one; then spread the work over those of its nodes that are not slow.
@@ -235,6 +237,27 @@ func (m *Mesh) way(to wire.Addr) wire.Addr {
 		}
 	}
 	return best
+}
+
+func (m *Mesh) mayRelay(relay, to wire.Addr) bool {
+	if !m.hears(relay, m.self) || !m.hears(relay, to) {
+		return false
+	}
+	// In a one-way cut our neighbours hear the node as well as we do, and would only hand its frames back.
+	if _, heard := m.links[to]; heard && !m.hears(to, relay) {
+		return false
+	}
+	return true
+}
+
+// relays returns a neighbour that could pass on a node's frames, in each datacenter that has one.
+func (m *Mesh) relays(to wire.Addr) (relays []wire.Addr) {
+	for _, relay := range m.nodes {
+		if (len(relays) == 0 || relays[len(relays)-1].DC() != relay.DC()) && m.mayRelay(relay, to) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
 }
 
 // leader returns the reachable node that says it leads a shard in the latest term. If none says so, it returns one that may

@@ -12,6 +12,8 @@ type View struct {
 	self        wire.Addr
 	cluster     *cluster.Cluster
 	datacenters []datacenter
+	// relays has the other ways to each node that is reached only through a third datacenter.
+	relays map[wire.Addr][]wire.Addr
 
 	slowNeighbours []wire.Addr
 	slowReason     string
@@ -84,7 +86,24 @@ func (v *View) Next(f wire.Frame) wire.Addr {
 	if to != v.self && f.Hops > maxHops {
 		return 0
 	}
-	return v.Via(to)
+	via := v.Via(to)
+	if via == to || via == 0 || via.DC() == v.self.DC() || via.DC() == to.DC() || f.Within().Allows(via.DC()) {
+		return via
+	}
+	// Actors' state must not pass through a datacenter that may not hold it, even if there is no other way.
+	for _, relay := range v.relays[to] {
+		if f.Within().Allows(relay.DC()) {
+			return relay
+		}
+	}
+	return 0
+}
+
+func (v *View) noteRelays(to wire.Addr, relays []wire.Addr) {
+	if v.relays == nil {
+		v.relays = map[wire.Addr][]wire.Addr{}
+	}
+	v.relays[to] = relays
 }
 
 func (v *View) equal(other *View) bool {

@@ -131,6 +131,10 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
+	if err := d.NeedAllowed(d.t.DC(), q.Key); err != nil && (q.AdoptHere || err.Retryable()) {
+		q.fail(err)
+		return
+	}
 	if err := d.NeedMethod(d.t.DC(), q.Key, ""); err != nil && q.AdoptHere {
 		q.fail(wire.Errorf(err.Code, "%s: start one there first, or name a datacenter that has one", err.Detail))
 		return
@@ -138,7 +142,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	home, found := d.homeForOrphan(q.Key)
 	if !found {
 		// The actor exists, so its name is not unknown. The call can succeed once a host for it starts.
-		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home was declared lost, and no datacenter in reach runs %s", wire.KindOf(q.Key)))
+		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home was declared lost, and no datacenter in reach that may hold it runs %s", wire.KindOf(q.Key)))
 		return
 	}
 	if err := d.MayPropose(q.Key); err != nil {
@@ -160,14 +164,16 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 }
 
 // homeForOrphan returns this datacenter if it runs the key's kind, and otherwise the most central one in reach that does.
+// Only those in the namespace's list count.
 func (d *Directory) homeForOrphan(key string) (home wire.DC, found bool) {
-	if d.NeedMethod(d.t.DC(), key, "") == nil {
+	within := d.t.StandbyOf(wire.NamespaceOf(key)).Within
+	if within.Allows(d.t.DC()) && d.NeedMethod(d.t.DC(), key, "") == nil {
 		return d.t.DC(), true
 	}
 	ranks := d.consensus.Ranks
 	for _, p := range d.peers {
 		runsKind := d.Hears(p.dc) && d.NeedMethod(p.dc, key, "") == nil
-		if runsKind && (!found || ranks[p.dc] > ranks[home]) {
+		if runsKind && within.Allows(p.dc) && (!found || ranks[p.dc] > ranks[home]) {
 			home, found = p.dc, true
 		}
 	}

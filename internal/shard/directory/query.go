@@ -35,6 +35,8 @@ type Query struct {
 	Create bool
 	Home   wire.DC
 	Method string
+	// NamedHome says that the caller chose Home. Otherwise one that is outside the namespace's datacenters gives way to one inside.
+	NamedHome bool
 	// AdoptHere refuses an orphan that this datacenter cannot run, which would otherwise be given to one that can.
 	AdoptHere bool
 	// Repeat says that an earlier attempt at the same create may be on its way.
@@ -126,7 +128,8 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 // claim proposes a new actor for a key that has none. The query waits for the decision, and is answered with whichever claim
 // wins.
 func (d *Directory) claim(q *Query, record *wire.Record) {
-	if err := cmp.Or(d.mayClaim(q.Key, q.Home, q.Method), d.needRoom(q.Key, record.Binding), d.needNoFence(q)); err != nil {
+	home, err := d.mayClaim(q)
+	if err := cmp.Or(err, d.needRoom(q.Key, record.Binding), d.needNoFence(q)); err != nil {
 		// These refuse only a create. The key may have an actor that this datacenter has missed, which the claim would have shown.
 		if q.verified {
 			d.refuseCreate(q, record, err)
@@ -149,18 +152,22 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 	}
 	q.claimed = wire.NewID(d.t.Random)
 	claim := &wire.Binding{
-		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: q.Home, HomeLife: d.t.Life(q.Home),
+		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: home, HomeLife: d.t.Life(home),
 		Token: record.Binding.GetToken(), Destroys: record.Binding.GetDestroys(),
 	}
 	d.propose(record, claim, []*Query{q})
 }
 
-// mayClaim refuses a claim that could not be decided, or whose home could not run its actor.
-func (d *Directory) mayClaim(key string, home wire.DC, method string) *wire.Error {
+// mayClaim refuses a claim that could not be decided, or whose home could not run or hold its actor. It returns that home.
+func (d *Directory) mayClaim(q *Query) (wire.DC, *wire.Error) {
 	if err := d.NeedMajority(); err != nil {
-		return err
+		return 0, err
 	}
-	return d.NeedMethod(home, key, method)
+	home, err := d.homeForClaim(q)
+	if err != nil {
+		return 0, err
+	}
+	return home, d.NeedMethod(home, q.Key, q.Method)
 }
 
 // fail says "maybe" once a claim has been made for the query, since others may yet finish that.

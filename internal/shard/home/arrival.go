@@ -26,6 +26,12 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 	if h.dir.Binding(b.Key).Version != b.Version {
 		return // the move has been decided, one way or another
 	}
+	if err := h.dir.NeedAllowed(h.t.DC(), b.Key); err != nil { // the old home may not know the list yet
+		if !err.Retryable() { // otherwise the page is sent again
+			h.t.SendNow(wire.LeaderAddr(from), &wire.Copied{Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Refusal: err})
+		}
+		return
+	}
 	if space := h.t.DiskSpace(); space.RefusesGrowth() {
 		h.t.Note("refused a move for lack of disk space")
 		h.t.SendNow(wire.LeaderAddr(from), &wire.Copied{Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Refusal: space.Refusal()})

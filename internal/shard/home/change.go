@@ -60,6 +60,7 @@ type change struct {
 	ranOn  *session // that ran the actor when it was told to stop
 	lifted bool     // it has ended the actor's quarantine
 	copy   outgoing
+	within wire.Within // the datacenters that may relay the copy
 	// restore is nil unless the change is one.
 	restore *incoming
 
@@ -126,7 +127,7 @@ func (h *Home) Change(request Change) {
 		request.Failed(err)
 		return
 	}
-	c := &change{Change: request}
+	c := &change{Change: request, within: h.t.StandbyOf(wire.NamespaceOf(key)).Within}
 	h.begin(c)
 	if c.Op == wire.Op_RESCHEDULE {
 		h.stop(c)
@@ -174,6 +175,9 @@ func (h *Home) refuse(c Change) *wire.Error {
 	}
 	if c.Target == h.t.DC() {
 		return nil
+	}
+	if err := h.dir.NeedAllowed(c.Target, c.Binding.Key); err != nil {
+		return err
 	}
 	if !h.dir.Hears(c.Target) {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)

@@ -97,6 +97,7 @@ func (h *Home) sendPage(c *change) {
 	out, k := &c.copy, &h.copier
 	out.pages++
 	page := &wire.Copy{Binding: c.Binding, Generation: out.generation, Page: out.pages}
+	page.Datacenters = uint32(c.within)
 	if page.Page == 1 {
 		page.Origin = &wire.CopyOrigin{BeganAt: out.beganAt, HostVersion: c.hostVersion, Stays: out.stays, SecondCopies: out.secondCopies}
 	}

@@ -1,14 +1,61 @@
 package lead
 
-import "berth.dev/berth/internal/wire"
+import (
+	"maps"
+	"slices"
 
-// StandbySettings returns which namespaces are copied to a second datacenter, or nil until the node has heard.
-// Its address changes whenever a setting does. Aside may not use it.
+	"berth.dev/berth/internal/wire"
+)
+
+// residencyPrefix starts the keys, in the table Progress, of the lists of datacenters that the shard has saved.
+const residencyPrefix = "residency/"
+
+// settings checks what the node knows of the namespaces against what the shard has saved. An earlier leader may have told an
+// operator that it obeys a list, and this one's node may have missed that list.
+type settings struct {
+	saved         map[string]*wire.Residency // by namespace
+	given, usable *wire.StandbySettings
+}
+
+func (t *Term) loadResidencies() {
+	t.settings.saved = map[string]*wire.Residency{}
+	t.Scan(Progress, residencyPrefix, nil, func(namespace, value []byte) bool {
+		r := new(wire.Residency)
+		Decode(value, r)
+		t.settings.saved[string(namespace)] = r
+		return true
+	})
+}
+
+// Residency returns the list that the shard has saved for a namespace, or nil. The caller must not change it.
+func (t *Term) Residency(namespace string) *wire.Residency { return t.settings.saved[namespace] }
+
+// Residencies lists the namespaces that have a Residency.
+func (t *Term) Residencies() []string { return slices.Sorted(maps.Keys(t.settings.saved)) }
+
+// SaveResidency has this leader and all later ones take a namespace's setting for unknown until their node has that list.
+func (t *Term) SaveResidency(namespace string, r *wire.Residency) {
+	t.settings.saved[namespace] = r
+	t.Put(Progress, residencyPrefix+namespace, r)
+}
+
+// StandbySettings returns which namespaces are copied to a second datacenter, and where their state may be, or nil until
+// the node has heard. Its address changes whenever a setting does. Aside may not use it.
 func (t *Term) StandbySettings() *wire.StandbySettings {
 	if t.Standby == nil {
 		return wire.NoStandby
 	}
-	return t.Standby()
+	s := &t.settings
+	if given := t.Standby(); given != s.given {
+		var behind []string
+		for namespace, saved := range s.saved {
+			if given.Of(namespace).WithinVersion < saved.Version {
+				behind = append(behind, namespace)
+			}
+		}
+		s.given, s.usable = given, given.Without(behind)
+	}
+	return s.usable
 }
 
 // StandbyOf returns one namespace's setting.

@@ -88,25 +88,47 @@ type spares struct {
 	records *records
 	local   func(*wire.SpareCopies) // for actors that are now homed in this very datacenter
 
-	streamedAt []time.Duration // by home
+	streamedAt map[source]time.Duration
+	began      time.Duration // a new leader has had no time to hear
 	suspects   []string
 	suspected  map[string]bool
 }
 
 func newSpares(t *lead.Term, dir *directory.Directory, records *records) *spares {
-	s := &spares{t: t, dir: dir, records: records, local: func(*wire.SpareCopies) {}, suspected: map[string]bool{}}
-	for range t.Cluster.Datacenters {
-		s.streamedAt = append(s.streamedAt, t.Now) // a new leader has had no time to hear
+	return &spares{
+		t: t, dir: dir, records: records, local: func(*wire.SpareCopies) {}, suspected: map[string]bool{},
+		streamedAt: map[source]time.Duration{}, began: t.Now,
 	}
-	return s
 }
 
-// streaming notes that a home takes this datacenter for its standby.
-func (s *spares) streaming(home wire.DC) { s.streamedAt[home] = s.t.Now }
+// source is one of a home's senders.
+type source struct {
+	home   wire.DC
+	within wire.Within
+}
+
+// streaming notes that a home takes this datacenter for the standby of the namespaces that have some list.
+func (s *spares) streaming(home wire.DC, within wire.Within) {
+	s.streamedAt[source{home, within}] = s.t.Now
+}
 
 // spare reports whether a copy seems to be spare, and its home can be asked.
-func (s *spares) spare(r *wire.CopyRecord) bool {
-	return r.HasState() && (r.Home == s.t.DC() || s.t.Now-s.streamedAt[r.Home] >= streamSilence && s.dir.Hears(r.Home))
+func (s *spares) spare(key string, r *wire.CopyRecord) bool {
+	if !r.HasState() || r.Home == s.t.DC() {
+		return r.HasState()
+	}
+	within := s.t.StandbyOf(wire.NamespaceOf(key)).Within
+	silent := s.t.Now-max(s.began, s.streamedAt[source{r.Home, within}]) >= streamSilence
+	return (silent || !within.Allows(s.t.DC())) && s.dir.Hears(r.Home)
+}
+
+// Shed gives up the pages that have come of a copy which this datacenter may not hold, and asks for the release of the rest.
+func (h *Holder) Shed(key string) {
+	if r := h.records.get(key); r != nil && r.Transfer != nil && !r.Transfer.Applying {
+		h.records.dropTransfer(r)
+		h.records.put(key, r)
+	}
+	h.spares.suspect(key)
 }
 
 // suspect has a copy looked at soon.
@@ -121,11 +143,11 @@ func (s *spares) ask() {
 	if len(s.suspects) == 0 {
 		return
 	}
-	byHome := make([]wire.SpareCopies, len(s.streamedAt))
+	byHome := make([]wire.SpareCopies, len(s.t.Cluster.Datacenters))
 	n := min(len(s.suspects), maxSpares)
 	for _, key := range s.suspects[:n] {
 		delete(s.suspected, key)
-		if r := s.records.get(key); s.spare(r) {
+		if r := s.records.get(key); s.spare(key, r) {
 			byHome[r.Home].Copies = append(byHome[r.Home].Copies, &wire.CopyVersion{Key: key, Id: r.Id, Revision: r.Revision, Beat: r.Beat})
 		}
 	}

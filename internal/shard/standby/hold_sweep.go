@@ -43,7 +43,7 @@ func (s *sweeper) step() {
 	}
 	var keys []string
 	s.next = s.records.scan(s.next, maxSpares, func(key string, r *wire.CopyRecord) {
-		if s.off(key, r) || s.spares.spare(r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
+		if s.off(key, r) || s.spares.spare(key, r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
 			keys = append(keys, key)
 		}
 	})
@@ -75,7 +75,7 @@ func (s *sweeper) tend(key string, r *wire.CopyRecord) {
 		s.records.erase(key, r)
 		return
 	}
-	if s.spares.spare(r) {
+	if s.spares.spare(key, r) {
 		s.spares.suspect(key)
 	}
 	if r.Transfer.GetApplying() {

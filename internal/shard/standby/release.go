@@ -14,7 +14,7 @@ import (
 type Releaser struct {
 	t      *lead.Term
 	dir    *directory.Directory
-	sender *Sender
+	sender *Senders
 	local  *Holder
 
 	confirmed [][]*wire.CopyVersion // by holder; those of one turn share a frame
@@ -22,7 +22,7 @@ type Releaser struct {
 }
 
 // NewReleaser also answers this datacenter's own holder.
-func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Sender, local *Holder) *Releaser {
+func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Senders, local *Holder) *Releaser {
 	r := &Releaser{t: t, dir: dir, sender: sender, local: local, confirmed: make([][]*wire.CopyVersion, len(t.Cluster.Datacenters))}
 	r.sending.Fire = r.send
 	local.spares.local = func(m *wire.SpareCopies) { r.OnSpare(t.DC(), m) }
@@ -31,10 +31,10 @@ func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Sender, local *
 
 // OnSpare takes a holder's question. It leaves out what cannot be released yet, and the holder asks again.
 func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
-	if standby, has := r.sender.Standby(); !has || standby == holder {
-		return
-	}
 	for _, spare := range m.Copies[:min(len(m.Copies), maxSpares)] {
+		if standby, has := r.sender.Standby(spare.Key); !has || standby == holder {
+			continue
+		}
 		b := r.dir.Binding(spare.Key)
 		if !r.dir.Owns(b) || b.Id != spare.Id {
 			continue

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -23,11 +24,23 @@ type choice struct {
 	since time.Duration // when a datacenter was first in reach while there was no standby, or 0
 }
 
-// allowed reports whether a datacenter may hold this home's copies.
-func (s *Sender) allowed(dc wire.DC) bool { return dc != s.t.DC() && s.dir.Lost()&(1<<dc) == 0 }
+// allowed reports whether a datacenter may hold this sender's copies.
+func (s *sender) allowed(dc wire.DC) bool {
+	return dc != s.t.DC() && s.within.Allows(dc) && s.dir.Lost()&(1<<dc) == 0
+}
 
-// InReach reports whether some datacenter that may hold a copy has been heard of late.
-func (s *Sender) InReach() bool {
+// savedStream returns the stream that the shard has saved for this sender's list, or nil if it has none that may go on.
+func (s *sender) savedStream() *wire.Stream {
+	for _, stream := range s.t.Progress.Streams {
+		if wire.Within(stream.Datacenters) == s.within && s.allowed(stream.Standby) {
+			return stream
+		}
+	}
+	return nil
+}
+
+// inReach reports whether some datacenter that may hold a copy has been heard of late.
+func (s *sender) inReach() bool {
 	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
 		if s.allowed(dc) && s.dir.Hears(dc) {
 			return true
@@ -37,7 +50,7 @@ func (s *Sender) InReach() bool {
 }
 
 // nearest returns the allowed datacenter in reach with the shortest round trip, but for those that skip names.
-func (s *Sender) nearest(skip func(wire.DC) bool) (best wire.DC, found bool) {
+func (s *sender) nearest(skip func(wire.DC) bool) (best wire.DC, found bool) {
 	var shortest time.Duration
 	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
 		if !s.allowed(dc) || !s.dir.MayTell(dc) || skip(dc) {
@@ -51,7 +64,7 @@ func (s *Sender) nearest(skip func(wire.DC) bool) (best wire.DC, found bool) {
 }
 
 // timedAll reports whether the nearest datacenter can be told from one that only happened to answer first.
-func (s *Sender) timedAll() bool {
+func (s *sender) timedAll() bool {
 	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
 		if !s.allowed(dc) {
 			continue
@@ -65,11 +78,8 @@ func (s *Sender) timedAll() bool {
 
 // reviewStream takes up the saved stream, or begins another if either end may have lost data since. The standby stays the same
 // where it can, since it then has most of the copies already.
-func (s *Sender) reviewStream() {
-	var saved *wire.Stream
-	if streams := s.t.Progress.Streams; len(streams) > 0 && s.allowed(streams[0].Standby) {
-		saved = streams[0]
-	}
+func (s *sender) reviewStream() {
+	saved := s.savedStream()
 	switch {
 	case saved != nil && saved.Life == s.t.Life(s.t.DC()) && saved.StandbyLife == s.t.Life(saved.Standby) && s.dir.Serving():
 		s.follow(saved)
@@ -81,18 +91,18 @@ func (s *Sender) reviewStream() {
 }
 
 // reviewStandby chooses a standby if there is none, or if the present one has taken nothing for too long. It runs at each tick.
-func (s *Sender) reviewStandby() {
-	streams := s.t.Progress.Streams
-	has := len(streams) > 0 && s.allowed(streams[0].Standby)
-	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == streams[0].Standby })
+func (s *sender) reviewStandby() {
+	saved := s.savedStream()
+	has := saved != nil
+	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == saved.Standby })
 	switch {
 	case has && s.main.open() && s.main.answered > 0 && !s.main.noRoom:
-		s.choice, streams[0].StalledMs = choice{}, 0 // the next frame saves that
+		s.choice, saved.StalledMs = choice{}, 0 // the next frame saves that
 	case !found: // it is this home that is cut off, and the standby may well be the first to be heard again
 	case has:
-		streams[0].StalledMs += uint64(sendEvery.Milliseconds())
+		saved.StalledMs += uint64(sendEvery.Milliseconds())
 		s.t.SaveProgress()
-		if streams[0].StalledMs >= uint64(cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout).Milliseconds()) {
+		if saved.StalledMs >= uint64(cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout).Milliseconds()) {
 			s.beginStream(next)
 		}
 	default:
@@ -104,19 +114,21 @@ func (s *Sender) reviewStandby() {
 }
 
 // beginStream numbers a stream by a beat and by this datacenter, so that no other has had that number.
-func (s *Sender) beginStream(to wire.DC) {
+func (s *sender) beginStream(to wire.DC) {
 	s.t.Note("began a stream to a standby")
 	s.t.Beat()
 	stream := &wire.Stream{
 		Number: s.t.OwnBeat()*maxSeats + uint64(s.t.DC()), Life: s.t.Life(s.t.DC()), Standby: to, StandbyLife: s.t.Life(to),
+		Datacenters: uint32(s.within),
 	}
-	s.t.Progress.Streams, s.choice = []*wire.Stream{stream}, choice{}
+	others := slices.DeleteFunc(slices.Clone(s.t.Progress.Streams), func(old *wire.Stream) bool { return old.Datacenters == stream.Datacenters })
+	s.t.Progress.Streams, s.choice = append(others, stream), choice{}
 	s.t.SaveProgress()
 	s.follow(stream)
 }
 
 // follow starts over on a stream, which may be nil. Nothing that an earlier one's standby has acknowledged counts for it.
-func (s *Sender) follow(stream *wire.Stream) {
+func (s *sender) follow(stream *wire.Stream) {
 	if stream == s.stream {
 		return
 	}

@@ -85,7 +85,7 @@ func (l *lists) changesSince(base states.SaveNumber) *changes {
 }
 
 // gather reads a page of lists. It reports false if they do not lead to the upload's number, or are too long.
-func (c *changes) gather(s *Sender, u *upload) bool {
+func (c *changes) gather(s *sender, u *upload) bool {
 	room := wire.PageBytes
 	s.credit -= cursorCost
 	s.t.Scan(lead.KeyLists, listPrefix(c.period, u.actor.binding.Id), c.reached.Encode(), func(from, value []byte) bool {

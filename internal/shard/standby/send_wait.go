@@ -46,11 +46,7 @@ type waits struct {
 	failed uint32
 }
 
-// Await calls done once an actor's state as of now is on disk in a second datacenter, or with false if that cannot be had
-// within wire.MaxTimeout. The state is sent at once, and to the next nearest datacenter if the standby is silent.
-// Done may be called before Await returns.
-func (s *Sender) Await(b *wire.Binding, done func(Copied, bool)) {
-	s.review()
+func (s *sender) await(b *wire.Binding, done func(Copied, bool)) {
 	if !s.waitable(b) {
 		done(Copied{}, false)
 		return
@@ -63,10 +59,7 @@ func (s *Sender) Await(b *wire.Binding, done func(Copied, bool)) {
 	s.wait(&waiter{binding: b, number: number, done: done})
 }
 
-// Confirm is Await for a holder that would give up its spare copy. Only the present standby counts, and only by an answer
-// to a frame that has yet to be sent. Nothing is hurried for it.
-func (s *Sender) Confirm(b *wire.Binding, done func(Copied, bool)) {
-	s.review()
+func (s *sender) confirm(b *wire.Binding, done func(Copied, bool)) {
 	if !s.waitable(b) || !s.main.open() || s.waits.open >= maxWaiters/2 || len(s.main.all) >= s.main.maxActors()*3/4 {
 		done(Copied{}, false)
 		return
@@ -74,7 +67,7 @@ func (s *Sender) Confirm(b *wire.Binding, done func(Copied, bool)) {
 	s.wait(&waiter{binding: b, number: s.states.Last(b.Id), afterBeat: s.t.OwnBeat(), done: done})
 }
 
-func (s *Sender) waitable(b *wire.Binding) bool {
+func (s *sender) waitable(b *wire.Binding) bool {
 	if !s.dir.Owns(b) || s.copied[wire.NamespaceOf(b.Key)] == nil {
 		return false
 	}
@@ -86,7 +79,7 @@ func (s *Sender) waitable(b *wire.Binding) bool {
 	return s.dir.Owns(now) && states.Of(now) == states.Of(b)
 }
 
-func (s *Sender) alreadyCopied(b *wire.Binding, number states.SaveNumber) (Copied, bool) {
+func (s *sender) alreadyCopied(b *wire.Binding, number states.SaveNumber) (Copied, bool) {
 	if a := s.detour.find(b.Key); a != nil && a.caughtUp() && s.detour.open() {
 		return a.acked, true
 	}
@@ -100,8 +93,8 @@ func (s *Sender) alreadyCopied(b *wire.Binding, number states.SaveNumber) (Copie
 	return Copied{Revision: number.Revision(b), Holder: s.main.to}, scanned
 }
 
-func (s *Sender) wait(w *waiter) {
-	if !s.InReach() || s.waits.open >= maxWaiters {
+func (s *sender) wait(w *waiter) {
+	if !s.inReach() || s.waits.open >= maxWaiters {
 		w.done(Copied{}, false)
 		return
 	}
@@ -137,7 +130,7 @@ func (a *queued) awaited() bool {
 }
 
 // divert also sends a waiter's actor by the detour, if the standby takes nothing.
-func (s *Sender) divert(w *waiter) {
+func (s *sender) divert(w *waiter) {
 	if w.afterBeat != 0 || !s.standbyFails() {
 		return
 	}
@@ -158,17 +151,17 @@ func (s *Sender) divert(w *waiter) {
 }
 
 // standbyFails allows a new leader the time to hear from its standby.
-func (s *Sender) standbyFails() bool {
+func (s *sender) standbyFails() bool {
 	return s.main.noRoom || s.main.silent() || !s.main.reachable() && s.t.Now >= s.main.answeredAt+silentAfter
 }
 
-func (s *Sender) closeDetour() {
+func (s *sender) closeDetour() {
 	s.detour.close()
 	s.detour = nil
 }
 
 // reviewWaiters runs at each tick.
-func (s *Sender) reviewWaiters() {
+func (s *sender) reviewWaiters() {
 	switch d := s.detour; {
 	case d == nil:
 	case !d.open() || d.noRoom:
@@ -178,7 +171,7 @@ func (s *Sender) reviewWaiters() {
 		s.waits.failed = 0
 		s.closeDetour()
 	}
-	inReach := s.InReach()
+	inReach := s.inReach()
 	for _, w := range s.waits.all {
 		if s.t.Now >= w.expires || !inReach {
 			s.waits.finish(w, Copied{}, false)
