@@ -26,7 +26,7 @@ func (l *Leader) Stats() *Stats {
 	if report != nil {
 		report.LagMs = max(report.LagMs, uint64(l.home.Recovery.Lag().Milliseconds()))
 	}
-	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.keeper.Report()}
+	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if len(settings.EverListed()) == 0 {
@@ -91,3 +91,6 @@ func (l *Leader) Losses() *wire.Losses { return l.home.Losses() }
 
 // Quarantined lists the first few actors that are quarantined, or lately were. The list is never changed, so any thread may keep it.
 func (l *Leader) Quarantined() *[]*wire.Suspect { return l.home.Quarantined() }
+
+// Residency says how far the shard is with the namespaces' lists of datacenters.
+func (l *Leader) Residency() *wire.ResidencyReport { return l.keeper.Report() }

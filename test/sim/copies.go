@@ -93,6 +93,7 @@ func (g *group) inspectCopies(b kv.Batch) {
 	if !g.w.plan.standby.used || !changesCopies(b) {
 		return
 	}
+	g.inspectResidency()
 	named := map[states.Copy]bool{}
 	for _, e := range g.data.table(lead.Bindings) {
 		if b := g.data.binding(e.key[1:]); b.Live() && b.Home == g.dc.index {
@@ -253,7 +254,10 @@ func (g *group) uncopied(earlier *disk) string {
 		}
 		return ""
 	}
-	streams := g.data.progress().Streams
+	if !w.residency.within.Allows(g.dc.index) { // it is to be home to nobody
+		return ""
+	}
+	streams := g.streams()
 	if len(streams) == 0 || w.datacenters[streams[0].Standby].loss != nil {
 		return fmt.Sprintf("shard %d of %s has no standby", g.shard, g.dc.name)
 	}
@@ -282,4 +286,9 @@ func (g *group) uncopied(earlier *disk) string {
 		return fmt.Sprintf("the watermark of shard %d of %s stands still at %s: {%v}", g.shard, g.dc.name, standby.name, &coverage)
 	}
 	return ""
+}
+
+// streams returns the shard's stream for the namespace's present list of datacenters, if it has one.
+func (g *group) streams() []*wire.Stream {
+	return slices.DeleteFunc(g.data.progress().Streams, func(s *wire.Stream) bool { return wire.Within(s.Datacenters) != g.w.residency.within })
 }

@@ -56,6 +56,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.decided[v] = b
 		w.inspectToken(v, b)
 		w.inspectBirth(v, b)
+		w.inspectHome(b)
 	case !same(first, b):
 		w.failf("two decisions: %s commits {%v} after {%v}", dc.name, b, first)
 	}
@@ -145,7 +146,8 @@ func (w *world) inspectBirth(v version, b *wire.Binding) {
 			home = op.To
 		}
 		creates := in.Op == wire.Op_GET_OR_CREATE || in.Op == wire.Op_CALL && in.Pin == "" && !in.NoCreate
-		return creates && in.Key == b.Key && home == check.DC(b.Home) && (op.Answered == 0 || op.Code != check.OK)
+		rehomed := !op.Has(check.Placed) && w.everOutside(wire.DC(home))
+		return creates && in.Key == b.Key && (home == check.DC(b.Home) || rehomed) && (op.Answered == 0 || op.Code != check.OK)
 	}
 	if !slices.ContainsFunc(w.ops, wants) && (w.agents == nil || w.agents.wanted[birth{b.Key, b.Home}] == 0) {
 		w.failf("unwanted actor: {%v} is created, though all who asked for one have been answered", b)
@@ -159,6 +161,7 @@ func same(a, b *wire.Binding) bool { return bytes.Equal(wire.Marshal(a), wire.Ma
 func (t *term) inspectFrame(f wire.Frame) {
 	g, w, from := t.group, t.group.w, t.leader.node
 	t.inspectWithheld(f.Body)
+	g.noteMoveIn(f)
 	var told []*wire.Binding
 	switch m := f.Body.(type) {
 	case *wire.Lease:

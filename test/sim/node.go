@@ -156,6 +156,7 @@ func (n *node) transmit(f wire.Frame) bool {
 		if !f.To.IsLeader() && next != f.To && next.DC() != f.To.DC() && next.DC() != n.dc.index {
 			n.w.note("sim: went through a third datacenter")
 		}
+		n.w.inspectWay(f, next)
 		return n.send(n.w.node(next).process, f)
 	}
 }

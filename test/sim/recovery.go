@@ -66,7 +66,8 @@ func (w *world) ask(dc *datacenter, k *key, kind wire.Op, done func(reply *wire.
 		op.Flags |= check.Write
 	}
 	if kind == wire.Op_MOVE {
-		op.intent.Home, op.To = dc.name, check.DC(dc.index)
+		to := w.inside(dc)
+		op.intent.Home, op.To = to.name, check.DC(to.index)
 	}
 	w.perform(op, func(reply *wire.Reply) {
 		done(reply, !op.Failed() || op.Code == check.StateLost && !w.admin.allAfresh || op.Code == check.Held && w.mayHold())
@@ -185,6 +186,7 @@ func (dc *datacenter) serves(k *key) bool {
 func (w *world) healAll() {
 	w.settleLosses()
 	alive := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return dc.loss != nil })
+	w.widenResidency(alive)
 	w.await(recoveryTime, "no progress", w.unanswered)
 	w.awaitRecoveries(alive)
 	w.awaitAlarms(alive)
@@ -208,6 +210,7 @@ func (w *world) healAll() {
 	if w.agents != nil {
 		w.dismissAgents(alive)
 	}
+	w.requireResidency(alive)
 	w.awaitCopies(alive)
 	// A request that was given up on may yet create an actor, so it can take more than one round.
 	for w.anyActor() {

@@ -39,7 +39,7 @@ type promise struct {
 	op      *operation
 	id      string
 	shown   result
-	setting int           // how often the standby had been turned on or off
+	setting uint64        // the version at which the standby had last been turned on or off
 	since   time.Duration // when its home and standby last had it
 	// unwitnessed says that a home whose disks went back has rejoined without any datacenter that has the state.
 	unwitnessed bool
@@ -111,7 +111,7 @@ func (w *world) recordReplicated(op *operation, reply *wire.Reply) {
 	if len(earlier) == promisesPerActor {
 		r.promises = slices.Delete(r.promises, earlier[0], earlier[0]+1)
 	}
-	p := &promise{op: op, id: reply.Id, shown: shown, setting: len(changes), since: max(1, op.Sent-standbySilence)}
+	p := &promise{op: op, id: reply.Id, shown: shown, setting: w.standbyNow().Version, since: max(1, op.Sent-standbySilence)}
 	r.promises = append(r.promises, p)
 	w.inspectPromise(p)
 }
@@ -119,7 +119,7 @@ func (w *world) recordReplicated(op *operation, reply *wire.Reply) {
 // inForce reports whether the actor lives, the standby has stayed on, and at most one datacenter has lost data.
 func (w *world) inForce(p *promise) bool {
 	b := w.latest[p.op.key.name]
-	return b.Live() && b.Id == p.id && p.setting == len(w.standbySetting.changes) && len(w.losers(p)) <= 1
+	return b.Live() && b.Id == p.id && p.setting == w.standbyNow().Version && len(w.losers(p)) <= 1
 }
 
 // losers lists the datacenters' shards that have lost data since a state's home and standby last had it.
@@ -182,10 +182,10 @@ func (w *world) hasNoLag(p *promise, holders []*datacenter) bool {
 	key, home := p.op.key, w.datacenters[w.latest[p.op.key.name].Home]
 	g := home.groups[key.shard]
 	progress := g.data.progress()
-	if len(progress.Streams) == 0 || !slices.Contains(holders, home) || g.suspect || progress.Rejoining || w.awaitsRecovery(key.name) != nil {
+	if len(g.streams()) == 0 || !slices.Contains(holders, home) || g.suspect || progress.Rejoining || w.awaitsRecovery(key.name) != nil {
 		return false
 	}
-	stream := progress.Streams[0]
+	stream := g.streams()[0]
 	standby := w.datacenters[stream.Standby]
 	record := standby.groups[key.shard].data.copyRecord(key.name)
 	return slices.Contains(holders, standby) && record.GetStream() == stream.Number && record.GetRevision().GetArrival() == w.latest[key.name].Generation

@@ -20,7 +20,8 @@
 // one with longSeeds has time for many losses (plan.go);
 // one with afreshSeeds has releases that start actors afresh (afresh.go);
 // one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks, and has calls wait for that (replicated.go),
-// or with replicatedKindSeeds too has every kind wait (replicated_kinds.go);
+// or with replicatedKindSeeds too has every kind wait (replicated_kinds.go),
+// or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim
@@ -55,7 +56,14 @@ func (w *world) run() Outcome {
 		w.note("sim: store: ended at a loss that nobody witnessed")
 		err = nil
 	} else if err == nil {
-		if result := check.Check(w.history); !result.OK() {
+		for _, within := range w.residency.ever {
+			w.history.Run.Lists = append(w.history.Run.Lists, check.DCs(within))
+		}
+		result := check.Check(w.history)
+		if w.residency.used {
+			result = withoutP5(result)
+		}
+		if !result.OK() {
 			err = errors.New(result.String())
 		}
 	}
@@ -98,6 +106,7 @@ func (w *world) play() (err error) {
 		w.scheduleAmbushes()
 	}
 	w.troubleStandby()
+	w.troubleResidency()
 	w.offerAlarms()
 	w.operate()
 	w.watchHolds()

@@ -21,8 +21,13 @@ type standbyChange struct {
 
 // setStandby turns the standby on or off. Each node hears of that within spread.
 func (w *world) setStandby(on bool, spread time.Duration) {
+	w.publish(&wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(on), StandbyVersion: uint64(len(w.standbySetting.changes) + 1)}, spread)
+}
+
+// publish makes the next version of the namespace's record, with the present list of datacenters.
+func (w *world) publish(record *wire.Namespace, spread time.Duration) {
 	s := &w.standbySetting
-	record := &wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(on), StandbyVersion: uint64(len(s.changes) + 1)}
+	record.Datacenters, record.DatacentersVersion = uint32(w.residency.within), w.residency.version
 	change := standbyChange{wire.NewStandbySettings(record), w.now, map[wire.Addr]time.Duration{}}
 	if spread > 0 {
 		for _, node := range w.cluster.Nodes() {

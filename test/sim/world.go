@@ -44,9 +44,10 @@ type world struct {
 	admin    admin
 
 	standbySetting standbySetting
+	residency      residency
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	replicated     replicated
-	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds | replicatedKindSeeds
+	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds | replicatedKindSeeds | residencySeeds
 
 	shortOfMemory   bool // the seed has memorySeeds
 	nodesShort      bool // the seed has nodeMemorySeeds
@@ -142,6 +143,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 {
 		w.planReplicatedKinds()
+	}
+	if seed&standbySeeds != 0 && seed&residencySeeds != 0 {
+		w.planResidency()
 	}
 	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)

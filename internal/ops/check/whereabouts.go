@@ -23,11 +23,9 @@ func (k *key) whereabouts() *whereabouts {
 	w := &whereabouts{k: k}
 	for _, op := range k.ops {
 		if op.creates() {
-			home := op.Origin
-			if op.Has(Placed) {
-				home = op.To
+			for home := range k.homesFor(op).all() {
+				w.settlers[home].add(op.Sent, k.effectiveUntil(op, op.Code != OK))
 			}
-			w.settlers[home].add(op.Sent, k.effectiveUntil(op, op.Code != OK))
 		}
 		if op.located() && op.Home < maxDCs {
 			w.settlers[op.Home].add(op.Sent, op.Answered+k.Skew)
@@ -135,4 +133,18 @@ func (s spans) lastEnd(t time.Duration) (time.Duration, bool) {
 func (s spans) overlap(from, to time.Duration) bool {
 	end, ok := s.lastEnd(to)
 	return ok && from <= end
+}
+
+// homesFor returns where an operation may create an actor.
+func (k *key) homesFor(op *Op) DCs {
+	if op.Has(Placed) {
+		return SetOf(op.To)
+	}
+	homes := SetOf(op.Origin)
+	for _, list := range k.Lists {
+		if !list.Has(op.Origin) {
+			homes |= list
+		}
+	}
+	return homes
 }

@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// residencySeeds, with standbySeeds, is the bit of a seed whose namespace has a list of datacenters: from its start, or from
+// some moment amid the faults, of which nodes hear late. An operator polls the leaders as `berth namespace set` does.
+// From when that would have succeeded, and for as long as the list stays:
+//
+//   - No datacenter outside the list has any state on its disks, unless they have gone back to a time before that.
+//   - No actor is given a home outside it.
+//   - No frame with state goes to a node outside it, even to be passed on.
+//
+// Once faults stop, the list must be met. P5 is not judged, since it rests on any majority being able to create, and on any
+// datacenter being able to hold a copy. Everything must still work once faults stop.
+const residencySeeds = 1 << 60
+
+// residency is the operator's view of the list.
+type residency struct {
+	used      bool
+	within    wire.Within
+	version   uint64
+	ever      []wire.Within
+	changedAt time.Duration
+	met       bool // twice in a row
+	metOnce   bool
+	moves     map[revised]bool // that the history has been told of
+}
+
+func (w *world) planResidency() {
+	w.residency.used, w.residency.moves = true, map[revised]bool{}
+	w.plan.quorumFirst = false // a bare majority may have none of the list's datacenters
+	if w.oneIn(2) {
+		w.setResidency(w.drawList(), 0)
+		w.residency.met = true
+	}
+}
+
+func (w *world) drawList() (within wire.Within) {
+	for _, dc := range w.Perm(w.plan.datacenters)[:2+w.IntN(w.plan.datacenters-2)] {
+		within |= 1 << dc
+	}
+	return within
+}
+
+func (w *world) setResidency(within wire.Within, spread time.Duration) {
+	r := &w.residency
+	r.within, r.ever, r.changedAt, r.met, r.metOnce = within, append(r.ever, within), w.now, false, false
+	r.version = uint64(len(w.standbySetting.changes) + 1)
+	w.logf("the namespace's datacenters are now %b", within)
+	now := w.standbyNow()
+	w.publish(&wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(now.On), StandbyVersion: now.Version}, spread)
+}
+
+// troubleResidency changes the list while faults strike.
+func (w *world) troubleResidency() {
+	if !w.residency.used {
+		return
+	}
+	if !w.residency.met {
+		w.after(w.upTo(w.plan.length/2), func() { w.setResidency(w.drawList(), w.spread(10*time.Second)) })
+	}
+	if w.oneIn(4) {
+		w.whileTurmoil(15*time.Second, func() { w.setResidency(w.drawList(), w.spread(3*time.Second)) })
+	}
+	w.pollResidency()
+}
+
+func (w *world) pollResidency() {
+	w.after(2*pollEvery, w.pollResidency)
+	r := &w.residency
+	if r.met || r.within == 0 {
+		return
+	}
+	met := w.unmetResidency() == ""
+	if r.met, r.metOnce = met && r.metOnce, met; r.met {
+		w.logf("the list of datacenters is met")
+		w.note("sim: a changed list of datacenters was met")
+		for _, dc := range w.datacenters {
+			for _, g := range dc.groups {
+				g.inspectResidency()
+			}
+		}
+	}
+}
+
+// unmetResidency names a shard whose leader does not report the list as met.
+func (w *world) unmetResidency() string {
+	sum := w.standbySetting.changes[len(w.standbySetting.changes)-1].settings.ListsSum()
+	for _, dc := range w.datacenters {
+		if dc.loss != nil && dc.loss.declared == len(dc.groups) {
+			continue
+		}
+		for shard := range dc.groups {
+			var latest *leader
+			for _, n := range dc.nodes {
+				if l := n.leaders[shard]; n.state != dead && l.core != nil && (latest == nil || l.core.Term() > latest.core.Term()) {
+					latest = l
+				}
+			}
+			if latest == nil {
+				return dc.name + " has a shard with no leader"
+			}
+			if report := latest.core.Residency(); report.GetSum() != sum || len(report.Unmet) > 0 {
+				return dc.name + " reports {" + report.String() + "}"
+			}
+		}
+	}
+	return ""
+}
+
+// wentBack reports whether a datacenter may have disks from before the list was met, with all that they had then.
+func (w *world) wentBack(dc *datacenter) bool {
+	return w.residency.changedAt > 0 && slices.ContainsFunc(dc.groups, func(g *group) bool { return w.replicated.lostAt[g] > 0 })
+}
+
+// inspectResidency follows each commit.
+func (g *group) inspectResidency() {
+	w := g.w
+	if r := &w.residency; !r.met || r.within.Allows(g.dc.index) || w.wentBack(g.dc) || r.changedAt > 0 && g.dc.losses != nil {
+		return
+	}
+	if entries := g.data.table(lead.States); len(entries) > 0 {
+		w.failf("outside the list: %s has %q", g.dc.name, entries[0].key)
+	}
+}
+
+// inspectHome is given each decision when it first commits.
+func (w *world) inspectHome(b *wire.Binding) {
+	if r := &w.residency; r.met && b.Live() && !r.within.Allows(b.Home) && !w.wentBack(w.datacenters[b.Home]) {
+		w.failf("outside the list: {%v} is decided", b)
+	}
+}
+
+// inspectWay is given each frame that goes from one node to another. A move or a recovery that began under an earlier list may
+// go on for a moment.
+func (w *world) inspectWay(f wire.Frame, next wire.Addr) {
+	r := &w.residency
+	if !r.met || r.within.Allows(next.DC()) || !hasState(f.Body) || next.DC() == f.From.DC() && w.wentBack(w.datacenters[next.DC()]) {
+		return
+	}
+	if next.DC() == f.To.DC() && w.wentBack(w.datacenters[next.DC()]) || r.changedAt > 0 && f.Within() != r.within && f.Within().Allows(next.DC()) && f.Hops > 0 {
+		return
+	}
+	w.failf("outside the list: a %T from %v to %v goes to %v", f.Body, f.From, f.To, next)
+}
+
+func hasState(body wire.Message) bool {
+	switch m := body.(type) {
+	case *wire.Copy:
+		return true
+	case *wire.Deltas:
+		return slices.ContainsFunc(m.Deltas, func(d *wire.Delta) bool { return len(d.Entries) > 0 })
+	case *wire.FoundCopy:
+		return slices.ContainsFunc(m.Found, func(found *wire.Found) bool { return len(found.Entries) > 0 })
+	case *wire.FetchedCopy:
+		return len(m.Entries) > 0
+	}
+	return false
+}
+
+// inside returns a datacenter if it is in the list, and otherwise the first that is, and is not lost.
+func (w *world) inside(dc *datacenter) *datacenter {
+	for _, other := range w.datacenters {
+		if within := w.residency.within; !within.Allows(dc.index) && within.Allows(other.index) && other.loss == nil {
+			return other
+		}
+	}
+	return dc
+}
+
+// everOutside reports whether some list so far has left a datacenter out.
+func (w *world) everOutside(dc wire.DC) bool {
+	return slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(dc) })
+}
+
+// noteMoveIn puts in the history a move that the operator has asked for by changing the list.
+func (g *group) noteMoveIn(f wire.Frame) {
+	w := g.w
+	m, isCopy := f.Body.(*wire.Copy)
+	if !isCopy || !w.everOutside(g.dc.index) || w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] {
+		return
+	}
+	w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] = true
+	for _, k := range w.keys {
+		if k.name == m.Binding.Key {
+			op := w.newOperation(g.dc, k, wire.Op_MOVE)
+			op.To, op.Pin, op.Sent, op.Answered = check.DC(f.To.DC()), check.IDOf(m.Binding.Id), w.now, w.now
+			op.Code, op.Flags = check.Unavailable, check.Maybe
+			w.history.Add(op.Op)
+		}
+	}
+}
+
+// widenResidency comes once faults have stopped. If too few of the list's datacenters are left, the operator first adds others.
+func (w *world) widenResidency(alive []*datacenter) {
+	r := &w.residency
+	if !r.used {
+		return
+	}
+	var left wire.Within
+	for _, dc := range alive {
+		if r.within.Allows(dc.index) {
+			left |= 1 << dc.index
+		}
+	}
+	if left.Len() < 2 || r.within == 0 {
+		w.setResidency(left|1<<alive[0].index|1<<alive[1].index, 0)
+	}
+}
+
+// requireResidency allows only a copy that has been set aside to keep the list from being met.
+func (w *world) requireResidency(alive []*datacenter) {
+	if !w.residency.used {
+		return
+	}
+	w.await(2*recoveryTime, "list not met", func() string {
+		for _, dc := range alive {
+			for _, g := range dc.groups {
+				for _, e := range g.data.table(lead.Copies) {
+					if !w.residency.within.Allows(dc.index) && len(g.data.copyRecord(e.key[1:]).SetAside) > 0 {
+						return ""
+					}
+				}
+			}
+		}
+		return w.unmetResidency()
+	})
+}
+
+// withoutP5 takes that promise out of a verdict.
+func withoutP5(r check.Result) check.Result {
+	r.Violations, r.ByPromise = r.Violations-r.ByPromise[check.P5], maps.Clone(r.ByPromise)
+	delete(r.ByPromise, check.P5)
+	r.Examples = slices.DeleteFunc(r.Examples, func(v check.Violation) bool { return v.Promise == check.P5 })
+	return r
+}
