@@ -46,3 +46,14 @@ In the same benchmark, reads and writes of the state took 0.84 to 1.16 times wha
 
 Two things were tried there. Looking for large integers in the parsed value, and not with a regular expression in the text, took 86 µs in place of 190 for the lines, and 104 in place of 660 for the numbers. That was kept, and loading the state uses it too.
 A special case for lists of numbers saved a fifth of their encoding, and was not worth its code.
+
+Later, the check of what is sent also looked for `-0`, which saved a second walk, and the test of a number moved out of the recursive functions, so that the compiler inlines it. These are the best of 300 runs, in microseconds:
+
+| TypeScript | Plain JSON | Checked, before | Checked, after |
+|---|---|---|---|
+| Encode 2,000 lines | 440 | 889 | 744 |
+| Encode 20,000 numbers | 202 | 453 | 374 |
+| Decode 2,000 lines | 550 | 612 | 614 |
+| Decode 20,000 numbers | 290 | 433 | 326 |
+
+Of what is left of an encoding, symbol keys take 140 µs of the lines and named properties 75, and named properties take 100 µs of the numbers. To drop those checks would let such properties vanish in silence, so they stay.

@@ -17,3 +17,11 @@ A `Date` arrived as a string, and passing that to `c.alarms.set` failed with "Na
 A chain of calls through 18 actors failed as `call_cycle`, and only the host protocol gave that limit. It is now in the limits and the guarantees.
 
 **Tests.** `payload.test.ts`; the tests of `sdkcore/payload`, with a fuzz target and a mutant; `TestWhatACallCarriesArrivesAsItWasSentOrIsRefused` in `actor/actortest`; `TestCallJSONRefusesWhatJSONWouldAlter` in `client`; and the conformance story `carry`.
+
+**Attacked.** One value still arrived changed, and two ordinary ones were refused.
+
+- A struct with a `big.Int`, returned by value, was sent as `{}`. `encoding/json` calls a pointer's method only on a value that has an address, and the check assumed that it always does. It is now refused.
+- A message of Protocol Buffers that was generated in the program's own module was refused once it had been used, for unexported fields that nobody can tag. Those are now let go.
+- TypeScript refused an object with no prototype, which `Object.groupBy` and a regular expression's groups are. That rule protects the typed state, and a call has no need of it.
+
+A method that declares bytes and is not `raw` no longer compiles. [Some of that is open](bytes-pass-for-json.md).

@@ -9,12 +9,22 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"berth.dev/berth/internal/wire"
 )
 
 type order struct {
 	Item   string
 	amount int
 	cache  int `json:"-"`
+}
+
+type account struct{ Balance big.Int }
+
+// used fills a message's unexported fields.
+func used(m *wire.Post) *wire.Post {
+	m.ProtoReflect()
+	return m
 }
 
 type header struct{ Title string }
@@ -32,6 +42,11 @@ func TestAValueIsSentWholeOrRefused(t *testing.T) {
 		{order{Item: "pen", cache: 1}, ""},
 		{struct{ header }{header{"a"}}, ""},
 		{[]any{time.Now(), big.NewInt(7), url.URL{Host: "example"}, nil, int64(1) << 62}, ""},
+		{[]any{&account{*big.NewInt(7)}, []big.Int{*big.NewInt(7)}}, ""},
+		{used(&wire.Post{To: "a"}), ""},
+		{used(&wire.Post{}), ""},
+		{account{*big.NewInt(7)}, "the value.Balance is a big.Int, whose encoding JSON uses only through a pointer"},
+		{map[string]big.Int{"a": {}}, "send a *big.Int"},
 		{"\xff", "the value is a string that is not UTF-8"},
 		{struct{ *header }{&header{"\xff"}}, "the value.header.Title is a string"},
 		{map[string]int{"\xff": 1}, "has a key that is a string"},

@@ -16,7 +16,8 @@ type traits struct {
 	hasAny  bool // it has an interface, which may be given a float64
 	mayDrop bool // it has a field that JSON leaves out, or an interface, which may hold one
 
-	encodesItself bool
+	// encoding/json calls a method of a pointer only for a value that has an address, so it sends a big.Int in a map as {}.
+	encodesItself, pointerEncodes bool
 	// Of a struct:
 	sent, dropped []int
 }
@@ -27,7 +28,7 @@ func traitsOf(t reflect.Type) *traits {
 	if found, ok := known.Load(t); ok {
 		return found.(*traits)
 	}
-	own := &traits{encodesItself: encodesItself(t)}
+	own := &traits{encodesItself: encodesItself(t), pointerEncodes: encodesItself(reflect.PointerTo(t))}
 	own.sent, own.dropped = fieldsOf(t)
 	own.hasAny = reaches(t, true, map[reflect.Type]bool{}, func(t reflect.Type) bool { return t.Kind() == reflect.Interface })
 	own.mayDrop = reaches(t, false, map[reflect.Type]bool{}, func(t reflect.Type) bool {
@@ -59,8 +60,7 @@ func reaches(t reflect.Type, intoEncodings bool, seen map[reflect.Type]bool, wan
 }
 
 func encodesItself(t reflect.Type) bool {
-	pointer := reflect.PointerTo(t)
-	return pointer.Implements(reflect.TypeFor[json.Marshaler]()) || pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+	return t.Kind() != reflect.Interface && (t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]()))
 }
 
 // fieldsOf returns the fields of a struct that JSON sends, and those that it drops though nobody has asked it to.
@@ -80,16 +80,22 @@ func fieldsOf(t reflect.Type) (sent, dropped []int) {
 		case field.Tag.Get("json") == "-" || field.Name == "_" || field.Type.Size() == 0:
 		case field.IsExported() || field.Anonymous && embedded.Kind() == reflect.Struct:
 			sent = append(sent, i)
-		case IsOwnPackage(field.PkgPath):
+		case IsOwnPackage(field.PkgPath) && !isGenerated(t):
 			dropped = append(dropped, i)
 		default:
 			foreign = append(foreign, i)
 		}
 	}
-	if len(sent) == 0 {
+	if len(sent) == 0 && !isGenerated(t) {
 		dropped = append(dropped, foreign...)
 	}
 	return sent, dropped
+}
+
+// isGenerated reports whether a struct is a message of Protocol Buffers. Its unexported fields fill as it is used, and cannot be tagged.
+func isGenerated(t reflect.Type) bool {
+	_, found := reflect.PointerTo(t).MethodByName("ProtoReflect")
+	return found
 }
 
 var mainModule = sync.OnceValue(func() string {
@@ -144,7 +150,11 @@ func (w *walker) find(v reflect.Value, depth int) string {
 			if flaw, _ := w.check(key); flaw != "" {
 				return " has a key that" + flaw
 			}
-			value.SetIterValue(entries)
+			if value.Kind() == reflect.Interface {
+				value.SetIterValue(entries) // which spares a copy
+			} else {
+				value = entries.Value() // which has no address, as for JSON
+			}
 			if flaw := w.find(value, depth+1); flaw != "" {
 				return "[…]" + flaw // a key may be private
 			}
@@ -189,13 +199,16 @@ func findLoss(v reflect.Value) string {
 			return "", false
 		}
 		own := traitsOf(v.Type())
-		if own.encodesItself {
+		if own.encodesItself || own.pointerEncodes && v.CanAddr() {
 			return "", false
 		}
 		if v.Kind() == reflect.String {
 			return " is a string that is not UTF-8, which JSON would alter: send it as a []byte", false
 		}
 		for _, i := range own.dropped {
+			if own.pointerEncodes {
+				return fmt.Sprintf(" is a %s, whose encoding JSON uses only through a pointer: send a *%[1]s", v.Type()), false
+			}
 			if !v.Field(i).IsZero() {
 				return fmt.Sprintf(" is a %s, whose field %s is not exported, so JSON would leave it out: "+
 					"export it, tag it `json:\"-\"`, or send another type", v.Type(), v.Type().Field(i).Name), false

@@ -1,7 +1,16 @@
 // @berth/sdk defines actors and hosts them. To call one, see @berth/sdk/client; to test one, @berth/sdk/testing.
 
 export type * from "./context.js";
-export { type ActorDefinition, type ActorSpec, actor, local, raw, type StateOf, type Storable } from "./definition.js";
+export {
+  type ActorDefinition,
+  type ActorSpec,
+  actor,
+  local,
+  type RawMethod,
+  raw,
+  type StateOf,
+  type Storable,
+} from "./definition.js";
 export { BadRequest, BerthError, type ErrorCode } from "./errors.js";
 export type { Log, ServeOptions } from "./host/options.js";
 export { serve } from "./host/serve.js";

@@ -1,10 +1,11 @@
 // What a call carries arrives as it was sent, or is refused.
 
-import { deepEqual, equal, rejects, throws } from "node:assert/strict";
+import { deepEqual, equal, notEqual, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "../src/client/index.js";
 import { actor, raw } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
+import { knownBug } from "./known-bug.js";
 
 class Money {
   cents = 1;
@@ -28,6 +29,7 @@ const shop = actor({
   state: { calls: 0 },
   methods: {
     echo: (_, value: unknown) => value,
+    kindOf: (_, value: unknown): string => typeof value,
     give(c, name: string) {
       c.state.calls++;
       return LOST[name];
@@ -90,6 +92,37 @@ test("only a raw method takes or gives bytes", async () => {
   const { call } = cluster().actor(shop, "k");
   await rejects(call.bytes(), { code: "actor_error", message: /bytes with a raw method/ });
   await rejects(call.echo(new Uint8Array([1, 2])), { code: "bad_request", message: /only a raw method takes bytes/ });
+});
+
+test("a method that takes bytes does not compile unless it is raw", () => {
+  // @ts-expect-error: it would get the number 1 for the byte 49
+  actor({ name: "plain", methods: { put: (_, data: Uint8Array) => data.length } });
+  // @ts-expect-error: so would this
+  actor({ name: "either", methods: { put: (_, data?: string | Buffer) => data?.length } });
+  actor({ name: "raw", methods: { put: raw((_, data) => data.subarray(1)) } });
+});
+
+knownBug(
+  "bytes-pass-for-json",
+  "bytes that are valid JSON do not reach a method of any input as a number",
+  async () => {
+    const got = await cluster()
+      .actor(shop, "k")
+      .call.kindOf(new Uint8Array([49]))
+      .catch(() => "refused");
+    notEqual(Buffer.from(got).toString(), '"number"');
+  },
+);
+
+test("an object with no prototype, as from Object.groupBy or a regular expression, is sent as a plain one", async () => {
+  const { call } = cluster().actor(shop, "k");
+  deepEqual(await call.echo(/(?<word>\w+)/.exec("hello")?.groups), { word: "hello" });
+  const hostile = Object.assign(Object.create(null), { ["__proto__"]: 1, zero: -0 });
+  deepEqual(Object.entries((await call.echo([hostile]).then((all) => (all as object[])[0])) ?? {}), [
+    ["__proto__", 1],
+    ["zero", -0],
+  ]);
+  await rejects(call.echo(Object.assign(Object.create(null), { at: new Date() })), { code: "bad_request" });
 });
 
 test("JSON from another language that would be changed is refused", async () => {
