@@ -90,11 +90,13 @@ type placeFinder struct {
 	path   []string
 	spans  []span
 	seen   map[extent]bool
+	// owned, if it is not nil, has the only references that are followed.
+	owned map[extent]bool
 }
 
 // listShared returns the groups of places at which a state holds one value, or nil if there are none.
-func listShared(state reflect.Value, starts map[uintptr]bool) []byte {
-	f := placeFinder{starts: starts, seen: map[extent]bool{extentOf(state.Addr()): true}}
+func listShared(state reflect.Value, starts map[uintptr]bool, owned map[extent]bool) []byte {
+	f := placeFinder{starts: starts, owned: owned, seen: map[extent]bool{extentOf(state.Addr()): true}}
 	f.noteInline(state)
 	f.walk(state)
 	groups := groupSpans(f.spans)
@@ -137,8 +139,9 @@ func (f *placeFinder) walk(v reflect.Value) {
 	case reflect.Struct:
 		for _, field := range layoutOf(v.Type()).places {
 			f.path = append(f.path, field.name)
-			f.noteInline(v.Field(field.index))
-			f.walk(v.Field(field.index))
+			value := field.of(v)
+			f.noteInline(value)
+			f.walk(value)
 			f.path = f.path[:len(f.path)-1]
 		}
 	}
@@ -182,14 +185,17 @@ func (f *placeFinder) noteReference(v reflect.Value, elements int) bool {
 		s.addresses = addressesOf(v.UnsafePointer(), elements*int(s.of.Size()))
 	}
 	switch {
+	case f.owned != nil && !f.owned[extentOf(v)]:
+		return false
 	case f.starts == nil && s.to > s.from:
 		if f.pieces = append(f.pieces, s.addresses); !hasParts(s.of) {
 			return false
 		}
-	case !f.starts[s.from]:
+	case f.starts[s.from]:
+		f.note(s)
+	case f.owned == nil: // else it may be in a cycle that the state's decoder makes
 		return true
 	}
-	f.note(s)
 	first := !f.seen[extentOf(v)]
 	f.seen[extentOf(v)] = true
 	return first
@@ -286,17 +292,23 @@ func keyNamed(t reflect.Type, name string) reflect.Value {
 
 // placeField is a field of a struct that has a place in the state.
 type placeField struct {
-	index int
-	name  string
+	index   int
+	name    string
+	private bool // only a type's own encoding can reach it
 }
 
-// placeFields leaves out unexported fields. Only a type's own encoding can reach those, and they may lead to memory
-// of the program's that other goroutines are changing.
+func (f placeField) of(parent reflect.Value) reflect.Value {
+	if f.private {
+		return readField(&parent, f.index)
+	}
+	return parent.Field(f.index)
+}
+
 func placeFields(t reflect.Type) (fields []placeField) {
 	for i := range t.NumField() {
-		if field := t.Field(i); isReachable(field) && !isLeftOut(field) && !isDerived(field) {
+		if field := t.Field(i); (isReachable(field) || !belongsToLibrary(field)) && !isLeftOut(field) && !isDerived(field) {
 			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-			fields = append(fields, placeField{i, cmp.Or(name, field.Name)})
+			fields = append(fields, placeField{i, cmp.Or(name, field.Name), !isReachable(field)})
 		}
 	}
 	return fields

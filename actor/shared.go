@@ -13,25 +13,44 @@ import (
 // A later call that changes a value which the state holds twice may mean both places, as with a current game, or only one,
 // as with an undo list. Nothing shows which. So the call finds one value, and fails if it changes that in place.
 
+// maxJoins bounds the passes over a list, since one that contradicts itself would never settle.
+const maxJoins = 16
+
 // sharing does that for one kind's states.
 type sharing[S any] struct {
 	off bool // see Spec.CopySharedValues
 	// hidden means that a footprint does not show all that the state refers to.
 	hidden bool
+	// private means that some of that is behind unexported fields. See private.go.
+	private bool
 }
 
 func newSharing[S any](off bool) sharing[S] {
-	return sharing[S]{off: off, hidden: hidesPlaces(reflect.TypeFor[S](), false, map[reflect.Type]bool{})}
+	t := reflect.TypeFor[S]()
+	return sharing[S]{off: off, hidden: hidesPlaces(t, false, map[reflect.Type]bool{}), private: hasPrivatePlaces(t, false, map[privateType]bool{})}
 }
 
 // join makes one value again of each group of places in a list, and returns those that the handler must not change.
-func (sh sharing[S]) join(state *S, list []byte) (joined sharedValues) {
+// The state has just been decoded from saved.
+func (sh sharing[S]) join(state *S, saved, list []byte) (joined sharedValues) {
 	var groups [][]place
 	if sh.off || len(list) == 0 || json.Unmarshal(list, &groups) != nil {
 		return nil
 	}
-	for _, group := range groups {
-		joined = append(joined, joinGroup(reflect.ValueOf(state).Elem(), group)...)
+	// A list names a place inside a shared value by only one of its paths. Joining the outer value may drop the copy in which the
+	// inner one was joined, and no order of the groups always avoids that. So they are joined again until nothing changes.
+	for range min(len(groups), maxJoins) {
+		before := len(joined)
+		for _, group := range groups {
+			joined = append(joined, joinGroup(reflect.ValueOf(state).Elem(), group)...)
+		}
+		if len(joined) == before {
+			break
+		}
+	}
+	if sh.private && len(joined) > 0 {
+		keepCopies(joined, state, saved)
+		return joined
 	}
 	for i := range joined {
 		joined[i].encoded = marshalOr(joined[i].value.Interface(), nil)
@@ -40,9 +59,12 @@ func (sh sharing[S]) join(state *S, list []byte) (joined sharedValues) {
 }
 
 // list returns the places at which a state holds one value. The footprint is the state's, or nil.
-func (sh sharing[S]) list(state *S, f *footprint) []byte {
+func (sh sharing[S]) list(state *S, encoded []byte, f *footprint) []byte {
 	if sh.off {
 		return nil
+	}
+	if sh.private {
+		return listSplit(state, encoded)
 	}
 	var starts map[uintptr]bool
 	root := addressesOf(unsafe.Pointer(state), int(unsafe.Sizeof(*state)))
@@ -54,7 +76,7 @@ func (sh sharing[S]) list(state *S, f *footprint) []byte {
 	if starts == nil {
 		return nil
 	}
-	return listShared(reflect.ValueOf(state).Elem(), starts)
+	return listShared(reflect.ValueOf(state).Elem(), starts, nil)
 }
 
 // wasGiven reports whether a list is that of the state as its handler was given it. That need not be the list that was saved,
@@ -64,23 +86,32 @@ func (sh sharing[S]) wasGiven(list, savedState, savedList []byte) bool {
 	if sh.off || decodeState(savedState, given) != nil {
 		return true
 	}
-	sh.join(given, savedList)
-	return bytes.Equal(list, sh.list(given, nil))
+	sh.join(given, savedState, savedList)
+	return bytes.Equal(list, sh.list(given, savedState, nil))
 }
 
 // sharedValue is a map, or a run of elements, that two places hold.
 type sharedValue struct {
 	value         reflect.Value
 	encoded       json.RawMessage
-	first, second string // the names of two of its places
+	was           reflect.Value // a copy in place of that, if an encoding of the value alone might leave out a part
+	first, second string        // the names of two of its places
 }
 
 type sharedValues []sharedValue
 
+func (v sharedValue) changed() bool {
+	if v.was.IsValid() {
+		return (&comparison{strict: true}).differs(v.value, v.value, v.was)
+	}
+	// Other bytes need not mean another value, as with a set that ranges over a map.
+	now := marshalOr(v.value.Interface(), nil)
+	return !bytes.Equal(now, v.encoded) && !decodeAlike(v.value.Type(), now, v.encoded)
+}
+
 func (all sharedValues) checkUnchanged() error {
 	for _, v := range all {
-		// Other bytes need not mean another value, as with a set that ranges over a map.
-		if now := marshalOr(v.value.Interface(), nil); !bytes.Equal(now, v.encoded) && !decodeAlike(v.value.Type(), now, v.encoded) {
+		if v.changed() {
 			return fmt.Errorf("state%s and state%s hold one value, which this call has changed in place: keep it in one place, or replace it with a copy; "+
 				"if each place is meant to have its own copy, give the kind CopySharedValues", v.first, v.second)
 		}
@@ -140,8 +171,12 @@ func joinElements(state reflect.Value, holders []holder) (joined sharedValues) {
 		if h.Offset < 0 || common <= 0 || first.Inline && common < h.held.Len() {
 			continue
 		}
-		// If the state's own decoder has joined them, the program has said that they are one.
-		if overlap := array.Slice(h.Offset, h.Offset+common); overlap.Pointer() == h.held.Pointer() || !holdAlike(overlap, h.held.Slice(0, common)) {
+		overlap := array.Slice(h.Offset, h.Offset+common)
+		if overlap.Pointer() == h.held.Pointer() { // by an earlier pass, or by the state's own decoder, which says that they are one
+			array, kept = reflect.SliceAt(array.Type().Elem(), array.UnsafePointer(), max(array.Len(), h.Offset+h.held.Len())), append(kept, h)
+			continue
+		}
+		if !holdAlike(overlap, h.held.Slice(0, common)) {
 			continue
 		}
 		array, kept = reflect.AppendSlice(array, h.held.Slice(common, h.held.Len())), append(kept, h)
@@ -219,7 +254,7 @@ func visitPlace(v reflect.Value, path []string, inline bool, visit func(reflect.
 	case t.Kind() == reflect.Struct:
 		fields := layoutOf(t).places
 		if i := slices.IndexFunc(fields, func(f placeField) bool { return f.name == path[0] }); i >= 0 {
-			return "." + t.Field(fields[i].index).Name + visitPlace(v.Field(fields[i].index), path[1:], inline, visit)
+			return "." + t.Field(fields[i].index).Name + visitPlace(fields[i].of(v), path[1:], inline, visit)
 		}
 	case t.Kind() == reflect.Slice || t.Kind() == reflect.Array:
 		if i, err := strconv.Atoi(path[0]); err == nil && i >= 0 && i < v.Len() {

@@ -35,11 +35,11 @@ func TestAListOfSharedValuesThatAnotherHostSavedIsFollowedOnlyWhereItHolds(t *te
 		t.Fatal(err)
 	}
 	shared := newSharing[match](false)
-	shared.join(&state, []byte(list))
+	shared.join(&state, saved, []byte(list))
 	if state.Current != state.Games[0] || state.Games[1].Score != 2 {
 		t.Errorf("the state is %+v", state)
 	}
-	if !shared.wasGiven(shared.list(&state, nil), saved, []byte(list)) {
+	if !shared.wasGiven(shared.list(&state, saved, nil), saved, []byte(list)) {
 		t.Error("a read would write the list")
 	}
 }
@@ -59,7 +59,7 @@ func TestWhatADecoderJoinsMayBeChanged(t *testing.T) {
 		t.Fatal(err)
 	}
 	shared := newSharing[selection](false)
-	joined := shared.join(&state, shared.list(&state, nil))
+	joined := shared.join(&state, nil, shared.list(&state, nil, nil))
 	if state.Current.Score++; joined.checkUnchanged() != nil {
 		t.Error("the change is refused")
 	}
@@ -83,7 +83,7 @@ func FuzzJoin(f *testing.F) {
 		if err := decodeState([]byte(saved), &joined); err != nil {
 			t.Fatal(err)
 		}
-		err := newSharing[state](false).join(&joined, []byte(list)).checkUnchanged()
+		err := newSharing[state](false).join(&joined, []byte(saved), []byte(list)).checkUnchanged()
 		if got := marshalOr(joined, nil); string(got) != saved || err != nil {
 			t.Errorf("the state has become %s, %v", got, err)
 		}

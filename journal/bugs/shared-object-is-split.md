@@ -24,7 +24,7 @@ A call may store an object twice. The host saves the places in the entry `s`, so
 **Go** has more ways to share than an object twice: `&s.Games[1]`, `&s.Page.Score`, and slices that overlap. `actor/places.go` treats each as a run of elements of one type, and groups the runs that overlap. `actor/shared.go` lays a group over one array again.
 Only the elements that two places cover are watched, so the rest of `Games` can change. A joined slice has no spare capacity, so `append` copies it, and the usual undo list works unchanged.
 The program's own types with an encoding are followed through their exported fields, since a state with a version is such a type. What its decoder joins by itself may be changed, since the program has then said what it means.
-Unexported fields, and the inside of another module's type, are left to their encoding: they may lead to memory that other goroutines are changing.
+The inside of another module's type is left to its encoding. So at first were unexported fields, since they may lead to memory that other goroutines are changing.
 
 **What the design first missed.**
 
@@ -39,3 +39,13 @@ An old host neither updates nor counts the list. So a place is joined only if it
 
 **Tests.** `TestAValueThatTheStateHoldsTwiceIsNotSplitInSilence` has twelve ways of sharing, with and without an encoding of the state's own. It and its neighbours in `actor/actortest` have three mutants, and `shared-object.test.ts` has their likes.
 `TestTheListOfSharedValuesIsSavedAndCountedAsReceipts` has a mutant, and `FuzzJoin` shows that no list changes a state. In the conformance story `shared`, each language joins what the other listed.
+
+**Attacked.** `TestRandomSharingIsKeptOrRefused` ties random knots of pointers, interior pointers, overlapping slices and maps, and compares each actor with a variable that is never saved. Five of 3,000 runs were split in silence.
+A list names a place inside a shared value by one path, and joining the outer value could drop the copy in which the inner one had been joined. Ordering groups by size cannot avoid that, since a map is the smallest and may hold the largest.
+The groups are now joined again until nothing changes, and 6,000 runs with 145,000 saved calls found no more.
+
+Unexported fields were still split, and are now followed (`actor/private.go`). Such a state is walked beside what it reads back as. What both refer to is the program's, and is not read.
+What is one value in both is not listed, or the paths to the links of a list that its decoder makes would grow with the square of its length. A shared value is compared with a copy, since JSON would not show a change to its unexported fields.
+It costs such a state one more decoding for each write. Other states, and reads that are provably unchanged, pay nothing.
+One thing is open: [an old host does not count the list](old-host-misses-shared-list.md). TypeScript's joining was read, and has no such order, since its objects have no interior.
+A grid of 250 by 250 cells that all hold one constant is under 1 MB as JSON, and its list takes the call over the limit on writes. The error now names the list and the option.

@@ -28,6 +28,14 @@ func (c *Call) sharedBytes() int {
 	return len(*c.shared) + entryOverhead
 }
 
+// sharedAdvice explains a call's being too large if its list is to blame, since the program has not written that itself.
+func (c *Call) sharedAdvice() string {
+	if c.written()-c.sharedBytes() > MaxWrites {
+		return ""
+	}
+	return ", with the list of places at which its state holds one value: give the kind CopySharedValues"
+}
+
 func (a *actor) loadShared(own []*wire.Entry) {
 	for _, e := range own {
 		if string(e.Key) == wire.SharedKey {

@@ -34,3 +34,12 @@ func TestTheListOfSharedValuesIsSavedAndCountedAsReceipts(t *testing.T) {
 		t.Error("an empty list is not deleted")
 	}
 }
+
+func TestAListOfSharedValuesThatIsTooLargeIsNamed(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.running.SetShared(make([]byte, MaxWrites))
+	if s.finish("ok"); !strings.Contains(s.reply.Error.GetDetail(), "CopySharedValues") {
+		t.Errorf("the call gets %v", s.reply.Error)
+	}
+}
