@@ -26,3 +26,6 @@ And if pauses of the host leave no room to lend, an overrun is not the hook's fa
 
 **Tests.** `TestACloseHooksWritesOutlastASilenceShorterThanTheLease` and `TestOnlyTheWaitIsGivenBackToAHook`, with mutants; their likes in `held-up.test.ts`; and the conformance story `wait`.
 The first used to expect a second run of the hook, and now lets the first go on. The tests of a hook that overruns while it waits now let 5 s more pass, since that is what an overrun now takes.
+
+**Attacked.** Pauses of the host before, during and after a wait were worked through in both hosts' code. A pause in a wait uses up the allowance, but moves the deadline by as much, so the hook loses nothing.
+A TypeScript test of a method had been given the extra 5 s too, and nothing showed that a method gets none. It has its old time again, and Go has `TestAMethodGetsNoTimeForItsWaits`.

@@ -33,3 +33,6 @@ Giving a call an ID changes its key. To give the first ID the number 0 would bri
 
 **Tests.** `TestEachPieceOfWorkHasOneKeyInEveryRun` tries every pattern of failures in a handler's first four calls, with five errors, retrying and skipping, with IDs and without. It has a mutant.
 `TestInnerKeysAreThoseOfEveryOtherHost` and its like in `inner-call.test.ts` hold both SDKs to the same keys, which were worked out from the protocol's text. The conformance story `named` kills a host of one language and reruns the handler in the other.
+
+**Attacked.** Both hosts were read for retries after `"maybe"` and for second runs, and no new fault was found. The replaced tests had dropped identical calls that are under way at once, and in Go the call after an answer.
+`TestOnlyAnAnswerOfItsTargetLetsTheSameCallFollow` and `inner-call.test.ts` have them again. [Naming a call in a deploy](naming-a-call-repeats-it.md) is now a known issue.

@@ -24,3 +24,6 @@ The host finds the same memory in both, however fast it copies or protects it. T
 **Tests.** `TestALateChangeWhileTheStateIsEncodedIsNotSavedInPart` and `TestAWriteWhileTheStateIsEncodedIsSavedWithTheChangesBeforeIt`, which has a mutant, failed before. `TestAGoroutineThatRunsOnIsCutAtOnePoint` shows exactly what is left.
 Two tests had demanded that a write or send during the encoding be late. That moment has moved, so they now make the same demands of the host's core, between the end of the transaction and the end of its call:
 `TestAWriteIsLateBetweenTheEndOfItsTransactionAndOfItsCall` and `TestASendThatIsLateBeforeItsCallEndsClosesItsSocket`, with the same mutants. The Go half of the conformance story `trail` moved likewise.
+
+**Attacked.** No new fault was found by reading. The test that moved to the host's core had lost its late alarms and its late part, and has them again.
+The Go half of `trail` now writes only once its call has ended, since a program has no hook between the two instants. That test of the core is what covers the time between.

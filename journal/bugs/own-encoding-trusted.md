@@ -60,3 +60,7 @@ A read may still fail if the state has a channel or a function, and an encoder t
 **The cost.** A write compares the state once more, and walks it again unless it reads back exactly. If the type has a decoder of its own, every call compares once more, and a write decodes once more. If no copy can show that it is unchanged, every call also encodes it twice more.
 An encoding that sorts a slice, or keeps whole seconds of a time, fails a call whose handler has not done that itself. A call that changes a slice may fail if the decoder gives that in any order.
 A handler that makes a new value of a type which stamps a version or builds an index, or changes one that only a map's key points to, must set that field itself, unless it is tagged `json:"-"`.
+
+**Attacked.** Thirty-one states of common types were written and read under 0.1.0 and under this rule: times, `big`, `netip`, `url`, `sql.Null`, `json.RawMessage`, a decimal and a set. Each got the same answer from both.
+One odd program is newly refused: its decoder points a field at a map of the program's that is empty when the host starts and filled later, so a new actor starts without it. Tagging the field, as the error says, mends that.
+To start every new actor from its decoder was tried and undone, since a handler that takes a nil map for its first call would then go wrong in silence.

@@ -25,3 +25,5 @@ The TypeScript client also refuses a name or method with a slash, where it used 
 **What remains.** A plain HTTP caller that puts such a key in the path can still be misled, and the node cannot tell. Namespaces, names and methods stay in the path, so a proxy that folds case could confuse two that differ only in case.
 
 **Tests.** `TestBehindAProxy` runs the shipped configuration in nginx, and a proxy that decodes twice, drops parameters, resolves dots and folds case. `TestAKeyInTheQueryArrivesAsItWasSent`, `TestWhatWouldBeMisreadIsRefused`.
+
+**Attacked.** A token for one key was tried on the twin route with a second key, an escaped parameter's name, a semicolon, a key that was escaped twice and an empty one. Each was refused: `TestANarrowedTokenReachesOnlyItsKeyThroughTheQuery`.

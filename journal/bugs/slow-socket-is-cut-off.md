@@ -33,3 +33,7 @@ The test that I wrote to confirm my guess failed, and failed again when the wrap
 
 Three older checks changed with the design. The test of the deleted parser went. So did the mutant that passed on masked bytes, since this library unmasks whatever it returns; its test stays.
 A client that sends one byte of a close is now dropped for not answering a ping, so that test lets one ping through and still forbids a close.
+
+**Attacked.** `TestNoClientHoldsASocketThatItDoesNotServe` has nine clients that do not read, talk on after a close or break the protocol. Each is dropped in time, and leaves no goroutine.
+The ping above is now demanded of the one case that needs it, and forbidden in the other.
+An echo through the tunnel over loopback took 19 to 22 µs for 100 bytes, against 25 before, and 57 to 70 µs for 20 KB, against 64 to 66, in three alternating runs on a busy machine.

@@ -149,8 +149,9 @@ func TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		close   []byte
 		skipped bool
+		hears   []byte
 	}{
-		"the rest of it never comes":                {close: whole[:1]},
+		"the rest of it never comes":                {close: whole[:1], hears: []byte{finalBit | opcodePing, 0}},
 		"a host skips a message and posts no close": {close: whole, skipped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -163,7 +164,7 @@ func TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver(t *testing.T) {
 				a.client.Handled(1)
 				select {
 				case got := <-answer:
-					if got = bytes.TrimPrefix(got, []byte{finalBit | opcodePing, 0}); len(got) > 0 {
+					if !bytes.Equal(got, c.hears) {
 						t.Fatalf("the close was answered with %x", got)
 					}
 				case <-time.After(2 * (pingEvery + patience)):
