@@ -17,13 +17,13 @@ type round struct {
 }
 
 // rules is the program's, and is changed while calls run.
-var rules = map[int]*round{0: nil}
+var rules = &map[int]*round{}
 
 // league keeps everything in unexported fields. Its decoder links the rounds, and not the current one.
 type league struct {
 	rounds  []*round
 	current *round
-	rules   map[int]*round
+	rules   *map[int]*round
 }
 
 func (l league) MarshalJSON() ([]byte, error) {
@@ -74,7 +74,7 @@ func leagueCalls(t *testing.T) func(func(*league)) error {
 			case <-stop:
 				return
 			default:
-				rules[0] = &round{score: i}
+				(*rules)[0] = &round{score: i}
 			}
 		}
 	}()
