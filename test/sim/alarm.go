@@ -170,7 +170,7 @@ func (w *world) awaitAlarms(homes []*datacenter) {
 }
 
 func (w *world) owedAlarm(dc *datacenter, k *key) (name string, owed bool) {
-	if !w.alarms.on || !dc.serves(k) || w.recoveryIsCutOff(k) {
+	if !w.alarms.on || !dc.serves(k) || w.recoveryIsCutOff(k) || w.kindMayWait(k) {
 		return "", false
 	}
 	data := dc.groups[k.shard].data

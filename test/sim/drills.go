@@ -104,6 +104,7 @@ func (w *world) probe(dc *datacenter, k *key, timeout time.Duration, done func(*
 
 // requireService requires that within promisedRecovery the actor answers a call, and all of the datacenter's shards serve.
 func (w *world) requireService(dc *datacenter, k *key) {
+	w.endCutsForKinds(dc)
 	answered := false
 	var try func()
 	try = func() {
@@ -186,7 +187,7 @@ func (w *world) drillCasualty(dc *datacenter, k *key) {
 // No other datacenter hears of it, and the hosts lose power. So nobody can know until that disk returns, and no call is made before then.
 // Meanwhile the power may fail again, and the actor may move away.
 func (w *world) drillLateWitness(dc *datacenter, k *key) {
-	if w.alarms.on || w.plan.sockets || w.agents != nil { // these would run actors meanwhile
+	if w.alarms.on || w.plan.sockets || w.agents != nil || w.plan.standby.kindsWait { // these would run actors meanwhile, or write nothing in a cut
 		w.drillCasualty(dc, k)
 		return
 	}

@@ -155,7 +155,7 @@ func (e errands) serveAmong(quorum []*datacenter, k *key) {
 	e.run(fmt.Sprint("serve ", k.name, " from ", from.name, " in a quorum"), func(report func(bool)) {
 		w.ask(from, k, wire.Op_CALL, func(_ *wire.Reply, answered bool) {
 			b := w.latest[k.name]
-			if away := b.Live() && !slices.Contains(quorum, w.datacenters[b.Home]); !answered && !away && !w.recoveryIsCutOff(k) {
+			if away := b.Live() && !slices.Contains(quorum, w.datacenters[b.Home]); !answered && !away && !w.recoveryIsCutOff(k) && !w.kindMayWait(k) {
 				report(false)
 				return
 			}
@@ -166,7 +166,7 @@ func (e errands) serveAmong(quorum []*datacenter, k *key) {
 
 func (e errands) serveOwn(dc *datacenter, k *key) {
 	e.run(fmt.Sprint("serve ", k.name, " in cut-off ", dc.name), func(report func(bool)) {
-		if !dc.serves(k) || e.w.recoveryIsCutOff(k) {
+		if !dc.serves(k) || e.w.recoveryIsCutOff(k) || e.w.kindMayWait(k) {
 			report(true)
 			return
 		}

@@ -230,8 +230,11 @@ func (w *world) requireReplicated(alive []*datacenter) {
 		w.history.AddFault(check.Fault{Kind: check.NoStandby, Start: off, End: check.Forever})
 		return
 	}
-	// A surge has 200 keys, and a sender with a tiny queue copies only a few in each round trip.
-	for keys := range slices.Chunk(w.keys, 32) {
+	atOnce := len(w.keys)
+	if queue := w.plan.standby.queueBytes; queue > 0 && queue < leastRealQueue { // it sends each counter in pages, two or three in a round trip
+		atOnce = 32
+	}
+	for keys := range slices.Chunk(w.keys, atOnce) {
 		w.requireReplicatedCalls(keys, alive)
 	}
 }

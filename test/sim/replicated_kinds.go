@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -19,10 +20,37 @@ func (w *world) planReplicatedKinds() {
 		w.setStandby(true, 0)
 	}
 	p.standby.kindsWait, p.standby.switched = true, false
-	p.quorumFirst, p.drill = false, nil // both require a datacenter to serve while it is cut off, which such kinds give up
-	if w.surge != nil || p.singleLinks || p.oneHome {
+	if p.standby.queueBytes > 0 && (w.surge != nil || p.singleLinks || p.oneHome) {
 		// These have hundreds of calls or messages under way. A queue of a few bytes carries only some of them in a round trip.
-		p.standby.queueBytes = 0
+		p.standby.queueBytes = leastRealQueue
+	}
+}
+
+// kindMayWait reports whether a replicated kind need not run while healQuorum's cuts last: its home is cut off,
+// or has rejoined without a datacenter that is.
+func (w *world) kindMayWait(k *key) bool {
+	b := w.latest[k.name]
+	if !w.plan.standby.kindsWait || !b.Live() {
+		return false
+	}
+	data := w.datacenters[b.Home].groups[k.shard].data
+	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+		seat := data.seat(dc.index)
+		unheard := seat.GetUnsurveyed() != nil && seat.GetLife() >= data.firstLife(dc.index)
+		return w.outcasts&dc.set() != 0 && (dc.index == b.Home || unheard)
+	})
+}
+
+// endCutsForKinds ends the cuts of a drill before it requires service of a replicated kind, which needs a standby and,
+// after a restart, every witness. The shards must serve before that, as they must for any kind.
+func (w *world) endCutsForKinds(dc *datacenter) {
+	cuts := slices.DeleteFunc(slices.Clone(w.faults), func(f *fault) bool { return f.Kind != check.Cut || f.undo == nil })
+	if !w.plan.standby.kindsWait || len(cuts) == 0 {
+		return
+	}
+	w.await(promisedRecovery, "slow recovery when "+w.plan.drill.name, dc.idleShard)
+	for _, cut := range cuts {
+		w.end(cut)
 	}
 }
 

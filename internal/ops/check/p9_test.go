@@ -26,4 +26,5 @@ func TestAReplicatedCallMayFailOnlyWithNoStandbyInReach(t *testing.T) {
 	own := script{write(1, a, 1), refused}
 	own.and(fault(Cut, 10, 30, usEast)).holds(t, "its home is cut off")
 	own.and(fault(Cut, 10, 30, usEast).to(usWest)).breaks(t, "only one link is cut", P5)
+	script{write(1, a, 1), refused.fails(Overloaded), fault(Cut, 10, 30, usEast)}.breaks(t, "it fails for another reason", P5)
 }
