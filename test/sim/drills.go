@@ -116,8 +116,13 @@ func (w *world) requireService(dc *datacenter, k *key) {
 		})
 	}
 	try()
-	w.await(promisedRecovery, "slow recovery when "+w.plan.drill.name, func() string {
-		if problem := dc.idleShard(); problem != "" || answered {
+	complaint, deadline, served := "slow recovery when "+w.plan.drill.name, w.now+promisedRecovery, false
+	w.await(promisedRecovery, complaint, func() string {
+		problem := dc.idleShard()
+		if served = served || problem == ""; !served && w.now > deadline { // await may give an actor longer, but never a shard
+			w.failf("%s: %s", complaint, problem)
+		}
+		if problem != "" || answered {
 			return problem
 		}
 		return k.name + " does not answer in " + dc.name
