@@ -42,7 +42,7 @@ check-units:
 	$(TEST) -short $(SHARE) $(SLOWEST) $(UNITS)
 
 check-e2e: typescript
-	$(TEST) ./test/e2e -run '^TestConformance$$'
+	$(TEST) ./test/e2e -run '^TestConformance(AfterALossWithNoCopy)?$$'
 
 check-sim:
 	nice -n 19 $(TEST) ./test/sim -run '^(TestMixedFeatures|TestSeedsThatOnceFailed|TestASeedReplaysExactly)$$'

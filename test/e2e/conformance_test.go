@@ -33,16 +33,22 @@ var stories = map[string]func(*story){
 	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "wait": tellWait, "bound": tellBound, "shared": tellShared, "carry": tellCarry,
 }
 
+// harmfulStory harms nodes, so it has a datacenter to itself, and takes the languages in turn.
+type harmfulStory struct {
+	name, dc string
+	tell     func(*story)
+}
+
 func TestConformance(t *testing.T) {
-	w := startUncopied(t, 3)
+	conform(t, start(t, 3), stories, harmfulStory{"leaders", usWest, tellLeaders})
+}
+
+func TestConformanceAfterALossWithNoCopy(t *testing.T) {
+	conform(t, startUncopied(t, 3), nil, harmfulStory{"loss", euCentral, tellLoss})
+}
+
+func conform(t *testing.T, w *world, stories map[string]func(*story), harmful harmfulStory) {
 	languages := buildProbes(t)
-
-	// These two harm nodes, so each has a datacenter to itself, and takes the languages in turn.
-	harmful := []struct {
-		name, dc string
-		tell     func(*story)
-	}{{"leaders", usWest, tellLeaders}, {"loss", euCentral, tellLoss}}
-
 	tell := func(name, dc string, i int, tell func(*story)) {
 		t.Run(name+"/"+languages[i].name, func(t *testing.T) {
 			own := *w
@@ -60,12 +66,8 @@ func TestConformance(t *testing.T) {
 			all.Go(func() { tell(name, usEast, i, story) })
 		}
 	}
-	for _, story := range harmful {
-		all.Go(func() {
-			for i := range languages {
-				tell(story.name, story.dc, i, story.tell)
-			}
-		})
+	for i := range languages {
+		tell(harmful.name, harmful.dc, i, harmful.tell)
 	}
 	all.Wait()
 
