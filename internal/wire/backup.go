@@ -103,6 +103,9 @@ func (m *Hold) Follow(answer *Held) *Hold {
 	return next
 }
 
+// AwaitsRecovery is why an actor whose state is only in a standby's copy cannot be backed up.
+const AwaitsRecovery = "the actor's state has yet to be recovered from its copy, which Berth does by itself; back up again once `berth status` shows no lag"
+
 // AwaitsRestore is why a held actor cannot be called, or backed up.
 const AwaitsRestore = "the actor lost its state, and waits for an operator to run `berth restore FILE`, or `berth restore release DATACENTER --afresh` if the datacenter that lost it has no backup"
 

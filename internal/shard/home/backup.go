@@ -51,7 +51,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	c := h.t.Cluster
 	answer := &wire.BackedUp{Seq: m.Seq, Cluster: c.ID, Datacenter: c.Datacenters[h.t.DC()].Name, Shards: uint32(c.Shards), Term: h.t.Number()}
 	reader := &bundleReader{
-		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(),
+		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), standby: h.t.StandbySettings(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
@@ -170,6 +170,7 @@ type bundleReader struct {
 
 	// As they were when the leader took the request.
 	holds             directory.Holds
+	standby           *wire.StandbySettings
 	losses            *wire.Losses
 	life, intactSince uint32
 	now               uint64
@@ -221,6 +222,8 @@ func (r *bundleReader) readRange() (next []byte) {
 		awaited := leftSince(b, here, 0) && r.holds.Unreleased(b)
 		if b.Home == here || arriving[b.Key] || leftSince(b, here, r.roundStart) || awaited {
 			r.add(b)
+		} else if r.holds.Orphan(b) && r.holdsCopy(b) {
+			r.omit(b, wire.AwaitsRecovery)
 		}
 		return !r.full()
 	})
@@ -287,6 +290,10 @@ func (r *bundleReader) add(b *wire.Binding) {
 			r.add(now)
 			return
 		}
+		if r.awaitsRecovery(b) {
+			r.omit(b, wire.AwaitsRecovery)
+			return
+		}
 		held := everLostState(b, r.intactSince, r.losses) && r.holds.Cover(b) && !read.hasNothing()
 		r.omitIf(held || read.note.Replacing, b)
 	}
@@ -314,9 +321,31 @@ func (r *bundleReader) addElsewhere(b *wire.Binding, stays []*wire.Stay) {
 // file that the actor is waiting for.
 func (r *bundleReader) omitIf(held bool, b *wire.Binding) {
 	if held {
-		omission := &wire.Omission{Key: b.Key, Reason: wire.AwaitsRestore}
-		r.bundle.Omitted, r.size = append(r.bundle.Omitted, omission), r.size+omission.SizeVT()
+		r.omit(b, wire.AwaitsRestore)
 	}
+}
+
+func (r *bundleReader) omit(b *wire.Binding, reason string) {
+	omission := &wire.Omission{Key: b.Key, Reason: reason}
+	r.bundle.Omitted, r.size = append(r.bundle.Omitted, omission), r.size+omission.SizeVT()
+}
+
+// awaitsRecovery reports whether an actor with no state here may yet get some from a copy. No release ends that wait.
+func (r *bundleReader) awaitsRecovery(b *wire.Binding) bool {
+	life := lossLife(r.losses)
+	floor := directory.GenerationFloor(b, life)
+	if life <= b.HomeLife && directory.Adoption(b) == nil || floor == directory.MaxGeneration || !r.standby.Of(wire.NamespaceOf(b.Key)).On {
+		return false
+	}
+	var p wire.Placement
+	r.h.t.Stored(lead.Placements, b.Key, &p)
+	return p.Generation <= floor && !r.h.states.StoredLast(b.Id).After(states.SaveNumber{Generation: floor})
+}
+
+// holdsCopy reports whether this datacenter has a copy of an orphan, which it will therefore adopt.
+func (r *bundleReader) holdsCopy(b *wire.Binding) bool {
+	var record wire.CopyRecord
+	return r.standby.Of(wire.NamespaceOf(b.Key)).On && r.h.t.Stored(lead.Copies, b.Key, &record) && record.HasState()
 }
 
 // date says how old an actor's state is, if that is not as new as the backup. The loss is one for which it is not yet marked, or nil.

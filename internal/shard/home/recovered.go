@@ -13,8 +13,10 @@ import (
 // and the same kind of note as a loss, so that the actor's hook is told and a newer backup can still replace it.
 type recovered struct{ h *Home }
 
-func (r recovered) LossLife() (life uint32) {
-	for _, loss := range r.h.losses.Losses {
+func (r recovered) LossLife() uint32 { return lossLife(r.h.losses) }
+
+func lossLife(losses *wire.Losses) (life uint32) {
+	for _, loss := range losses.Losses {
 		life = max(life, loss.Life)
 	}
 	return life
