@@ -41,7 +41,7 @@ A decision is in the feed of whoever made it. If that datacenter is lost when on
 - **Put every decision in every feed** would multiply the feed's traffic by five, at all times.
 - **Survey every survivor after each declaration** was chosen. Each seat records which declarations its last complete survey came after, so a new leader carries on.
 
-The survey reads all bindings, since a peer may have learned the missing decision at any time. With tens of millions of keys it takes long, and such an actor's alarms are late by that much. We have not measured it.
+At first the survey read all bindings, since a peer may have learned the missing decision at any time. We had not measured that, and [it stalled the survivors](bugs/declaration-stalls-survivors.md). It now reads only the end of the change log.
 A call to the actor does not wait for it: the attempt to adopt the supposed orphan finds the decision.
 
 ## Orphans
