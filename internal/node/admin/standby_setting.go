@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"slices"
 
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
 )
@@ -35,6 +37,24 @@ func (a *Admin) completeStandby(ctx context.Context, record *wire.Namespace) *wi
 	}
 	record.StandbyVersion = record.Version
 	return tooEarly // even for off, since an earlier release does not start on a record with a field that it does not know
+}
+
+// mayEraseCopies refuses to turn a standby off while a datacenter is missing. If that has been destroyed, the copies are all that
+// is left of its actors, and of their replicated writes.
+func (a *Admin) mayEraseCopies(record *wire.Namespace) *wire.Error {
+	if record.Standby != wire.StandbyOff || a.cfg.Namespaces.Get(record.Name).GetStandby() != wire.StandbyOn {
+		return nil
+	}
+	c := a.cfg.View().Cluster()
+	reports, _ := a.poll(c.Nodes())
+	answers := func(node wire.Addr) bool { return reports[node] != nil }
+	for _, node := range status.NodesNotLost(c, reports) {
+		if !slices.ContainsFunc(c.NodesOf(node.DC()), answers) {
+			return wire.Errorf(wire.CodeUnavailable, "nothing was changed, since %s does not answer, and the copies that this would erase may be all that is left "+
+				"of its actors. Wait until it is back, or declare it lost and wait until `berth status` shows no lag", c.Datacenters[node.DC()].Name)
+		}
+	}
+	return nil
 }
 
 // unchosenStandby lists the namespaces that predate the standby, once an operator can choose for them.
