@@ -65,6 +65,27 @@ func TestWhatADecoderJoinsMayBeChanged(t *testing.T) {
 	}
 }
 
+// ranking's decoder points into its own slice.
+type ranking struct {
+	scores []int
+	last   *int
+}
+
+func (r ranking) MarshalJSON() ([]byte, error) { return json.Marshal(r.scores) }
+
+func (r *ranking) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, &r.scores)
+	r.last = &r.scores[len(r.scores)-1]
+	return err
+}
+
+func TestAnInteriorPointerThatADecoderSetsIsNotListed(t *testing.T) {
+	scores := []int{1, 2}
+	if list := newSharing[ranking](false).list(&ranking{scores, &scores[1]}, []byte("[1,2]"), nil); list != nil {
+		t.Errorf("it lists %s", list)
+	}
+}
+
 // A list comes from the actor's entries, which any program may have saved. It must never change what the state holds.
 func FuzzJoin(f *testing.F) {
 	type state struct {

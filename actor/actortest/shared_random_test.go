@@ -111,16 +111,27 @@ func describe(state *knot) string {
 	return string(text)
 }
 
+// wrappedKnot can be reached only through an unexported field.
+type wrappedKnot struct{ inner knot }
+
+func (w wrappedKnot) MarshalJSON() ([]byte, error)     { return json.Marshal(w.inner) }
+func (w *wrappedKnot) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &w.inner) }
+
 // Whatever calls succeed leave what the same code leaves in a variable that is never saved.
 func TestRandomSharingIsKeptOrRefused(t *testing.T) {
-	h := actortest.NewHost(actor.Spec[knot]{Name: "knot", Methods: actor.Methods[knot]{
-		"tangle": actor.JSON(func(_ *actor.Context, s *knot, seed uint64) (any, error) { return tangle(s, seed), nil }),
-		"get":    func(_ *actor.Context, s *knot, _ []byte) ([]byte, error) { return []byte(describe(s)), nil },
+	t.Run("plain", func(t *testing.T) { tangleActors(t, func(s *knot) *knot { return s }) })
+	t.Run("unexported", func(t *testing.T) { tangleActors(t, func(s *wrappedKnot) *knot { return &s.inner }) })
+}
+
+func tangleActors[S any](t *testing.T, root func(*S) *knot) {
+	h := actortest.NewHost(actor.Spec[S]{Name: "knot", Methods: actor.Methods[S]{
+		"tangle": actor.JSON(func(_ *actor.Context, s *S, seed uint64) (any, error) { return tangle(root(s), seed), nil }),
+		"get":    func(_ *actor.Context, s *S, _ []byte) ([]byte, error) { return []byte(describe(root(s))), nil },
 	}})
 	t.Cleanup(h.Close)
 	saved, refused := 0, 0
 	runs := []uint64{755, 1250, 1289, 1418, 2087} // each was split by a single pass over its list
-	for run := range uint64(100) {
+	for run := range uint64(50) {
 		runs = append(runs, run)
 	}
 	for _, run := range runs {

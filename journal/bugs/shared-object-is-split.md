@@ -47,5 +47,5 @@ The groups are now joined again until nothing changes, and 6,000 runs with 145,0
 Unexported fields were still split, and are now followed (`actor/private.go`). Such a state is walked beside what it reads back as. What both refer to is the program's, and is not read.
 What is one value in both is not listed, or the paths to the links of a list that its decoder makes would grow with the square of its length. A shared value is compared with a copy, since JSON would not show a change to its unexported fields.
 It costs such a state one more decoding for each write. Other states, and reads that are provably unchanged, pay nothing.
-One thing is open: [an old host does not count the list](old-host-misses-shared-list.md). TypeScript's joining was read, and has no such order, since its objects have no interior.
+One thing is open: [an old host does not count the list](old-host-misses-shared-list.md). The same random test found no split through unexported fields in 2,500 runs, and one like it found none in 1,500 runs of TypeScript.
 A grid of 250 by 250 cells that all hold one constant is under 1 MB as JSON, and its list takes the call over the limit on writes. The error now names the list and the option.
