@@ -44,3 +44,13 @@ Only commands ask for the version. If shards asked too, a node that had yet to h
 ## For later versions
 
 If datacenters can be added, the `Renew` that `node/outdated.go` forwards must have its lists cut to the founders' length. The first release ignores a declaration of any other length.
+
+## Attacked
+
+All in vain, with the tests in `test/e2e/upgrade_faults_test.go`:
+
+- The coordinator was killed as soon as its own label had risen. The version stayed off, and a second `finish` worked. Disks from before it, and empty ones, then took the version up.
+- Nodes of both releases were added and removed while mixed, and a new one after `finish`. The old release read the roster that the new one wrote, and `finish` named an old node that had been added.
+- A datacenter's disks went back under new nodes, and the cluster then returned to the old release. One actor had been told of the loss by then, and one had not. Each was told once, and its later writes reached a standby.
+
+From reading: a lost datacenter that is refilled with the old release after `finish` never joins, as intended, but the status does not name its release as the reason.

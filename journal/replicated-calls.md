@@ -93,6 +93,25 @@ When the standby was destroyed, none failed: one took 1.1 s, or 1.3 s for a repl
 - **A move's target has the state before it knows that the move is decided,** and a home that is being restored has only some pages.
 - **A replicated kind answered as `local`** in about 2% of its seeds, from a destroyed actor's receipt. That was Berth's fault. The home now says that it cannot tell.
 
-Seeds with replicated kinds leave out the healing of a bare quorum and the store's drills, since both require a cut-off datacenter to serve. Those with a surge or hundreds of sockets keep the sender's usual queue:
-one of 64 bytes took several round trips for each Save, and four such seeds ran out of time.
-For the same reason the last replicated call to each key is made for 32 keys at a time. One seed in a thousand had made 200 at once through a tiny queue, and was still answering them after 25 s.
+A sender whose queue is smaller than a node's can be sends even a counter in pages, two or three actors in a round trip. Four seeds with replicated kinds and hundreds of calls under way ran out of time for that,
+and so did one in a thousand of those whose last replicated calls went to 200 keys at once. So the former get the smallest real queue, and the latter call 32 keys at a time if their queue is below that.
+
+## Attacked
+
+A review found [one fault](bugs/lost-home-shows-uncopied-state.md), and four checks that had been relaxed further than their reasons went. Berth passed each once it was tightened.
+
+| It was | It is |
+|---|---|
+| Replicated kinds skipped the bare quorum and the store's drills, since those ask a cut-off datacenter to serve. | They meet both. An actor is let off only while its home is cut off, or has rejoined without one that is. The drill that writes in a cut is replaced by another. |
+| Every seed made its last calls 32 at a time, and busy seeds had the default queue. | As above. |
+| P5 excused any error of a replicated call with no standby in reach. | It excuses only `not_replicated`. |
+| An actor that waited for its receipts gave its drill's shards longer too. | Shards have 10 s. |
+
+These attempts were in vain, on real processes:
+
+- A socket's message was saved at the start of a cut, and then its host and its leader were killed. It came once, after the heal, in both languages.
+- A new host of a replicated kind timed out against nodes of 0.1.0, was refused before `finish`, and then ran the same idempotency key once.
+- A deploy added the option, and another dropped it during a cut. No message was lost or out of order. While any host announces the option, a cut stops the kind on all of them.
+- 12,000 replicated calls were made at the start of a cut. All failed as `not_replicated`, and no ordinary call failed or took over 0.15 s.
+
+One thing is left. The catalog forgets no method, so a kind that has dropped the option counts as replicated again while it has no host. Its inspections then fail in a cut.

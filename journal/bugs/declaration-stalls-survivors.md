@@ -35,3 +35,6 @@ No call failed, the slowest took 0.44 s, and a release took under a second. The 
 A survivor also takes minutes to read a large replacement's bindings. Until then it holds no lease from it, so a get-or-create of that home's actors asks a majority.
 
 **Tests.** `after_loss_test.go` in `internal/shard`.
+
+**Attacked.** In vain. A decision had reached only some survivors, and then the asker or a witness changed its leader, lost power, went back to old disks or lost them, or the asker had no position, as the last release leaves it.
+Every survivor still learned it: see `TestALostDatacentersLastDecisionOutlastsFurtherFaults`. A position that an old leader leaves stale is only ever too low, which costs a longer survey.

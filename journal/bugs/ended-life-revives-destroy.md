@@ -26,3 +26,5 @@ The rejoining home cannot finish before the others have applied the rule. Its su
 
 **Tests.** `TestASurveyOfAnEndedLifeIsDropped` and `TestASurveyOfALostLifeIsDropped` in `internal/shard`, and `TestAVoteThatItsHomeForgotIsNotRevived` in the simulator.
 The first try at the last one passed with the bug in place. It cut the home off from all but the reader, and the reader relayed the home's claim to the others. Now the home is cut off from everyone until it stops repeating its claim.
+
+**Attacked.** In vain, by reading only. A life ends for a shard by its own survey, by a third datacenter's word, or by a declaration, and each of these drops the survey, also between two pages.

@@ -35,3 +35,5 @@ Go spends about 1.2 µs on a receipt, over half of it in misses of the processor
 The list of expired slots is one slice, of 16 bytes for each Save in the last ten minutes, and an actor's connections are still entered on the last page.
 
 **Tests.** `many_receipts_test.go` in `internal/sdkcore/host`, `many-receipts.test.ts`, and `TestReceiptsAreLoadedInSmallPages` in `internal/shard`.
+
+**Attacked.** In vain, by reading only, with one key in slots of different pages, a slot that is freed over two steps, and reused slots that come in no order. The TypeScript host visits every run at each expiry, and a wake can leave one run for each page, so that step still grows slowly with the receipts.

@@ -28,3 +28,5 @@ An old node does not wait after a create. So the promise holds once every node r
 **What it costs.** Such a command takes 3.15 s longer. In a minority, or while its shard 0 has no leader, a node answers a mistyped name with `unavailable`, and asks its shard four times a second.
 
 **Tests.** `TestACutOffDatacenterDoesNotDenyANewNamespace` in `e2e`, `TestAShardThatLacksARecordSaysHowStaleItIs` in `internal/shard`, and those in `internal/node/admin/namespace_test.go`.
+
+**Attacked.** In vain, by reading only, with short leases, a lost datacenter that still grants them, and a confirming one that loses its disks. During an upgrade the rule holds only if the node that takes the command, and the leader of shard 0 where the caller is, are both new.
