@@ -47,7 +47,7 @@ func TestALostDatacentersLastDecisionOutlastsFurtherFaults(t *testing.T) {
 			fault(s, b, c)
 			s.drops = nil
 			s.run(40 * time.Second)
-			for dc := range wire.DC(dcD) {
+			for dc := range dcD {
 				if s.leaders[dc].dir.Binding(decided.Key) == nil {
 					t.Errorf("out of date: %c never learns the decision", fiveNames[dc])
 				}
