@@ -98,13 +98,13 @@ and so did one in a thousand of those whose last replicated calls went to 200 ke
 
 ## Attacked
 
-A review found [one fault](bugs/lost-home-shows-uncopied-state.md), and four checks that had been relaxed further than their reasons went. Berth passed each once it was tightened.
+A review found [one fault](bugs/lost-home-shows-uncopied-state.md), and four checks that had been relaxed further than their reasons went. Tightening them showed no fault in Berth.
 
 | It was | It is |
 |---|---|
 | Replicated kinds skipped the bare quorum and the store's drills, since those ask a cut-off datacenter to serve. | They meet both. An actor is let off only while its home is cut off, or has rejoined without one that is. The drill that writes in a cut is replaced by another. |
 | Every seed made its last calls 32 at a time, and busy seeds had the default queue. | As above. |
-| P5 excused any error of a replicated call with no standby in reach. | It excuses only `not_replicated`. |
+| P5 excused any error of a replicated call with no standby in reach. | It excuses only `not_replicated`, and a timeout within 10 s of a fault's start. One seed in 1,800 showed the need for the latter: a kind's call waits in its host, and its deadline came before the home had noticed the cut. |
 | An actor that waited for its receipts gave its drill's shards longer too. | Shards have 10 s. |
 
 These attempts were in vain, on real processes:

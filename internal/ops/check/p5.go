@@ -65,7 +65,7 @@ func (k *key) judge(op *Op) verdict {
 		return recovering
 	case c.down.Has(op.Origin):
 		return originDown
-	case op.Has(WantsReplicated) && op.Code == NotReplicated && k.mayLackAStandby(op, &c):
+	case op.Has(WantsReplicated) && k.failedAsUncopied(op) && k.mayLackAStandby(op, &c):
 		return noStandby
 	case (op.Code == StaleActor || c.cutAt(c.everyone)) && k.changeUnderWay(op):
 		return changing

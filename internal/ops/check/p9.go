@@ -65,6 +65,13 @@ func (k *key) mayMissAWitness(f *Fault) bool {
 	})
 }
 
+// failedAsUncopied reports whether a call's error is one that want of a standby may cause. A replicated kind's call waits in
+// its host, so it times out if its deadline comes before the home has noticed a fault.
+func (k *key) failedAsUncopied(op *Op) bool {
+	unnoticed := func(f Fault) bool { return f.Start <= op.Answered && op.Answered < f.Start+noticing }
+	return op.Code == NotReplicated || op.Code == Timeout && slices.ContainsFunc(k.faults, unnoticed)
+}
+
 // mayLackAStandby reports whether a replicated call may have found no second datacenter for its actor's home to copy to.
 func (k *key) mayLackAStandby(op *Op, c *conditions) bool {
 	if slices.ContainsFunc(k.faults, func(f Fault) bool { return f.Kind == NoStandby && f.during(op.Sent, op.Answered, 0) }) {

@@ -27,4 +27,6 @@ func TestAReplicatedCallMayFailOnlyWithNoStandbyInReach(t *testing.T) {
 	own.and(fault(Cut, 10, 30, usEast)).holds(t, "its home is cut off")
 	own.and(fault(Cut, 10, 30, usEast).to(usWest)).breaks(t, "only one link is cut", P5)
 	script{write(1, a, 1), refused.fails(Overloaded), fault(Cut, 10, 30, usEast)}.breaks(t, "it fails for another reason", P5)
+	script{write(1, a, 1), refused.hangs(), fault(Cut, 19, 30, usEast)}.holds(t, "it times out before the cut is noticed")
+	script{write(1, a, 1), refused.hangs(), fault(Cut, 5, 30, usEast)}.breaks(t, "it times out long after that", P5)
 }
