@@ -805,7 +805,7 @@ components:
         | Status | Code | Retryable | Meaning |
         |---|---|---|---|
         | 400 | `bad_request` | no | A name, key, ID, header, parameter or body is malformed. |
-        | 400 | `unknown_home` | no | No datacenter has that name. |
+        | 400 | `unknown_home` | no | No datacenter has that name, it has been declared lost, or it is not among the namespace's `datacenters`. |
         | 401 | `unauthenticated` | no | There is no token, or it is bad, has expired, or its key has been withdrawn. |
         | 403 | `forbidden` | no | The token does not allow this, or the web page is not among the origins. |
         | 403 | `quota_exceeded` | no | It would take the namespace or the actor past a quota. `detail` names the quota and the command that raises it. |
@@ -887,6 +887,12 @@ components:
           description: |
             Whether its actors' state is copied to a second datacenter. Turning it off erases the copies. A PUT that leaves it out keeps it as it is.
             A namespace that predates `berth upgrade finish` has none until an operator chooses, and is not copied.
+        datacenters:
+          type: array
+          items: {type: string}
+          description: |
+            The only datacenters that may hold its actors' state. It is left out if any may. A PUT that leaves it out keeps it as it is, and an empty list clears it.
+            A PUT that changes it succeeds only once every datacenter obeys it. State that is outside then moves in, and the status's `residency` says when it has.
         suspended: {type: boolean, description: "Its requests are refused, and its hosts are disconnected. Nothing is deleted."}
         revoked_subjects:
           type: array
@@ -957,6 +963,21 @@ components:
       properties:
         node: {type: string, description: The node that gathered this.}
         dc: {type: string, description: Its datacenter.}
+        residency:
+          description: One for each namespace that has a list of `datacenters`.
+          type: array
+          items:
+            type: object
+            required: [namespace, datacenters, version, met, actors_outside, copies_outside]
+            properties:
+              namespace: {type: string}
+              datacenters: {type: array, items: {type: string}}
+              version: {type: integer, description: That of the namespace's record in which the list last changed.}
+              met: {type: boolean, description: "Every shard obeys the list, and has found nothing outside it. After a change, wait until two statuses half a second apart say so."}
+              unconfirmed: {type: array, items: {type: string}, description: The datacenters in which some shard has not said that it obeys every list.}
+              actors_outside: {type: integer}
+              copies_outside: {type: integer}
+              obstacle: {type: string, description: Why some of those cannot leave for now.}
         cluster_version: {type: integer, description: "The cluster's version, which `berth upgrade finish` raises."}
         time: {type: string, format: date-time}
         namespaces: {type: array, items: {type: string}}

@@ -12,7 +12,7 @@ type namespaceCmd struct {
 	sessionFlags
 
 	Create namespaceArgs `cmd:"" help:"Make a namespace in every datacenter. It needs a majority of them."`
-	Set    namespaceArgs `cmd:"" help:"Change a namespace's limits, origins or standby."`
+	Set    namespaceArgs `cmd:"" help:"Change a namespace's limits, origins, standby or datacenters."`
 	Get    struct {
 		Name string `arg:"" help:"The namespace."`
 	} `cmd:"" aliases:"show" help:"Show one namespace, and how much of its quotas it has used."`
@@ -40,6 +40,8 @@ type namespaceArgs struct {
 	Origin []string          `placeholder:"ORIGIN" help:"The web pages that may use it, such as https://app.example.com. These replace the last; 'none' leaves none."`
 
 	Standby *string `enum:"on,off" placeholder:"on|off" help:"Whether its actors' state is copied to a second datacenter. Off erases the copies."`
+
+	Datacenters *string `placeholder:"A,B" help:"The only datacenters that may hold its actors' state, or 'any'. The command waits until all of it has moved there."`
 }
 
 func (*namespaceCmd) Help() string { return cli.ExitCodes }

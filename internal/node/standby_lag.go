@@ -54,7 +54,9 @@ func (s scraper) standby(p page) {
 		r := stats.Standby
 		lag, queued, full = max(lag, float64(r.LagMs)/1000), queued+float64(r.Queued), full+one(r.NoRoom)
 		seeding, unseeded = seeding+one(r.Seeding), unseeded+float64(r.KeysToSeed-r.KeysSeeded)
-		sending[r.Datacenter] += one(r.Chosen)
+		for dc := range sending {
+			sending[dc] += one(r.Datacenters&(1<<dc) != 0)
+		}
 	}
 	p.metric("berth_standby_lag_seconds", "The age of the oldest write that a standby may lack, in the shards that this node leads.")(lag)
 	p.metric("berth_standby_queued_actors", "Actors of those shards that are known to be ahead of their copies.")(queued)

@@ -203,6 +203,16 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		return status == 422
 	})
 
+	// No host in these two runs notes. Then a datacenter that cannot say what it obeys.
+	a.expect(200, node, "PUT "+namespaces+"/default", `{"version": 1, "datacenters": ["eu-west", "eu-central"]}`)
+	w.until("the status has an obstacle", func() bool {
+		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"obstacle"`)
+	})
+	w.isolate(usWest)
+	w.until("the status has a datacenter that is unconfirmed", func() bool {
+		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"unconfirmed"`)
+	})
+
 	// Only a datacenter of three nodes can grow.
 	w.must(w.cluster.Stop())
 	w.checkLogs()

@@ -118,3 +118,21 @@ func TestAlignedStatusesAreNeverFurtherApart(t *testing.T) {
 		t.Errorf("statuses went at %d ms, want %d", sent, want)
 	}
 }
+
+func TestStateIsRelayedOnlyByItsOwnDatacenters(t *testing.T) {
+	c := &cluster.Cluster{Shards: 1}
+	for rank := range 4 {
+		c.Datacenters = append(c.Datacenters, cluster.Datacenter{Rank: rank, Nodes: make([]cluster.Node, 3)})
+	}
+	meshes := gossip(c, func(from, to wire.DC) bool { return from+to == 1 })
+	from, to := wire.NodeAddr(0, 0), wire.NodeAddr(1, 0)
+	for list, want := range map[uint32]wire.Addr{0: wire.NodeAddr(3, 0), 0b1011: wire.NodeAddr(3, 0), 0b0111: wire.NodeAddr(2, 0), 0b0011: 0} {
+		for _, body := range []wire.Message{
+			&wire.Deltas{Datacenters: list}, &wire.Copy{Datacenters: list}, &wire.FetchedCopy{Datacenters: list}, &wire.Sealed{Datacenters: list},
+		} {
+			if next := meshes[from].View().Next(wire.Frame{To: to, Body: body}); next != want {
+				t.Errorf("a %T for %b goes to %v; want %v", body, list, next, want)
+			}
+		}
+	}
+}

@@ -33,6 +33,7 @@ func (a *Admin) Status() *status.Status {
 				s.NoteSuspended(record.Name)
 			}
 		}
+		s.NoteResidency(c, a.cfg.Namespaces.StandbySettings(), reports)
 		s.NoteUnchosenStandby(a.unchosenStandby())
 		return s, nil
 	})

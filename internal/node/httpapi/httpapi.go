@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/tenant/auth"
@@ -55,6 +56,8 @@ type Backend interface {
 	Namespaces() *namespace.Set
 	// Usage returns what a namespace stores in the whole cluster, as this node last heard.
 	Usage(namespace string) wire.Use
+	// Cluster names the datacenters.
+	Cluster() *cluster.Cluster
 	// Define has a version of a namespace's record decided. See package admin.
 	Define(context.Context, *wire.Namespace) (unconfirmed []string, _ *wire.Error)
 

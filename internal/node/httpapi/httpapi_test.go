@@ -287,3 +287,5 @@ func TestProbes(t *testing.T) {
 }
 
 func (*backend) Usage(string) wire.Use { return wire.Use{} }
+
+func (*backend) Cluster() *cluster.Cluster { return new(cluster.Cluster) }

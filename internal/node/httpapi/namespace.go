@@ -19,6 +19,8 @@ type Namespace struct {
 	Origins []string     `json:"origins,omitempty"`
 	// Standby is "on" or "off", or empty if the namespace predates the choice. In a PUT, empty leaves it as it is.
 	Standby string `json:"standby,omitempty"`
+	// Datacenters are the only ones that may hold its state. In a PUT, nil leaves them as they are, and an empty list allows any.
+	Datacenters []string `json:"datacenters,omitzero"`
 	// An operator stops a whole namespace with Suspended, and some of its callers with RevokedSubjects.
 	Suspended       bool     `json:"suspended,omitempty"`
 	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
@@ -41,6 +43,9 @@ func (h *handler) namespaceOf(record *wire.Namespace) Namespace {
 	n.Suspended, n.RevokedSubjects = record.Suspended, record.RevokedSubjects
 	if int(record.Standby) < len(standbyWords) { // a later release may have more
 		n.Standby = standbyWords[record.Standby]
+	}
+	if record.Datacenters != 0 {
+		n.Datacenters = h.backend.Cluster().Names(wire.Within(record.Datacenters))
 	}
 	n.Quotas, n.Usage = h.backend.Namespaces().QuotasOf(record).ByName(), h.backend.Usage(record.Name)
 	return n
@@ -99,6 +104,10 @@ func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t targ
 	record := &wire.Namespace{Name: t.namespace, Version: want.Version + 1, Limits: want.Limits, Origins: want.Origins}
 	record.Suspended, record.RevokedSubjects = want.Suspended, slices.Compact(slices.Sorted(slices.Values(want.RevokedSubjects)))
 	record.Standby = wire.StandbyChoice(standby)
+	if err := h.listDatacenters(record, want.Datacenters); err != nil {
+		refuse(w, err)
+		return
+	}
 	unconfirmed, err := h.backend.Define(r.Context(), record)
 	if err != nil {
 		refuse(w, err)
@@ -107,4 +116,19 @@ func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t targ
 	answer := h.namespaceOf(record)
 	answer.Unconfirmed = unconfirmed
 	write(w, http.StatusOK, "application/json", marshal(answer))
+}
+
+// listDatacenters puts a request's list in a record, if it has one.
+func (h *handler) listDatacenters(record *wire.Namespace, names []string) *wire.Error {
+	if names != nil {
+		record.DatacentersVersion = record.Version
+	}
+	for _, name := range names {
+		dc, known := h.backend.Cluster().DC(name)
+		if !known {
+			return wire.Errorf(wire.CodeUnknownHome, "there is no datacenter named %.64q", name)
+		}
+		record.Datacenters |= 1 << dc
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -76,10 +77,11 @@ func (a *assembly) copiedUntil(dc wire.DC) time.Time {
 			}
 		}
 	}
-	if a.reached(dc) || slices.Min(byShard) == 0 {
+	earliest := min(slices.Min(byShard), a.copiedWithin(dc))
+	if a.reached(dc) || earliest == 0 || earliest == math.MaxUint64 {
 		return time.Time{}
 	}
-	return time.UnixMilli(int64(slices.Min(byShard))).UTC()
+	return time.UnixMilli(int64(earliest)).UTC()
 }
 
 // Outlook says what becomes of the state of a datacenter's actors if that is declared lost.

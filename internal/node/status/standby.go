@@ -13,7 +13,7 @@ const worryingLag = 10 * time.Second
 
 // Standby is where a datacenter's actors are copied, and how far behind that is.
 type Standby struct {
-	// Datacenters is usually one, but each shard chooses for itself. It is empty if none has been in reach.
+	// Datacenters is usually one, but each shard chooses for itself, and for each list of datacenters. It is empty if none has been in reach.
 	Datacenters []string `json:"datacenters"`
 	LagSeconds  float64  `json:"lag_seconds"`
 	// SeededPercent is set while some namespace has yet to be copied in full.
@@ -40,6 +40,7 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 			}
 			if r.Chosen {
 				s.Datacenters = append(s.Datacenters, a.dcName(r.Datacenter))
+				s.Datacenters = append(s.Datacenters, a.cluster.Names(wire.Within(r.Datacenters))...)
 			}
 			s.LagSeconds, s.noRoom = max(s.LagSeconds, float64(r.LagMs)/1000), s.noRoom || r.NoRoom
 			seeding, seeded, toSeed = seeding || r.Seeding, seeded+r.KeysSeeded, toSeed+r.KeysToSeed

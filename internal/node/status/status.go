@@ -16,6 +16,7 @@ type Status struct {
 	Nodes        []Node       `json:"nodes"`
 	Shards       []Shard      `json:"shards"`
 	Hosts        []Host       `json:"hosts"`
+	Residency    []Residency  `json:"residency,omitempty"`
 	Traffic      []Traffic    `json:"traffic,omitempty"`
 	WaitBoundsMS []float64    `json:"wait_bounds_ms"`
 

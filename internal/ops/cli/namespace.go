@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -27,6 +28,8 @@ type NamespaceChange struct {
 	Origin []string
 	// Standby is "on" or "off".
 	Standby *string
+	// Datacenters names those that may hold its state, with commas between them, or is "any".
+	Datacenters *string
 }
 
 func namespacePath(name string) string { return httpapi.NamespacesPath + "/" + url.PathEscape(name) }
@@ -55,6 +58,13 @@ func (s *Session) putNamespace(ctx context.Context, n namespace, c NamespaceChan
 	if c.Standby != nil {
 		n.Standby = *c.Standby
 	}
+	if n.Datacenters = nil; c.Datacenters != nil {
+		names, err := datacenterList(*c.Datacenters)
+		if err != nil {
+			return err
+		}
+		n.Datacenters = names
+	}
 	body, err := json.Marshal(n)
 	if err != nil {
 		return err
@@ -65,6 +75,14 @@ func (s *Session) putNamespace(ctx context.Context, n namespace, c NamespaceChan
 	}
 	if len(made.Unconfirmed) > 0 {
 		fmt.Fprintf(s.Notes, "It is agreed. Not reached yet, and to be told when they are: %s.\n", strings.Join(made.Unconfirmed, ", "))
+	}
+	if len(n.Datacenters) > 0 {
+		if len(made.Datacenters) == 0 {
+			return errors.New("the node has ignored the list of datacenters, since its release is too old")
+		}
+		if err := s.awaitResidency(ctx, made); err != nil {
+			return err
+		}
 	}
 	return s.printNamespaces(made, made)
 }
@@ -93,7 +111,7 @@ func (s *Session) printNamespaces(answer any, all ...namespace) error {
 	if s.JSON {
 		return s.printJSON(answer)
 	}
-	t := table{{"NAMESPACE", "VERSION", "LIMITS", "ORIGINS", "ACTORS", "KEYS", "STATE BYTES", "STANDBY"}}
+	t := table{{"NAMESPACE", "VERSION", "LIMITS", "ORIGINS", "ACTORS", "KEYS", "STATE BYTES", "STANDBY", "DATACENTERS"}}
 	for _, n := range all {
 		var limits []string
 		for _, name := range slices.Sorted(maps.Keys(n.Limits)) {
@@ -101,7 +119,7 @@ func (s *Session) printNamespaces(answer any, all ...namespace) error {
 		}
 		t.add(n.Name, n.Version, cmp.Or(strings.Join(limits, ","), "-"), cmp.Or(strings.Join(n.Origins, ","), "-"),
 			n.used("actors", n.Usage.Actors), n.used("keys", n.Usage.Keys), n.used("state_bytes", n.Usage.StateBytes),
-			cmp.Or(n.Standby, "not chosen"))
+			cmp.Or(n.Standby, "not chosen"), cmp.Or(strings.Join(n.Datacenters, ","), anyDatacenter))
 	}
 	err := t.print(s.Out)
 	s.printBlocks(all)

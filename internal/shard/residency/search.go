@@ -9,7 +9,11 @@ import (
 )
 
 // The pause between passes doubles while they change nothing, since a kind may have no host inside for good.
-const shortestPause, longestPause = 250 * time.Millisecond, 8 * time.Second
+// It stops at longestPause, or at restFactor times as long as the count took if that is more.
+const (
+	shortestPause, longestPause = 250 * time.Millisecond, time.Second
+	restFactor                  = 8
+)
 
 // A pass counts what is outside, table by table, and then moves the actors that it has counted.
 type phase int
@@ -104,10 +108,10 @@ func (s *search) endCount() (met bool) {
 	if s.found == (counts{}) && !s.unsure {
 		return true
 	}
-	if s.pause = min(max(shortestPause, 2*s.pause), longestPause); s.found != s.last {
+	longest := max(longestPause, restFactor*(s.k.t.Now-s.beganAt))
+	if s.pause = min(max(shortestPause, 2*s.pause), longest); s.found != s.last {
 		s.pause = shortestPause
 	}
-	s.pause += s.k.t.Now - s.beganAt
 	if s.last = s.found; s.found.actors > 0 {
 		s.phase = movingActors
 	} else {
