@@ -129,12 +129,11 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 		}
 		return
 	}
-	if b.Adoption != nil && g.data.lossLife() <= b.HomeLife {
-		if w.admin.adopted == nil {
-			w.admin.adopted = map[string]bool{}
-		}
-		w.admin.adopted[b.Id] = true
+	if w.admin.adopted == nil {
+		w.admin.adopted = map[string]bool{}
 	}
+	// A declaration accepts the loss of that home, and no later loss.
+	w.admin.adopted[b.Id] = b.Adoption != nil && g.data.lossLife() <= b.HomeLife
 	taken := note.Revision
 	if taken.Compare(own) < 0 { // it has kept its own, whose note may name the state before an earlier loss
 		taken = own
