@@ -64,5 +64,5 @@ The call of 19 s was not explained, and did not recur at 40,000.
 
 ## What is left
 
-- A watermark from a former standby also lets an actor start empty. If the home and its present standby are both lost, an actor that was created since then starts empty, with that old time, and is not held.
-- A mark for a late loss in an earlier home is not made after an adoption, which clears the stays.
+Two loose ends were listed here, and both proved to give wrong answers: [an old watermark](bugs/old-watermark-starts-actors-empty.md), and [a late loss in an earlier home](bugs/adoption-forgets-late-losses.md). Both are fixed.
+`TestARecoveryThatIsInterruptedNeverRunsPartOfACopy` then lost the holder, cut it off, and turned the standby off and on in the middle of a fetch, after each kind of loss, and found nothing.

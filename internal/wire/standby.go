@@ -19,3 +19,8 @@ func count(is bool) int {
 
 // HasState reports whether a record, which may be nil, is of a copy that has entries to give.
 func (r *CopyRecord) HasState() bool { return r.GetRevision() != nil && !r.Released }
+
+// Compare orders the watermarks of one seat and namespace. Nil comes first.
+func (w *SeatWatermark) Compare(other *SeatWatermark) int {
+	return cmp.Or(cmp.Compare(w.GetFirstLife(), other.GetFirstLife()), cmp.Compare(w.GetWatermark().GetBeat(), other.GetWatermark().GetBeat()))
+}

@@ -396,7 +396,9 @@ func (x *Delta) GetRecoveredFrom() *Revision {
 type CopyTraits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No host of a higher version has run it.
-	HostVersion   uint64 `protobuf:"varint,1,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	HostVersion uint64 `protobuf:"varint,1,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	// About its size, without its receipts.
+	StateBytes    int64 `protobuf:"varint,2,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (*CopyTraits) Descriptor() ([]byte, []int) {
 func (x *CopyTraits) GetHostVersion() uint64 {
 	if x != nil {
 		return x.HostVersion
+	}
+	return 0
+}
+
+func (x *CopyTraits) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
 	}
 	return 0
 }
@@ -604,8 +613,10 @@ type CopyRecord struct {
 	SetAside []*CopySetAside `protobuf:"bytes,16,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// Unless this is set, no copy or page of the actor here has a slot of receipts, and so none needs to be deleted.
 	MayHaveReceipts bool `protobuf:"varint,17,opt,name=may_have_receipts,json=mayHaveReceipts,proto3" json:"may_have_receipts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What it adds to the shard's count of the bytes in its copies.
+	CountedBytes  int64 `protobuf:"varint,40,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyRecord) Reset() {
@@ -757,6 +768,13 @@ func (x *CopyRecord) GetMayHaveReceipts() bool {
 	return false
 }
 
+func (x *CopyRecord) GetCountedBytes() int64 {
+	if x != nil {
+		return x.CountedBytes
+	}
+	return 0
+}
+
 // CopySetAside is a copy that gave way to a state which may lack some of its writes. Only `berth backup salvage` reads it.
 type CopySetAside struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -842,8 +860,10 @@ type Coverage struct {
 	Watermarks []*SeatWatermark       `protobuf:"bytes,1,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// A watermark no longer stands once a copy that it covers has been given up. These are the home's beat in a release that
 	// came after the last, and the version of the last setting that has had copies erased.
-	ReleasedAt    uint64 `protobuf:"varint,2,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
-	ErasedUnder   uint64 `protobuf:"varint,3,opt,name=erased_under,json=erasedUnder,proto3" json:"erased_under,omitempty"`
+	ReleasedAt  uint64 `protobuf:"varint,2,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	ErasedUnder uint64 `protobuf:"varint,3,opt,name=erased_under,json=erasedUnder,proto3" json:"erased_under,omitempty"`
+	// The latest that other holders have announced, in the same order.
+	Announced     []*SeatWatermark `protobuf:"bytes,4,rep,name=announced,proto3" json:"announced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +917,13 @@ func (x *Coverage) GetErasedUnder() uint64 {
 		return x.ErasedUnder
 	}
 	return 0
+}
+
+func (x *Coverage) GetAnnounced() []*SeatWatermark {
+	if x != nil {
+		return x.Announced
+	}
+	return nil
 }
 
 type SeatWatermark struct {
@@ -1274,8 +1301,11 @@ type Found struct {
 	// The time of the latest watermark that the holder has from that home under the query's setting, or 0.
 	SeededUntil uint64 `protobuf:"varint,5,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
 	// The entries are the whole copy. Otherwise ask with FetchCopy.
-	Inline        bool     `protobuf:"varint,6,opt,name=inline,proto3" json:"inline,omitempty"`
-	Entries       []*Entry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	Inline  bool     `protobuf:"varint,6,opt,name=inline,proto3" json:"inline,omitempty"`
+	Entries []*Entry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The watermark of seeded_until, and the latest that any other holder has announced for that home.
+	Seeded        *SeatWatermark `protobuf:"bytes,8,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Announced     *SeatWatermark `protobuf:"bytes,9,opt,name=announced,proto3" json:"announced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,12 +1389,28 @@ func (x *Found) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *Found) GetSeeded() *SeatWatermark {
+	if x != nil {
+		return x.Seeded
+	}
+	return nil
+}
+
+func (x *Found) GetAnnounced() *SeatWatermark {
+	if x != nil {
+		return x.Announced
+	}
+	return nil
+}
+
 // LostWatermarks passes on the last watermarks of homes that have been declared lost. Its sender has seen every orphan adopted
 // of which it had a copy, so they show that one which is adopted later had saved nothing, even once the sender is lost too.
 type LostWatermarks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	Watermarks    []*SeatWatermark       `protobuf:"bytes,2,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Home       uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Watermarks []*SeatWatermark       `protobuf:"bytes,2,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// These pass nothing on, and their home may be at work. They only show that any earlier watermark is a former standby's.
+	Announced     []*SeatWatermark `protobuf:"bytes,3,rep,name=announced,proto3" json:"announced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1409,6 +1455,13 @@ func (x *LostWatermarks) GetHome() uint32 {
 func (x *LostWatermarks) GetWatermarks() []*SeatWatermark {
 	if x != nil {
 		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *LostWatermarks) GetAnnounced() []*SeatWatermark {
+	if x != nil {
+		return x.Announced
 	}
 	return nil
 }
@@ -1804,10 +1857,12 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\rR\x04page\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
-	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"/\n" +
+	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"P\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
-	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\"\x8e\x01\n" +
+	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\x12\x1f\n" +
+	"\vstate_bytes\x18\x02 \x01(\x03R\n" +
+	"stateBytes\"\x8e\x01\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
 	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12\x17\n" +
@@ -1824,7 +1879,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\xa4\x04\n" +
+	"\rPAGES_MISSING\x10\x05\"\xc9\x04\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -1845,20 +1900,22 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x04home\x18\x0e \x01(\rR\x04home\x12\x1b\n" +
 	"\tlast_copy\x18\x0f \x01(\x04R\blastCopy\x123\n" +
 	"\tset_aside\x18\x10 \x03(\v2\x16.berth.v1.CopySetAsideR\bsetAside\x12*\n" +
-	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\"\xc1\x01\n" +
+	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\x12#\n" +
+	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\"\xc1\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
 	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\x12,\n" +
 	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\x87\x01\n" +
+	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\xbe\x01\n" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
 	"watermarks\x12\x1f\n" +
 	"\vreleased_at\x18\x02 \x01(\x04R\n" +
 	"releasedAt\x12!\n" +
-	"\ferased_under\x18\x03 \x01(\x04R\verasedUnder\"~\n" +
+	"\ferased_under\x18\x03 \x01(\x04R\verasedUnder\x125\n" +
+	"\tannounced\x18\x04 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"~\n" +
 	"\rSeatWatermark\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\x01 \x01(\rR\tfirstLife\x121\n" +
@@ -1886,7 +1943,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
-	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xea\x01\n" +
+	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xd2\x02\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -1894,12 +1951,15 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\funchanged_ms\x18\x04 \x01(\x04R\vunchangedMs\x12!\n" +
 	"\fseeded_until\x18\x05 \x01(\x04R\vseededUntil\x12\x16\n" +
 	"\x06inline\x18\x06 \x01(\bR\x06inline\x12)\n" +
-	"\aentries\x18\a \x03(\v2\x0f.berth.v1.EntryR\aentries\"]\n" +
+	"\aentries\x18\a \x03(\v2\x0f.berth.v1.EntryR\aentries\x12/\n" +
+	"\x06seeded\x18\b \x01(\v2\x17.berth.v1.SeatWatermarkR\x06seeded\x125\n" +
+	"\tannounced\x18\t \x01(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"\x94\x01\n" +
 	"\x0eLostWatermarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +
 	"\n" +
 	"watermarks\x18\x02 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
-	"watermarks\"\x9d\x01\n" +
+	"watermarks\x125\n" +
+	"\tannounced\x18\x03 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"\x9d\x01\n" +
 	"\tFetchCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -1989,25 +2049,29 @@ var file_berth_v1_standby_proto_depIdxs = []int32{
 	23, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
 	4,  // 17: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
 	10, // 18: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	22, // 19: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
-	13, // 20: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	25, // 21: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	23, // 22: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	15, // 23: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 24: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	24, // 25: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	10, // 26: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
-	23, // 27: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	24, // 28: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	21, // 29: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	21, // 30: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	23, // 31: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	23, // 32: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	10, // 19: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
+	22, // 20: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	13, // 21: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	25, // 22: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	23, // 23: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	15, // 24: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 25: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	24, // 26: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	10, // 27: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
+	10, // 28: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
+	10, // 29: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	10, // 30: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
+	23, // 31: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	24, // 32: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	21, // 33: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	21, // 34: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	23, // 35: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	23, // 36: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }

@@ -153,7 +153,11 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	b := record.Binding
 	claim := Successor(b)
 	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
-	claim.Stays, claim.LostLives = nil, d.Holds().Losses(b)
+	claim.LostLives = d.Holds().Losses(b)
+	// A copy may lack writes that an earlier home has yet to find that it lost. A backup brings its own stays.
+	if setting := d.t.StandbyOf(wire.NamespaceOf(b.Key)); setting.Known && !setting.On {
+		claim.Stays = nil
+	}
 	claim.NoteDeparture(b.Home, d.t.Wall()) // or the replacement's next backup would lack it, and yet be whole
 	claim.Generation = GenerationFloor(b, d.firstLife[b.Home])
 	claim.Adoption = &wire.Adoption{

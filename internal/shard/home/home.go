@@ -447,7 +447,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.forgetSuspect(old.Key)
 		h.forgetLateMarks(old)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
-			h.keepRemains(old, last.generation, was.VacatedAt)
+			h.keepRemains(old, last.generation, was.VacatedAt, last.size)
 		} else if !h.Keep(old, next, last.generation, last.hostVersion) {
 			h.states.Erase(states.Of(old))
 		}

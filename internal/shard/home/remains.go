@@ -17,6 +17,8 @@ const (
 	receiptsCover = 2 * wire.MaxTimeout
 	// maxOutcomeQueryBytes bounds how long one outcome query holds up its shard.
 	maxOutcomeQueryBytes = 4 << 20
+	// largeState is the least that is always worth an erasure of its own.
+	largeState = 16 << 10
 )
 
 // remains is the state of a destroyed actor. It is kept for a while, since
@@ -36,7 +38,7 @@ func (h *Home) loadRemains() {
 }
 
 // keepRemains takes the place of any that the key has.
-func (h *Home) keepRemains(b *wire.Binding, generation, vacatedAt uint64) {
+func (h *Home) keepRemains(b *wire.Binding, generation, vacatedAt uint64, size wire.Size) {
 	h.eraseRemains(b.Key)
 	stored := &wire.Remains{
 		Id: b.Id, Copy: b.Generation, Generation: generation, Tombstone: b.Version + 1,
@@ -44,8 +46,9 @@ func (h *Home) keepRemains(b *wire.Binding, generation, vacatedAt uint64) {
 	}
 	h.t.Put(lead.Remains, b.Key, stored)
 	h.watchRemains(b.Key, stored)
-	// Only the receipts are still needed. A second erasure is worth its cost only if writes may be waiting for the space.
-	if space := h.t.DiskSpace(); space != nil && space.GrowRoom <= space.Reserve {
+	// Only the receipts are still needed. A second erasure is worth its cost if writes may be waiting for the space, or the state
+	// is large: lead.Weigh no longer counts it, so a replica that filled up with it would never be found stale.
+	if space := h.t.DiskSpace(); size.State >= largeState || space != nil && space.GrowRoom <= space.Reserve {
 		h.states.ErasePrefix(states.Of(b), wire.UserPrefix)
 	}
 }

@@ -112,8 +112,26 @@ func (t *Term) DiskSpace() *wire.Space {
 // keyBytes is about what a key's binding and other records take.
 const keyBytes = 256
 
+// copyBytesKey is where, in the table Progress, the size of the copies that are held for other datacenters is counted.
+const copyBytesKey = "copies"
+
+// CountCopy brings that count up to date with a copy's size, and returns what the copy now adds to it. Small changes write nothing.
+func (t *Term) CountCopy(counted, size int64) int64 {
+	if size -= size % keyBytes; size != counted {
+		var all uint64
+		if value, ok := t.Read(Progress, copyBytesKey); ok {
+			all = ParseNumber(value)
+		}
+		t.PutValue(Progress, copyBytesKey, []byte(Number(all+uint64(size-counted))))
+	}
+	return size
+}
+
 // Weigh estimates the size of a shard's data from its counts, on any replica.
 func Weigh(r kv.Reader) (bytes int64) {
+	if value, ok := r.Get(append([]byte{byte(Progress)}, copyBytesKey...)); ok {
+		bytes = int64(ParseNumber(value))
+	}
 	table := []byte{byte(Usages)}
 	r.Scan(table, kv.PrefixEnd(table), func(_, value []byte) bool {
 		var u wire.Usage

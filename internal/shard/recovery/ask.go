@@ -31,6 +31,15 @@ type search struct {
 
 	released bool   // some datacenter has had a copy, and has given it up
 	seeded   uint64 // the latest time at which the home's standby had all of the namespace's state, or 0
+	// The latest watermark that a holder stands for, and the latest that one has heard of from another.
+	watermark, announced *wire.SeatWatermark
+}
+
+func later(a, b *wire.SeatWatermark) *wire.SeatWatermark {
+	if b.Compare(a) > 0 {
+		return b
+	}
+	return a
 }
 
 // source describes the binding under which the actor had the state that is wanted. Adopted says that it was another home's,
@@ -128,6 +137,7 @@ func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
 	}
 	s := &j.search
 	s.answered, s.seeded = s.answered|1<<from, max(s.seeded, found.SeededUntil)
+	s.watermark, s.announced = later(s.watermark, found.Seeded), later(s.announced, found.Announced)
 	switch record := found.Record; {
 	case record.GetId() != j.binding.Id:
 	case !record.HasState():
@@ -162,6 +172,9 @@ func (r *Recoverer) choose(j *job) {
 	}
 	own := s.query.Has
 	source, adopted := r.source(b)
+	if s.watermark.Compare(s.announced) < 0 { // it is a former standby's, and what the last one had is lost
+		s.seeded = 0
+	}
 	s.seeded = max(s.seeded, source.SeededUntil)
 	switch {
 	case s.best == nil && own == nil && source.Generation == 0 && !s.released && s.seeded > 0:

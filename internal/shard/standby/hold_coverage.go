@@ -19,9 +19,15 @@ const maxSeatHolders = 4
 type coverage struct {
 	t     *lead.Term
 	known map[string]*wire.Coverage // by the key in the table; at most one for each datacenter and namespace
+
+	announcements map[string]announcement // the last that this leader has made, by the same key
 }
 
-func newCoverage(t *lead.Term) *coverage { return &coverage{t: t, known: map[string]*wire.Coverage{}} }
+func newCoverage(t *lead.Term) *coverage {
+	return &coverage{t: t, known: map[string]*wire.Coverage{}, announcements: map[string]announcement{}}
+}
+
+func byFirstLife(w *wire.SeatWatermark, life uint32) int { return cmp.Compare(w.FirstLife, life) }
 
 func (c *coverage) of(home wire.DC, namespace string) (key string, _ *wire.Coverage) {
 	key = lead.Number(uint64(home)) + namespace
@@ -35,7 +41,7 @@ func (c *coverage) of(home wire.DC, namespace string) (key string, _ *wire.Cover
 func (c *coverage) advance(home wire.DC, next *wire.SeatWatermark) {
 	firstLife, mark := next.FirstLife, next.Watermark
 	key, all := c.of(home, mark.Namespace)
-	i, found := slices.BinarySearchFunc(all.Watermarks, firstLife, func(w *wire.SeatWatermark, life uint32) int { return cmp.Compare(w.FirstLife, life) })
+	i, found := slices.BinarySearchFunc(all.Watermarks, firstLife, byFirstLife)
 	if !found {
 		all.Watermarks = slices.Insert(all.Watermarks, i, &wire.SeatWatermark{FirstLife: firstLife})
 	} else if old := all.Watermarks[i].Watermark; cmp.Or(cmp.Compare(mark.Beat, old.Beat), cmp.Compare(mark.CompleteUntil, old.CompleteUntil)) <= 0 {
@@ -73,14 +79,14 @@ func (c *coverage) noteErasure(namespace string, setting uint64) {
 
 // latest returns the last watermark of the datacenter that had a seat in the given life, or else of an earlier one, or nil.
 // It also returns nil unless that was passed on, or was not, as the caller wants.
-func (c *coverage) latest(home wire.DC, life uint32, namespace string, passedOn bool) *wire.Watermark {
+func (c *coverage) latest(home wire.DC, life uint32, namespace string, passedOn bool) *wire.SeatWatermark {
 	_, all := c.of(home, namespace)
 	for _, w := range slices.Backward(all.Watermarks) {
 		if w.FirstLife > life {
 			continue
 		}
 		if w.PassedOn == passedOn && stands(all, w) {
-			return w.Watermark
+			return w
 		}
 		break
 	}
@@ -90,7 +96,7 @@ func (c *coverage) latest(home wire.DC, life uint32, namespace string, passedOn 
 // CompleteUntil returns a time before which the copies here have every answered write of a namespace's actors that came to
 // a home in the given life. It is 0 if that home never finished seeding the namespace here under that version of its setting.
 func (h *Holder) CompleteUntil(home wire.DC, life uint32, namespace string, setting uint64) uint64 {
-	if mark := h.coverage.latest(home, life, namespace, false); mark != nil && mark.Setting == setting {
+	if mark := h.coverage.latest(home, life, namespace, false).GetWatermark(); mark != nil && mark.Setting == setting {
 		return mark.CompleteUntil
 	}
 	return 0
@@ -100,10 +106,11 @@ func (h *Holder) CompleteUntil(home wire.DC, life uint32, namespace string, sett
 // is made now. An orphan that was adopted earlier may have had a copy, and have lost that before it was recovered.
 func (h *Holder) SeededUntil(orphan *wire.Binding) uint64 {
 	namespace := wire.NamespaceOf(orphan.Key)
-	if mark := h.coverage.latest(orphan.Home, orphan.HomeLife, namespace, true); mark != nil && mark.Setting == h.t.StandbyOf(namespace).Version {
-		return mark.CompleteUntil
+	w := h.coverage.latest(orphan.Home, orphan.HomeLife, namespace, true)
+	if w == nil || w.Watermark.Setting != h.t.StandbyOf(namespace).Version || w.Compare(h.coverage.announced(orphan.Home, orphan.HomeLife, namespace)) < 0 {
+		return 0
 	}
-	return 0
+	return w.Watermark.CompleteUntil
 }
 
 // maxPassedOn is how many watermarks one frame passes on.
