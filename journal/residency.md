@@ -66,6 +66,8 @@ All figures are from one run of `berth dev` with one node in each datacenter, on
 The first test on real processes took 21 s to move nine actors. `berth dev` had just destroyed its own trial actors, whose remains are kept for 14 s and rightly count, and by then the pause between searches had doubled to 8 s.
 The pause is now bounded by how long a search takes.
 
+The test of the saved watermark first let its mutant live: the second standby asked about its spare copy, which had the actor sent to the first anyway. It now cuts that datacenter off.
+
 The simulator does not judge P5 in seeds with a list, since that promise assumes that any majority can create. Its checker also had to be told that a create from outside may get any home inside.
 
 ## Not done

@@ -166,6 +166,7 @@ func TestANamespaceThatReturnsToAStandbyIsSeededAgain(t *testing.T) {
 	if s.isCopied(w, 1) {
 		t.Fatal("b has kept its copy")
 	}
+	s.cut[2] = true // or its asking about its spare copy would have that sent to b anyway
 	s.list(inAB, 7)
 	s.run(5 * time.Second)
 	s.wantCopied(1, w)

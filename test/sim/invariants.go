@@ -149,7 +149,10 @@ func (w *world) inspectBirth(v version, b *wire.Binding) {
 		rehomed := !op.Has(check.Placed) && w.everOutside(wire.DC(home))
 		return creates && in.Key == b.Key && (home == check.DC(b.Home) || rehomed) && (op.Answered == 0 || op.Code != check.OK)
 	}
-	if !slices.ContainsFunc(w.ops, wants) && (w.agents == nil || w.agents.wanted[birth{b.Key, b.Home}] == 0) {
+	agentWants := func(dc *datacenter) bool {
+		return w.agents != nil && w.agents.wanted[birth{b.Key, dc.index}] > 0 && (dc.index == b.Home || w.everOutside(dc.index))
+	}
+	if !slices.ContainsFunc(w.ops, wants) && !slices.ContainsFunc(w.datacenters, agentWants) {
 		w.failf("unwanted actor: {%v} is created, though all who asked for one have been answered", b)
 	}
 }

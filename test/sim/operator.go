@@ -199,6 +199,7 @@ func (w *world) readFile(file []byte) (_ *wire.BackupHeader, bundles []*wire.Bun
 
 // restoreFile gives up after so many questions, and tells whether it finished.
 func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done func(ok bool)) {
+	dc, refused := w.inside(dc), false
 	header, bundles := w.readFile(file)
 	token := w.Uint64() | 1
 	w.operator.restores[token] = w.operator.ended[slices.IndexFunc(w.operator.files, func(f []byte) bool { return bytes.Equal(f, file) })]
@@ -206,12 +207,18 @@ func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done fun
 	var step func(*backup.Offer)
 	next := func() {
 		if len(bundles) == 0 {
-			done(true)
+			done(!refused)
 			return
 		}
 		bundle := bundles[0]
 		bundles = bundles[1:]
-		step(backup.NewOffer(header, token, bundle, func(key string, v *wire.Verdict) { w.inspectVerdict(bundle, key, v) }))
+		step(backup.NewOffer(header, token, bundle, func(key string, v *wire.Verdict) {
+			if v.Error.GetCode() == wire.CodeUnknownHome && w.everOutside(dc.index) { // the list of datacenters has changed meanwhile
+				refused = true
+				return
+			}
+			w.inspectVerdict(bundle, key, v)
+		}))
 	}
 	step = func(offer *backup.Offer) {
 		switch m := offer.Next(); {

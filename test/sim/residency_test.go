@@ -14,3 +14,9 @@ func TestResidency(t *testing.T) {
 func aboutResidency(note string) bool {
 	return strings.Contains(note, "namespace's datacenters") || strings.Contains(note, "list of datacenters was met")
 }
+
+// Drills and surges are left out. Their limits on time are for actors that are homed where they are called.
+func TestResidencyWithMixedFeatures(t *testing.T) {
+	all := mixed(standbySeeds | residencySeeds)
+	cover(t, seedsToRun(12), func(n uint64) []uint64 { return []uint64{all(n)[0] &^ (storeSeeds | surgeSeeds)} }, nil)
+}
