@@ -54,7 +54,8 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	h.states.EraseUncopied(own)
 	due, has := h.states.Read(own, wire.DueKey)
 	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)
-	r.MayHaveReceipts = true
+	// This home may just have confirmed that very revision, to release an earlier copy here. That must not release this one.
+	r.Beat, r.MayHaveReceipts = h.t.OwnBeat(), true
 	r.Traits, r.ChangedAt, r.Setting = &wire.CopyTraits{HostVersion: hostVersion}, h.records.age(), max(r.Setting, setting.Version)
 	if sawMove && int(old.Home) < len(next.LeftAt) {
 		r.CompleteUntil = next.LeftAt[old.Home]

@@ -260,6 +260,24 @@ func TestAnOldHomeKeepsWhatIsCopiedEvenOverAReleasedRecord(t *testing.T) {
 	}
 }
 
+// The standby confirms a state so that the home can give up its copy from an earlier stay. The actor then moves to that standby.
+func TestAReleaseFromBeforeAMoveLeavesTheOldHomeItsCopy(t *testing.T) {
+	r := newHolderRig(t)
+	r.binding.Home = holderDC
+	r.learn()
+	old, last := r.binding, r.at(1, 1)
+	r.states.Save(old, states.Save{To: states.SaveNumber{Generation: 1, Seq: 1}, Entries: r.delta(nil, last, "ua=1").Entries}, false)
+	r.t.Beat()
+	confirmed := &wire.CopyVersion{Key: heldKey, Id: heldID, Revision: last, Beat: r.t.OwnBeat()}
+	r.commit()
+	r.moveTo(homeDC, 2)
+	r.learn()
+	r.Keep(old, r.binding, 2, 0)
+	r.Holder.release([]*wire.CopyVersion{confirmed})
+	r.commit()
+	r.holds(last, "ua=1")
+}
+
 func TestACopyThatMayHaveLostWritesIsSetAsideForAWeek(t *testing.T) {
 	r := newHolderRig(t)
 	r.expect(taken, r.delta(nil, r.at(1, 5), "ua=5"))
