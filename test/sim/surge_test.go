@@ -2,6 +2,8 @@ package sim
 
 import (
 	"testing"
+
+	"berth.dev/berth/test/knownbug"
 )
 
 // Hosts that repeat Saves which are only queued fail about one of these seeds in six. Only the surge without faults is run.
@@ -12,6 +14,17 @@ func TestASurgeWithAlarmsKeepsItsThroughput(t *testing.T) {
 		w.alarms.on = true
 		if problem := firstSurge(w); problem != "" {
 			t.Fatalf("seed %d with alarms: %s", surgeSeeds+alarmSeeds+n, problem)
+		}
+	}
+}
+
+// About one of these seeds in five fails.
+func TestASurgeWithAlarmsKeepsItsThroughputOnTheRealStore(t *testing.T) {
+	knownbug.Expect(t, "surge-with-alarms-collapses")
+	const features = surgeSeeds + alarmSeeds + storeSeeds + nodeMemorySeeds + handoverSeeds
+	for n := range uint64(64) {
+		if problem := firstSurge(newWorld(features+n, nil)); problem != "" {
+			t.Fatalf("seed %d: %s", features+n, problem)
 		}
 	}
 }

@@ -1,0 +1,48 @@
+# What the standby copy costs
+<!-- topic: The standby copy -->
+
+The pages on [sending](sending-to-the-standby.md), [replicated calls](replicated-calls.md) and [recovery](recovering-from-a-copy.md) have figures from four cores of a busy machine.
+Those misled in both directions. They showed no cost in CPU, because an idle cluster's own cost hid it, and a recovery of 59 s, because the cores were full.
+These are from a 32-core AMD EPYC that did nothing else, though its host had other tenants.
+
+## The default copy
+
+`43bbac4a` turned copying on, and differs from its parent in nothing else. The two ran alternately on `peak.json` at scale 0.25, with 3 million actors, 10 s of warm-up and 20 s timed. No run had a failure or a violation.
+
+| Pair | CPU an operation, off; on | p99 overhead, off; on | Seconds that cores waited for the host, off; on |
+|---|---|---|---|
+| 1 | 203.9; 234.2 µs | 19.6; 34.1 ms | 30; 45 |
+| 2 | 200.4; 211.6 µs | 20.2; 21.1 ms | 49; 14 |
+| 3 | 185.2; 209.7 µs | 15.4; 19.2 ms | 3; 8 |
+
+The medians differ by 11 µs, which is about what the design had estimated. But the third pair is the only one in which both runs were left alone, and there the copy cost 24 µs, or 13%, and 4 ms at p99. So the target of 10% is not shown.
+The lag's p99 was within the bucket of 0.4 s in each run. The nodes' folders grew by 70%. Setting the population up took 25 s longer, which was not looked into.
+
+## A write that waits
+
+`experiments/replicated` at `081a35ba`, from eu-west, 40 ms from its standby. Each caller writes again as soon as it is answered. Milliseconds, in three runs.
+
+| | Writes a second | p50 | p99 |
+|---|---|---|---|
+| Local, 4 callers | 1,500 to 1,700 | 2.2, 2.5, 2.2 | 5.3, 5.6, 4.8 |
+| A call that asks, 4 callers | 87 | 45.9, 45.9, 45.8 | 48.6, 51.9, 48.3 |
+| The same, 32 callers of one actor | 700 | 45.6, 47.4, 45.7 | 50.4, 53.9, 50.5 |
+| The same, 200 callers | 3,700 to 4,000 | 50.1, 53.7, 50.8 | 53.8, 69.7, 55.4 |
+| The same, 1,000 callers | 17,000 to 18,200 | 58.9, 57.8, 54.7 | 71.1, 70.1, 65.3 |
+| A kind that waits, 4 callers | 87 | 45.5, 46.8, 46.0 | 47.8, 54.2, 49.5 |
+| The same, 32 callers of one actor | 350 | 89.9, 94.9, 90.9 | 93.5, 104.0, 96.8 |
+| The same, 1,000 callers | 16,800 to 18,200 | 59.4, 54.7, 56.0 | 70.1, 62.0, 64.4 |
+
+Under load the excess over the round trip grows from 6 ms to 15 to 19 at the median. Such a write has three commits in a row, and each probably waits for a batch timer, as a local write does.
+A busy actor of a kind that waits pays two round trips, since its host sends no Save until the last is confirmed.
+
+## Recovery
+
+`TestHowLongRecoveryTakes` at `b5804dc7`: 100,000 actors, declared lost 30 s after their home was destroyed.
+
+| Calls meanwhile | All recovered | Median call | Slowest call |
+|---|---|---|---|
+| Every actor | 11.8, 10.2, 10.4 s | 0.45, 0.40, 0.40 s | 1.4, 1.2, 1.4 s |
+| A few | 8.1, 7.8, 9.6 s | 0.32, 0.31, 0.36 s | 0.7, 0.7, 1.1 s |
+
+That is 8,500 to 13,000 actors a second, about the rate at which the same test creates them. Each adoption is a decision among the datacenters, as a create is.
