@@ -44,7 +44,7 @@ var scenarios = map[string]scenario{
 	"unsavedalarms": {unsavedAlarms, sec}, "skippedhooks": {skippedHooks, sec}, "encodings": {encodings, sec}, "minority": {minority, 6 * sec}, "keys": {keys, sec},
 	"missedblocks": {missedBlocks, 7 * sec}, "cutrequests": {cutRequests, sec},
 	"destroyed": {destroyed, sec}, "catchup": {catchUp, 15 * sec}, "seeding": {seeding, sec}, "again": {lostAgain, sec}, "takenback": {takenBack, 40 * sec},
-	"upgrade": {upgrade, 25 * sec}, "rules": {rules, 15 * sec}, "restoredthere": {restoredThere, sec},
+	"upgrade": {upgrade, 25 * sec}, "resident": {resident, sec}, "rules": {rules, 15 * sec}, "restoredthere": {restoredThere, sec},
 	"copiedmayhem": {copied(mayhem), 60 * sec}, "copiedfaults": {copied(faults), 100 * sec}, "copiedrewind": {copied(rewind), 8 * sec},
 	"copiedtwodisks": {copied(twoDisks), 30 * sec}, "copiedlosses": {copied(losses), 45 * sec}, "copiedlatedisk": {copied(lateDisk), 14 * sec},
 	"copiedstalevoter": {copied(staleVoter), 45 * sec}, "copiedvouch": {copied(vouch), 8 * sec}, "copiedfences": {copied(lostFences), sec},
