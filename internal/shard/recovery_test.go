@@ -614,6 +614,24 @@ func TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld(t *tes
 	}
 }
 
+func TestLagShowsFromADeclarationUntilTheOrphansAreCopiedAgain(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	standby := s.standbyOf(0)
+	s.destroyDatacenter(0, receiptsExpire)
+	for range 1000 {
+		if s.leaders[standby].Stats().Standby.LagMs < 1000 {
+			s.destroyDatacenter(standby, receiptsExpire)
+			s.run(prologue)
+			if err := s.tryCall(s.anyBut(), savedKey).Error; err != nil {
+				t.Fatalf("hidden lag: a further loss seemed safe, and then %v", err)
+			}
+			return
+		}
+		s.run(10 * time.Millisecond)
+	}
+	t.Fatal("the lag never ends")
+}
+
 func TestAnActorThatRanWhileTheStandbyWasOffDoesNotWaitOnceItIsOn(t *testing.T) {
 	s := newCopiedStage(t, 0)
 	s.setStandby(false)

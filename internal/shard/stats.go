@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
@@ -24,7 +25,8 @@ type Stats struct {
 func (l *Leader) Stats() *Stats {
 	report := l.sender.Report()
 	if report != nil {
-		report.LagMs = max(report.LagMs, uint64(l.home.Recovery.Lag().Milliseconds()))
+		lag := l.home.Recovery.Lag(time.Duration(report.LagMs) * time.Millisecond)
+		report.LagMs, report.Lost = uint64(lag.Milliseconds()), l.dir.Lost()
 	}
 	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))

@@ -1229,7 +1229,9 @@ type StandbyReport struct {
 	KeysSeeded uint64 `protobuf:"varint,7,opt,name=keys_seeded,json=keysSeeded,proto3" json:"keys_seeded,omitempty"`
 	KeysToSeed uint64 `protobuf:"varint,8,opt,name=keys_to_seed,json=keysToSeed,proto3" json:"keys_to_seed,omitempty"`
 	// A bit for each standby, since namespaces with a list of datacenters may have others than that one.
-	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
+	Datacenters uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
+	// A bit for each datacenter that was known to be lost when the lag was taken, and whose orphans it therefore counts.
+	Lost          uint32 `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1325,13 @@ func (x *StandbyReport) GetKeysToSeed() uint64 {
 func (x *StandbyReport) GetDatacenters() uint32 {
 	if x != nil {
 		return x.Datacenters
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
 	}
 	return 0
 }
@@ -1934,7 +1943,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\fcopied_until\x18\xb4\x01 \x03(\x04R\vcopiedUntil\x122\n" +
 	"\astandby\x18\xaf\x01 \x01(\v2\x17.berth.v1.StandbyReportR\astandby\x128\n" +
 	"\tresidency\x18\xbe\x01 \x01(\v2\x19.berth.v1.ResidencyReportR\tresidency\x12<\n" +
-	"\rcopied_within\x18\xbf\x01 \x03(\v2\x16.berth.v1.CopiedWithinR\fcopiedWithin\"\x8e\x02\n" +
+	"\rcopied_within\x18\xbf\x01 \x03(\v2\x16.berth.v1.CopiedWithinR\fcopiedWithin\"\xa2\x02\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -1948,7 +1957,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"keysSeeded\x12 \n" +
 	"\fkeys_to_seed\x18\b \x01(\x04R\n" +
 	"keysToSeed\x12 \n" +
-	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\x9d\x02\n" +
+	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\x12\x12\n" +
+	"\x04lost\x18\x14 \x01(\rR\x04lost\"\x9d\x02\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +

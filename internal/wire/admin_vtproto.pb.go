@@ -449,6 +449,7 @@ func (m *StandbyReport) CloneVT() *StandbyReport {
 	r.KeysSeeded = m.KeysSeeded
 	r.KeysToSeed = m.KeysToSeed
 	r.Datacenters = m.Datacenters
+	r.Lost = m.Lost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1823,6 +1824,13 @@ func (m *StandbyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Lost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lost))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.KeysToSeed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysToSeed))
 		i--
@@ -2844,6 +2852,9 @@ func (m *StandbyReport) SizeVT() (n int) {
 	}
 	if m.KeysToSeed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeysToSeed))
+	}
+	if m.Lost != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lost))
 	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
@@ -6209,6 +6220,25 @@ func (m *StandbyReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeysToSeed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			m.Lost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lost |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -858,9 +858,7 @@ func (x *CopySetAside) GetExpires() uint64 {
 type Coverage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Watermarks []*SeatWatermark       `protobuf:"bytes,1,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
-	// A watermark no longer stands once a copy that it covers has been given up. These are the home's beat in a release that
-	// came after the last, and the version of the last setting that has had copies erased.
-	ReleasedAt  uint64 `protobuf:"varint,2,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	// The version of the last setting that has had copies erased. No watermark from before that stands.
 	ErasedUnder uint64 `protobuf:"varint,3,opt,name=erased_under,json=erasedUnder,proto3" json:"erased_under,omitempty"`
 	// The latest that other holders have announced, in the same order.
 	Announced     []*SeatWatermark `protobuf:"bytes,4,rep,name=announced,proto3" json:"announced,omitempty"`
@@ -905,13 +903,6 @@ func (x *Coverage) GetWatermarks() []*SeatWatermark {
 	return nil
 }
 
-func (x *Coverage) GetReleasedAt() uint64 {
-	if x != nil {
-		return x.ReleasedAt
-	}
-	return 0
-}
-
 func (x *Coverage) GetErasedUnder() uint64 {
 	if x != nil {
 		return x.ErasedUnder
@@ -932,7 +923,9 @@ type SeatWatermark struct {
 	FirstLife uint32     `protobuf:"varint,1,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	Watermark *Watermark `protobuf:"bytes,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// It came in a LostWatermarks, so the copies that it stands for are not here.
-	PassedOn      bool `protobuf:"varint,3,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	PassedOn bool `protobuf:"varint,3,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// The beat of that datacenter's last release of a copy here. A watermark stands only if it is later.
+	ReleasedAt    uint64 `protobuf:"varint,4,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +979,13 @@ func (x *SeatWatermark) GetPassedOn() bool {
 		return x.PassedOn
 	}
 	return false
+}
+
+func (x *SeatWatermark) GetReleasedAt() uint64 {
+	if x != nil {
+		return x.ReleasedAt
+	}
+	return 0
 }
 
 // Transfer is a holder's note of a delta or a whole state that comes in pages.
@@ -1907,20 +1907,20 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
 	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\x12,\n" +
 	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\xbe\x01\n" +
+	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\x9d\x01\n" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
-	"watermarks\x12\x1f\n" +
-	"\vreleased_at\x18\x02 \x01(\x04R\n" +
-	"releasedAt\x12!\n" +
+	"watermarks\x12!\n" +
 	"\ferased_under\x18\x03 \x01(\x04R\verasedUnder\x125\n" +
-	"\tannounced\x18\x04 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"~\n" +
+	"\tannounced\x18\x04 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"\x9f\x01\n" +
 	"\rSeatWatermark\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\x01 \x01(\rR\tfirstLife\x121\n" +
 	"\twatermark\x18\x02 \x01(\v2\x13.berth.v1.WatermarkR\twatermark\x12\x1b\n" +
-	"\tpassed_on\x18\x03 \x01(\bR\bpassedOn\"\xce\x01\n" +
+	"\tpassed_on\x18\x03 \x01(\bR\bpassedOn\x12\x1f\n" +
+	"\vreleased_at\x18\x04 \x01(\x04R\n" +
+	"releasedAt\"\xce\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1b\n" +

@@ -243,7 +243,6 @@ func (m *Coverage) CloneVT() *Coverage {
 		return (*Coverage)(nil)
 	}
 	r := new(Coverage)
-	r.ReleasedAt = m.ReleasedAt
 	r.ErasedUnder = m.ErasedUnder
 	if rhs := m.Watermarks; rhs != nil {
 		tmpContainer := make([]*SeatWatermark, len(rhs))
@@ -278,6 +277,7 @@ func (m *SeatWatermark) CloneVT() *SeatWatermark {
 	r.FirstLife = m.FirstLife
 	r.Watermark = m.Watermark.CloneVT()
 	r.PassedOn = m.PassedOn
+	r.ReleasedAt = m.ReleasedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1301,11 +1301,6 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.ReleasedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
-		i--
-		dAtA[i] = 0x10
-	}
 	if len(m.Watermarks) > 0 {
 		for iNdEx := len(m.Watermarks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Watermarks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1350,6 +1345,11 @@ func (m *SeatWatermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.PassedOn {
 		i--
@@ -2434,9 +2434,6 @@ func (m *Coverage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ReleasedAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
-	}
 	if m.ErasedUnder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasedUnder))
 	}
@@ -2465,6 +2462,9 @@ func (m *SeatWatermark) SizeVT() (n int) {
 	}
 	if m.PassedOn {
 		n += 2
+	}
+	if m.ReleasedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4608,25 +4608,6 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedAt", wireType)
-			}
-			m.ReleasedAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedAt |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ErasedUnder", wireType)
@@ -4806,6 +4787,25 @@ func (m *SeatWatermark) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassedOn = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedAt", wireType)
+			}
+			m.ReleasedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -28,7 +29,13 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 		s              *Standby
 		seeding        bool
 		seeded, toSeed uint64
+		lost           uint32
 	)
+	for other := range wire.DC(len(a.cluster.Datacenters)) {
+		if a.stateOf(other) == Lost {
+			lost |= 1 << other
+		}
+	}
 	for _, node := range a.cluster.NodesOf(dc) {
 		for _, l := range a.reports[node].GetLeaders() {
 			r := l.Standby
@@ -43,6 +50,9 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 				s.Datacenters = append(s.Datacenters, a.cluster.Names(wire.Within(r.Datacenters))...)
 			}
 			s.LagSeconds, s.noRoom = max(s.LagSeconds, float64(r.LagMs)/1000), s.noRoom || r.NoRoom
+			if lost&^r.Lost != 0 { // its figure is from before it heard, and it may have the only copies
+				s.LagSeconds = max(s.LagSeconds, recovery.LeastLag.Seconds())
+			}
 			seeding, seeded, toSeed = seeding || r.Seeding, seeded+r.KeysSeeded, toSeed+r.KeysToSeed
 		}
 	}

@@ -79,6 +79,7 @@ type Recoverer struct {
 	fetching line
 	pumping  timer.Timer
 	sweep    sweep
+	exposure exposure
 }
 
 type stage int

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -89,7 +88,6 @@ type sweep struct {
 	// lastChange has, by home, when a copy last changed, as in CopyRecord. For one that is lost that is about when it was.
 	lastChange map[wire.DC]uint64
 
-	behindSince           time.Duration // when it began on an orphan, or 0 if all that have copies here are adopted
 	passOnAt, passOnAfter time.Duration
 
 	window   int
@@ -121,6 +119,7 @@ func (s *sweep) watch() {
 		}
 	}
 	s.watchOrphans()
+	r.exposure.watch(r)
 	switch {
 	case s.phase != resting:
 	case s.again && r.t.Now >= s.restTo:
@@ -135,11 +134,10 @@ func (s *sweep) watch() {
 // watchOrphans passes the lost homes' watermarks on, once no orphan has a copy here.
 func (s *sweep) watchOrphans() {
 	now := s.r.t.Now
-	if s.cause.declarations == 0 || s.again || len(s.adopting) > 0 || s.phase != resting && s.phase != allBindings {
+	if s.cause.declarations == 0 || s.mayHaveOrphans() {
 		s.passOnAt, s.passOnAfter = 0, 0
 		return
 	}
-	s.behindSince = 0
 	if now >= s.passOnAt {
 		s.passOnAfter = min(max(firstPassOn, 2*s.passOnAfter), longestPassOn)
 		s.passOnAt = now + s.passOnAfter
@@ -147,12 +145,9 @@ func (s *sweep) watchOrphans() {
 	}
 }
 
-// Lag returns for how long there have been orphans whose only copy may be here. They are in no home's lag until they are adopted.
-func (r *Recoverer) Lag() time.Duration {
-	if r.sweep.behindSince == 0 {
-		return 0
-	}
-	return r.t.Now - r.sweep.behindSince
+// mayHaveOrphans reports whether some orphan with a copy here may be yet to be adopted.
+func (s *sweep) mayHaveOrphans() bool {
+	return s.cause.declarations > 0 && (s.again || len(s.adopting) > 0 || s.phase != resting && s.phase != allBindings)
 }
 
 func (s *sweep) save(sum uint64) {
@@ -299,7 +294,6 @@ func (s *sweep) take(b *wire.Binding) {
 	switch {
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
-		s.behindSince = cmp.Or(s.behindSince, r.t.Now)
 		s.begun[b.Key], s.adopting[b.Key] = r.t.Now, r.t.Now
 		r.dir.Resolve(&directory.Query{
 			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,

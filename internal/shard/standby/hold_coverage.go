@@ -47,7 +47,7 @@ func (c *coverage) advance(home wire.DC, next *wire.SeatWatermark) {
 	} else if old := all.Watermarks[i].Watermark; cmp.Or(cmp.Compare(mark.Beat, old.Beat), cmp.Compare(mark.CompleteUntil, old.CompleteUntil)) <= 0 {
 		return
 	}
-	all.Watermarks[i] = next
+	next.ReleasedAt, all.Watermarks[i] = all.Watermarks[i].ReleasedAt, next
 	all.Watermarks = all.Watermarks[max(0, len(all.Watermarks)-maxSeatHolders):]
 	c.t.Put(lead.Coverage, key, all)
 }
@@ -55,14 +55,16 @@ func (c *coverage) advance(home wire.DC, next *wire.SeatWatermark) {
 // stands reports whether the holder still has all that a watermark says. Otherwise an actor whose copy has been given up could
 // pass for one that had saved nothing, and start empty.
 func stands(all *wire.Coverage, w *wire.SeatWatermark) bool {
-	return w.PassedOn || w.Watermark.Beat > all.ReleasedAt && (all.ErasedUnder == 0 || w.Watermark.Setting > all.ErasedUnder)
+	return w.PassedOn || w.Watermark.Beat > w.ReleasedAt && (all.ErasedUnder == 0 || w.Watermark.Setting > all.ErasedUnder)
 }
 
-// noteRelease belongs in the batch that releases a copy.
+// noteRelease belongs in the batch that releases a copy. A replacement's release leaves the lost datacenter's watermark standing.
+// It is about an actor that the replacement has, and the orphans that saved nothing would otherwise be held for ever.
 func (c *coverage) noteRelease(home wire.DC, namespace string, beat uint64) {
 	key, all := c.of(home, namespace)
-	if slices.ContainsFunc(all.Watermarks, func(w *wire.SeatWatermark) bool { return !w.PassedOn && stands(all, w) }) {
-		all.ReleasedAt = max(all.ReleasedAt, beat)
+	i, found := slices.BinarySearchFunc(all.Watermarks, c.t.Progress.FirstLives[home], byFirstLife)
+	if found && beat > all.Watermarks[i].ReleasedAt {
+		all.Watermarks[i].ReleasedAt = beat
 		c.t.Put(lead.Coverage, key, all)
 	}
 }

@@ -353,6 +353,21 @@ func TestAFormerStandbyPassesNoWatermarkOn(t *testing.T) {
 	}
 }
 
+func TestAReplacementsReleaseLeavesTheLostHomesWatermark(t *testing.T) {
+	r := newHolderRig(t)
+	m := r.nextFrame(r.delta(nil, r.at(1, 1), "ua=1"))
+	m.Watermarks = []*wire.Watermark{{Namespace: "default", Setting: 1, Stream: 7, Beat: m.Beat, CompleteUntil: 2000}}
+	r.deliver(homeDC, m, taken)
+	r.t.Progress.FirstLives[homeDC] = 1
+	r.Holder.release([]*wire.CopyVersion{{Key: m.Deltas[0].Key, Id: m.Deltas[0].Id, Revision: r.at(1, 2), Beat: m.Beat + 1}})
+	if !r.records.get(m.Deltas[0].Key).Released {
+		t.Fatal("the copy was not released")
+	}
+	if until := r.CompleteUntil(homeDC, 0, "default", 1); until != 2000 {
+		t.Fatalf("wrong hold: the lost home's copies are complete until %d", until)
+	}
+}
+
 func TestAWatermarkEndsWithTheCopiesThatAnOffErases(t *testing.T) {
 	r := newHolderRig(t)
 	m := r.nextFrame(r.delta(nil, r.at(1, 1), "ua=1"))

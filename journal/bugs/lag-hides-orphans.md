@@ -1,0 +1,15 @@
+# The status showed no lag while a lost datacenter's state had one copy
+
+The audit found both of these before the code was released.
+
+**How it showed.** 200 ms after `declare-lost` returned, every survivor had a lag of under 1 s. The guarantees say that a further loss is then safe. The audit destroyed the standby, and 427 actors lost acknowledged writes, `replicated` ones among them.
+
+**Cause.** Orphans counted as lag only from when the sweep had found one, and the count began at zero. A leader's figures are also up to 250 ms old, so some were from before the declaration. Earlier runs had passed because they looked a second later.
+
+**Fix.** A shard is behind from a declaration that it has yet to take up until its orphans are adopted and recovered, and its sender's watermark has passed that moment (`shard/recovery/lag.go`). The count begins at 3 s, since the home has been silent for about that long.
+Each figure says which losses it knows of, and the status counts one that lacks a loss as behind.
+
+**The second bug: blank orphans were held once a replacement had come.** [A release ends the holder's earlier watermarks](watermark-outlives-its-copies.md), and that was recorded for the seat. So a release by the replacement, about an actor of its own, also ended the lost datacenter's watermark.
+Orphans that had saved nothing could then not be shown to be empty, and waited for an operator. It is now recorded for each datacenter that has had the seat.
+
+**Tests.** `TestLagShowsFromADeclarationUntilTheOrphansAreCopiedAgain` and `TestAReplacementsReleaseLeavesTheLostHomesWatermark`, each with a mutant.
