@@ -44,6 +44,17 @@ These are from one run each, on four cores of a machine that was busy with other
 | After a cut of 90 s, with 12,000 actors queued in two datacenters | Under 0.4 s again within 3 s |
 | After a node was killed | At most 2.3 s, for one sample |
 
+On 32 cores that did nothing else, `43bbac4a`, which turned copying on, ran alternately with its parent: `peak.json` at scale 0.25, with 3 million actors and 20 timed seconds. None had a failure or a violation.
+
+| Runs 1, 2, 3 | Off | On |
+|---|---|---|
+| CPU for an operation, µs | 204, 200, 185 | 234, 212, 210 |
+| p99 above the network's minimum, ms | 19.6, 20.2, 15.4 | 34.1, 21.1, 19.2 |
+| Lag at p99, s | | 0.4, 0.4, 0.4 |
+| Space amplification, counting only the home's replicas as required | 2.1 | 3.6 |
+
+The host was noisy in the first pair. Pair by pair, copying takes 15%, 6% and 13% more CPU, against a target of 10%, and p99 is higher in each, against a target of no rise. [Spreading the shards' ticks](breaking-the-standby.md#whether-the-tick-raises-p99) showed no gain on a small run.
+
 A Save costs the sender one map lookup and an append, and one allocation for each actor that was not queued. Deltas come from arrays of 64.
 
 ## Wrong guesses
