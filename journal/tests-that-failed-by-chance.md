@@ -76,3 +76,8 @@ Somebody who wrote none of these changes read each of them. Only the rows that s
 
 Two tests were made stricter, since their mutants survived. `TestSilencePinsTheRetry` also sends a late error, since the gateway now names the actor in a reply by itself.
 `TestAHoldOutlastsTheDatacenterThatDecidedIt` drops surveys, since a shard now reads its peers' change logs while a feed is silent.
+
+## A token that expired during a stall
+
+"a move in doubt over HTTP, when the next token has another subject" failed once on an overloaded machine, in a run that took 3 s. Its tokens last 0.4 s. One that has expired by the time the client reads it shows that the client's clock is wrong, so the client keeps it for a minute.
+The repeat then went out under the same subject, which is safe, and not what the test had arranged. That is from reading, since the stall was not caught. The test now moves the wall clock itself, and demands the same.

@@ -47,7 +47,9 @@ func TestTheOperatorsCommandsExist(t *testing.T) {
 
 // recognise allows what is required to be missing, since prose names a command without it.
 func recognise(parser *kong.Kong, line string) error {
-	trace, err := kong.Trace(parser, strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(` ,"'`, r) }))
+	// A comma parts a container's arguments, but not the values of one flag.
+	words := strings.FieldsFunc(strings.NewReplacer(", ", " ", `",`, " ").Replace(line), func(r rune) bool { return strings.ContainsRune(` "'`, r) })
+	trace, err := kong.Trace(parser, words)
 	if err != nil {
 		return err
 	}

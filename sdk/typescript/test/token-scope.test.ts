@@ -4,7 +4,7 @@ import { deepEqual, equal } from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { type TestContext, test } from "node:test";
+import { mock, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { WebSocketServer } from "ws";
@@ -15,6 +15,10 @@ import { Client } from "../src/framed/index.js";
 import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
 import { Op, PingSchema, ReplySchema, WelcomeSchema } from "../src/wire/messages.js";
 
+// Only the tests move the wall clock. A token that had expired during a stall would show a wrong clock, and be kept for a minute.
+let wallClock = Date.now();
+mock.method(Date, "now", () => wallClock);
+
 /** Its tokens are about to expire, so it is asked again as soon as is allowed. */
 function source(next: object) {
   let claims: object = { sub: "ann", berth: { actor: "counter" } };
@@ -24,6 +28,7 @@ function source(next: object) {
     /** Resolves once the last token is due to be replaced. */
     async change() {
       claims = next;
+      wallClock += 300;
       await sleep(300);
     },
   };
