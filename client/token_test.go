@@ -19,6 +19,10 @@ import (
 
 // tokenOf makes a token that seems about to expire, so that its source is asked again before each dial.
 func tokenOf(subject, actor string) string {
+	// One that expired before it was read would show a wrong clock, and be kept for a minute. So none is made late in a second.
+	if left := time.Until(time.Now().Truncate(time.Second).Add(time.Second)); left < 750*time.Millisecond {
+		time.Sleep(left)
+	}
 	claims := fmt.Sprintf(`{"exp":%d,"sub":%q,"berth":{"actor":%q}}`, time.Now().Unix()+1, subject, actor)
 	return "e30." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".x"
 }

@@ -81,3 +81,5 @@ Two tests were made stricter, since their mutants survived. `TestSilencePinsTheR
 
 "a move in doubt over HTTP, when the next token has another subject" failed once on an overloaded machine, in a run that took 3 s. Its tokens last 0.4 s. One that has expired by the time the client reads it shows that the client's clock is wrong, so the client keeps it for a minute.
 The repeat then went out under the same subject, which is safe, and not what the test had arranged. That is from reading, since the stall was not caught. The test now moves the wall clock itself, and demands the same.
+
+Go's `TestARequestInDoubtIsNotRepeatedUnderAnotherSubjectsKeys` failed the same day in the same way, after exactly that minute. Its tokens end with the present second, so one made in its last instant had expired when it was read. They are now made only in a second's first quarter.
