@@ -153,6 +153,7 @@ type Record struct {
 	Lost       map[string]T // when a datacenter first lost more than one disk
 	Losses     []*Loss      // if a scenario bounds what they may cost
 	Copied     bool         // the standby was on when disks were lost
+	Allowed    []string     // the datacenters that the namespace names, if any
 	Mixed      T            // until then, nodes, hosts or clients of the last release took part
 	Declared   bool         // some were declared lost
 	Lie        [2]T         // from a false vouch until a witness was back in reach

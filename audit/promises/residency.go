@@ -20,7 +20,7 @@ func resident(r *run, _ T) {
 	dc, outside := allowed[0], except(allowed...)
 	_, err := r.cli("namespace", "set", "default", "--datacenters", strings.Join(allowed, ","))
 	must(err)
-	r.focus = allowed
+	r.focus, r.rec.Allowed = allowed, allowed
 	each(upTo(ownKeys), func(i int) {
 		r.insist("R8", patience, Attempt{Kind: "add", Class: "setup", Key: ownKey(dc, i), DC: dc})
 	})
