@@ -146,11 +146,11 @@ func (w *world) inspectBirth(v version, b *wire.Binding) {
 			home = op.To
 		}
 		creates := in.Op == wire.Op_GET_OR_CREATE || in.Op == wire.Op_CALL && in.Pin == "" && !in.NoCreate
-		rehomed := !op.Has(check.Placed) && w.everOutside(wire.DC(home))
+		rehomed := !op.Has(check.Placed) && w.everInstead(wire.DC(home), b.Home)
 		return creates && in.Key == b.Key && (home == check.DC(b.Home) || rehomed) && (op.Answered == 0 || op.Code != check.OK)
 	}
 	agentWants := func(dc *datacenter) bool {
-		return w.agents != nil && w.agents.wanted[birth{b.Key, dc.index}] > 0 && (dc.index == b.Home || w.everOutside(dc.index))
+		return w.agents != nil && w.agents.wanted[birth{b.Key, dc.index}] > 0 && (dc.index == b.Home || w.everInstead(dc.index, b.Home))
 	}
 	if !slices.ContainsFunc(w.ops, wants) && !slices.ContainsFunc(w.datacenters, agentWants) {
 		w.failf("unwanted actor: {%v} is created, though all who asked for one have been answered", b)

@@ -91,9 +91,12 @@ func (w *world) healQuorum() {
 	if len(sound) < majority {
 		return
 	}
-	w.note("sim: healed only a quorum")
 	w.Shuffle(len(sound), func(i, j int) { sound[i], sound[j] = sound[j], sound[i] })
 	quorum, outcasts := sound[:majority], sound[majority:]
+	if !w.listSuits(quorum) {
+		return
+	}
+	w.note("sim: healed only a quorum")
 	for _, dc := range w.datacenters {
 		if !slices.Contains(quorum, dc) {
 			w.inflict(w.cut(check.Cut, dc.set(), w.everyone()&^dc.set()))
@@ -108,6 +111,9 @@ func (w *world) healQuorum() {
 		return
 	}
 	w.awaitAlarms(sound)
+	if w.residency.used { // until the cuts are noticed, a create from outside the list may pick a home that is cut off
+		w.runFor(5 * time.Second)
+	}
 	fresh := w.newKey()
 	w.require(func(e errands) {
 		for _, k := range w.keys {

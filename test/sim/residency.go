@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -18,8 +17,7 @@ import (
 //   - No actor is given a home outside it.
 //   - No frame with state goes to a node outside it, even to be passed on.
 //
-// Once faults stop, the list must be met. P5 is not judged, since it rests on any majority being able to create, and on any
-// datacenter being able to hold a copy. Everything must still work once faults stop.
+// Once faults stop, the list must be met. P5 takes the list into account, and each move into it counts as one that may hang.
 const residencySeeds = 1 << 60
 
 // residency is the operator's view of the list.
@@ -36,7 +34,6 @@ type residency struct {
 
 func (w *world) planResidency() {
 	w.residency.used, w.residency.moves = true, map[revised]bool{}
-	w.plan.quorumFirst = false // a bare majority may have none of the list's datacenters
 	if w.oneIn(2) {
 		w.setResidency(w.drawList(), 0)
 		w.residency.met = true
@@ -181,11 +178,16 @@ func (w *world) everOutside(dc wire.DC) bool {
 	return slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(dc) })
 }
 
+// everInstead reports whether some list so far has left one datacenter out, and had another.
+func (w *world) everInstead(outside, inside wire.DC) bool {
+	return slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(outside) && within.Allows(inside) })
+}
+
 // noteMoveIn puts in the history a move that the operator has asked for by changing the list.
 func (g *group) noteMoveIn(f wire.Frame) {
 	w := g.w
 	m, isCopy := f.Body.(*wire.Copy)
-	if !isCopy || !w.everOutside(g.dc.index) || w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] {
+	if !isCopy || !w.everInstead(g.dc.index, f.To.DC()) || w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] {
 		return
 	}
 	w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] = true
@@ -197,6 +199,13 @@ func (g *group) noteMoveIn(f wire.Frame) {
 			w.history.Add(op.Op)
 		}
 	}
+}
+
+// listSuits reports whether a bare majority must do all that it must without a list. That takes one of the list's datacenters,
+// and no actor that is still being moved in.
+func (w *world) listSuits(quorum []*datacenter) bool {
+	r := &w.residency
+	return !r.used || r.met && slices.ContainsFunc(quorum, func(dc *datacenter) bool { return r.within.Allows(dc.index) })
 }
 
 // widenResidency comes once faults have stopped. If too few of the list's datacenters are left, the operator first adds others.
@@ -233,12 +242,4 @@ func (w *world) requireResidency(alive []*datacenter) {
 		}
 		return w.unmetResidency()
 	})
-}
-
-// withoutP5 takes that promise out of a verdict.
-func withoutP5(r check.Result) check.Result {
-	r.Violations, r.ByPromise = r.Violations-r.ByPromise[check.P5], maps.Clone(r.ByPromise)
-	delete(r.ByPromise, check.P5)
-	r.Examples = slices.DeleteFunc(r.Examples, func(v check.Violation) bool { return v.Promise == check.P5 })
-	return r
 }

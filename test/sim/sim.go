@@ -59,11 +59,7 @@ func (w *world) run() Outcome {
 		for _, within := range w.residency.ever {
 			w.history.Run.Lists = append(w.history.Run.Lists, check.DCs(within))
 		}
-		result := check.Check(w.history)
-		if w.residency.used {
-			result = withoutP5(result)
-		}
-		if !result.OK() {
+		if result := check.Check(w.history); !result.OK() {
 			err = errors.New(result.String())
 		}
 	}

@@ -11,6 +11,7 @@ const (
 	cutOffChange  verdict = "excused: a destroy or move from a datacenter with no majority"
 	homeAway      verdict = "excused: the key's home, or a datacenter claiming it, was cut off, down or lost"
 	targetAway    verdict = "excused: the target of the move was cut off, down or lost"
+	outsideList   verdict = "excused: it named a home outside a list of its namespace's datacenters"
 	changing      verdict = "excused: a destroy or move was under way"
 	unlearned     verdict = "excused: sent across a cut to an actor whose destroy its datacenter may not have learned"
 	beingRerouted verdict = "excused: a link had only just been cut"
@@ -78,6 +79,8 @@ func (k *key) judge(op *Op) verdict {
 		return cutOffChange
 	case !c.hasMajority(op.Origin):
 		return noMajority
+	case (op.Kind == Move || op.Has(Placed)) && slices.ContainsFunc(k.Lists, func(list DCs) bool { return !list.Has(op.To) }):
+		return outsideList
 	case op.Code == StaleActor && op.Has(Maybe) && k.mayNotHaveLearned(op, &c):
 		return unlearned
 	}

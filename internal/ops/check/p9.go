@@ -78,7 +78,8 @@ func (k *key) mayLackAStandby(op *Op, c *conditions) bool {
 		return true
 	}
 	for home := range (k.whereabouts().homes(op.Sent, op.Answered) | SetOf(op.Origin)).all() {
-		if c.neighbours(home)&^SetOf(home)&^c.troubled == 0 {
+		standbys := c.neighbours(home) &^ SetOf(home) &^ c.troubled
+		if standbys == 0 || slices.ContainsFunc(k.Lists, func(list DCs) bool { return standbys&list == 0 }) {
 			return true
 		}
 	}
