@@ -68,7 +68,15 @@ The pause is now bounded by how long a search takes.
 
 The test of the saved watermark first let its mutant live: the second standby asked about its spare copy, which had the actor sent to the first anyway. It now cuts that datacenter off.
 
-The simulator does not judge P5 in seeds with a list, since that promise assumes that any majority can create. Its checker also had to be told that a create from outside may get any home inside.
+The simulator's checker had to be told that a create from outside may get any home inside.
+
+## Attacked
+
+Reading and staged tests found that [a list was met while an earlier move still sent pages without it](bugs/list-met-during-earlier-move.md), and that [a move that cannot get through keeps its actor stopped](bugs/moving-in-stops-actors.md).
+An actor of 20 pages came through whole when its home was destroyed at any of eight moments of its move in. Several lists at once were only read, and not run.
+
+The simulator at first did not judge P5 in seeds with a list, nor heal a bare majority first. It now does both. P5 needed two rules: a named home may be outside a list, and only a listed datacenter can be a standby.
+A bare majority must have one of the listed datacenters. Five seeds of 200 then showed that a first call from outside picks a home that has just been cut off, so that stage waits until the cut can be noticed.
 
 ## Not done
 

@@ -12,4 +12,8 @@ Each figure says which losses it knows of, and the status counts one that lacks 
 **The second bug: blank orphans were held once a replacement had come.** [A release ends the holder's earlier watermarks](watermark-outlives-its-copies.md), and that was recorded for the seat. So a release by the replacement, about an actor of its own, also ended the lost datacenter's watermark.
 Orphans that had saved nothing could then not be shown to be empty, and waited for an operator. It is now recorded for each datacenter that has had the seat.
 
+**Attacked.** Two holes were left. A leader that was elected while an adopted orphan waited for its receipts showed no lag until its sweep had read as far as that binding, which took 2 s with 3,000 of them.
+Its first pass now counts as lag if the last leader left the sweep unfinished (`TestLagShowsAfterAnElectionWhileAnAdoptedOrphanHasOneCopy`). And the status left out a shard that had no leader or no figure. While a datacenter is lost, it now counts that as behind.
+The lag does end for an orphan that is held because its copy was lost too.
+
 **Tests.** `TestLagShowsFromADeclarationUntilTheOrphansAreCopiedAgain` and `TestAReplacementsReleaseLeavesTheLostHomesWatermark`, each with a mutant.

@@ -104,13 +104,14 @@ func (s *Status) diagnoseResidency(r Residency, copied bool) {
 }
 
 // copiedWithin is copiedUntil for the namespaces that have a list of datacenters. Each list may have a different standby.
+// A datacenter outside a list counts too, since it may have actors that are yet to move in.
 func (a *assembly) copiedWithin(dc wire.DC) uint64 {
 	byList := map[wire.Within][]uint64{}
 	for _, report := range a.reports {
 		for _, leader := range report.Leaders {
 			for _, copied := range leader.CopiedWithin {
 				within := wire.Within(copied.Datacenters)
-				if !within.Allows(dc) || int(dc) >= len(copied.CopiedUntil) || int(leader.Shard) >= a.cluster.Shards {
+				if int(dc) >= len(copied.CopiedUntil) || int(leader.Shard) >= a.cluster.Shards {
 					continue
 				}
 				if byList[within] == nil {

@@ -30,6 +30,7 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 		seeding        bool
 		seeded, toSeed uint64
 		lost           uint32
+		reported       = map[uint32]bool{}
 	)
 	for other := range wire.DC(len(a.cluster.Datacenters)) {
 		if a.stateOf(other) == Lost {
@@ -45,6 +46,7 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 			if s == nil {
 				s = &Standby{Datacenters: []string{}}
 			}
+			reported[l.Shard] = true
 			if r.Chosen {
 				s.Datacenters = append(s.Datacenters, a.dcName(r.Datacenter))
 				s.Datacenters = append(s.Datacenters, a.cluster.Names(wire.Within(r.Datacenters))...)
@@ -58,6 +60,9 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 	}
 	if s == nil {
 		return nil
+	}
+	if lost != 0 && len(reported) < a.cluster.Shards { // one that is between leaders may have the only copies too
+		s.LagSeconds = max(s.LagSeconds, recovery.LeastLag.Seconds())
 	}
 	slices.Sort(s.Datacenters)
 	s.Datacenters = slices.Compact(s.Datacenters)

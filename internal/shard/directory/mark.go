@@ -16,10 +16,11 @@ const (
 
 // mark tells the holders of this home's leases that a binding is about to change.
 type mark struct {
-	key   string
-	seq   uint64 // of the first Grant that lists it
-	waits []markWait
-	done  func() // nil once called
+	within wire.Within // the namespace's datacenters when the change began
+	key    string
+	seq    uint64 // of the first Grant that lists it
+	waits  []markWait
+	done   func() // nil once called
 }
 
 // markWait is a lease that was granted without the mark. Later ones list it.
@@ -31,7 +32,7 @@ type markWait struct {
 // Mark calls done once no datacenter will take a binding homed here for current without asking,
 // and a majority has shown that it is listening. The mark stays until the key's next version, or Unmark.
 func (d *Directory) Mark(key string, done func()) {
-	m := &mark{key: key, seq: d.grantSeq + 1, done: done}
+	m := &mark{key: key, seq: d.grantSeq + 1, done: done, within: d.t.StandbyOf(wire.NamespaceOf(key)).Within}
 	for _, p := range d.peers {
 		for _, h := range p.granted.holders {
 			m.waits = append(m.waits, markWait{h, h.until})

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -74,4 +75,12 @@ func (d *Directory) ClaimsOutside(namespace string, within wire.Within) bool {
 		}
 	}
 	return false
+}
+
+// ChangesWithout reports whether a change is under way here that began without a list, and has yet to be proposed. If it is a move,
+// its pages may go to a datacenter outside, or through one.
+func (d *Directory) ChangesWithout(namespace string, within wire.Within) bool {
+	return slices.ContainsFunc(d.marks, func(m *mark) bool {
+		return m.within != within && wire.NamespaceOf(m.key) == namespace && !d.InFlight(m.key)
+	})
 }

@@ -79,6 +79,9 @@ type sweep struct {
 	saved uint64 // under sweptKey
 	// ownLoss is set if this home may have lost the state of actors that only a pass over all bindings can find.
 	ownLoss bool
+	// inherited is set until the first pass of a leader has ended, if the last left its work unfinished. Only that pass finds the
+	// orphans that were adopted then, and not yet recovered.
+	inherited bool
 
 	phase  phase
 	next   string // the first key of the next page
@@ -113,9 +116,11 @@ func (s *sweep) watch() {
 	}
 	if now != s.cause {
 		s.ownLoss = now.lossLife != 0 && (now.lossLife != s.cause.lossLife || s.cause.sum() != s.saved)
+		first := !s.cause.settings.Known()
 		s.cause = now
 		if sum := now.sum(); sum != 0 && sum != s.saved {
 			s.phase, s.again, s.pause, s.restTo = resting, true, 0, 0
+			s.inherited = s.inherited || first && now.declarations > 0
 		}
 	}
 	s.watchOrphans()
@@ -276,6 +281,7 @@ func (s *sweep) readBindings() (touched bool) {
 	if s.next = string(next); next == nil {
 		s.pause = min(max(firstPause, 2*s.pause), longestPause)
 		s.phase, s.restTo = resting, s.r.t.Now+s.pause
+		s.inherited = false
 	}
 	return len(s.begun) > begun
 }

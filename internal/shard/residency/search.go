@@ -90,10 +90,10 @@ func (s *search) advance() (met bool) {
 	return false
 }
 
-// begin waits until no claim of an earlier time can be decided behind the pass's back.
+// begin waits until no claim of an earlier time can be decided behind the pass's back, and no move of that time can send a page.
 func (s *search) begin() {
 	t := s.k.t
-	if s.k.dir.ClaimsOutside(s.namespace, s.within) {
+	if s.k.dir.ChangesWithout(s.namespace, s.within) || s.k.dir.ClaimsOutside(s.namespace, s.within) {
 		s.restTo = t.Now + 5*stepEvery
 		return
 	}

@@ -1,0 +1,32 @@
+package status
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+func TestAShardWithNoFigureCountsAsBehindAfterALoss(t *testing.T) {
+	s := newScene()
+	for _, line := range []string{"c down", "a lost c", "b lost c", "a standby lost:4", "b standby lost:4", "b1 deposed"} {
+		s.apply(t, line)
+	}
+	got := Assemble(s.cluster, wire.NodeAddr(0, 0), time.UnixMilli(1_000_000), s.reports)
+	if a, b := got.Named("a").Standby.LagSeconds, got.Named("b").Standby.LagSeconds; a != 0 || b < 1 {
+		t.Fatalf("hidden lag: a shows %v s, and b %v s", a, b)
+	}
+}
+
+func TestTheTimeOfACopyCoversActorsThatAreYetToMoveIntoAList(t *testing.T) {
+	s := newScene()
+	s.apply(t, "c down")
+	for _, node := range s.named("a") {
+		l := s.reports[node].Leaders[0]
+		l.CopiedUntil = []uint64{0, 0, 9000}
+		l.CopiedWithin = []*wire.CopiedWithin{{Datacenters: 0b011, CopiedUntil: []uint64{0, 0, 2000}}}
+	}
+	if until := Assemble(s.cluster, wire.NodeAddr(0, 0), time.UnixMilli(1_000_000), s.reports).Named("c").CopiedUntil.UnixMilli(); until != 2000 {
+		t.Fatalf("wrong time: the copies are said to be complete up to %d", until)
+	}
+}
