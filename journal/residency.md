@@ -77,6 +77,7 @@ An actor of 20 pages came through whole when its home was destroyed at any of ei
 
 The simulator at first did not judge P5 in seeds with a list, nor heal a bare majority first. It now does both. P5 needed two rules: a named home may be outside a list, and only a listed datacenter can be a standby.
 A bare majority must have one of the listed datacenters. Five seeds of 200 then showed that a first call from outside picks a home that has just been cut off, so that stage waits until the cut can be noticed.
+Further seeds showed that the simulator took each change of the list for one of the standby's setting. That excused P9 from the start of a run until its last change of list, which it no longer does.
 
 ## Not done
 

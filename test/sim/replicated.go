@@ -219,7 +219,10 @@ func (w *world) requireReplicated(alive []*datacenter) {
 		return
 	}
 	var off time.Duration
-	for _, change := range w.standbySetting.changes {
+	sameStandby := func(a, b standbyChange) bool { // only the list of datacenters has changed
+		return a.settings.Of(namespace).Version == b.settings.Of(namespace).Version
+	}
+	for _, change := range slices.CompactFunc(slices.Clone(w.standbySetting.changes), sameStandby) {
 		if on := change.settings.Of(namespace).On; !on {
 			off = change.madeAt
 		} else if change.madeAt > 0 {

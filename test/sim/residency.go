@@ -195,7 +195,7 @@ func (g *group) noteMoveIn(f wire.Frame) {
 		if k.name == m.Binding.Key {
 			op := w.newOperation(g.dc, k, wire.Op_MOVE)
 			op.To, op.Pin, op.Sent, op.Answered = check.DC(f.To.DC()), check.IDOf(m.Binding.Id), w.now, w.now
-			op.Code, op.Flags = check.Unavailable, check.Maybe
+			op.Code, op.Flags = check.Unavailable, check.Maybe|check.Background
 			w.history.Add(op.Op)
 		}
 	}

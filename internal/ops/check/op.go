@@ -172,6 +172,8 @@ const (
 	WantsReplicated
 	// Replicated marks an answer which said that its state was.
 	Replicated
+	// Background marks a move that Berth began by itself. No caller was told how it ended, so P5 does not judge it.
+	Background
 )
 
 // Code is OK, or the code of an error.

@@ -31,7 +31,7 @@ const (
 // cutOffServesItsOwn checks P5, by passing a verdict on every failure.
 func (k *key) cutOffServesItsOwn(failures *Failures) {
 	for _, op := range k.ops {
-		if !op.Failed() {
+		if !op.Failed() || op.Has(Background) {
 			continue
 		}
 		v := k.judge(op)
