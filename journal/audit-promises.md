@@ -497,6 +497,57 @@ Counted from when the client was given the call, the late handlers of `browser` 
 Starvation fits that too, but the record cannot prove it. No bound on time failed once the other tests had ended.
 One [known issue](bugs/brief-silence-loses-close-hooks.md) breaks W5 in a way that these runs did not show: "held" means in these runs.
 
+## At `c96a7fc0`: the standby copy, upgrades and the new rules
+
+Someone who wrote none of the product added 32 promises and 56 lines of the plan, from the design and the documents. The scenarios about holds, backups and lost state now turn the standby off, and are otherwise unchanged.
+
+**50 of the plan's 212 lines were run,** in 59 runs on four commits from `c15969b5` to `496ae1c3`, four clusters at once on 16 cores. They had 2,879,515 requests, 1,823,179 runs of handlers and 1,234 faults.
+There are [each run, with its commit and seed, and the lines that were not run](results/promises-c96a7fc0.txt). Nine lines ran again after a fix. [The verdicts](results/promises-c96a7fc0-verdicts.txt) are of each line's last run, of which 45 passed.
+Other work shared those cores, and the load average was 129 to 381.
+
+No actor was served without a write that a `replicated` answer had shown: 172,924 such answers were held to all later ones, and 32,122 were read again after their home's loss. None was downgraded.
+In the runs from `c96a7fc0` on, the oldest local write that was lost outside a cut was 472 ms old. A declaration that came 30 s after the loss had all 60 probed actors served in 0.7 s.
+
+| Verdict | Promises |
+|---|---|
+| Held, 96 | Y1 to Y3, Y5 to Y7, Y9 to Y11, Y13 to Y15, U1 to U4, X10, D13, D14, E15 to E17, W7 to W9, H7, and 70 of the earlier ones |
+| Given up in part, and otherwise held, 16 | K7, X9, D4, D6, C1, C2, C5, R2 to R5, L2, B3, B4, H1, H4 |
+| Not checked, 18 | K3, E12, E14, C4, R1, R6, R7, R10, R13, L4, B10 to B13, H3, S6 to S8 |
+| Failed, 8 | The next table has them. |
+
+| Failed | In | By |
+|---|---|---|
+| Y4, R8 | `again 0` and `2` | After the loss of a lost datacenter's standby, 21 and 5 of the first's orphans were held for a restore. None had a copy: each had saved nothing, or only in its home's last second. This is [a bug that had been fixed](bugs/second-loss-holds-blank-orphans.md), and `again 2` had passed before `c15969b5`. The cause is not proven. |
+| H5 | `rebuild` | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for two actors |
+| T2 | `copiedlosses 2` | One alarm was 3.9 s late. Its actor ran a `replicated` call to another actor for 2.7 s, while some still awaited recovery, and then moved. |
+| E3, R12, Y8, Y12; Y4, R8 | `destroyed 1` with TypeScript, at `c15969b5` | The first four are bounds on time, at a load average of 349 with three stalls of the machine. The others are the fourth bug below. It was not run again. |
+
+**What the new scenarios found,** as the features landed. Each bug was fixed, and its line then passed, but for the second.
+
+| | Line | Bug |
+|---|---|---|
+| 1 | `destroyed` | An actor with no state that [moved in during the last second](bugs/moved-blank-actor-is-held.md) was held for ever. |
+| 2 | `again 0` | Orphans with no copy were held after [a second loss](bugs/second-loss-holds-blank-orphans.md). |
+| 3 | `upgrade 0` | An actor with no state that had moved before the standby was turned on got no copy, and was held. |
+| 4 | `destroyed`, `catchup` | At `c15969b5`, some orphans with no copy were held once their home had been replaced. [A fix for another bug](bugs/watermark-outlives-its-copies.md) had [probably](bugs/lag-hides-orphans.md) ended the watermark that lets them start. |
+| 5 | `again 0` | At `c15969b5`, [the status showed no lag](bugs/lag-hides-orphans.md) 200 ms after a declaration. The standby was destroyed on its word, and 427 actors were held with no copy, among them ones with acknowledged writes. |
+
+The fifth is the only one that lost writes. It showed because `again` acts the moment that the status allows. Its first form waited 30 s, and could not have found it.
+It failed Y4 and R8 and not Y1, since an actor that is held gives no answer to compare.
+
+**Lines that passed only earlier,** on commits from `f7e9de46` to `9a799c46`, and count for nothing above: `destroyed 2`, `catchup 3`, `again 3`, `takenback 0`, `3` and `4`, `rules` with TypeScript, `restoredthere`, `copiedtwodisks 2`, `copiedrewind 5`, `copiedlatedisk 3`, `copiedstalevoter` and `copiedfences`.
+`catchup 0` with TypeScript failed E3, L3 and Y8 there, by slow answers and refusals as `overloaded` on four busy cores. `copiedlosses 1` and `copiedtwodisks 1` failed by the first mistake below, and were not run again.
+
+**The checks can fail.** Doctored records break Y1 to Y4, Y7 to Y11 and Y14. Before anything sent copies, `upgrade 1` broke Y3, Y4 and Y8. Before their fixes, `rules` broke D14, E16 and E17.
+
+**The audit made three mistakes of its own,** all in new rules.
+
+- The `copied` scenarios owed service 11 s after a loss, as their originals do. With the standby on, the documents give 30 s, so they now owe it after 35 s, and run on until then. That is a real cost of the default: even two disks that go back by 300 ms stop a shard's busy actors for that long.
+- `seeding` counted refusals during the release as a hold that should not be. It now allows the 10 s that other releases have.
+- D8 took a first call's home to be its caller's datacenter. From outside a namespace's list, it is one of the list.
+
+R12 is tried with only thousands of keys, and X10 only by chance. H7 tries named calls, and not the refusal of an unnamed repeat. The late answers of TypeScript runs were [the audit's own bridge](bugs/audit-bridge-starves.md).
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.

@@ -23,5 +23,6 @@ Each request that the audit had in flight needed a connection, so we took that f
 
 **Fix.** The audit starts each TypeScript bridge with `nice -n -10`, and reaches it over HTTP/2. The priority was not tried by itself. No limit of any check changed.
 Without the right to raise a priority the bridge runs as before, and a run's output says how long it waited for a core.
+A priority counts only within one scheduling group, so other work on the machine can still starve it: at a load average of 349, one later run broke E3 227 times, and E10 never.
 
 **What it means for users.** A Node.js process that is given more than it can do answers late, whatever timeout its client has, since the client's timers run on the same thread. The client that shares connections is several times cheaper than `fetch`.

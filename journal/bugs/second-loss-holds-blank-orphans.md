@@ -16,3 +16,5 @@ So a watermark that was passed on now counts only in an adoption that is claimed
 Until then the holder also counts its orphans as lag, which nothing had done.
 
 **Tests.** `TestAnOrphanThatSavedNothingStartsEmptyAfterItsStandbyIsLostToo`, `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsRecoveredIsHeld` and `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld` in `internal/shard`.
+
+**Back in part.** At `c96a7fc0` the audit's `again 0` and `again 2` again held such orphans, 21 and 5 of them, until a release. The cause is not proven. [The run](../audit-promises.md#at-c96a7fc0-the-standby-copy-upgrades-and-the-new-rules) has the details.
