@@ -18,6 +18,16 @@ These are from a 32-core AMD EPYC that did nothing else, though its host had oth
 The medians differ by 11 µs, which is about what the design had estimated. But the third pair is the only one in which both runs were left alone, and there the copy cost 24 µs, or 13%, and 4 ms at p99. So the target of 10% is not shown.
 The lag's p99 was within the bucket of 0.4 s in each run. The nodes' folders grew by 70%. Setting the population up took 25 s longer, which was not looked into.
 
+The same workload ran again at `c96a7fc0`, after the fixes and with residency, alternately with the last release. These runs were quieter, and settle it: the copy costs 26 µs, or 15%, and 4 ms at p99. With copying off nothing has become slower.
+
+| Round | `fd41856e` | Copying off | Copying on |
+|---|---|---|---|
+| 1 | 191.2 µs; 16.5 ms | 174.9 µs; 14.8 ms | 201.2 µs; 17.8 ms |
+| 2 | 168.7 µs; 15.2 ms | 172.5 µs; 14.2 ms | 198.8 µs; 18.7 ms |
+| 3 | 186.9 µs; 141.6 ms | 197.4 µs; 31.1 ms | 200.6 µs; 18.7 ms |
+
+In the third round the cores waited 85 s for the host during the new build's two runs. The old build's 141.6 ms was not explained. Where the 26 µs go has not been profiled; the design had estimated 10.
+
 ## A write that waits
 
 `experiments/replicated` at `081a35ba`, from eu-west, 40 ms from its standby. Each caller writes again as soon as it is answered. Milliseconds, in three runs.

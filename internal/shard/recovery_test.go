@@ -599,6 +599,22 @@ func TestAnOrphanThatSavedNothingStartsEmptyAfterItsStandbyIsLostToo(t *testing.
 	}
 }
 
+func TestADatacenterThatWasAwayCanStartAnOrphanThatSavedNothing(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	s.getOrCreate(0, "blank")
+	standby := s.standbyOf(0)
+	away := s.anyBut(standby)
+	s.cut[away] = true
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(70 * time.Second)
+	s.cut[away] = false
+	s.run(3 * time.Second)
+	s.destroyDatacenter(standby, prologue)
+	if err := s.tryCall(away, kind+"blank").Error; err != nil {
+		t.Fatalf("wrong hold: %v", err)
+	}
+}
+
 func TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld(t *testing.T) {
 	s := newCopiedStage(t, 1)
 	standby := s.standbyOf(0)

@@ -16,4 +16,7 @@ Orphans that had saved nothing could then not be shown to be empty, and waited f
 Its first pass now counts as lag if the last leader left the sweep unfinished (`TestLagShowsAfterAnElectionWhileAnAdoptedOrphanHasOneCopy`). And the status left out a shard that had no leader or no figure. While a datacenter is lost, it now counts that as behind.
 The lag does end for an orphan that is held because its copy was lost too.
 
+**The third: a replacement held them after a second loss.** With the standby lost too, only a watermark that has been passed on shows that an orphan is blank, and only its adopter's counts. Those were repeated ever more seldom, up to a minute apart, so a replacement had none when it adopted.
+They are now passed on at once to a datacenter that comes into reach (`TestADatacenterThatWasAwayCanStartAnOrphanThatSavedNothing`). One that adopts within that instant still holds the actor, which a release ends.
+
 **Tests.** `TestLagShowsFromADeclarationUntilTheOrphansAreCopiedAgain` and `TestAReplacementsReleaseLeavesTheLostHomesWatermark`, each with a mutant.

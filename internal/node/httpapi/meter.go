@@ -164,7 +164,7 @@ type payload struct {
 }
 
 func (p payload) Read(buf []byte) (int, error) {
-	// A WebSocket or a chunked body fills the whole buffer before it returns, and until then what it has read counts as waste.
+	// A chunked body fills the whole buffer before it returns, and until then what it has read counts as waste.
 	// With a larger buffer an honest payload would be charged as if it were empty fragments.
 	allowed, _ := p.meter.wasteTerms()
 	n, err := p.Reader.Read(buf[:min(len(buf), int(allowed/2))])

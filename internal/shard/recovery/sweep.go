@@ -92,6 +92,7 @@ type sweep struct {
 	lastChange map[wire.DC]uint64
 
 	passOnAt, passOnAfter time.Duration
+	inReach               uint32 // a bit for each datacenter, when it last looked
 
 	window   int
 	begun    map[string]time.Duration // the actors under way, and since when
@@ -142,6 +143,17 @@ func (s *sweep) watchOrphans() {
 	if s.cause.declarations == 0 || s.mayHaveOrphans() {
 		s.passOnAt, s.passOnAfter = 0, 0
 		return
+	}
+	// One that returns, or replaces another, may adopt an orphan at once.
+	was := s.inReach
+	s.inReach = 0
+	for dc := range wire.DC(len(s.r.t.Cluster.Datacenters)) {
+		if dc != s.r.t.DC() && s.r.dir.MayTell(dc) {
+			s.inReach |= 1 << dc
+		}
+	}
+	if s.inReach&^was != 0 {
+		s.passOnAt, s.passOnAfter = 0, 0
 	}
 	if now >= s.passOnAt {
 		s.passOnAfter = min(max(firstPassOn, 2*s.passOnAfter), longestPassOn)
