@@ -517,12 +517,12 @@ In the runs from `c96a7fc0` on, the oldest local write that was lost outside a c
 
 | Failed | In | By |
 |---|---|---|
-| Y4, R8 | `again 0` and `2` | After the loss of a lost datacenter's standby, 21 and 5 of the first's orphans were held for a restore. None had a copy: each had saved nothing, or only in its home's last second. This is [a bug that had been fixed](bugs/second-loss-holds-blank-orphans.md), and `again 2` had passed before `c15969b5`. The cause is not proven. |
+| Y4, R8 | `again 0` and `2` | After the loss of a lost datacenter's standby, 21 and 5 of the first's orphans were held for a restore. None had a copy: each had saved nothing, or only in its home's last second. This is [a bug that had been fixed](bugs/second-loss-holds-blank-orphans.md), and `again 2` had passed before `c15969b5`. Both lines [pass after a further fix](#at-060a0aea-after-the-last-fixes). |
 | H5 | `rebuild` | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for two actors |
 | T2 | `copiedlosses 2` | One alarm was 3.9 s late. Its actor ran a `replicated` call to another actor for 2.7 s, while some still awaited recovery, and then moved. |
-| E3, R12, Y8, Y12; Y4, R8 | `destroyed 1` with TypeScript, at `c15969b5` | The first four are bounds on time, at a load average of 349 with three stalls of the machine. The others are the fourth bug below. It was not run again. |
+| E3, R12, Y8, Y12; Y4, R8 | `destroyed 1` with TypeScript, at `c15969b5` | The first four are bounds on time, at a load average of 349 with three stalls of the machine. The others are the fourth bug below. [At `060a0aea`](#at-060a0aea-after-the-last-fixes) it failed only E3. |
 
-**What the new scenarios found,** as the features landed. Each bug was fixed, and its line then passed, but for the second.
+**What the new scenarios found,** as the features landed. Each bug was fixed, and its line then passed: the second's only at `060a0aea`.
 
 | | Line | Bug |
 |---|---|---|
@@ -547,6 +547,43 @@ It failed Y4 and R8 and not Y1, since an actor that is held gives no answer to c
 - D8 took a first call's home to be its caller's datacenter. From outside a namespace's list, it is one of the list.
 
 R12 is tried with only thousands of keys, and X10 only by chance. H7 tries named calls, and not the refusal of an unnamed repeat. The late answers of TypeScript runs were [the audit's own bridge](bugs/audit-bridge-starves.md).
+
+## At `060a0aea`: after the last fixes
+
+Someone who wrote none of the changes ran these lines once each, with the earlier seeds (`SEED=419468`), one cluster at a time on six cores that other tests shared. The rest of the plan was not run at this commit.
+
+| Line | Seed | Requests | Runs of handlers | Faults | Load average | Verdict |
+|---|--:|--:|--:|--:|--:|---|
+| `again 0` | 1057059360 | 63,165 | 29,713 | 14 | 43 | Pass |
+| `again 2` | 1057059362 | 73,535 | 51,576 | 14 | 44 | Pass |
+| `destroyed 1` with TypeScript | 1057061881 | 44,891 | 24,434 | 7 | 99 | **Fail:** E3, twice |
+| `resident 0` | 1057059360 | 28,599 | 24,241 | 8 | 147 | Pass |
+| `upgrade 0` | 1057059360 | 84,630 | 59,030 | 68 | 90 | Pass |
+
+Y4 and R8 held in all of them. But the two `again` lines had failed at a load average of 241, and a seed fixes only the faults, so one pass each does not prove [the fix](bugs/lag-hides-orphans.md).
+
+**E3 is still open with TypeScript on a busy machine.** Two calls to the destroyed datacenter's actors got `timeout` after 11.6 and 11.5 s, where the check allows 11.5 s. The client had them for 10.9 and 10.8 s.
+As their timers fell due, the bridge's loop lagged for 1.0 s, of which it waited 0.6 s for a core, and it then lagged for 0.7 s more. That explains the failure, and does not excuse it. No answer was wrong.
+
+H5 in `rebuild` and T2 in `copiedlosses 2` were not run again, and stay open.
+
+### The tests that were changed
+
+The same person read each change, and ran none of these for it.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `copied` scenarios owe service after 35 s | Yes: the documents give 30 s. | Nearly. It excuses all of the datacenter's actors, even idle ones and those of shards that lost nothing. The originals keep 11 s. |
+| `seeding` allows holds for 10 s | Yes: it counted from before the command began. | Yes. Other releases count their 10 s from its end. |
+| D8 accepts any listed home | Yes. | No, but only in `resident`. One unpinned call from outside excuses an actor, even if its answer named a home that lost nothing. |
+| The bridge's priority and HTTP/2 | Yes: it timed its own queue. | No limit changed. The SDK's client shares that priority, and HTTP/2 alone gained nothing. |
+| Lost-state scenarios and `TestAudit` turn the standby off | Yes: they require holds that a standby prevents. | Yes, for such a namespace. But `TestAudit` no longer tries the default. |
+| The simulator judges P5 with a list | It had not judged P5 there at all. | Stricter. But any list of the run excuses a named home or a missing standby, even while it is not in force. |
+| P5 skips `Background` moves | Yes: the simulator made up their failures. | Yes. |
+| A wait of 5 s before the fresh create | Those seeds had skipped the step. | Stricter than that. But it avoids a real limit, that a first call from outside may pick a home that is cut off, and gives the step's other errands 30 s for 25 s. |
+| `tokenOf`, the clock of `token-scope.test.ts`, and the commas in `docs_test.go` | Yes. | Yes. No assertion changed. |
+| Mutant `host_ends_a_context_before_the_state_is_copied` | No. Its test no longer reaches it, but it is still a bug: a context that is first used between `Return` and `Finish` would end before the reply is copied. | **No.** The new one ends every context at once. Nothing tests that interval. |
+| Mutant `httpapi_charges_a_message_as_waste` | Yes, for WebSockets. | Yes, for those. The old one's bound still protects chunked bodies, and has `TestABodyInOneChunkIsNotChargedAsWaste` but no mutant. |
 
 ## What the fixes gave up
 

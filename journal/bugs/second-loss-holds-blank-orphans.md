@@ -17,4 +17,4 @@ Until then the holder also counts its orphans as lag, which nothing had done.
 
 **Tests.** `TestAnOrphanThatSavedNothingStartsEmptyAfterItsStandbyIsLostToo`, `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsRecoveredIsHeld` and `TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsAdoptedCountsAsLagAndIsHeld` in `internal/shard`.
 
-**Back in part.** At `c96a7fc0` the audit's `again 0` and `again 2` again held such orphans, 21 and 5 of them, until a release. The cause is not proven. [The run](../audit-promises.md#at-c96a7fc0-the-standby-copy-upgrades-and-the-new-rules) has the details.
+**Back in part.** At `c96a7fc0` the audit's `again 0` and `again 2` again held such orphans, 21 and 5 of them, until a release. [A replacement lacked the watermarks](lag-hides-orphans.md), and with that fixed both seeds [passed once](../audit-promises.md#at-060a0aea-after-the-last-fixes). [The run](../audit-promises.md#at-c96a7fc0-the-standby-copy-upgrades-and-the-new-rules) has the details.
