@@ -626,4 +626,4 @@ or the handler starts on a superseded copy. It saves nothing and answers nobody.
 **D4, where no witness survives.** Take two runs. In one, a cut-off home acknowledges a write, and then its disks go back and its hosts die. In the other, the write was never sent, and the power failed.
 Every process and disk that remains is the same in both, so Berth must act alike. It could tell every actor after every power cut, which breaks D8, or acknowledge nothing in a cut, which breaks C1. The audit still fails D4 there.
 
-**Since that review,** the two changes that were not as strict have been mended. The old context mutant is back as `host_ends_a_late_context_before_the_reply_is_copied`, with a test of that interval, and the bound on chunks has its mutant again. D8 excuses a first call from outside a list only if no answer named its home. The other gaps in the table remain.
+**Since that review,** the two changes that were not as strict have been mended. The old context mutant is back as `host_ends_a_late_context_before_the_reply_is_copied`, with a test of that interval, and the bound on chunks has its mutant again. D8 excuses a first call from outside a list only if it was sent before the actor was told, and no home was named in answer before the loss. A first try, which refused the excuse whenever an answer named a home, wrongly failed 23 actors in `resident 0`: a call that picks a home which has just died is answered after the declaration, by the standby. The other gaps in the table remain.

@@ -263,7 +263,10 @@ func (h *history) told() {
 		h.counts["actors told of a loss, with "+map[bool]string{true: "no state", false: map[bool]string{true: "a backup", false: "older state"}[e.Backup]}[e.Due == 0]]++
 		lost := func(dc string) bool { return h.Lost[dc] != 0 && h.Lost[dc] < e.At }
 		if !slices.ContainsFunc(h.execs, func(x *Exec) bool { return lost(x.DC) }) && !slices.ContainsFunc(h.all, func(a *Attempt) bool {
-			elsewhere := a.creates() && a.Home == "" && !slices.Contains(h.Allowed, a.DC) && slices.ContainsFunc(h.Allowed, lost) // Berth picked a home from the list, and no answer says which
+			// Berth picks a home from the list. An answer that came after that home was lost names the standby.
+			elsewhere := a.creates() && !slices.Contains(h.Allowed, a.DC) && slices.ContainsFunc(h.Allowed, func(dc string) bool {
+				return lost(dc) && (a.Home == "" || a.Done > h.Lost[dc]) && a.Sent < e.At
+			})
 			return elsewhere || a.ID == h.id && lost(a.Home) || a.Kind == "move" && lost(a.To) || a.creates() && lost(cmp.Or(a.Place, a.DC))
 		}) && (!strings.Contains(e.Key, "/inner-") || len(h.Lost) == 0) {
 			h.failAt("D8", e.At, "an actor was told of a loss, though none of its homes had lost more than one disk: "+e.String())
