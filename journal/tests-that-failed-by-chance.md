@@ -83,3 +83,12 @@ Two tests were made stricter, since their mutants survived. `TestSilencePinsTheR
 The repeat then went out under the same subject, which is safe, and not what the test had arranged. That is from reading, since the stall was not caught. The test now moves the wall clock itself, and demands the same.
 
 Go's `TestARequestInDoubtIsNotRepeatedUnderAnotherSubjectsKeys` failed the same day in the same way, after exactly that minute. Its tokens end with the present second, so one made in its last instant had expired when it was read. They are now made only in a second's first quarter.
+
+## Two tests that later features had outrun
+
+The first whole run of `make test` with the standby copy failed twice, and both tests were wrong.
+
+- `TestTheAPIIsAsDocumented` turned the standby off the moment that it healed a cut. Berth refuses that until every datacenter answers, and the links take a moment to come back. The test now repeats the command for that refusal alone.
+- `TestAReplicatedCallNeedsItsNamespacesStandby` read the last column of `berth namespace list`, after which residency had added another. It now checks both.
+
+The stages took 7, 54, 289 and 1,106 s before the mutants, on 32 cores that other tests shared. The end-to-end tests are limited by their slots for clusters, and left more than half of the CPU idle when sampled: that is where to look for time.

@@ -261,7 +261,13 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	a.expect(200, node, "PUT "+namespaces+"/copied", `{"standby": "on"}`)
 	untilStatusHas("seeded_percent")
 	w.must(w.Heal(w.ctx))
-	w.succeed("namespace", "set", "default", "--standby", "off")
+	w.until("the standby is turned off", func() bool {
+		out, err := w.berth("", "namespace", "set", "default", "--standby", "off")
+		if err != nil && !strings.Contains(out, standby+" does not answer") { // its links take a moment to come back
+			t.Fatalf("%v: %s", err, out)
+		}
+		return err == nil
+	})
 
 	// A repeat that finds the disks full. They are the smallest, and a file with no data in it takes their room.
 	counter := fetch("GET", node+listing+"/counter/k", "").ID

@@ -184,7 +184,8 @@ func TestAReplicatedCallNeedsItsNamespacesStandby(t *testing.T) {
 	// An older command line sends back only the fields that it knows.
 	put := fetch("PUT", w.processes("node", usWest)[0].URL+"/v1/admin/namespaces/default", `{"version": 1, "limits": {"actors": 1000}}`,
 		bearing(w.succeed("token", "admin", "-n", "*"))...)
-	if listed := w.succeed("namespace", "list"); put.Status != http.StatusOK || !strings.HasSuffix(listed, " on") {
+	listed := w.succeed("namespace", "list") // which ends with the standby and the datacenters
+	if put.Status != http.StatusOK || !strings.HasSuffix(strings.Join(strings.Fields(listed), " "), " on any") {
 		t.Errorf("after a change of its limits (%s):\n%s", put.Body, listed)
 	}
 	if a := w.do(http.StatusOK, usEast, "POST", "k/call/get", "", "Berth-Durability", "replicated"); a.Count != 1 || a.Header.Get("Berth-Durability") != "replicated" {
