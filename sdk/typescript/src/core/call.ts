@@ -6,6 +6,7 @@ import { Failure, type Host, microseconds, NO_REPLY, type Outcome } from "./host
 import type { Slot } from "./receipts.js";
 import { fenceKey, type Receipt } from "./slots.js";
 import type { Stream } from "./stream.js";
+import type { Transaction } from "./submit.js";
 
 /** Where one answer goes. */
 export interface Attempt {
@@ -15,12 +16,13 @@ export interface Attempt {
   readonly arrived: number;
 }
 
-/** One call of an actor, however many attempts at it have arrived. A Ring is a call with none. */
+/** One call of an actor, however many attempts at it have arrived. A Ring or a queued transaction is a call with none. */
 export class Call {
   readonly idempotencyKey: Bytes;
   /** Those not yet answered. */
   attempts: Attempt[] = [];
   ring: Ring | undefined;
+  transaction: Transaction | undefined;
   stream: Stream | undefined;
   /** Where the reply is, if it repeats a call that wrote. */
   receipt: Slot | undefined;

@@ -9,6 +9,7 @@ import { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
+import type { Transaction } from "./submit.js";
 
 const MAX_ATTEMPTS = 32; // a slow call from another actor has up to 22 with no fault
 const MAX_CHAIN = 16;
@@ -38,6 +39,7 @@ export class Calls {
   readonly #byKey = new Map<Bytes, Call>();
   #heldBytes = 0;
   #ringing = false;
+  #submitted = 0;
   /** The slots that have been asked for, and when to ask again. */
   #recalls: { slots: Set<number>; until: number } | undefined;
   /** When the last was answered. */
@@ -87,6 +89,19 @@ export class Calls {
     this.#enqueue(call);
   }
 
+  admitTransaction(transaction: Transaction): void {
+    const refusal = this.#closed() ?? this.#full();
+    if (refusal) {
+      transaction.done(refusal, false);
+      return;
+    }
+    // Its seq tells its calls to other actors from those of another transaction.
+    const request = create(RequestSchema, { seq: BigInt(++this.#submitted), body: transaction.body });
+    const call = new Call(request, Number.POSITIVE_INFINITY);
+    call.transaction = transaction;
+    this.#enqueue(call);
+  }
+
   /** Has a repeat wait, out of the way of other calls, while the home reads its receipt. */
   recall(call: Call): void {
     call.wrote = true;
@@ -129,7 +144,7 @@ export class Calls {
   release(): void {
     const { shard, storage } = this.#actor;
     for (let call = this.#held.first; call && call.awaits <= storage.saved; call = this.#held.first) {
-      if (call.attempts.length > 0 && !shard.leased) return;
+      if ((call.attempts.length > 0 || call.transaction) && !shard.leased) return;
       if (call.needsFence && !storage.fenceInMemory(call)) {
         this.#held.shift();
         this.#heldBytes -= call.reply.length;
@@ -142,6 +157,7 @@ export class Calls {
       }
       this.#held.shift();
       this.#forget(call);
+      call.transaction?.done(call.outcome, false);
     }
   }
 
@@ -184,6 +200,7 @@ export class Calls {
   drop(call: Call, failure: Failure): void {
     this.#fail(call, failure);
     this.#forget(call);
+    call.transaction?.done(failure, call.wrote);
   }
 
   #closed(): Failure | undefined {

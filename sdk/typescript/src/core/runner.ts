@@ -144,16 +144,17 @@ export class Runner {
   }
 
   /** Returns what to run for a call, or its outcome if nothing is to be. */
-  #taskFor({ ring, request, idempotencyKey, fence: named }: Call, kind: Kind): Task | Outcome {
+  #taskFor({ ring, transaction, request, idempotencyKey, fence: named }: Call, kind: Kind): Task | Outcome {
     const { storage, shard } = this.#actor;
     // Only now that the call has no receipt, since an earlier host may have had the method, and saved this call.
-    if (!ring && !kind.methods.has(request.method))
+    if (!ring && !transaction && !kind.methods.has(request.method))
       return new Failure("unknown_method", `${kind.name} has no method "${request.method}"`);
     const fence = storage.fence(idempotencyKey);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (storage.lost && !kind.hooks.has("$restore"))
       return new Failure("state_lost", LOST + (storage.stateAsOf === undefined ? NOT_AFRESH : UNACCEPTED));
+    if (transaction) return transaction.task;
     if (ring?.tellsOfLoss) return storage.lost ? { job: { type: "hook", name: "$restore" } } : NO_REPLY;
     if (ring) return alarmTask(storage.entries, ring, shard.host) ?? NO_REPLY;
     if (request.method === SOCKET_METHOD) return socketTask(this.#actor, request.body);
