@@ -118,16 +118,29 @@ func (n *node) retainable(segments uint32) uint32 {
 // reserve, or a replica could never catch up with peers that are as full as it will be.
 func (n *node) snapshotFits(bytes int64) bool { return n.space.writeRoom() > bytes }
 
-// shardSpace returns the space of the fullest voter that a commit needs. Voters that are silent cannot help it to commit.
+// shardSpace returns the space of the fullest voter that a commit needs. It leaves out silent voters only if the others can commit
+// without them. A full disk takes no entries, so going by its space would turn a pause of another voter into refusals.
 func (r *replica) shardSpace() *wire.Space {
 	voters := r.hard.Members.Voting()
 	answers, late := r.recentAnswers(voters)
-	// Silence is counted in this node's ticks since an answer arrived. Under heavy writes, or after a stall here, every answer
-	// is to an old question, and one small disk would refuse writes for which the other two have room.
+	var silent []answer
 	for _, voter := range late {
-		if a, ok := r.answers[voter]; ok && r.peer(voter) != nil && r.peer(voter).silent < int(answerLife/tickInterval) {
+		switch a, ok := r.answers[voter]; {
+		case !ok:
+		case r.peer(voter).present():
 			answers = append(answers, a)
+		default:
+			silent = append(silent, a)
 		}
+	}
+	taking := 0
+	for _, a := range answers {
+		if !a.blocked {
+			taking++
+		}
+	}
+	if taking <= len(voters)/2 {
+		answers = append(answers, silent...)
 	}
 	if len(answers) == 0 {
 		return nil
@@ -135,6 +148,14 @@ func (r *replica) shardSpace() *wire.Space {
 	slices.SortStableFunc(answers, func(a, b answer) int { return cmp.Compare(b.space.growRoom(), a.space.growRoom()) })
 	needed := answers[min(len(voters)/2, len(answers)-1)]
 	return needed.space.describe(r.node.Name(needed.from))
+}
+
+// present reports whether a peer is there, although its last answer is to an old question. An answer waits behind entries, for
+// its sender's disk, and for a stall here. So silence is counted in this node's ticks, and replies to heartbeats make up for
+// answers until the peer is due to be suspended. Otherwise one small disk would refuse writes for which the other two have room.
+func (p *peer) present() bool {
+	const lifeTicks = int(answerLife / tickInterval)
+	return p != nil && (p.silent < lifeTicks || p.quiet < lifeTicks && p.silent < absentTicks)
 }
 
 // spaces is what a node knew of disk space at its last tick.

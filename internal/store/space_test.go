@@ -64,6 +64,41 @@ func TestAVoterWhoseAnswersAreSlowStillLendsItsSpace(t *testing.T) {
 	}
 }
 
+// wantRoomThroughout fails the test if a's shard ever refuses growth from now on.
+func (s *sim) wantRoomThroughout() {
+	s.afterStep = func() {
+		if got := s.machines[a].node.replicas[0].shardSpace(); got.RefusesGrowth() {
+			s.t.Fatalf("two disks have room, but the shard has %+v", got)
+		}
+	}
+}
+
+// An answer waits for its sender's log, and a reply to a heartbeat does not.
+func TestAVoterInASlowSyncStillLendsItsSpace(t *testing.T) {
+	s, l := settled(t)
+	s.setFree(a, baseReserve+3000)
+	s.setFree(b, baseReserve+2000)
+	s.setFree(c, baseReserve-1000)
+	s.run(30)
+	s.wantRoomThroughout()
+	s.machines[b].stall[logLane] = s.now + 40*stepsPerTick
+	l.write(1)
+	s.run(60)
+}
+
+func TestAFullVoterDoesNotStandInForOneThatIsPaused(t *testing.T) {
+	s, l := settled(t)
+	s.setFree(a, baseReserve+3000)
+	s.setFree(b, baseReserve+2000)
+	s.setFree(c, minFree-1)
+	s.run(30)
+	s.wantRoomThroughout()
+	s.machines[b].frozen = true
+	s.run(2 * absentTicks)
+	s.machines[b].frozen = false
+	l.write(1)
+}
+
 func TestSpaceIsFreedWithNoFurtherWrites(t *testing.T) {
 	s, l := settled(t)
 	for range 200 {
