@@ -40,7 +40,8 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fe
     }
     if (code === "unauthenticated" || (code === "forbidden" && url.endsWith("/status"))) session.refused(token, detail);
     // A browser sends a request again by itself if its connection breaks, and a refusal speaks of one copy only.
-    throw Object.assign(new Failure(code, detail, changes), { retryable, tombstone });
+    // A host looks for an earlier copy's receipt before it says that it lacks the method.
+    throw Object.assign(new Failure(code, detail, changes && code !== "unknown_method"), { retryable, tombstone });
   }
   // It is not a node's answer, and a proxy may have passed the request on.
   throw new Failure(response.status === 502 ? "unreachable" : "refused", text.trim(), changes);

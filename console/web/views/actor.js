@@ -12,7 +12,7 @@ const MAX_SHOWN = 20_000; // characters of one value
 
 /** The chosen actor and all that is known of it. An answer about an earlier one finds another here, and is dropped. */
 let open = null;
-const form = { method: "", body: "", from: "", home: "" };
+const form = { method: "", body: "", from: "" };
 
 /** Shows an actor, or none. It calls changed() after a move or a destroy. */
 export function choose(actor, changed) {
@@ -39,6 +39,8 @@ async function look(o) {
   }
   if (turn !== o.looks) return;
   if (failure?.code === "stale_actor") o.cursors = [];
+  if (seen && o.id && seen.id !== o.id) o.outcome = { summary: `This is a new actor. ${o.id} was destroyed.` };
+  o.id = seen?.id ?? o.id;
   Object.assign(o, { seen: failure?.code === "not_found" ? null : seen, failure, dc: failure ? null : seen.home });
   redraw();
 }
@@ -150,8 +152,8 @@ function stored(o) {
 
 function controls(o, { status, dev }) {
   const names = status.datacenters.map((dc) => dc.name);
-  const elsewhere = names.filter((name) => name !== o.seen.home);
-  if (!elsewhere.includes(form.home)) form.home = elsewhere[0];
+  // The choice stays once the actor has arrived, so that a second click does not send it on.
+  o.target ??= names.find((name) => name !== o.seen.home) ?? o.seen.home;
   form.from ||= status.dc;
   const confirm = () => {
     o.doomed = o.seen.id;
@@ -186,13 +188,13 @@ function controls(o, { status, dev }) {
       "form.move",
       choice(
         "New home",
-        form,
-        "home",
-        elsewhere.map((name) => [name, `to ${name}`]),
+        o,
+        "target",
+        names.map((name) => [name, `to ${name}`]),
       ),
       h(
         "button",
-        action("move", () => move(o, form.home)),
+        action("move", () => move(o, o.target), o.target !== o.seen.home),
         "Move",
       ),
       h("button.danger", { type: "button", onclick: confirm }, "Destroy…"),
@@ -206,7 +208,7 @@ const outcome = ({ failure, summary, text, took }) => [
     "p",
     { class: failure ? "bad" : "good" },
     h("span", failure ? [h("code", failure.code), " ", explain(failure)] : summary),
-    h("time", millis(took)),
+    took && h("time", millis(took)),
   ),
   text && h("pre", { tabindex: 0 }, clip(text)),
 ];

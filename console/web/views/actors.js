@@ -8,16 +8,18 @@ import { action, bind, choice, empty, explain, icon, skeleton } from "./parts.js
 
 const PAGE = 50;
 const TYPING_MS = 150;
+const REFRESH_MS = 2000;
 const CREATE_MS = 20_000; // longer than a node takes over one attempt
 const RETRY_MS = 500;
 const EXAMPLE = "default/counter";
 
 /** A kind is "namespace/name", or "namespace/" for every name. */
-const query = { kind: null, prefix: "" };
+const query = { kind: null, prefix: "", pages: 1 };
 const kinds = new Set(); // ever seen, since a kind's actors outlive its hosts
-let found = null; // { namespace, actors, cursor } or { failure }
+let found = null; // { prefix, actors, cursor } or { failure }
 let searches = 0;
 let typing;
+let refreshing;
 let chosen = null;
 
 export const actorLink = ({ namespace, name, key }) => `#/actors?${new URLSearchParams({ namespace, name, key })}`;
@@ -25,33 +27,48 @@ export const actorLink = ({ namespace, name, key }) => `#/actors?${new URLSearch
 export function openActors(parameters) {
   const [namespace, name, key] = ["namespace", "name", "key"].map((field) => parameters.get(field));
   chosen = namespace && name && key ? { namespace, name, key } : null;
-  choose(chosen, search);
-  if (query.kind && !found?.actors?.some(isChosen)) search();
+  choose(chosen, refresh);
+  if (!query.kind) return;
+  if (chosen && !matches(chosen)) Object.assign(query, { kind: kindOf(chosen), prefix: "", pages: 1 });
+  refresh();
 }
 
 const kindOf = ({ namespace, name }) => `${namespace}/${name}`;
+const matches = (actor) =>
+  [kindOf(actor), `${actor.namespace}/`].includes(query.kind) && actor.key.startsWith(query.prefix);
 const isChosen = (actor) => chosen && actorLink(actor) === actorLink(chosen);
 
-/** Starts afresh, or with more goes on from the last page. Only the latest search is shown. */
-async function search(more = false) {
+/** Reads the first pages of the listing, and goes on doing so while they are on show. Only the latest search is shown. */
+async function search(pages = 1) {
   const turn = ++searches;
-  const [namespace, name] = query.kind.split("/");
-  const from = more ? found : { actors: [] };
-  const wanted = Object.entries({ name, prefix: name && query.prefix, cursor: from.cursor, limit: PAGE });
-  let result;
-  try {
-    const page = await json(
-      ask(`/v1/namespaces/${namespace}/actors?${new URLSearchParams(wanted.filter(([, value]) => value))}`),
-    );
-    result = {
-      actors: [...from.actors, ...page.actors.map((actor) => ({ ...actor, namespace }))],
-      cursor: page.cursor,
-    };
-  } catch (failure) {
-    result = { failure };
-  }
-  if (turn === searches) found = result;
+  clearTimeout(refreshing);
+  query.pages = pages;
+  const result = await list(query).catch((failure) => ({ failure }));
+  if (turn !== searches) return;
+  found = result;
+  // The node that lists hears of a change in another datacenter only after that change has been answered.
+  refreshing = setTimeout(() => location.hash.startsWith("#/actors") && refresh(), REFRESH_MS);
   redraw();
+}
+
+const refresh = () => search(query.pages);
+
+async function list({ kind, prefix, pages }) {
+  const [namespace, name] = kind.split("/");
+  const actors = [];
+  let cursor;
+  do {
+    const wanted = Object.entries({ name, prefix, cursor, limit: PAGE }).filter(([, value]) => value);
+    const page = await json(ask(`/v1/namespaces/${namespace}/actors?${new URLSearchParams(wanted)}`));
+    actors.push(...page.actors.map((actor) => ({ ...actor, namespace })));
+    cursor = page.cursor;
+  } while (cursor && --pages > 0);
+  return { prefix, actors, cursor };
+}
+
+function kindChanged() {
+  if (query.kind.endsWith("/")) query.prefix = ""; // only one name's keys can be searched
+  search();
 }
 
 function typed() {
@@ -90,34 +107,35 @@ export function actorsView({ status, dev }) {
       h(
         "form",
         { role: "search", onsubmit: again },
-        choice("Namespace and name", query, "kind", options, search),
+        choice("Namespace and name", query, "kind", options, kindChanged),
         h("label.search", icon("search"), h("input", { ...field, ...bind(query, "prefix", typed) })),
       ),
-      h(".results", results(named && query.prefix)),
+      h(".results", results()),
     ),
     actorView(cluster),
   );
 }
 
-function results(prefix) {
+function results() {
   if (!found) return skeleton(6);
-  const { actors, cursor, failure } = found;
-  if (failure)
-    return empty("The search failed", h("p", explain(failure)), h("button", action("search", search), "Try again"));
+  const { prefix, actors, cursor, failure } = found;
+  if (failure) return empty("The search failed", h("p", explain(failure), " Trying again."));
+  const offer = (selector) => h(selector, action("create", create), "Create an actor with this key");
   if (actors.length || cursor) {
     return [
       h("ul", { onkeydown: step }, actors.map(row)),
       cursor &&
         h(
           "button.more",
-          action("more", () => search(true)),
+          action("more", () => search(query.pages + 1)),
           "Show more",
         ),
+      prefix && !actors.some(({ key }) => key === prefix) && offer("button.more"),
     ];
   }
   if (!prefix)
     return empty("No actors yet", h("p", "An actor is made by its first call. Type a key to make one here."));
-  return empty("No key starts with that", h("button", action("create", create), "Create an actor with this key"));
+  return empty("No key starts with that", offer("button"));
 }
 
 function row(actor) {
@@ -141,7 +159,7 @@ async function create() {
   await getOrCreate(`/v1${actorPath(actor)}`);
   // If another actor has been opened meanwhile, a click meant for that one must not reach this one.
   if (location.hash === from) location.hash = actorLink(actor);
-  await search();
+  await refresh();
 }
 
 /** Each try creates only after the tombstone that it names, so a copy that comes late cannot bring a destroyed key back. */

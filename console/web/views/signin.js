@@ -23,6 +23,7 @@ export const signInView = (dev) =>
     session.refusal && h("p.refusal", { role: "alert" }, session.refusal),
     h("input", { name: "token", type: "password", autocomplete: "off", required: true, "aria-label": "Token" }),
     h("button.primary", "Sign in"),
+    dev && h("button", { type: "button", onclick: () => session.signOut() }, "Cancel"),
   );
 
 export const sessionButton = (optional) =>

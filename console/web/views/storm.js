@@ -43,7 +43,7 @@ function result({ key, actors, crowds }) {
       "li",
       { title: error },
       h("span", dc),
-      h(".meter", h("i", { style: `width: ${(slowest_ms / slowest) * 100 || 0}%` })),
+      failed ? h("span.reason", error) : h(".meter", h("i", { style: `width: ${(slowest_ms / slowest) * 100 || 0}%` })),
       failed ? h("span.bad", `${integer(failed)} failed`) : h("span", answered ? millis(slowest_ms) : ""),
     );
   return [

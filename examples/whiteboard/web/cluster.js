@@ -9,19 +9,24 @@ export const datacenters = [...new Set(nodes.map((node) => node.dc))];
 const path = (board, route) =>
   `/v1/namespaces/default/actor/whiteboard/${route}?berth-key=${encodeURIComponent(board)}`;
 
+const nodesOf = (datacenter) => nodes.filter((node) => node.dc === datacenter);
+
 /** Any node will do. Taking them in turn gets past one that is down. */
 let turn = 0;
-function nextNode(datacenter) {
-  const near = nodes.filter((node) => node.dc === datacenter);
-  return near[turn++ % near.length];
+export function socketURL(board, via) {
+  const near = nodesOf(via);
+  return `${near[turn++ % near.length].url.replace("http", "ws")}${path(board, "connect")}`;
 }
 
-export const socketURL = (board, via) => `${nextNode(via).url.replace("http", "ws")}${path(board, "connect")}`;
-
-/** Gives a board a new home. It goes through the relay in `berth dev`, which says so if the node is down. */
+/** Gives a board a new home. It goes through the relay in `berth dev`, which answers 502 for a node that is down. */
 export async function move(board, home) {
-  const url = `/dev/nodes/${nextNode(home).name}${path(board, "move")}`;
-  const response = await fetch(url, { method: "POST", body: JSON.stringify({ home }) });
-  if (response.status === 502) throw new Error(await response.text());
-  if (!response.ok) throw new Error((await response.json()).detail);
+  // With a key, a node that died after it had passed the move on cannot make it happen twice.
+  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const body = JSON.stringify({ home });
+  for (const { name } of nodesOf(home)) {
+    const response = await fetch(`/dev/nodes/${name}${path(board, "move")}`, { method: "POST", headers, body });
+    if (response.ok) return;
+    if (response.status !== 502) throw new Error((await response.json()).detail);
+  }
+  throw new Error(`no node of ${home} answers`);
 }

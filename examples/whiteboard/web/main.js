@@ -7,7 +7,7 @@ import { follow, hideCursor, painter, showCursor } from "./sheet.js";
 const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map((element) => [element.id, element]));
 const { colour, width } = ui.tools.elements;
 const query = new URLSearchParams(location.search);
-const name = query.get("board") || "lobby";
+const name = query.get("board")?.trim() || "lobby";
 
 document.title = `${name} · Whiteboard`;
 ui.name.value = name;

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
+import { enter } from "./board.js";
 import { click, fault, launch, manifest, open, screenshot, see } from "./harness.js";
 
 const browser = await launch();
@@ -70,6 +71,8 @@ test("it shows the cluster and its load, and a storm gets one ID", async (t) => 
       await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth),
       `${name} is wider than a phone`,
     );
+    assert.ok(await page.locator("nav").evaluate((nav) => nav.scrollWidth <= nav.clientWidth), "a tab is out of view");
+    await screenshot(page, `phone-${name}`);
   }
 });
 
@@ -97,8 +100,12 @@ test("an actor is found, called, moved and destroyed, and its key is only text",
   await page.getByLabel("Method").fill("subtract");
   const [sent] = await Promise.all([page.waitForRequest("**/call/subtract?*"), click(page, "Call")]);
   await see(page, ".answer", "unknown_method");
-  // The browser may have sent it twice.
+  assert.doesNotMatch(await page.innerText(".answer"), /may have/);
+  // The browser may have sent it twice, so most refusals leave a doubt.
   assert.equal(sent.headers()["berth-attempt"], "repeat");
+  const busy = { status: 503, contentType: "application/problem+json", json: { code: "overloaded", detail: "busy" } };
+  await page.route("**/call/subtract?*", (route) => route.fulfill(busy), { times: 1 });
+  await click(page, "Call");
   await see(page, ".answer", "It may have taken effect.");
 
   await page.getByLabel("New home").selectOption("us-west");
@@ -148,6 +155,58 @@ test("a listing is paged, and state is only text", async (t) => {
   await click(page, "Create an actor with this key");
   await see(page, ".actor h2", "brand new");
   await fact(page, "Home", "eu-west");
+});
+
+test("the list follows changes made elsewhere, and keeps its length", async (t) => {
+  await Promise.all(Array.from({ length: 60 }, (_, i) => fetch(counter(`row-${100 + i}`), { method: "PUT" })));
+  const page = await open(browser, t, `${address}/#/actors`);
+  await page.getByLabel("Key prefix").fill("row-");
+  await see(page, ".results li:first-child", "row-100");
+  await click(page, "Show more");
+  await page.getByRole("link", { name: "row-159" }).click();
+  await page.getByLabel("New home").selectOption("ap-northeast");
+  await click(page, "Move");
+  await see(page, ".results li:nth-child(60)", "ap-northeast");
+  await fact(page, "Home", "ap-northeast");
+  await see(page, ".move [aria-disabled=true]:not([aria-busy])", "Move");
+
+  const id = await page.innerText('dt:text-is("ID") + dd');
+  await fetch(counter("row-159"), { method: "DELETE" });
+  await see(page, ".results li:nth-child(59):last-child", "row-158");
+  await fetch(counter("row-159"), { method: "PUT" });
+  await see(page, ".results li:nth-child(60)", "eu-west");
+  await see(page, ".answer", `This is a new actor. ${id} was destroyed.`);
+});
+
+test("a key that only begins others can be created, and a prefix never hides the chosen actor", async (t) => {
+  await fetch(counter("cart-10"), { method: "PUT" });
+  const page = await open(browser, t, `${address}/#/actors`);
+  const prefix = page.getByLabel("Key prefix");
+  await prefix.fill("cart-1");
+  await see(page, ".results li:only-child", "cart-10");
+  await click(page, "Create an actor with this key");
+  await see(page, ".actor h2", /^cart-1$/);
+  await page.getByRole("button", { name: "Create an actor" }).waitFor({ state: "detached" });
+
+  await page.goto(`${address}/#/actors?namespace=default&name=counter&key=other`);
+  await see(page, ".actor h2", "other");
+  assert.equal(await prefix.inputValue(), "");
+  await prefix.fill("cart");
+  await page.getByLabel("Namespace and name").selectOption("default/");
+  assert.equal(await prefix.inputValue(), "");
+
+  await click(page, "Sign in");
+  await click(page, "Cancel");
+  await see(page, ".actor h2", "other");
+});
+
+test("the whiteboard is moved through whichever node answers", async (t) => {
+  await enter(browser, t, "nomad", "us-west");
+  const page = await enter(browser, t, "nomad%20", "eu-west");
+  await see(page, "#home", "us-west");
+  await page.route(/dev\/nodes\/eu-west-node-[12]\//, (route) => route.fulfill({ status: 502, body: "it is down" }));
+  await click(page, "Move it here");
+  await see(page, "#home", "eu-west");
 });
 
 test("every try at a create names a tombstone, and one that is refused for a moment is sent again", async (t) => {
