@@ -59,18 +59,30 @@ func (a *actor) withSockets() *sockets {
 	return a.sockets
 }
 
-// runEvent runs the hook for a socket's event, unless that has been handled already or is out of turn.
-func (s *Shard) runEvent(c *Call) {
+// answerEvent settles the first queued call, which is a socket's event, if it needs no hook. It reports whether it did.
+func (s *Shard) answerEvent(c *Call) bool {
+	a := c.actor
+	if a.lost && !a.kind.Restores {
+		return false
+	}
+	reply, runs, err := s.prepareEvent(c)
+	if !runs {
+		s.hold(a.work.queued.pop(), reply, err)
+		s.flush(a)
+	}
+	return !runs
+}
+
+// prepareEvent readies a call to run the hook for its event, or returns its result if that has been handled already or is out of turn.
+// It is asked again after each hook that must come first.
+func (s *Shard) prepareEvent(c *Call) (reply []byte, runs bool, err *wire.Error) {
 	own, event := c.actor.withSockets(), new(wire.SocketEvent)
 	if event.UnmarshalVT(c.Request.Body) != nil || event.Kind < wire.SocketEvent_CONNECT || event.Kind > wire.SocketEvent_LOST_SEND {
-		s.hold(c, nil, wire.Errorf(wire.CodeBadRequest, "that is no event of a socket"))
-		return
+		return nil, false, wire.Errorf(wire.CodeBadRequest, "that is no event of a socket")
 	}
 	if event.Kind == wire.SocketEvent_LOST_SEND {
 		s.closeLate(c.actor, event.Connection, event.Except)
-		s.hold(c, nil, nil)
-		s.flush(c.actor)
-		return
+		return nil, false, nil
 	}
 	if event.Kind == wire.SocketEvent_SWEEP {
 		if first, ok := own.connections.ceiling(event.Connection); ok && wire.PartyOf(first.key) == event.Connection {
@@ -79,6 +91,8 @@ func (s *Shard) runEvent(c *Call) {
 	}
 	c.socket = &socketCall{event: event}
 	switch entry := c.entry(event.Connection); {
+	case event.Kind == wire.SocketEvent_CONNECT && entry != nil: // its receipt has expired
+		return nil, false, wire.Errorf(wire.CodeOutOfOrder, "the connection was made long ago")
 	case event.Kind == wire.SocketEvent_CONNECT:
 		c.socket.reply = wire.Marshal(&wire.Outbox{Epoch: own.epoch, Next: own.next})
 		c.socket.connections.set(event.Connection, c.actor.newConnection())
@@ -88,20 +102,17 @@ func (s *Shard) runEvent(c *Call) {
 		}
 		c.removeConnection()
 	case c.closes(), event.Number <= entry.GetReceived():
-		s.hold(c, nil, nil)
-		return
+		return nil, false, nil
 	case entry.GetClosing(), entry.GetFailure() != "":
 		// With an empty reply, the gateway would tell a client that is closing that the message had been handled.
-		s.hold(c, wire.Marshal(wire.Errorf(wire.CodeOutOfOrder, "the connection has been closed")), nil)
-		return
+		return wire.Marshal(wire.Errorf(wire.CodeOutOfOrder, "the connection has been closed")), false, nil
 	case entry == nil || event.Number > entry.Received+1:
-		s.hold(c, nil, wire.Errorf(wire.CodeOutOfOrder, "that is not the connection's next message"))
-		return
+		return nil, false, wire.Errorf(wire.CodeOutOfOrder, "that is not the connection's next message")
 	default:
 		entry.Received = event.Number
 		c.socket.connections.set(event.Connection, wire.Marshal(entry))
 	}
-	s.run(c)
+	return nil, true, nil
 }
 
 func (c *Call) closes() bool { return c.Event().GetKind() >= wire.SocketEvent_CLOSE }

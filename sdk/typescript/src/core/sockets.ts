@@ -262,7 +262,7 @@ export function send(turn: Turn, to: string, data: Uint8Array, text: boolean): v
 }
 
 export function broadcast(turn: Turn, except: string[], data: Uint8Array, text: boolean): void {
-  if (turn.draft.ceiling(keyOf(""))?.startsWith(CONNECTION)) post(turn, { except, data, text });
+  if (!listConnections(turn).next().done) post(turn, { except, data, text });
 }
 
 export function attach(turn: Turn, id: string, attachment: Uint8Array): void {

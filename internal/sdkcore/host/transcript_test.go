@@ -1,0 +1,274 @@
+package host
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+var update = flag.Bool("update", false, "rewrite the transcripts with what the host does")
+
+// TestTranscripts replays what TypeScript's core replays too. test/transcripts/README.md has the format.
+func TestTranscripts(t *testing.T) {
+	files, _ := filepath.Glob("../../../test/transcripts/*.txt")
+	if len(files) == 0 {
+		t.Fatal("there are no transcripts")
+	}
+	for _, file := range files {
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			text, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			want := strings.Split(string(text), "\n")
+			got := replay(want)
+			if *update {
+				if err := os.WriteFile(file, []byte(strings.Join(got, "\n")), 0o600); err != nil {
+					t.Fatal(err)
+				}
+				return
+			}
+			for i := range min(len(got), len(want)) {
+				if got[i] != want[i] {
+					t.Fatalf("%s:%d: the host did %q, want %q", file, i+1, got[i], want[i])
+				}
+			}
+		})
+	}
+}
+
+// replay returns a transcript with what the host did in place of the indented lines.
+func replay(lines []string) (got []string) {
+	var p *player
+	for _, line := range lines {
+		if strings.HasPrefix(line, " ") {
+			continue
+		}
+		got = append(got, line)
+		switch {
+		case line == "" || line[0] == '#':
+		case line[0] == '=':
+			p = newPlayer()
+		default:
+			for step := range strings.SplitSeq(line, ";") {
+				p.step(append(strings.Fields(step), "", "", "", ""))
+			}
+			slices.SortStableFunc(p.said, func(a, b string) int { return cmp.Compare(strings.Fields(a)[0], strings.Fields(b)[0]) })
+			got, p.said = append(got, p.said...), nil
+		}
+	}
+	return got
+}
+
+// transcriptParty starts the ID of every connection.
+const transcriptParty = "0123456789abcdefghjk"
+
+// player plays the home, the gateway, the clock and the handlers of one actor.
+type player struct {
+	shard           *Shard
+	kind            *Kind
+	now             time.Duration
+	generation, seq uint64
+	disk            map[string][]byte
+	save            *wire.Save // the last
+	call            *Call      // the last that has run
+	said            []string
+}
+
+func newPlayer() *player {
+	p := &player{now: time.Hour, disk: map[string][]byte{}}
+	p.kind = &Kind{Name: "default/doc", Methods: []string{"edit", wire.SocketMethod}, SleepAfter: 30 * time.Second, CallTimeout: 5 * time.Second}
+	p.shard = NewShard(&Config{Addr: wire.HostAddr(1), Name: "h", Wall: p.wall, Kinds: []*Kind{p.kind}}, 0, p)
+	p.lease()
+	return p
+}
+
+func (p *player) wall() time.Time { return time.Unix(0, int64(p.now)) }
+
+func (p *player) hear(m wire.Message) { p.shard.Receive(p.now, wire.Frame{From: nodeA, Body: m}) }
+
+func (p *player) lease() {
+	p.hear(&wire.Lease{Term: 1, Session: 1, AskedAt: int64(p.now), Duration: int64(3 * time.Second)})
+}
+
+func (p *player) request(method, key string, body []byte, repeat bool) {
+	p.seq++
+	p.hear(&wire.Request{
+		Seq: p.seq, Op: wire.Op_CALL, Key: testKey, Id: testID, Generation: p.generation,
+		Method: method, IdempotencyKey: key, Body: body, Repeat: repeat,
+	})
+}
+
+func (p *player) event(connection string, event *wire.SocketEvent) {
+	event.Connection = transcriptParty + connection
+	p.request(wire.SocketMethod, "", wire.Marshal(event), false)
+}
+
+func number(word string) uint64 {
+	n, _ := strconv.ParseUint(word, 10, 64)
+	return n
+}
+
+func (p *player) step(w []string) {
+	switch w[0] {
+	case "kind":
+		p.kind.BoundSockets, p.kind.Replicated = slices.Contains(w, "bound"), slices.Contains(w, "replicated")
+		p.kind.Wakes, p.kind.Sleeps = slices.Contains(w, HookWake), slices.Contains(w, HookSleep)
+
+	case "lease":
+		p.lease()
+	case "wait", "lapse":
+		for end := p.now + time.Duration(number(w[1]))*time.Millisecond; p.now < end; {
+			if p.now += TickEvery; w[0] == "wait" {
+				p.lease()
+			}
+			p.shard.Tick(p.now)
+		}
+	case "wake":
+		p.generation++
+		m := &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: p.generation}
+		for _, key := range slices.Sorted(maps.Keys(p.disk)) {
+			m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: p.disk[key]})
+		}
+		p.hear(m)
+	case "saved":
+		p.commit()
+		p.hear(&wire.Saved{Term: 1, Id: testID, Generation: p.generation, Seq: p.save.Seq})
+	case "copied":
+		p.hear(&wire.CopyConfirmed{Id: testID, Generation: p.generation})
+	case "stop", "evict":
+		kind := wire.Order_Kind(wire.Order_Kind_value[strings.ToUpper(w[0])])
+		p.hear(&wire.Order{Term: 1, Kind: kind, Key: testKey, Id: testID, Generation: p.generation})
+	case "ring":
+		p.hear(&wire.Ring{Key: testKey, Id: testID, Generation: p.generation, Now: wire.Millis(p.wall())})
+
+	case "call", "repeat":
+		p.request(cmp.Or(w[2], "edit"), w[1], nil, w[0] == "repeat")
+	case "connect":
+		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_CONNECT})
+	case "message":
+		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_MESSAGE, Number: number(w[2])})
+	case "close":
+		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_CLOSE, Code: 1000})
+
+	default:
+		p.handle(w)
+	}
+}
+
+// handle takes a step of the program's.
+func (p *player) handle(w []string) {
+	switch w[0] {
+	case "put":
+		p.call.Put(w[1], []byte(w[2]))
+	case "delete":
+		p.call.Delete(w[1])
+	case "get":
+		value, _ := p.call.Get(w[1])
+		p.say("got %s", value)
+	case "alarm":
+		p.shard.SetAlarm(p.call, w[1], p.wall().Add(time.Duration(number(w[2]))*time.Millisecond), nil)
+	case "send":
+		p.call.Send(transcriptParty+w[1], []byte(w[2]), true)
+	case "broadcast":
+		p.call.Broadcast([]byte(w[1]), true, nil)
+	case "disconnect":
+		p.call.Disconnect(transcriptParty+w[1], 1000, "")
+	case "late":
+		p.shard.LoseSend(p.now, p.call, transcriptParty+w[1])
+	case "return":
+		p.shard.Finish(p.now, p.call, []byte(w[1]), nil)
+	case "fail":
+		p.shard.Finish(p.now, p.call, nil, wire.Errorf(wire.CodeActorError, "no"))
+	default:
+		panic("a transcript has the unknown step " + w[0])
+	}
+}
+
+func (p *player) commit() {
+	for _, e := range p.save.Entries {
+		if p.disk[string(e.Key)] = e.Value; e.Deleted {
+			delete(p.disk, string(e.Key))
+		}
+	}
+	if outbox := p.save.Outbox; outbox != nil {
+		p.disk[string(wire.OutboxKey)] = wire.Marshal(&wire.Outbox{Epoch: outbox.Epoch, Next: outbox.Next})
+	}
+}
+
+func (p *player) say(format string, args ...any) {
+	line := strings.ReplaceAll(fmt.Sprintf(format, args...), transcriptParty, "")
+	p.said = append(p.said, "  "+strings.Join(strings.Fields(line), " "))
+}
+
+func (p *player) Heartbeat() {}
+
+func (p *player) Run(c *Call) {
+	p.call = c
+	switch {
+	case c.Event() != nil:
+		p.say("run %v %s %s", c.Event().Kind, c.Event().Connection, showBytes(c.Event().Data))
+	case c.Transaction() != nil:
+		p.say("run transaction")
+	default:
+		p.say("run %s", c.Request.Method)
+	}
+}
+
+func (p *player) Send(f wire.Frame) {
+	switch m := f.Body.(type) {
+	case *wire.Save:
+		p.save = m.CloneVT()
+		p.say("Save %d: %s %s", m.Seq, showEntries(m.Entries), showPosts(m.Outbox.GetPosts()))
+	case *wire.Reply:
+		p.say("Reply %d: %s %s %s", m.Seq, showBytes(m.Body), m.Error.GetCode(), map[bool]string{true: "maybe"}[m.Error.GetMaybe()])
+	default:
+		p.say("%s", strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire."))
+	}
+}
+
+func showBytes(data []byte) string {
+	if len(data) > 40 || slices.ContainsFunc(data, func(b byte) bool { return b < ' ' || b > '~' }) {
+		return fmt.Sprintf("(%d bytes)", len(data))
+	}
+	return string(data)
+}
+
+func showEntries(entries []*wire.Entry) string {
+	var shown []string
+	for _, e := range entries {
+		text := string(e.Key[:1])
+		if strings.Contains("ucl", text) {
+			text += "/" + string(e.Key[1:])
+		}
+		if e.Deleted {
+			text = "-" + text
+		} else if e.Key[0] == prefixUser {
+			text += "=" + showBytes(e.Value)
+		}
+		shown = append(shown, text)
+	}
+	slices.Sort(shown)
+	return strings.Join(shown, " ")
+}
+
+func showPosts(posts []*wire.Post) (text string) {
+	for _, post := range posts {
+		what := showBytes(post.Data)
+		if post.Code != 0 {
+			what = fmt.Sprint("close ", post.Code)
+		}
+		text += fmt.Sprintf(" [%d to %s: %s]", post.Number, cmp.Or(post.To, "all"), what)
+	}
+	return text
+}
