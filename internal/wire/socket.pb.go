@@ -37,6 +37,14 @@ const (
 	SocketEvent_SWEEP SocketEvent_Kind = 4
 	// From a host, whose generation of the actor has ended: a send was late, so close its recipients. Answered with nothing.
 	SocketEvent_LOST_SEND SocketEvent_Kind = 5
+	// A message of over 1 MiB goes in pieces, which the host keeps only in memory. This is one piece. Answered with nothing.
+	SocketEvent_UPLOAD SocketEvent_Kind = 6
+	// A MESSAGE whose data has been uploaded. It fails with "out_of_order" if this generation lacks a piece.
+	SocketEvent_UPLOADED SocketEvent_Kind = 7
+	// Asks for one piece of a large post. Answered with that, or with nothing if the host no longer has it.
+	SocketEvent_DOWNLOAD SocketEvent_Kind = 8
+	// The party needs no more of a large post. Answered with nothing.
+	SocketEvent_DOWNLOADED SocketEvent_Kind = 9
 )
 
 // Enum value maps for SocketEvent_Kind.
@@ -48,6 +56,10 @@ var (
 		3: "CLOSE",
 		4: "SWEEP",
 		5: "LOST_SEND",
+		6: "UPLOAD",
+		7: "UPLOADED",
+		8: "DOWNLOAD",
+		9: "DOWNLOADED",
 	}
 	SocketEvent_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -56,6 +68,10 @@ var (
 		"CLOSE":            3,
 		"SWEEP":            4,
 		"LOST_SEND":        5,
+		"UPLOAD":           6,
+		"UPLOADED":         7,
+		"DOWNLOAD":         8,
+		"DOWNLOADED":       9,
 	}
 )
 
@@ -91,9 +107,9 @@ type SocketEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  SocketEvent_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=berth.v1.SocketEvent_Kind" json:"kind,omitempty"`
 	// A party, a dash and a number. A party is 20 characters that name one gateway's sockets to one actor.
-	// Of SWEEP: only the party. Of LOST_SEND: nothing, if it was a broadcast.
+	// Of SWEEP, DOWNLOAD and DOWNLOADED: only the party. Of LOST_SEND: nothing, if it was a broadcast.
 	Connection string `protobuf:"bytes,2,opt,name=connection,proto3" json:"connection,omitempty"`
-	// Of MESSAGE: from 1 on each connection.
+	// Of a message or its piece: from 1 on each connection. Of DOWNLOAD and DOWNLOADED: the post's.
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	Text   bool   `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
@@ -104,7 +120,13 @@ type SocketEvent struct {
 	Query      string `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
 	Datacenter string `protobuf:"bytes,9,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
 	// Of LOST_SEND: the connections that a broadcast left out.
-	Except        []string `protobuf:"bytes,10,rep,name=except,proto3" json:"except,omitempty"`
+	Except []string `protobuf:"bytes,10,rep,name=except,proto3" json:"except,omitempty"`
+	// Of a message: the oldest of the connection's that the gateway has not seen handled. It is 0 from a node of protocol 7.
+	Oldest uint64 `protobuf:"varint,11,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// Of UPLOAD and DOWNLOAD: which piece, from 0. All but the last have 256 KiB.
+	Piece uint32 `protobuf:"varint,12,opt,name=piece,proto3" json:"piece,omitempty"`
+	// Of UPLOAD and UPLOADED: the bytes of the whole message.
+	Size          uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,10 +231,31 @@ func (x *SocketEvent) GetExcept() []string {
 	return nil
 }
 
+func (x *SocketEvent) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *SocketEvent) GetPiece() uint32 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *SocketEvent) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // Connection is what a host saves of one.
 type Connection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of the last message that was handled.
+	// The number of the last message whose handling was saved.
 	Received   uint64 `protobuf:"varint,1,opt,name=received,proto3" json:"received,omitempty"`
 	Attachment []byte `protobuf:"bytes,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// The actor has closed it, and its hook has yet to run.
@@ -220,7 +263,9 @@ type Connection struct {
 	// If a message has failed, the reason of the close with 1011, which its hook is to see. No more messages are handled.
 	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// If it is not 0, the generation that accepted the connection, and with which it ends. To any later one it is closing.
-	BoundTo       uint64 `protobuf:"varint,5,opt,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
+	BoundTo uint64 `protobuf:"varint,5,opt,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
+	// How many instances of that generation had ended by then. To any later instance it is closing too.
+	Instance      uint32 `protobuf:"varint,6,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,17 +335,27 @@ func (x *Connection) GetBoundTo() uint64 {
 	return 0
 }
 
+func (x *Connection) GetInstance() uint32 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
 // Post is one thing that an actor has sent: a message or, if it has a code, a close.
 type Post struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// A connection, or nothing for all but the exceptions.
-	To            string   `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Except        []string `protobuf:"bytes,3,rep,name=except,proto3" json:"except,omitempty"`
-	Data          []byte   `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	Text          bool     `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
-	Code          uint32   `protobuf:"varint,6,opt,name=code,proto3" json:"code,omitempty"`
-	Reason        string   `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	To     string   `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Except []string `protobuf:"bytes,3,rep,name=except,proto3" json:"except,omitempty"`
+	Data   []byte   `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Text   bool     `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
+	Code   uint32   `protobuf:"varint,6,opt,name=code,proto3" json:"code,omitempty"`
+	Reason string   `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If it is not 0, this is a large message of so many bytes, which the gateway downloads from the host. Only a gateway that
+	// cannot do that heeds the code, so that a node of protocol 7 closes the socket and does not skip the message.
+	Size          uint32 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +439,83 @@ func (x *Post) GetReason() string {
 	return ""
 }
 
+func (x *Post) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+// Ephemeral goes from a host to the leader, with messages that are never saved. It is neither answered nor repeated.
+type Ephemeral struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Each has the number of the next saved post, which gives its place among those.
+	Posts         []*Post `protobuf:"bytes,4,rep,name=posts,proto3" json:"posts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ephemeral) Reset() {
+	*x = Ephemeral{}
+	mi := &file_berth_v1_socket_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ephemeral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ephemeral) ProtoMessage() {}
+
+func (x *Ephemeral) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_socket_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ephemeral.ProtoReflect.Descriptor instead.
+func (*Ephemeral) Descriptor() ([]byte, []int) {
+	return file_berth_v1_socket_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Ephemeral) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Ephemeral) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Ephemeral) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Ephemeral) GetPosts() []*Post {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
 // Outbox is in every Save that posts, or changes a connection.
 type Outbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -392,15 +524,17 @@ type Outbox struct {
 	// The number of the first post after these. The very first is 0.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Every party that has a connection, in order.
-	Parties       []string `protobuf:"bytes,3,rep,name=parties,proto3" json:"parties,omitempty"`
-	Posts         []*Post  `protobuf:"bytes,4,rep,name=posts,proto3" json:"posts,omitempty"`
+	Parties []string `protobuf:"bytes,3,rep,name=parties,proto3" json:"parties,omitempty"`
+	Posts   []*Post  `protobuf:"bytes,4,rep,name=posts,proto3" json:"posts,omitempty"`
+	// Only in the answer to CONNECT: the connection ends with this generation.
+	Bound         bool `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outbox) Reset() {
 	*x = Outbox{}
-	mi := &file_berth_v1_socket_proto_msgTypes[3]
+	mi := &file_berth_v1_socket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +546,7 @@ func (x *Outbox) String() string {
 func (*Outbox) ProtoMessage() {}
 
 func (x *Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_socket_proto_msgTypes[3]
+	mi := &file_berth_v1_socket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +559,7 @@ func (x *Outbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outbox.ProtoReflect.Descriptor instead.
 func (*Outbox) Descriptor() ([]byte, []int) {
-	return file_berth_v1_socket_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_socket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Outbox) GetEpoch() uint64 {
@@ -456,6 +590,13 @@ func (x *Outbox) GetPosts() []*Post {
 	return nil
 }
 
+func (x *Outbox) GetBound() bool {
+	if x != nil {
+		return x.Bound
+	}
+	return false
+}
+
 // Audience is a home's note that an actor has connections, which it must see closed even if the actor sleeps, or posts to trim.
 type Audience struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +612,7 @@ type Audience struct {
 
 func (x *Audience) Reset() {
 	*x = Audience{}
-	mi := &file_berth_v1_socket_proto_msgTypes[4]
+	mi := &file_berth_v1_socket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +624,7 @@ func (x *Audience) String() string {
 func (*Audience) ProtoMessage() {}
 
 func (x *Audience) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_socket_proto_msgTypes[4]
+	mi := &file_berth_v1_socket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +637,7 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience.ProtoReflect.Descriptor instead.
 func (*Audience) Descriptor() ([]byte, []int) {
-	return file_berth_v1_socket_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_socket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Audience) GetId() string {
@@ -548,14 +689,16 @@ type Follow struct {
 	// The binding that named the receiver as home, which it may lack.
 	Learned *Binding `protobuf:"bytes,9,opt,name=learned,proto3" json:"learned,omitempty"`
 	// Of a ping: the cost of all the posts that the gateway has had on this channel, which opens the window for more.
-	Taken         uint64 `protobuf:"varint,80,opt,name=taken,proto3" json:"taken,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Taken uint64 `protobuf:"varint,80,opt,name=taken,proto3" json:"taken,omitempty"`
+	// The gateway knows Push.ephemeral. One that does not would leave those out of `taken`, and its window would close for good.
+	TakesEphemeral bool `protobuf:"varint,10,opt,name=takes_ephemeral,json=takesEphemeral,proto3" json:"takes_ephemeral,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_berth_v1_socket_proto_msgTypes[5]
+	mi := &file_berth_v1_socket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +710,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_socket_proto_msgTypes[5]
+	mi := &file_berth_v1_socket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +723,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_berth_v1_socket_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_socket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Follow) GetChannel() uint64 {
@@ -653,6 +796,13 @@ func (x *Follow) GetTaken() uint64 {
 	return 0
 }
 
+func (x *Follow) GetTakesEphemeral() bool {
+	if x != nil {
+		return x.TakesEphemeral
+	}
+	return false
+}
+
 type Push struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel uint64                 `protobuf:"varint,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -670,14 +820,16 @@ type Push struct {
 	// The outbox no longer has what the party lacks.
 	Gone bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
 	// The actor has moved, or been destroyed.
-	Binding       *Binding `protobuf:"bytes,11,opt,name=binding,proto3" json:"binding,omitempty"`
+	Binding *Binding `protobuf:"bytes,11,opt,name=binding,proto3" json:"binding,omitempty"`
+	// As in Ephemeral. None has a number above next.
+	Ephemeral     []*Post `protobuf:"bytes,12,rep,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_berth_v1_socket_proto_msgTypes[6]
+	mi := &file_berth_v1_socket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +841,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_socket_proto_msgTypes[6]
+	mi := &file_berth_v1_socket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +854,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_berth_v1_socket_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_socket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Push) GetChannel() uint64 {
@@ -775,6 +927,13 @@ func (x *Push) GetBinding() *Binding {
 	return nil
 }
 
+func (x *Push) GetEphemeral() []*Post {
+	if x != nil {
+		return x.Ephemeral
+	}
+	return nil
+}
+
 // Sweep goes from a leader to its own node's gateway, again and again until a party that nobody follows for has no connections.
 type Sweep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -787,7 +946,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_berth_v1_socket_proto_msgTypes[7]
+	mi := &file_berth_v1_socket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +958,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_socket_proto_msgTypes[7]
+	mi := &file_berth_v1_socket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +971,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_berth_v1_socket_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_socket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sweep) GetKey() string {
@@ -840,7 +999,7 @@ var File_berth_v1_socket_proto protoreflect.FileDescriptor
 
 const file_berth_v1_socket_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/socket.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xf4\x02\n" +
+	"\x15berth/v1/socket.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xef\x03\n" +
 	"\vSocketEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.berth.v1.SocketEvent.KindR\x04kind\x12\x1e\n" +
 	"\n" +
@@ -856,14 +1015,23 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"datacenter\x18\t \x01(\tR\n" +
 	"datacenter\x12\x16\n" +
 	"\x06except\x18\n" +
-	" \x03(\tR\x06except\"[\n" +
+	" \x03(\tR\x06except\x12\x16\n" +
+	"\x06oldest\x18\v \x01(\x04R\x06oldest\x12\x14\n" +
+	"\x05piece\x18\f \x01(\rR\x05piece\x12\x12\n" +
+	"\x04size\x18\r \x01(\rR\x04size\"\x93\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCONNECT\x10\x01\x12\v\n" +
 	"\aMESSAGE\x10\x02\x12\t\n" +
 	"\x05CLOSE\x10\x03\x12\t\n" +
 	"\x05SWEEP\x10\x04\x12\r\n" +
-	"\tLOST_SEND\x10\x05\"\x97\x01\n" +
+	"\tLOST_SEND\x10\x05\x12\n" +
+	"\n" +
+	"\x06UPLOAD\x10\x06\x12\f\n" +
+	"\bUPLOADED\x10\a\x12\f\n" +
+	"\bDOWNLOAD\x10\b\x12\x0e\n" +
+	"\n" +
+	"DOWNLOADED\x10\t\"\xb3\x01\n" +
 	"\n" +
 	"Connection\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x1e\n" +
@@ -872,7 +1040,8 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"attachment\x12\x18\n" +
 	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
-	"\bbound_to\x18\x05 \x01(\x04R\aboundTo\"\x9a\x01\n" +
+	"\bbound_to\x18\x05 \x01(\x04R\aboundTo\x12\x1a\n" +
+	"\binstance\x18\x06 \x01(\rR\binstance\"\xae\x01\n" +
 	"\x04Post\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -880,18 +1049,27 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\bR\x04text\x12\x12\n" +
 	"\x04code\x18\x06 \x01(\rR\x04code\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"r\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
+	"\x04size\x18\b \x01(\rR\x04size\"s\n" +
+	"\tEphemeral\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12$\n" +
+	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\"\x88\x01\n" +
 	"\x06Outbox\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x18\n" +
 	"\aparties\x18\x03 \x03(\tR\aparties\x12$\n" +
-	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\"g\n" +
+	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\x12\x14\n" +
+	"\x05bound\x18\x05 \x01(\bR\x05bound\"g\n" +
 	"\bAudience\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x18\n" +
 	"\aparties\x18\x03 \x03(\tR\aparties\x12\x1d\n" +
 	"\n" +
-	"post_bytes\x18\x04 \x01(\x03R\tpostBytes\"\xed\x01\n" +
+	"post_bytes\x18\x04 \x01(\x03R\tpostBytes\"\x96\x02\n" +
 	"\x06Follow\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\x04R\achannel\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -902,7 +1080,9 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\x04from\x18\a \x01(\x04R\x04from\x12\x12\n" +
 	"\x04stop\x18\b \x01(\bR\x04stop\x12+\n" +
 	"\alearned\x18\t \x01(\v2\x11.berth.v1.BindingR\alearned\x12\x14\n" +
-	"\x05taken\x18P \x01(\x04R\x05taken\"\x89\x02\n" +
+	"\x05taken\x18P \x01(\x04R\x05taken\x12'\n" +
+	"\x0ftakes_ephemeral\x18\n" +
+	" \x01(\bR\x0etakesEphemeral\"\xb7\x02\n" +
 	"\x04Push\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\x04R\achannel\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -914,7 +1094,8 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\x05posts\x18\b \x03(\v2\x0e.berth.v1.PostR\x05posts\x12\x12\n" +
 	"\x04gone\x18\n" +
 	" \x01(\bR\x04gone\x12+\n" +
-	"\abinding\x18\v \x01(\v2\x11.berth.v1.BindingR\abindingJ\x04\b\t\x10\n" +
+	"\abinding\x18\v \x01(\v2\x11.berth.v1.BindingR\abinding\x12,\n" +
+	"\tephemeral\x18\f \x03(\v2\x0e.berth.v1.PostR\tephemeralJ\x04\b\t\x10\n" +
 	"\"?\n" +
 	"\x05Sweep\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -934,30 +1115,33 @@ func file_berth_v1_socket_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_socket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_socket_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_socket_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_berth_v1_socket_proto_goTypes = []any{
 	(SocketEvent_Kind)(0), // 0: berth.v1.SocketEvent.Kind
 	(*SocketEvent)(nil),   // 1: berth.v1.SocketEvent
 	(*Connection)(nil),    // 2: berth.v1.Connection
 	(*Post)(nil),          // 3: berth.v1.Post
-	(*Outbox)(nil),        // 4: berth.v1.Outbox
-	(*Audience)(nil),      // 5: berth.v1.Audience
-	(*Follow)(nil),        // 6: berth.v1.Follow
-	(*Push)(nil),          // 7: berth.v1.Push
-	(*Sweep)(nil),         // 8: berth.v1.Sweep
-	(*Binding)(nil),       // 9: berth.v1.Binding
+	(*Ephemeral)(nil),     // 4: berth.v1.Ephemeral
+	(*Outbox)(nil),        // 5: berth.v1.Outbox
+	(*Audience)(nil),      // 6: berth.v1.Audience
+	(*Follow)(nil),        // 7: berth.v1.Follow
+	(*Push)(nil),          // 8: berth.v1.Push
+	(*Sweep)(nil),         // 9: berth.v1.Sweep
+	(*Binding)(nil),       // 10: berth.v1.Binding
 }
 var file_berth_v1_socket_proto_depIdxs = []int32{
-	0, // 0: berth.v1.SocketEvent.kind:type_name -> berth.v1.SocketEvent.Kind
-	3, // 1: berth.v1.Outbox.posts:type_name -> berth.v1.Post
-	9, // 2: berth.v1.Follow.learned:type_name -> berth.v1.Binding
-	3, // 3: berth.v1.Push.posts:type_name -> berth.v1.Post
-	9, // 4: berth.v1.Push.binding:type_name -> berth.v1.Binding
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: berth.v1.SocketEvent.kind:type_name -> berth.v1.SocketEvent.Kind
+	3,  // 1: berth.v1.Ephemeral.posts:type_name -> berth.v1.Post
+	3,  // 2: berth.v1.Outbox.posts:type_name -> berth.v1.Post
+	10, // 3: berth.v1.Follow.learned:type_name -> berth.v1.Binding
+	3,  // 4: berth.v1.Push.posts:type_name -> berth.v1.Post
+	10, // 5: berth.v1.Push.binding:type_name -> berth.v1.Binding
+	3,  // 6: berth.v1.Push.ephemeral:type_name -> berth.v1.Post
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_socket_proto_init() }
@@ -972,7 +1156,7 @@ func file_berth_v1_socket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_socket_proto_rawDesc), len(file_berth_v1_socket_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
