@@ -64,6 +64,9 @@ func (g *generator) newFlight(ctx context.Context, op workload.Op, pin string, d
 		f.request.Method = testactor.Read
 		if op.Write {
 			f.request.Method, f.record.Flags, body.StateBytes = testactor.Write, check.Write, g.w.StateSize(op.Key)
+			if g.w.Replicated(op.Key) {
+				f.request.Replicated, f.record.Flags = true, check.Write|check.WantsReplicated
+			}
 		}
 		f.request.Body = body.Encode(op.RequestBytes)
 	}
@@ -118,6 +121,9 @@ func (f *flight) accept(result client.Result) error {
 	}
 	if result.Created {
 		r.Flags |= check.Created
+	}
+	if result.Durability == client.DurabilityReplicated {
+		r.Flags |= check.Replicated
 	}
 	home, known := workload.FindDC(result.Home)
 	switch r.Kind {

@@ -56,6 +56,7 @@ func (c *httpCaller) close() {
 func (c *httpCaller) start(ctx context.Context, key, pin string, req client.Request, done func(client.Result, error)) {
 	number := c.requests.Add(1)
 	intent := attempt.Intent{Op: wire.Op(req.Op), Key: key, Pin: pin, Home: req.Home, Method: req.Method, Body: req.Body, NoCreate: req.NoCreate}
+	intent.Replicated = req.Replicated
 	if attempt.NeedsIdempotencyKey(intent.Op) {
 		intent.IdempotencyKey = c.keyPrefix + strconv.FormatUint(number, 36)
 	}
@@ -125,6 +126,9 @@ func (c *httpCaller) send(ctx context.Context, node string, req *wire.Request) (
 	if req.Id != "" {
 		r.Header.Set("Berth-Actor-Id", req.Id)
 	}
+	if req.Replicated {
+		r.Header.Set("Berth-Durability", wire.DurabilityReplicated)
+	}
 	if req.IdempotencyKey != "" {
 		r.Header.Set("Idempotency-Key", req.IdempotencyKey)
 		r.GetBody = nil // or net/http would repeat a call on its own, unpinned and unrecorded
@@ -168,7 +172,7 @@ func parseReply(op wire.Op, resp *http.Response, body []byte) (*wire.Reply, erro
 	reply := &wire.Reply{Id: resp.Header.Get("Berth-Actor-Id"), Home: resp.Header.Get("Berth-Home")}
 	failed := resp.StatusCode >= http.StatusMultipleChoices
 	if op == wire.Op_CALL && !failed {
-		reply.Body = body
+		reply.Body, reply.Replicated = body, resp.Header.Get("Berth-Durability") == wire.DurabilityReplicated
 		return reply, nil
 	}
 	var fields struct {
@@ -187,7 +191,7 @@ func parseReply(op wire.Op, resp *http.Response, body []byte) (*wire.Reply, erro
 }
 
 func outcome(reply *wire.Reply) (client.Result, error) {
-	result := client.Result{ID: reply.Id, Home: reply.Home, Created: reply.Created, Body: reply.Body}
+	result := client.Result{ID: reply.Id, Home: reply.Home, Created: reply.Created, Body: reply.Body, Durability: client.Durability(reply.Durability())}
 	if e := reply.Error; e != nil {
 		return result, &client.Error{Code: e.Code, Detail: e.Detail, Retryable: e.Retryable(), Maybe: e.Maybe, ID: reply.Id}
 	}

@@ -13,6 +13,8 @@ import (
 type floors struct {
 	trips  RoundTrips
 	create [workload.DCs]time.Duration
+	// standby is each home's round trip to the nearest other datacenter, whichever it really copies to.
+	standby [workload.DCs]time.Duration
 	// born has every actor that was created after time 0, and when a caller was first told of it.
 	born map[check.ID]time.Duration
 }
@@ -21,7 +23,7 @@ func newFloors(facts Facts, history *check.History) *floors {
 	f := &floors{trips: facts.RoundTrips, born: births(facts.Plan, history)}
 	for dc, trips := range facts.RoundTrips {
 		slices.Sort(trips[:])
-		f.create[dc] = trips[workload.DCs/2] // the first is to itself
+		f.create[dc], f.standby[dc] = trips[workload.DCs/2], trips[1] // the first is to itself
 	}
 	return f
 }
@@ -70,6 +72,9 @@ func (f *floors) of(due time.Duration, op *check.Op) time.Duration {
 	mayCreate := op.Kind == check.GetOrCreate || op.Kind == check.Call && op.Pin == 0
 	if at, ok := f.born[op.ID]; mayCreate && ok && due < at {
 		floor = max(floor, f.create[op.Origin])
+	}
+	if op.Has(check.WantsReplicated) {
+		floor += f.standby[op.Home]
 	}
 	return floor
 }

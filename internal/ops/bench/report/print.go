@@ -39,6 +39,7 @@ func (r *Report) String() string {
 	if lag := r.StandbyLagP99S; lag != nil {
 		fmt.Fprintf(&b, "99%% of the writes were in a second datacenter within %v s.\n", *lag)
 	}
+	r.printDurability(&b)
 	if late := r.ProxyLateness; late != nil {
 		fmt.Fprintf(&b, "The proxy delivered late by %.2f at p50, %.2f at p99, %.1f at most.\n", late.P50, late.P99, late.Max)
 	}

@@ -32,6 +32,7 @@ type Report struct {
 	SpaceAmplification float64 `json:"space_amplification"`
 	// StandbyLagP99S is absent if nothing was copied. See CopyLags.
 	StandbyLagP99S *float64 `json:"standby_lag_p99_s,omitempty"`
+	Durability
 
 	Facts
 	Space    Space        `json:"space"`
@@ -131,7 +132,8 @@ func New(facts Facts, history *check.History) (*Report, error) {
 	}
 	r.StandbyLagP99S = r.CopyLags.p99()
 	r.Check = check.Check(history)
-	r.Violations = r.Check.Violations + r.WrongAnswers
+	r.LostWrites = countLostWrites(r.Workload, history)
+	r.Violations = r.Check.Violations + r.WrongAnswers + r.LostWrites.Replicated
 	return r, nil
 }
 

@@ -97,7 +97,8 @@ func (w *Workload) validate(phases int) error {
 	case phases < 2:
 		return errors.New("want at least two phases: the first is warm-up, and is not timed")
 	}
-	return errors.Join(w.SleepAfterS.validate("sleep_after_s"), w.StateBytes.validate("state_bytes", maxState))
+	return errors.Join(w.SleepAfterS.validate("sleep_after_s"), w.StateBytes.validate("state_bytes", maxState),
+		within("replicated_share", w.ReplicatedShare, 1))
 }
 
 func (p *Phase) validate(*Workload) error {

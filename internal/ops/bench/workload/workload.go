@@ -24,6 +24,9 @@ type Workload struct {
 	Phases      []Phase `json:"phases"`
 	Storms      []Storm `json:"storms"`
 	Faults      []Fault `json:"faults"`
+
+	// ReplicatedShare is the share of keys whose writes ask to be replicated.
+	ReplicatedShare float64 `json:"replicated_share,omitempty"`
 }
 
 // Phase is a stretch of steady traffic. Parse has filled in what it inherits.
