@@ -320,7 +320,9 @@ type Inspected struct {
 	// The "from" of the next page. Empty on the last.
 	Next []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
 	// If the state is older, and the actor has yet to be told: the time up to which it is complete, in milliseconds since 1970.
-	StateAsOf     uint64 `protobuf:"varint,40,opt,name=state_as_of,json=stateAsOf,proto3" json:"state_as_of,omitempty"`
+	StateAsOf uint64 `protobuf:"varint,40,opt,name=state_as_of,json=stateAsOf,proto3" json:"state_as_of,omitempty"`
+	// Only with the first page.
+	Tasks         []*InspectedTask `protobuf:"bytes,120,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *Inspected) GetStateAsOf() uint64 {
 		return x.StateAsOf
 	}
 	return 0
+}
+
+func (x *Inspected) GetTasks() []*InspectedTask {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
 }
 
 // Poll asks a node for a Report.
@@ -1352,10 +1361,11 @@ type HostReport struct {
 	Slow        bool   `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// As in Heartbeat.
-	HungActors    uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
-	HungKeys      []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HungActors      uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
+	HungKeys        []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
+	FailingTaskKeys []string `protobuf:"bytes,120,rep,name=failing_task_keys,json=failingTaskKeys,proto3" json:"failing_task_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -1461,6 +1471,13 @@ func (x *HostReport) GetHungActors() uint64 {
 func (x *HostReport) GetHungKeys() []string {
 	if x != nil {
 		return x.HungKeys
+	}
+	return nil
+}
+
+func (x *HostReport) GetFailingTaskKeys() []string {
+	if x != nil {
+		return x.FailingTaskKeys
 	}
 	return nil
 }
@@ -1840,7 +1857,7 @@ var File_berth_v1_admin_proto protoreflect.FileDescriptor
 
 const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\"Z\n" +
+	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\x1a\x13berth/v1/task.proto\"Z\n" +
 	"\x04List\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1860,7 +1877,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xb0\x02\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xdf\x02\n" +
 	"\tInspected\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1876,7 +1893,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x0f.berth.v1.EntryR\aentries\x12\x12\n" +
 	"\x04next\x18\n" +
 	" \x01(\fR\x04next\x12\x1e\n" +
-	"\vstate_as_of\x18( \x01(\x04R\tstateAsOf\"\x18\n" +
+	"\vstate_as_of\x18( \x01(\x04R\tstateAsOf\x12-\n" +
+	"\x05tasks\x18x \x03(\v2\x17.berth.v1.InspectedTaskR\x05tasks\"\x18\n" +
 	"\x04Poll\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"D\n" +
 	"\x05Vouch\x12\x10\n" +
@@ -1958,7 +1976,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\fkeys_to_seed\x18\b \x01(\x04R\n" +
 	"keysToSeed\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\x12\x12\n" +
-	"\x04lost\x18\x14 \x01(\rR\x04lost\"\x9d\x02\n" +
+	"\x04lost\x18\x14 \x01(\rR\x04lost\"\xc9\x02\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1972,7 +1990,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1f\n" +
 	"\vhung_actors\x18n \x01(\x04R\n" +
 	"hungActors\x12\x1b\n" +
-	"\thung_keys\x18o \x03(\tR\bhungKeys\"s\n" +
+	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
+	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\"s\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x1e\n" +
@@ -2038,41 +2057,43 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Outside)(nil),          // 20: berth.v1.Outside
 	(*Error)(nil),            // 21: berth.v1.Error
 	(*Entry)(nil),            // 22: berth.v1.Entry
-	(*Members)(nil),          // 23: berth.v1.Members
-	(*Versions)(nil),         // 24: berth.v1.Versions
-	(*Loss)(nil),             // 25: berth.v1.Loss
-	(*Suspect)(nil),          // 26: berth.v1.Suspect
-	(Op)(0),                  // 27: berth.v1.Op
+	(*InspectedTask)(nil),    // 23: berth.v1.InspectedTask
+	(*Members)(nil),          // 24: berth.v1.Members
+	(*Versions)(nil),         // 25: berth.v1.Versions
+	(*Loss)(nil),             // 26: berth.v1.Loss
+	(*Suspect)(nil),          // 27: berth.v1.Suspect
+	(Op)(0),                  // 28: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	21, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
 	21, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
 	22, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	12, // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
-	13, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	15, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	16, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
-	11, // 8: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	23, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
-	17, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	8,  // 11: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	24, // 12: berth.v1.Report.versions:type_name -> berth.v1.Versions
-	9,  // 13: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
-	10, // 14: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
-	10, // 15: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	25, // 16: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	26, // 17: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
-	14, // 18: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
-	19, // 19: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
-	18, // 20: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
-	27, // 21: berth.v1.Tally.op:type_name -> berth.v1.Op
-	20, // 22: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
+	12, // 5: berth.v1.Report.links:type_name -> berth.v1.LinkReport
+	13, // 6: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
+	15, // 7: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	16, // 8: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	11, // 9: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
+	24, // 10: berth.v1.Report.members:type_name -> berth.v1.Members
+	17, // 11: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	8,  // 12: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
+	25, // 13: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	9,  // 14: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
+	10, // 15: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
+	10, // 16: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
+	26, // 17: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	27, // 18: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	14, // 19: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
+	19, // 20: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
+	18, // 21: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
+	28, // 22: berth.v1.Tally.op:type_name -> berth.v1.Op
+	20, // 23: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -2085,6 +2106,7 @@ func file_berth_v1_admin_proto_init() {
 	file_berth_v1_link_proto_init()
 	file_berth_v1_record_proto_init()
 	file_berth_v1_roster_proto_init()
+	file_berth_v1_task_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

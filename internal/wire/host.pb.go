@@ -106,8 +106,12 @@ type Heartbeat struct {
 	PeakRoundTrip      int64 `protobuf:"varint,51,opt,name=peak_round_trip,json=peakRoundTrip,proto3" json:"peak_round_trip,omitempty"`
 	// How many actors have handlers that were given up on 5 s ago or more and have not returned, and the full keys of at most five.
 	// They are only for the status.
-	HungActors    uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
-	HungKeys      []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
+	HungActors uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
+	HungKeys   []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
+	// The full keys of at most five actors with a task that has lately kept failing. They are only for the status.
+	FailingTaskKeys []string `protobuf:"bytes,120,rep,name=failing_task_keys,json=failingTaskKeys,proto3" json:"failing_task_keys,omitempty"`
+	// The host's SDK knows tasks' entries, whether or not its kinds have tasks. Only in a connection's first heartbeat.
+	KnowsTasks    bool `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +244,20 @@ func (x *Heartbeat) GetHungKeys() []string {
 	return nil
 }
 
+func (x *Heartbeat) GetFailingTaskKeys() []string {
+	if x != nil {
+		return x.FailingTaskKeys
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetKnowsTasks() bool {
+	if x != nil {
+		return x.KnowsTasks
+	}
+	return false
+}
+
 // Lease lets a host run a shard's actors until asked_at + duration, both in nanoseconds.
 // A new leader announces itself with a duration of 0.
 type Lease struct {
@@ -251,9 +269,11 @@ type Lease struct {
 	AskedAt  int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	Duration int64  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
 	// For each namespace that the host runs.
-	Quotas        []*Quota `protobuf:"bytes,60,rep,name=quotas,proto3" json:"quotas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quotas []*Quota `protobuf:"bytes,60,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// The cluster's active version, in a lease with a duration. A node of release 0.1.0 sends none.
+	ClusterVersion uint32 `protobuf:"varint,120,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -319,6 +339,13 @@ func (x *Lease) GetQuotas() []*Quota {
 		return x.Quotas
 	}
 	return nil
+}
+
+func (x *Lease) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Quota says how far a namespace's actors may grow. A host goes by the last that it has had from their shard.
@@ -708,8 +735,10 @@ type State struct {
 	// Otherwise it is only what a loss of data left.
 	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	// An operator has accepted the loss, so an actor with no hook for lost state goes on: with its older state, or with none.
-	Accepted bool   `protobuf:"varint,110,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Quota    *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
+	Accepted bool `protobuf:"varint,110,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// With restored: it is the newest of the datacenters' copies, and so has all that a replicated kind has let out.
+	NewestCopy bool   `protobuf:"varint,120,opt,name=newest_copy,json=newestCopy,proto3" json:"newest_copy,omitempty"`
+	Quota      *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.
 	Crashes uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	// Names the last Save that the state includes. A host only keeps the name, and gives it back.
@@ -824,6 +853,13 @@ func (x *State) GetRestored() bool {
 func (x *State) GetAccepted() bool {
 	if x != nil {
 		return x.Accepted
+	}
+	return false
+}
+
+func (x *State) GetNewestCopy() bool {
+	if x != nil {
+		return x.NewestCopy
 	}
 	return false
 }
@@ -1702,7 +1738,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\x97\x03\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xe4\x03\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1718,13 +1754,17 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0fpeak_round_trip\x183 \x01(\x03R\rpeakRoundTrip\x12\x1f\n" +
 	"\vhung_actors\x18n \x01(\x04R\n" +
 	"hungActors\x12\x1b\n" +
-	"\thung_keys\x18o \x03(\tR\bhungKeys\"\x95\x01\n" +
+	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
+	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\x12\x1f\n" +
+	"\vknows_tasks\x18y \x01(\bR\n" +
+	"knowsTasks\"\xbe\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x1a\n" +
 	"\bduration\x18\x04 \x01(\x03R\bduration\x12'\n" +
-	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\"\x89\x02\n" +
+	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\x12'\n" +
+	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\"\x89\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -1768,7 +1808,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"\x9d\x03\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\xbe\x03\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1782,7 +1822,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x03key\x18\b \x01(\tR\x03key\x12\x18\n" +
 	"\asession\x18\t \x01(\x04R\asession\x12\x1a\n" +
 	"\brestored\x18( \x01(\bR\brestored\x12\x1a\n" +
-	"\baccepted\x18n \x01(\bR\baccepted\x12%\n" +
+	"\baccepted\x18n \x01(\bR\baccepted\x12\x1f\n" +
+	"\vnewest_copy\x18x \x01(\bR\n" +
+	"newestCopy\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x19\n" +
 	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\x12\x1b\n" +
 	"\tlast_save\x18L \x01(\fR\blastSave\x12\x12\n" +

@@ -214,6 +214,7 @@ type Session struct {
 	Draining    bool                   `protobuf:"varint,101,opt,name=draining,proto3" json:"draining,omitempty"`
 	// As in Heartbeat.
 	Lease         int64 `protobuf:"varint,80,opt,name=lease,proto3" json:"lease,omitempty"`
+	KnowsTasks    bool  `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +289,13 @@ func (x *Session) GetLease() int64 {
 		return x.Lease
 	}
 	return 0
+}
+
+func (x *Session) GetKnowsTasks() bool {
+	if x != nil {
+		return x.KnowsTasks
+	}
+	return false
 }
 
 // Suspect notes an actor whose host died while it owed that actor an answer. Times are the shard's age, in nanoseconds.
@@ -1861,14 +1869,16 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\vreserved_in\x18K \x01(\x04R\n" +
 	"reservedIn\x12\x18\n" +
 	"\arefused\x18L \x01(\bR\arefused\x12\x13\n" +
-	"\x04beat\x18\xaa\x01 \x01(\x04R\x04beat\"\xa0\x01\n" +
+	"\x04beat\x18\xaa\x01 \x01(\x04R\x04beat\"\xc1\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
 	"\bdraining\x18e \x01(\bR\bdraining\x12\x14\n" +
-	"\x05lease\x18P \x01(\x03R\x05lease\"\xfd\x02\n" +
+	"\x05lease\x18P \x01(\x03R\x05lease\x12\x1f\n" +
+	"\vknows_tasks\x18y \x01(\bR\n" +
+	"knowsTasks\"\xfd\x02\n" +
 	"\aSuspect\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +

@@ -74,6 +74,7 @@ func (m *Session) CloneVT() *Session {
 	r.HostVersion = m.HostVersion
 	r.Draining = m.Draining
 	r.Lease = m.Lease
+	r.KnowsTasks = m.KnowsTasks
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -703,6 +704,18 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnowsTasks {
+		i--
+		if m.KnowsTasks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Draining {
 		i--
@@ -2186,6 +2199,9 @@ func (m *Session) SizeVT() (n int) {
 	if m.Draining {
 		n += 3
 	}
+	if m.KnowsTasks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3232,6 +3248,26 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsTasks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsTasks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,3 +7,4 @@ export * from "./generated/berth/v1/host_pb.js";
 export * from "./generated/berth/v1/link_pb.js";
 export * from "./generated/berth/v1/socket_pb.js";
 export * from "./generated/berth/v1/stream_pb.js";
+export * from "./generated/berth/v1/task_pb.js";
