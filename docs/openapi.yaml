@@ -174,6 +174,10 @@ paths:
             with `not_replicated`. The calls that its handler makes do the same. A stream cannot ask for it.
             Check the answer's header of this name, since a node of release 0.1.0 ignores the request.
           schema: {type: string, enum: [local, replicated], default: local}
+        - name: Berth-Input
+          in: header
+          description: The input is the bytes of the body, and not what they may mean as JSON. A method that takes JSON refuses it with `bad_request`.
+          schema: {type: string, enum: [bytes]}
         - name: Berth-Ticket
           in: header
           description: |

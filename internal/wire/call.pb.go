@@ -126,6 +126,8 @@ type Request struct {
 	Home   string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
 	Method string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
 	Body   []byte `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
+	// Of a call: its input is the bytes of the body, and not what they may mean as JSON. A method that takes JSON refuses it.
+	BytesInput bool `protobuf:"varint,19,opt,name=bytes_input,json=bytesInput,proto3" json:"bytes_input,omitempty"`
 	// The node that takes a client's request replaces this with a key of the client's subject, followed for a call by a
 	// zero byte and a fingerprint of the method and body. So an inquest must repeat the method and body of its call.
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -261,6 +263,13 @@ func (x *Request) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *Request) GetBytesInput() bool {
+	if x != nil {
+		return x.BytesInput
+	}
+	return false
 }
 
 func (x *Request) GetIdempotencyKey() string {
@@ -1244,7 +1253,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xe2\x06\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x83\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1252,7 +1261,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\tR\x04home\x12\x16\n" +
 	"\x06method\x18\x06 \x01(\tR\x06method\x12\x12\n" +
-	"\x04body\x18\a \x01(\fR\x04body\x12'\n" +
+	"\x04body\x18\a \x01(\fR\x04body\x12\x1f\n" +
+	"\vbytes_input\x18\x13 \x01(\bR\n" +
+	"bytesInput\x12'\n" +
 	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fkeep_receipt\x18\t \x01(\bR\vkeepReceipt\x12\x1b\n" +
 	"\tno_create\x18\n" +

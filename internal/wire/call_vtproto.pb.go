@@ -31,6 +31,7 @@ func (m *Request) CloneVT() *Request {
 	r.Id = m.Id
 	r.Home = m.Home
 	r.Method = m.Method
+	r.BytesInput = m.BytesInput
 	r.IdempotencyKey = m.IdempotencyKey
 	r.KeepReceipt = m.KeepReceipt
 	r.NoCreate = m.NoCreate
@@ -409,6 +410,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.BytesInput {
+		i--
+		if m.BytesInput {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Replicated {
 		i--
@@ -1360,6 +1373,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Replicated {
 		n += 3
 	}
+	if m.BytesInput {
+		n += 3
+	}
 	if m.Stream {
 		n += 3
 	}
@@ -2147,6 +2163,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replicated = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesInput", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BytesInput = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)

@@ -24,4 +24,4 @@ A chain of calls through 18 actors failed as `call_cycle`, and only the host pro
 - A message of Protocol Buffers that was generated in the program's own module was refused once it had been used, for unexported fields that nobody can tag. Those are now let go.
 - TypeScript refused an object with no prototype, which `Object.groupBy` and a regular expression's groups are. That rule protects the typed state, and a call has no need of it.
 
-A method that declares bytes and is not `raw` no longer compiles. [Some of that is open](bytes-pass-for-json.md).
+A method that declares bytes and is not `raw` no longer compiles. [The rest was closed later](bytes-pass-for-json.md).

@@ -22,6 +22,7 @@ const (
 	headerDurability     = "Berth-Durability"
 	headerFence          = "Berth-Fence"
 	headerIdempotencyKey = "Idempotency-Key"
+	headerInput          = "Berth-Input"
 	headerTicket         = "Berth-Ticket"
 	headerTimeout        = "Berth-Timeout-Ms"
 	headerTraceParent    = "Traceparent"
@@ -92,6 +93,12 @@ func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 		if err := parseDurability(values, req); err != nil {
 			return err
 		}
+	}
+	if values := h[headerInput]; values != nil {
+		if len(values) != 1 || values[0] != "bytes" || req.Method == "" {
+			return badRequest("%s is only for a call, must be bytes, and be given once", headerInput)
+		}
+		req.BytesInput = true
 	}
 	req.IdempotencyKey = h.Get(headerIdempotencyKey)
 	req.KeepReceipt = req.IdempotencyKey != ""

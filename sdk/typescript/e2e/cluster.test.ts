@@ -41,6 +41,7 @@ const notes = actor({
   state: 0,
   methods: {
     add: (c) => ++c.state,
+    kindOf: (_, value: unknown): string => typeof value,
     async *words(c, text: string) {
       yield* text.split(" ");
       return ++c.state;
@@ -112,6 +113,16 @@ test("an actor's life", async () => {
   await rejects(east.actor<typeof notes>("notes", "a/key? with ü", { id }).call.add(), { code: "stale_actor" });
   equal(await handle.call.add(), 1);
   notEqual((await handle.lookup())?.id, id);
+});
+
+test("bytes reach no method that takes JSON, by frames or by HTTP, unless they are passed on as encoded", async () => {
+  await east.actor("notes", "bytes").getOrCreate();
+  const overHttp = new Client({ url: nodesOf("us-east").map(({ url }) => url as string), fetch });
+  for (const client of [east, clientIn("eu-west"), overHttp]) {
+    const handle = client.actor<typeof notes>("notes", "bytes");
+    await rejects(handle.call.kindOf(Buffer.from("1")), { code: "bad_request", message: /the input is bytes/ });
+    equal(Buffer.from(await handle.callEncoded("kindOf", Buffer.from("1"))).toString(), '"number"');
+  }
 });
 
 test("a browser's call by key reaches the next actor after a destroy", async () => {

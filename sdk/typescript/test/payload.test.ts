@@ -1,11 +1,10 @@
 // What a call carries arrives as it was sent, or is refused.
 
-import { deepEqual, equal, notEqual, rejects, throws } from "node:assert/strict";
+import { deepEqual, equal, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "../src/client/index.js";
 import { actor, raw } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
-import { knownBug } from "./known-bug.js";
 
 class Money {
   cents = 1;
@@ -38,6 +37,12 @@ const shop = actor({
       yield LOST[name];
     },
     forward: (c, name: string): Promise<unknown> => c.actor<typeof sink>("sink", "k").call.take(LOST[name]),
+    forwardBytes: (c): Promise<unknown> => c.actor<typeof sink>("sink", "k").call.take(new Uint8Array([49])),
+    passOn: async (c, text: string): Promise<string> =>
+      Buffer.from(await c.actor<typeof sink>("sink", "k").callEncoded("take", Buffer.from(text))).toString(),
+    async *kinds(_, value: unknown) {
+      yield typeof value;
+    },
     bytes: () => new Uint8Array([1, 2]),
     remind: (c, at: Date | string) => c.alarms.set("a", at as Date),
   },
@@ -95,24 +100,32 @@ test("only a raw method takes or gives bytes", async () => {
 });
 
 test("a method that takes bytes does not compile unless it is raw", () => {
-  // @ts-expect-error: it would get the number 1 for the byte 49
+  // @ts-expect-error: a host would refuse all its bytes
   actor({ name: "plain", methods: { put: (_, data: Uint8Array) => data.length } });
   // @ts-expect-error: so would this
   actor({ name: "either", methods: { put: (_, data?: string | Buffer) => data?.length } });
   actor({ name: "raw", methods: { put: raw((_, data) => data.subarray(1)) } });
 });
 
-knownBug(
-  "bytes-pass-for-json",
-  "bytes that are valid JSON do not reach a method of any input as a number",
-  async () => {
-    const got = await cluster()
-      .actor(shop, "k")
-      .call.kindOf(new Uint8Array([49]))
-      .catch(() => "refused");
-    notEqual(Buffer.from(got).toString(), '"number"');
-  },
-);
+test("bytes that are valid JSON, or empty, do not reach a method that takes JSON", async () => {
+  const { call, stream } = cluster().actor(shop, "k");
+  const message = /the input is bytes.*callEncoded/;
+  for (const bytes of [new Uint8Array([49]), new Uint8Array()]) {
+    await rejects(call.kindOf(bytes), { code: "bad_request", executed: "no", message });
+    await rejects(stream.kinds(bytes)[Symbol.asyncIterator]().next(), { code: "bad_request", message });
+  }
+  await rejects(call.forwardBytes(), { code: "actor_error", message });
+});
+
+test("JSON can be passed on without being parsed", async () => {
+  const one = cluster().actor(shop, "k");
+  equal(Buffer.from(await one.callEncoded("kindOf", Buffer.from("1"))).toString(), '"number"');
+  const parts: string[] = [];
+  for await (const part of one.streamEncoded("kinds", Buffer.from("{}"))) parts.push(Buffer.from(part).toString());
+  deepEqual(parts, ['"object"']);
+  equal(await one.call.passOn("[ 1 ]"), "[1]");
+  await rejects(one.callEncoded("kindOf", 1e9 as never), { code: "bad_request", message: /must be a Uint8Array/ });
+});
 
 test("an object with no prototype, as from Object.groupBy or a regular expression, is sent as a plain one", async () => {
   const { call } = cluster().actor(shop, "k");
@@ -128,7 +141,10 @@ test("an object with no prototype, as from Object.groupBy or a regular expressio
 test("JSON from another language that would be changed is refused", async () => {
   const all = cluster();
   for (const text of ['{"id":637831257272814405}', "[1e999]", '"\xff"']) {
-    await rejects(all.actor(shop, "k").call.echo(Buffer.from(text, "latin1")), { code: "bad_request" });
+    await rejects(all.actor(shop, "k").callEncoded("echo", Buffer.from(text, "latin1")), {
+      code: "bad_request",
+      message: /2\^53|UTF-8/,
+    });
   }
   await rejects(all.actor(sink, "k").call.large(undefined as never), /integer over 2\^53/);
 });

@@ -1,6 +1,16 @@
 import { BerthError } from "../errors.js";
 import type { Errand, Pursuer } from "../retry/pursue.js";
-import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
+import {
+  type CallEncoded,
+  type Calls,
+  callStubs,
+  encodedCaller,
+  encodedStreamer,
+  type Invocation,
+  type StreamEncoded,
+  type Streams,
+  streamStubs,
+} from "../stubs.js";
 import { keyScope, SCOPE_CHANGED } from "../token.js";
 import { readParts } from "./events.js";
 import { type Answer, needWhole } from "./http.js";
@@ -67,18 +77,16 @@ export interface Connections {
   readonly nextKey: () => string;
 }
 
-type Details = Pick<Operation, "home" | "method" | "body" | "replicated">;
+type Details = Pick<Operation, "home" | "method" | "body" | "bytesInput" | "replicated">;
 type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams" | "calls" | "onSend">;
 
 /** An actor, by key. Every request is retried for as long as that is safe, and fails with a BerthError. */
 export class ActorHandle<D> {
   /** Its methods: `await handle.call.add(1)`. */
-  readonly call: Calls<D, CallOptions> = callStubs((method, body, options) => this.#call(method, body, options));
+  readonly call: Calls<D, CallOptions> = callStubs((sent, options) => this.#call(sent, options));
 
   /** Its methods that stream: `for await (const token of handle.stream.chat("Hello")) …`. */
-  readonly stream: Streams<D, CallOptions> = streamStubs((method, body, options) =>
-    this.#stream(method, body, options),
-  );
+  readonly stream: Streams<D, CallOptions> = streamStubs((sent, options) => this.#stream(sent, options));
 
   readonly #shared: Connections;
   readonly #options: ActorOptions;
@@ -93,6 +101,16 @@ export class ActorHandle<D> {
     this.#name = name;
     this.#key = key;
     this.#target = locate(shared.namespace, name, key);
+  }
+
+  /** Passes a body on without parsing it or its reply: `await handle.callEncoded("add", jsonBytes)`. */
+  get callEncoded(): CallEncoded<D, CallOptions> {
+    return encodedCaller<D, CallOptions>((sent, options) => this.#call(sent, options));
+  }
+
+  /** The same for a method that streams. */
+  get streamEncoded(): StreamEncoded<D, CallOptions> {
+    return encodedStreamer<D, CallOptions>((sent, options) => this.#stream(sent, options));
   }
 
   /** Opens a WebSocket that reconnects by itself. */
@@ -164,7 +182,7 @@ export class ActorHandle<D> {
   /** Uses the transport if there is one and it can connect, and otherwise HTTP, with what is left of the time. */
   async #do<T>(
     op: Operation["op"],
-    { home, method, body, replicated = false }: Details,
+    { home, method, body, bytesInput = false, replicated = false }: Details,
     options: ChangeOptions,
     overHttp: (options: ChangeOptions) => Promise<T>,
   ): Promise<T | Outcome> {
@@ -183,6 +201,7 @@ export class ActorHandle<D> {
       home,
       method,
       body,
+      bytesInput,
       replicated,
       noCreate: op === "call" && !this.#creates,
       idempotencyKey: changes ? (ownKey ?? nextKey()) : undefined,
@@ -201,10 +220,12 @@ export class ActorHandle<D> {
     return { timeout: Math.min(timeout ?? MAX_TIMEOUT, MAX_TIMEOUT), signal };
   }
 
-  async #call(method: string, body: Uint8Array, options: CallOptions = {}): Promise<Uint8Array> {
+  async #call(sent: Invocation, options: CallOptions = {}): Promise<Uint8Array> {
     const replicated = asksForReplicated(options);
-    const reply = await this.#do("call", { home: this.#options.home, method, body, replicated }, options, (rest) =>
-      this.#change(callRequest(method, body, replicated), this.#creates, rest, readReply),
+    const { method, body, bytesInput } = sent;
+    const details = { home: this.#options.home, method, body, bytesInput, replicated };
+    const reply = await this.#do("call", details, options, (rest) =>
+      this.#change(callRequest(sent, replicated ? REPLICATED : LOCAL), this.#creates, rest, readReply),
     );
     const { id, home, host, generation, durability } = reply;
     if (replicated && durability !== "replicated") {
@@ -216,9 +237,9 @@ export class ActorHandle<D> {
     return reply.body;
   }
 
-  async *#stream(method: string, body: Uint8Array, options: CallOptions = {}): AsyncGenerator<Uint8Array, Uint8Array> {
+  async *#stream(sent: Invocation, options: CallOptions = {}): AsyncGenerator<Uint8Array, Uint8Array> {
     if (asksForReplicated(options)) throw new BerthError("bad_request", "a stream cannot ask to be replicated");
-    const request = { ...callRequest(method, body, false), headers: { Accept: "text/event-stream" }, streams: true };
+    const request = { ...callRequest(sent, { Accept: "text/event-stream" }), streams: true };
     const response = await this.#change(request, this.#creates, options, async (response) => response);
     const from = replyInfo(response);
     options.onReply?.(from);
@@ -357,10 +378,10 @@ function asksForReplicated({ durability = "local" }: CallOptions): boolean {
 
 const [LOCAL, REPLICATED] = [{}, { "Berth-Durability": "replicated" }];
 
-const callRequest = (method: string, body: Uint8Array, replicated: boolean): Request => ({
+const callRequest = ({ method, body, bytesInput }: Invocation, headers: Record<string, string>): Request => ({
   method: "POST",
   path: `/call/${segment(method)}`,
-  headers: replicated ? REPLICATED : LOCAL,
+  headers: bytesInput ? { ...headers, "Berth-Input": "bytes" } : headers,
   calls: true,
   body,
 });

@@ -16,6 +16,7 @@ export interface Operation {
   readonly home?: string | undefined;
   readonly method?: string | undefined;
   readonly body?: Uint8Array | undefined;
+  readonly bytesInput?: boolean;
   readonly noCreate?: boolean;
   readonly replicated?: boolean;
   readonly idempotencyKey?: string | undefined;

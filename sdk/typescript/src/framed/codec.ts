@@ -31,6 +31,7 @@ export function encodeRequest(request: Request): Uint8Array {
   out.number(16, request.doubtedMs);
   out.number(17, Number(request.timeoutFrom)); // it came from a number, so nothing is lost
   out.number(18, Number(request.replicated));
+  out.number(19, Number(request.bytesInput));
   out.number(55, Number(request.resumed));
   out.number(56, Number(request.throttled));
   out.number(130, Number(request.repeat));

@@ -13,7 +13,17 @@ import { toAlarm } from "../host/alarms.js";
 import { parseState } from "../host/context.js";
 import { encodeMessage } from "../host/sockets.js";
 import { stringifyStored } from "../storable.js";
-import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
+import {
+  type CallEncoded,
+  type Calls,
+  callStubs,
+  encodedCaller,
+  encodedStreamer,
+  type Invocation,
+  type StreamEncoded,
+  type Streams,
+  streamStubs,
+} from "../stubs.js";
 import * as wire from "../wire/messages.js";
 import type { ActorRecord, Home } from "./home.js";
 
@@ -30,14 +40,15 @@ export interface TestBackup {
 
 /** An actor of a TestCluster, by key. It is called as a client would call it, and fails in the same way. */
 export class TestActor<D extends ActorDefinition> {
-  readonly call: Calls<D, TestCallOptions> = callStubs((method, body, options) =>
+  readonly #send = (sent: Invocation, options?: TestCallOptions) =>
     this.#call({
-      method,
-      body,
-      idempotencyKey: this.#scopedKey(options?.idempotencyKey ?? randomUUID(), method, body),
-    }),
-  );
-  readonly stream: Streams<D, never> = streamStubs((method, body) => this.#stream(method, body));
+      ...sent,
+      idempotencyKey: this.#scopedKey(options?.idempotencyKey ?? randomUUID(), sent.method, sent.body),
+    });
+  readonly call: Calls<D, TestCallOptions> = callStubs(this.#send);
+  readonly callEncoded: CallEncoded<D, TestCallOptions> = encodedCaller<D, TestCallOptions>(this.#send);
+  readonly stream: Streams<D, never> = streamStubs((sent) => this.#stream(sent));
+  readonly streamEncoded: StreamEncoded<D, never> = encodedStreamer<D, never>((sent) => this.#stream(sent));
   /** The same actor, for a caller whose token has this `sub`. Handlers and sockets' hooks read it as `c.subject`. */
   readonly as: (subject: string) => TestActor<D>;
 
@@ -175,7 +186,7 @@ export class TestActor<D extends ActorDefinition> {
     return outcome(reply);
   }
 
-  async *#stream(method: string, body: Uint8Array): AsyncGenerator<Uint8Array, Uint8Array> {
+  async *#stream(sent: Invocation): AsyncGenerator<Uint8Array, Uint8Array> {
     const home = this.#home;
     const seq = home.nextSeq();
     const parts: wire.Part[] = [];
@@ -186,7 +197,7 @@ export class TestActor<D extends ActorDefinition> {
     });
     this.#own.count++;
     try {
-      const request = { ...this.#address, method, body, idempotencyKey: randomUUID(), stream: true };
+      const request = { ...this.#address, ...sent, idempotencyKey: randomUUID(), stream: true };
       outcome(await home.submit(request, seq));
       home.tell(create(wire.FlowSchema, { seq }));
       for (let taken = 0n; ; ) {
