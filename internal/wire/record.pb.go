@@ -1225,7 +1225,9 @@ type Stream struct {
 	// It carries the namespaces that have this list of datacenters, as in Namespace.
 	Datacenters uint32 `protobuf:"varint,5,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	// For how long the standby has taken nothing while another datacenter was in reach. An election must not start that again.
-	StalledMs     uint64 `protobuf:"varint,6,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	StalledMs uint64 `protobuf:"varint,6,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	// A bit for each former standby that was replaced for that reason. Being nearer does not bring it back.
+	Failed        uint32 `protobuf:"varint,7,opt,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1300,13 @@ func (x *Stream) GetDatacenters() uint32 {
 func (x *Stream) GetStalledMs() uint64 {
 	if x != nil {
 		return x.StalledMs
+	}
+	return 0
+}
+
+func (x *Stream) GetFailed() uint32 {
+	if x != nil {
+		return x.Failed
 	}
 	return 0
 }
@@ -1976,7 +1985,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12.\n" +
 	"\x13leftover_until_life\x18| \x01(\rR\x11leftoverUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
-	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\"\xb2\x01\n" +
+	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\"\xca\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +
@@ -1984,7 +1993,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\fstandby_life\x18\x04 \x01(\rR\vstandbyLife\x12 \n" +
 	"\vdatacenters\x18\x05 \x01(\rR\vdatacenters\x12\x1d\n" +
 	"\n" +
-	"stalled_ms\x18\x06 \x01(\x04R\tstalledMs\"\xc7\x01\n" +
+	"stalled_ms\x18\x06 \x01(\x04R\tstalledMs\x12\x16\n" +
+	"\x06failed\x18\a \x01(\rR\x06failed\"\xc7\x01\n" +
 	"\tWatermark\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\asetting\x18\x02 \x01(\x04R\asetting\x12\x16\n" +

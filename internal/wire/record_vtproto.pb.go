@@ -345,6 +345,7 @@ func (m *Stream) CloneVT() *Stream {
 	r.StandbyLife = m.StandbyLife
 	r.Datacenters = m.Datacenters
 	r.StalledMs = m.StalledMs
+	r.Failed = m.Failed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1632,6 +1633,11 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Failed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Failed))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.StalledMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMs))
 		i--
@@ -2562,6 +2568,9 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.StalledMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalledMs))
+	}
+	if m.Failed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Failed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5623,6 +5632,25 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StalledMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failed", wireType)
+			}
+			m.Failed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Failed |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

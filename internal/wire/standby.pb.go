@@ -274,6 +274,8 @@ type Delta struct {
 	More bool `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
 	// With a whole state: the revision of the copy that it was recovered from, if it was. That copy need not be set aside.
 	RecoveredFrom *Revision `protobuf:"bytes,20,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
+	// Some receipts whose keys Berth chose have been left out. In a transfer the last page says so for all.
+	OmitsReceipts bool `protobuf:"varint,12,opt,name=omits_receipts,json=omitsReceipts,proto3" json:"omits_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *Delta) GetRecoveredFrom() *Revision {
 		return x.RecoveredFrom
 	}
 	return nil
+}
+
+func (x *Delta) GetOmitsReceipts() bool {
+	if x != nil {
+		return x.OmitsReceipts
+	}
+	return false
 }
 
 // CopyTraits is what a new home must know of an actor besides its entries. A holder keeps it, and does not read it.
@@ -613,6 +622,8 @@ type CopyRecord struct {
 	SetAside []*CopySetAside `protobuf:"bytes,16,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// Unless this is set, no copy or page of the actor here has a slot of receipts, and so none needs to be deleted.
 	MayHaveReceipts bool `protobuf:"varint,17,opt,name=may_have_receipts,json=mayHaveReceipts,proto3" json:"may_have_receipts,omitempty"`
+	// The holder's age in milliseconds by which every receipt that the copy lacks will have expired, or 0 if it lacks none.
+	UsableAt uint64 `protobuf:"varint,18,opt,name=usable_at,json=usableAt,proto3" json:"usable_at,omitempty"`
 	// What it adds to the shard's count of the bytes in its copies.
 	CountedBytes  int64 `protobuf:"varint,40,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -768,6 +779,13 @@ func (x *CopyRecord) GetMayHaveReceipts() bool {
 	return false
 }
 
+func (x *CopyRecord) GetUsableAt() uint64 {
+	if x != nil {
+		return x.UsableAt
+	}
+	return 0
+}
+
 func (x *CopyRecord) GetCountedBytes() int64 {
 	if x != nil {
 		return x.CountedBytes
@@ -861,7 +879,9 @@ type Coverage struct {
 	// The version of the last setting that has had copies erased. No watermark from before that stands.
 	ErasedUnder uint64 `protobuf:"varint,3,opt,name=erased_under,json=erasedUnder,proto3" json:"erased_under,omitempty"`
 	// The latest that other holders have announced, in the same order.
-	Announced     []*SeatWatermark `protobuf:"bytes,4,rep,name=announced,proto3" json:"announced,omitempty"`
+	Announced []*SeatWatermark `protobuf:"bytes,4,rep,name=announced,proto3" json:"announced,omitempty"`
+	// The latest that each holder has announced, for each datacenter that has had the seat.
+	Partial       []*PartialHolder `protobuf:"bytes,5,rep,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +937,75 @@ func (x *Coverage) GetAnnounced() []*SeatWatermark {
 	return nil
 }
 
+func (x *Coverage) GetPartial() []*PartialHolder {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
+// PartialHolder says that a datacenter has taken copies for which it has no watermark, as a new standby does until it is seeded.
+type PartialHolder struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Holder     uint32                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	HolderLife uint32                 `protobuf:"varint,2,opt,name=holder_life,json=holderLife,proto3" json:"holder_life,omitempty"`
+	// The home's first life, the namespace, and the beat of a frame that it took.
+	Since         *SeatWatermark `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialHolder) Reset() {
+	*x = PartialHolder{}
+	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialHolder) ProtoMessage() {}
+
+func (x *PartialHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialHolder.ProtoReflect.Descriptor instead.
+func (*PartialHolder) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PartialHolder) GetHolder() uint32 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *PartialHolder) GetHolderLife() uint32 {
+	if x != nil {
+		return x.HolderLife
+	}
+	return 0
+}
+
+func (x *PartialHolder) GetSince() *SeatWatermark {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 type SeatWatermark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Deltas.
@@ -932,7 +1021,7 @@ type SeatWatermark struct {
 
 func (x *SeatWatermark) Reset() {
 	*x = SeatWatermark{}
-	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	mi := &file_berth_v1_standby_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1033,7 @@ func (x *SeatWatermark) String() string {
 func (*SeatWatermark) ProtoMessage() {}
 
 func (x *SeatWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	mi := &file_berth_v1_standby_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1046,7 @@ func (x *SeatWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatWatermark.ProtoReflect.Descriptor instead.
 func (*SeatWatermark) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SeatWatermark) GetFirstLife() uint32 {
@@ -1009,7 +1098,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_berth_v1_standby_proto_msgTypes[10]
+	mi := &file_berth_v1_standby_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1110,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[10]
+	mi := &file_berth_v1_standby_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1123,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetNumber() uint64 {
@@ -1100,7 +1189,7 @@ type FindCopy struct {
 
 func (x *FindCopy) Reset() {
 	*x = FindCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[11]
+	mi := &file_berth_v1_standby_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1201,7 @@ func (x *FindCopy) String() string {
 func (*FindCopy) ProtoMessage() {}
 
 func (x *FindCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[11]
+	mi := &file_berth_v1_standby_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1214,7 @@ func (x *FindCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopy.ProtoReflect.Descriptor instead.
 func (*FindCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindCopy) GetNonce() uint64 {
@@ -1166,7 +1255,7 @@ type CopyQuery struct {
 
 func (x *CopyQuery) Reset() {
 	*x = CopyQuery{}
-	mi := &file_berth_v1_standby_proto_msgTypes[12]
+	mi := &file_berth_v1_standby_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1267,7 @@ func (x *CopyQuery) String() string {
 func (*CopyQuery) ProtoMessage() {}
 
 func (x *CopyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[12]
+	mi := &file_berth_v1_standby_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1280,7 @@ func (x *CopyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyQuery.ProtoReflect.Descriptor instead.
 func (*CopyQuery) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyQuery) GetBinding() *Binding {
@@ -1247,7 +1336,7 @@ type FoundCopy struct {
 
 func (x *FoundCopy) Reset() {
 	*x = FoundCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[13]
+	mi := &file_berth_v1_standby_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1348,7 @@ func (x *FoundCopy) String() string {
 func (*FoundCopy) ProtoMessage() {}
 
 func (x *FoundCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[13]
+	mi := &file_berth_v1_standby_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1361,7 @@ func (x *FoundCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundCopy.ProtoReflect.Descriptor instead.
 func (*FoundCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FoundCopy) GetNonce() uint64 {
@@ -1304,15 +1393,18 @@ type Found struct {
 	Inline  bool     `protobuf:"varint,6,opt,name=inline,proto3" json:"inline,omitempty"`
 	Entries []*Entry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The watermark of seeded_until, and the latest that any other holder has announced for that home.
-	Seeded        *SeatWatermark `protobuf:"bytes,8,opt,name=seeded,proto3" json:"seeded,omitempty"`
-	Announced     *SeatWatermark `protobuf:"bytes,9,opt,name=announced,proto3" json:"announced,omitempty"`
+	Seeded    *SeatWatermark   `protobuf:"bytes,8,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Announced *SeatWatermark   `protobuf:"bytes,9,opt,name=announced,proto3" json:"announced,omitempty"`
+	Partial   []*PartialHolder `protobuf:"bytes,10,rep,name=partial,proto3" json:"partial,omitempty"`
+	// For so long yet a call may be repeated whose receipt the copy lacks.
+	UnusableMs    uint64 `protobuf:"varint,11,opt,name=unusable_ms,json=unusableMs,proto3" json:"unusable_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_berth_v1_standby_proto_msgTypes[14]
+	mi := &file_berth_v1_standby_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1416,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[14]
+	mi := &file_berth_v1_standby_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1429,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Found) GetKey() string {
@@ -1403,6 +1495,20 @@ func (x *Found) GetAnnounced() *SeatWatermark {
 	return nil
 }
 
+func (x *Found) GetPartial() []*PartialHolder {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
+func (x *Found) GetUnusableMs() uint64 {
+	if x != nil {
+		return x.UnusableMs
+	}
+	return 0
+}
+
 // LostWatermarks passes on the last watermarks of homes that have been declared lost. Its sender has seen every orphan adopted
 // of which it had a copy, so they show that one which is adopted later had saved nothing, even once the sender is lost too.
 type LostWatermarks struct {
@@ -1411,13 +1517,14 @@ type LostWatermarks struct {
 	Watermarks []*SeatWatermark       `protobuf:"bytes,2,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// These pass nothing on, and their home may be at work. They only show that any earlier watermark is a former standby's.
 	Announced     []*SeatWatermark `protobuf:"bytes,3,rep,name=announced,proto3" json:"announced,omitempty"`
+	Partial       []*PartialHolder `protobuf:"bytes,4,rep,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostWatermarks) Reset() {
 	*x = LostWatermarks{}
-	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	mi := &file_berth_v1_standby_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1536,7 @@ func (x *LostWatermarks) String() string {
 func (*LostWatermarks) ProtoMessage() {}
 
 func (x *LostWatermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	mi := &file_berth_v1_standby_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1549,7 @@ func (x *LostWatermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostWatermarks.ProtoReflect.Descriptor instead.
 func (*LostWatermarks) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostWatermarks) GetHome() uint32 {
@@ -1466,6 +1573,13 @@ func (x *LostWatermarks) GetAnnounced() []*SeatWatermark {
 	return nil
 }
 
+func (x *LostWatermarks) GetPartial() []*PartialHolder {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
 // FetchCopy asks for pages of a copy, which come in one FetchedCopy each.
 type FetchCopy struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1483,7 +1597,7 @@ type FetchCopy struct {
 
 func (x *FetchCopy) Reset() {
 	*x = FetchCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[16]
+	mi := &file_berth_v1_standby_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1609,7 @@ func (x *FetchCopy) String() string {
 func (*FetchCopy) ProtoMessage() {}
 
 func (x *FetchCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[16]
+	mi := &file_berth_v1_standby_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1622,7 @@ func (x *FetchCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCopy.ProtoReflect.Descriptor instead.
 func (*FetchCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchCopy) GetNonce() uint64 {
@@ -1571,7 +1685,7 @@ type FetchedCopy struct {
 
 func (x *FetchedCopy) Reset() {
 	*x = FetchedCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[17]
+	mi := &file_berth_v1_standby_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1697,7 @@ func (x *FetchedCopy) String() string {
 func (*FetchedCopy) ProtoMessage() {}
 
 func (x *FetchedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[17]
+	mi := &file_berth_v1_standby_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1710,7 @@ func (x *FetchedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchedCopy.ProtoReflect.Descriptor instead.
 func (*FetchedCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchedCopy) GetNonce() uint64 {
@@ -1658,7 +1772,7 @@ type SpareCopies struct {
 
 func (x *SpareCopies) Reset() {
 	*x = SpareCopies{}
-	mi := &file_berth_v1_standby_proto_msgTypes[18]
+	mi := &file_berth_v1_standby_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1784,7 @@ func (x *SpareCopies) String() string {
 func (*SpareCopies) ProtoMessage() {}
 
 func (x *SpareCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[18]
+	mi := &file_berth_v1_standby_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1797,7 @@ func (x *SpareCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpareCopies.ProtoReflect.Descriptor instead.
 func (*SpareCopies) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SpareCopies) GetCopies() []*CopyVersion {
@@ -1705,7 +1819,7 @@ type ReleaseCopies struct {
 
 func (x *ReleaseCopies) Reset() {
 	*x = ReleaseCopies{}
-	mi := &file_berth_v1_standby_proto_msgTypes[19]
+	mi := &file_berth_v1_standby_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1831,7 @@ func (x *ReleaseCopies) String() string {
 func (*ReleaseCopies) ProtoMessage() {}
 
 func (x *ReleaseCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[19]
+	mi := &file_berth_v1_standby_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1844,7 @@ func (x *ReleaseCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCopies.ProtoReflect.Descriptor instead.
 func (*ReleaseCopies) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseCopies) GetBeat() uint64 {
@@ -1761,7 +1875,7 @@ type CopyVersion struct {
 
 func (x *CopyVersion) Reset() {
 	*x = CopyVersion{}
-	mi := &file_berth_v1_standby_proto_msgTypes[20]
+	mi := &file_berth_v1_standby_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1887,7 @@ func (x *CopyVersion) String() string {
 func (*CopyVersion) ProtoMessage() {}
 
 func (x *CopyVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[20]
+	mi := &file_berth_v1_standby_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1900,7 @@ func (x *CopyVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyVersion.ProtoReflect.Descriptor instead.
 func (*CopyVersion) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{20}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyVersion) GetKey() string {
@@ -1843,7 +1957,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xad\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd4\x03\n" +
 	"\x05Delta\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -1857,7 +1971,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\rR\x04page\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
-	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"P\n" +
+	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12%\n" +
+	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"P\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
 	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\x12\x1f\n" +
@@ -1879,7 +1994,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\xc9\x04\n" +
+	"\rPAGES_MISSING\x10\x05\"\xe6\x04\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -1900,20 +2015,27 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x04home\x18\x0e \x01(\rR\x04home\x12\x1b\n" +
 	"\tlast_copy\x18\x0f \x01(\x04R\blastCopy\x123\n" +
 	"\tset_aside\x18\x10 \x03(\v2\x16.berth.v1.CopySetAsideR\bsetAside\x12*\n" +
-	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\x12#\n" +
+	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\x12\x1b\n" +
+	"\tusable_at\x18\x12 \x01(\x04R\busableAt\x12#\n" +
 	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\"\xc1\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
 	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\x12,\n" +
 	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\x9d\x01\n" +
+	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\xd0\x01\n" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
 	"watermarks\x12!\n" +
 	"\ferased_under\x18\x03 \x01(\x04R\verasedUnder\x125\n" +
-	"\tannounced\x18\x04 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"\x9f\x01\n" +
+	"\tannounced\x18\x04 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\x121\n" +
+	"\apartial\x18\x05 \x03(\v2\x17.berth.v1.PartialHolderR\apartial\"w\n" +
+	"\rPartialHolder\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1f\n" +
+	"\vholder_life\x18\x02 \x01(\rR\n" +
+	"holderLife\x12-\n" +
+	"\x05since\x18\x03 \x01(\v2\x17.berth.v1.SeatWatermarkR\x05since\"\x9f\x01\n" +
 	"\rSeatWatermark\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\x01 \x01(\rR\tfirstLife\x121\n" +
@@ -1943,7 +2065,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
-	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xd2\x02\n" +
+	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xa6\x03\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -1953,13 +2075,18 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x06inline\x18\x06 \x01(\bR\x06inline\x12)\n" +
 	"\aentries\x18\a \x03(\v2\x0f.berth.v1.EntryR\aentries\x12/\n" +
 	"\x06seeded\x18\b \x01(\v2\x17.berth.v1.SeatWatermarkR\x06seeded\x125\n" +
-	"\tannounced\x18\t \x01(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"\x94\x01\n" +
+	"\tannounced\x18\t \x01(\v2\x17.berth.v1.SeatWatermarkR\tannounced\x121\n" +
+	"\apartial\x18\n" +
+	" \x03(\v2\x17.berth.v1.PartialHolderR\apartial\x12\x1f\n" +
+	"\vunusable_ms\x18\v \x01(\x04R\n" +
+	"unusableMs\"\xc7\x01\n" +
 	"\x0eLostWatermarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +
 	"\n" +
 	"watermarks\x18\x02 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
 	"watermarks\x125\n" +
-	"\tannounced\x18\x03 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\"\x9d\x01\n" +
+	"\tannounced\x18\x03 \x03(\v2\x17.berth.v1.SeatWatermarkR\tannounced\x121\n" +
+	"\apartial\x18\x04 \x03(\v2\x17.berth.v1.PartialHolderR\apartial\"\x9d\x01\n" +
 	"\tFetchCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -2000,7 +2127,7 @@ func file_berth_v1_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_berth_v1_standby_proto_goTypes = []any{
 	(DeltaRefusal_Reason)(0), // 0: berth.v1.DeltaRefusal.Reason
 	(*Deltas)(nil),           // 1: berth.v1.Deltas
@@ -2012,66 +2139,71 @@ var file_berth_v1_standby_proto_goTypes = []any{
 	(*CopyRecord)(nil),       // 7: berth.v1.CopyRecord
 	(*CopySetAside)(nil),     // 8: berth.v1.CopySetAside
 	(*Coverage)(nil),         // 9: berth.v1.Coverage
-	(*SeatWatermark)(nil),    // 10: berth.v1.SeatWatermark
-	(*Transfer)(nil),         // 11: berth.v1.Transfer
-	(*FindCopy)(nil),         // 12: berth.v1.FindCopy
-	(*CopyQuery)(nil),        // 13: berth.v1.CopyQuery
-	(*FoundCopy)(nil),        // 14: berth.v1.FoundCopy
-	(*Found)(nil),            // 15: berth.v1.Found
-	(*LostWatermarks)(nil),   // 16: berth.v1.LostWatermarks
-	(*FetchCopy)(nil),        // 17: berth.v1.FetchCopy
-	(*FetchedCopy)(nil),      // 18: berth.v1.FetchedCopy
-	(*SpareCopies)(nil),      // 19: berth.v1.SpareCopies
-	(*ReleaseCopies)(nil),    // 20: berth.v1.ReleaseCopies
-	(*CopyVersion)(nil),      // 21: berth.v1.CopyVersion
-	(*Watermark)(nil),        // 22: berth.v1.Watermark
-	(*Revision)(nil),         // 23: berth.v1.Revision
-	(*Entry)(nil),            // 24: berth.v1.Entry
-	(*Binding)(nil),          // 25: berth.v1.Binding
+	(*PartialHolder)(nil),    // 10: berth.v1.PartialHolder
+	(*SeatWatermark)(nil),    // 11: berth.v1.SeatWatermark
+	(*Transfer)(nil),         // 12: berth.v1.Transfer
+	(*FindCopy)(nil),         // 13: berth.v1.FindCopy
+	(*CopyQuery)(nil),        // 14: berth.v1.CopyQuery
+	(*FoundCopy)(nil),        // 15: berth.v1.FoundCopy
+	(*Found)(nil),            // 16: berth.v1.Found
+	(*LostWatermarks)(nil),   // 17: berth.v1.LostWatermarks
+	(*FetchCopy)(nil),        // 18: berth.v1.FetchCopy
+	(*FetchedCopy)(nil),      // 19: berth.v1.FetchedCopy
+	(*SpareCopies)(nil),      // 20: berth.v1.SpareCopies
+	(*ReleaseCopies)(nil),    // 21: berth.v1.ReleaseCopies
+	(*CopyVersion)(nil),      // 22: berth.v1.CopyVersion
+	(*Watermark)(nil),        // 23: berth.v1.Watermark
+	(*Revision)(nil),         // 24: berth.v1.Revision
+	(*Entry)(nil),            // 25: berth.v1.Entry
+	(*Binding)(nil),          // 26: berth.v1.Binding
 }
 var file_berth_v1_standby_proto_depIdxs = []int32{
 	2,  // 0: berth.v1.Deltas.settings:type_name -> berth.v1.SettingVersion
 	3,  // 1: berth.v1.Deltas.deltas:type_name -> berth.v1.Delta
-	22, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
-	23, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
-	23, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
-	24, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
-	25, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
+	23, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
+	24, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
+	24, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
+	25, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
+	26, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
-	23, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
+	24, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
 	6,  // 9: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
 	0,  // 10: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	23, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	23, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	24, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	24, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
 	4,  // 13: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
-	11, // 14: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
+	12, // 14: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
 	8,  // 15: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	23, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	24, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
 	4,  // 17: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
-	10, // 18: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	10, // 19: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
-	22, // 20: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
-	13, // 21: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	25, // 22: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	23, // 23: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	15, // 24: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 25: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	24, // 26: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	10, // 27: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
-	10, // 28: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
-	10, // 29: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
-	10, // 30: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
-	23, // 31: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	24, // 32: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	21, // 33: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	21, // 34: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	23, // 35: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	23, // 36: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	11, // 18: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 19: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
+	10, // 20: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
+	11, // 21: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
+	23, // 22: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	14, // 23: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	26, // 24: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	24, // 25: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	16, // 26: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 27: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	25, // 28: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	11, // 29: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
+	11, // 30: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
+	10, // 31: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
+	11, // 32: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 33: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
+	10, // 34: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
+	24, // 35: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	25, // 36: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	22, // 37: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 38: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	24, // 39: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	24, // 40: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }
@@ -2083,14 +2215,14 @@ func file_berth_v1_standby_proto_init() {
 	file_berth_v1_binding_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_record_proto_init()
-	file_berth_v1_standby_proto_msgTypes[10].OneofWrappers = []any{}
+	file_berth_v1_standby_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_standby_proto_rawDesc), len(file_berth_v1_standby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
