@@ -16,8 +16,10 @@ func TestMutantsAreCaught(t *testing.T) { forEach(t, requireCaught) }
 func requireCaught(t *testing.T, m *mutant, overlay string) {
 	t.Helper()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(m.test), "/", "$/^") + "$"
-	cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=10m", "-run", pattern, m.pkg)
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "BERTH_MUTANT_SAYS="+m.says)
+	// Most of a mutant's time is its build, and a quarter of that was the compiler's collector. The test keeps the usual one.
+	cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=10m",
+		"-exec", "env -u GOGC", "-run", pattern, m.pkg)
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOGC=400", "BERTH_MUTANT_SAYS="+m.says)
 	out, err := cmd.CombinedOutput()
 	switch {
 	case err == nil:
