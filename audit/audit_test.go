@@ -22,7 +22,7 @@ func TestMain(m *testing.M) {
 // TestAudit is a short audit, without the rules that a busy machine can break.
 func TestAudit(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes about a minute")
+		t.Skip("takes about two minutes")
 	}
 	// This test builds berth itself. Looking at the sources tells the test cache that it depends on them.
 	for _, dir := range []string{"../cmd", "../internal"} {
@@ -31,9 +31,15 @@ func TestAudit(t *testing.T) {
 		}
 	}
 	log.SetOutput(t.Output())
-	defer log.SetOutput(os.Stderr)
+	t.Cleanup(func() { log.SetOutput(os.Stderr) })
+	t.Run("with the default standby", func(t *testing.T) { shortAudit(t, true) })
+	t.Run("with no standby", func(t *testing.T) { shortAudit(t, false) })
+}
+
+func shortAudit(t *testing.T, standby bool) {
+	t.Parallel()
 	var report strings.Builder
-	o := options{seed: 1, nodes: 3, rounds: 2, rate: 100, cut: 12 * time.Second, port: ports.Take(t), ending: "lose"}
+	o := options{seed: 1, nodes: 3, rounds: 2, rate: 100, cut: 12 * time.Second, port: ports.Take(t), ending: "lose", standby: standby}
 	if err := audit(t.Context(), o, io.MultiWriter(t.Output(), &report)); err != nil {
 		t.Fatal(err)
 	}

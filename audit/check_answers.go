@@ -175,7 +175,7 @@ func (f *fault) stops() bool { return f.Kind == outage || f.Kind == dataLoss || 
 
 // holds reports whether the fault may have held an actor, which no operator had released when o was sent.
 func (f *fault) holds(o *op) bool {
-	if home := residence(o.Key); home != "" && home != f.DC {
+	if home := residence(o.Key); home != "" && home != f.DC || f.Kind == lost && f.Kept != 0 {
 		return false
 	}
 	if f.Kind == lost || f.Released != 0 {

@@ -63,6 +63,9 @@ func (s *saboteur) sabotage(ctx context.Context, o options) (settled bool) {
 		return false
 	}
 	if o.ending == "lose" || o.ending == "any" && s.rng.IntN(2) == 0 {
+		if o.standby {
+			return s.loseCopied(ctx)
+		}
 		return s.loseTwo(ctx)
 	}
 	return true
@@ -248,6 +251,31 @@ func (s *saboteur) loseTwo(ctx context.Context) (settled bool) {
 		}
 	}
 	s.release(ctx, dcs[3:]...)
+	return sleep(ctx, 6*time.Second) && s.settle(ctx)
+}
+
+// loseCopied loses a datacenter whose state has a copy. The declaration must be all that its actors need, and they must keep what they wrote until a while before.
+func (s *saboteur) loseCopied(ctx context.Context) (settled bool) {
+	dcs := s.shuffled()
+	gone, copied := dcs[0], s.now()
+	sleep(ctx, 5*time.Second)
+	s.alive = dcs[1:]
+	f := s.note(lost, gone, "")
+	f.Kept = copied
+	s.fault("lose", gone)
+	for i := range hostsPerDC {
+		s.keep(s.endHost(hostName(gone, i), syscall.SIGKILL))
+	}
+	f.Accepted = s.now() // an actor that is recovered from its copy needs no hook, so the declaration stands in for one
+	if err := eventually(ctx, func() error { return s.command("dc", "declare-lost", gone, "--yes") }); err != nil {
+		s.complain(heals, err)
+		return false
+	}
+	inParallel(upTo(residents), func(i int) {
+		if err := s.insist(ctx, op{Kind: add, Key: residentKey(gone, i), DC: dcs[1]}); err != nil {
+			s.complain(heals, err)
+		}
+	})
 	return sleep(ctx, 6*time.Second) && s.settle(ctx)
 }
 

@@ -25,16 +25,17 @@ import (
 const scenarioRate = 100
 
 type options struct {
-	seed   uint64
-	nodes  int // in each datacenter
-	rounds int
-	rate   int           // requests a second from each datacenter
-	cut    time.Duration // of the first round
-	port   int
-	ending string
-	berth  string
-	timed  bool
-	churn  bool
+	seed    uint64
+	nodes   int // in each datacenter
+	rounds  int
+	rate    int           // requests a second from each datacenter
+	cut     time.Duration // of the first round
+	port    int
+	ending  string
+	berth   string
+	timed   bool
+	churn   bool
+	standby bool // leave the namespace's copy on, as it is by default
 
 	scenario string // to play, instead of rounds of faults
 }
@@ -60,6 +61,9 @@ func main() {
 	// Churn also checks that moving replicas fails no call. It is off by default because it cannot run with one node in each datacenter.
 	// Turn it on after changing how replicas move. What it adds was not measured by itself; journal/audit-second.md has its runs.
 	flag.BoolVar(&o.churn, "churn", false, "also add and remove a node in each round")
+	// The standby holds the default namespace to the same rules, and requires that a lost datacenter's actors need no release. It is off by default
+	// because it hides the holds that the other endings check. Turn it on after changing how copies are recovered (journal/audit-promises.md).
+	flag.BoolVar(&o.standby, "standby", false, "leave the standby copy on; the ending 'lose' then loses one datacenter")
 	flag.StringVar(&o.scenario, "scenario", "", "play this scenario instead of rounds of faults: see scenarios.go")
 	pattern := flag.String("scenarios", "", "play each scenario whose name matches this regular expression, such as '.', with a fresh seed")
 	parallel := flag.Int("parallel", 3, "how many of those at a time, each on 500 ports")
@@ -110,7 +114,8 @@ func audit(ctx context.Context, o options, out io.Writer) error {
 	} else if o.scenario != "" {
 		return fmt.Errorf("there is no scenario %q", o.scenario)
 	} else {
-		fmt.Fprintf(out, "go run ./audit -seed %d -nodes-per-dc %d -rounds %d -rate %d -cut %v -ending %s -churn=%t\n", o.seed, o.nodes, o.rounds, o.rate, o.cut, o.ending, o.churn)
+		fmt.Fprintf(out, "go run ./audit -seed %d -nodes-per-dc %d -rounds %d -rate %d -cut %v -ending %s -churn=%t -standby=%t\n",
+			o.seed, o.nodes, o.rounds, o.rate, o.cut, o.ending, o.churn, o.standby)
 	}
 	dir, err := os.MkdirTemp("", "berth-audit-")
 	if err != nil {

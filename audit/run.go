@@ -20,7 +20,7 @@ import (
 type troubleMaker = func(*saboteur, context.Context, options) (settled bool)
 
 // keepsState matches the scenarios in which no datacenter loses state. The others, and the rounds of faults, hold a namespace
-// with no standby to its promises about lost state. The standby's own promises are checked in promises/.
+// with no standby to its promises about lost state, unless -standby is given. The standby's own promises are checked in promises/.
 var keepsState = regexp.MustCompile(`^(second-restart|clean-restart|power-cut|returns-as|one-bad-disk|nothing-vouches|operator-vouches|two-others|deadlines)`)
 
 // run makes a record. It may return one beside an error.
@@ -28,7 +28,7 @@ func run(ctx context.Context, o options, dir string, trouble troubleMaker) (*rec
 	began := time.Now()
 	r := &recorder{cluster: &cluster{berth: o.berth, dir: dir, epoch: began.UnixNano()}, clients: map[string]*client.Client{}}
 	err := r.start(ctx, o)
-	if err == nil && !keepsState.MatchString(o.scenario) {
+	if err == nil && !o.standby && !keepsState.MatchString(o.scenario) {
 		err = eventually(ctx, func() error { return r.command("namespace", "set", "default", "--standby", "off") })
 	}
 	if err == nil {
