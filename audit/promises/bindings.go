@@ -18,6 +18,7 @@ type verdict struct {
 	counts map[string]int
 	table  []string
 	ops    map[int64][]*Attempt
+	runs   map[string][]*Exec // of each key, in order
 	thawed map[*Fault][]*Exec // stale handlers that started as a host's pause ended
 
 	oldestLost T // how long before a Loss
@@ -89,6 +90,7 @@ func check(r *Record) *verdict {
 	slices.SortFunc(r.Attempts, func(a, b *Attempt) int { return cmp.Compare(a.Sent, b.Sent) })
 	v.ops = groupBy(r.Attempts, func(a *Attempt) (int64, bool) { return a.Op, true })
 	v.answers()
+	v.cargoes()
 	v.durabilities()
 	keys := groupBy(r.Attempts, func(a *Attempt) (string, bool) { return a.Key, true })
 	for _, all := range keys {

@@ -160,6 +160,11 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"E5", "one request was saved twice", func(r *Record, a []*Attempt) { write(r, "u").Op = a[9].Op }},
 		{"E6", "a repeat was saved", func(r *Record, a []*Attempt) { a[2].Op, a[2].Reply.Op = a[1].Op, a[1].Op }},
 		{"E6", "a reply is cut short", func(r *Record, a []*Attempt) { a[2].Pad = 9; a[2].reply([]byte("{}\nq/q")) }},
+		{"E18", "a reply has another's bytes", func(r *Record, a []*Attempt) {
+			a[2].Cargo, a[2].Pad = 1, 4
+			a[2].reply([]byte(`{"Head":"q"}` + "\nq/p/"))
+		}},
+		{"E18", "another's error", func(r *Record, a []*Attempt) { a[2].Detail = "as ordered by 31." }},
 		{"E7", "a key is taken twice", func(r *Record, a []*Attempt) { a[2].Reuses = a[1].Op }},
 		{"E9", "a destroy hit the successor", func(r *Record, a []*Attempt) { a[6].Pin = "older" }},
 		{"E10", "a late start", func(r *Record, a []*Attempt) { a[11].Timeout = ms; a[11].Reply.At += 2 * sec }},
@@ -340,6 +345,49 @@ func TestEachCopyIsHeldToItsOwnGenerations(t *testing.T) {
 			&Exec{At: 43 * sec, Turn: 43 * sec, What: "get", ID: "A", Key: "a/k", Gen: gen, Pid: int(gen), Parent: "q", Head: "q"})
 		if got := check(r).broken["X6"]; (got != nil) != outlived {
 			t.Errorf("a run of the generation %d after the reschedule: X6 has %q", gen, got)
+		}
+	}
+}
+
+// The namespace names x and y. x is lost at 10 s, its declaration ends at 20 s, and the actor is told in y at 30 s.
+func TestOnlyARequestThatMayHavePickedTheLostHomeExplainsATelling(t *testing.T) {
+	for _, c := range []struct {
+		name, outcome        string
+		sent, done, firstRun T
+		explains             bool
+	}{
+		{"answered after the declaration", "ok", 12 * sec, 31 * sec, 30 * sec, true},
+		{"in doubt before the loss", "maybe", 2 * sec, 3 * sec, 30 * sec, true},
+		{"refused before the loss", "no", 2 * sec, 3 * sec, 30 * sec, false},
+		{"answered before the loss", "ok", 2 * sec, 3 * sec, 3 * sec, false},
+		{"sent once the actor had run in y", "ok", 12 * sec, 13 * sec, 5 * sec, false},
+		{"sent after the declaration", "ok", 21 * sec, 31 * sec, 30 * sec, false},
+	} {
+		r := &Record{Allowed: []string{"x", "y"}, Lost: map[string]T{"x": 10 * sec}, Faults: []*Fault{{"berth", "dc declare-lost x --yes", 19 * sec, 20 * sec}}}
+		h := &history{verdict: &verdict{Record: r, broken: map[string][]string{}, counts: map[string]int{}}, id: "A",
+			all:   []*Attempt{{Kind: "add", DC: "z", Sent: c.sent, Done: c.done, Outcome: c.outcome}},
+			execs: []*Exec{{What: "get", DC: "y", At: c.firstRun}, {What: "told", DC: "y", At: 30 * sec}}}
+		if h.told(); (h.broken["D8"] == nil) != c.explains {
+			t.Errorf("%s: D8 has %q", c.name, h.broken["D8"])
+		}
+	}
+}
+
+// The disks of x go back at 100 s, and a probe is refused at 120 s.
+func TestOnlyABusyActorOfADamagedShardWaitsForReceipts(t *testing.T) {
+	for _, c := range []struct {
+		name, next string
+		wrote      T
+		waits      bool
+	}{
+		{"it wrote just before the loss", "told", 99 * sec, true},
+		{"it was idle", "told", 60 * sec, false},
+		{"its shard lost nothing", "add", 99 * sec, false},
+	} {
+		v := &verdict{Record: &Record{Lost: map[string]T{"x": 100 * sec}, Faults: []*Fault{{"rollback", "x-node-1", 100 * sec, 100 * sec}}},
+			runs: map[string][]*Exec{"a/k": {{What: "add", At: c.wrote}, {What: c.next, At: 130 * sec}}}}
+		if v.awaitsReceipts(&Attempt{Class: "own", Key: "a/k", To: "x", Sent: 120 * sec, Done: 121 * sec}) != c.waits {
+			t.Errorf("%s: whether it may wait is not %t", c.name, c.waits)
 		}
 	}
 }

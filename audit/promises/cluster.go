@@ -73,6 +73,7 @@ type run struct {
 	order0           []string // the datacenters, if a scenario has drawn them before the load
 	focus            []string // where most of the contended load goes
 	replicating      bool     // the load has calls that ask for a second datacenter
+	cargo            bool     // every call carries bytes that its host checks
 	farApart         bool     // neither of the first two datacenters that are drawn has the other's copies
 	releases         *releases
 
@@ -250,6 +251,9 @@ func (r *run) stop() {
 	glob := func(pattern string) []string { paths, _ := filepath.Glob(r.dir + pattern); return paths }
 	for _, path := range append(glob("/*.log"), glob("/logs/*.log")...) {
 		data, _ := os.ReadFile(path)
+		for _, line := range damaged.FindAll(data, 20) {
+			r.saw("E18", "%s has: %s", filepath.Base(path), line)
+		}
 		for _, line := range crash.FindAll(data, 3) {
 			spoiled := r.rec.Scenario == "corrupt" && bytes.Contains(line, []byte("exit status 1")) // it may stop, if it then comes back
 			r.saw(map[bool]string{true: "(R9,damaged-disk)", false: "R9"}[spoiled], "%s has: %s", filepath.Base(path), line)

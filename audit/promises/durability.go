@@ -36,10 +36,24 @@ func (r *Record) lastLoss(of string, before T) (last T) {
 	return last
 }
 
-// awaitsReceipts says whether a probe's actor may still be in the wait of 30 s that comes before its copy is used.
-func (r *Record) awaitsReceipts(a *Attempt) bool {
-	last := r.lastLoss(a.To, a.Done)
-	return a.Class != "look" && a.Class != "new" && last != 0 && a.Sent < last+recoveryTime
+// awaitsReceipts says whether a probe's actor may still be in the wait that comes before its copy is used. That is only so if its shard
+// found a loss, of which the actor is told before it next runs, and for 30 s from the actor's own last write.
+func (v *verdict) awaitsReceipts(a *Attempt) bool {
+	if loss := v.lastLoss(a.To, a.Done); a.Class == "look" || a.Class == "new" || loss == 0 || a.Sent > loss+recoveryTime {
+		return false
+	}
+	var wrote T
+	for _, e := range v.runs[a.Key] {
+		switch {
+		case e.What == "told" && e.At > a.Sent:
+			return a.Sent < wrote+recoveryTime
+		case e.At > a.Done:
+			return false
+		case e.What != "get":
+			wrote = e.At
+		}
+	}
+	return false
 }
 
 // durabilities checks what each answer says that it got.

@@ -58,6 +58,7 @@ func (v *verdict) rising(as, bs []*Attempt, report func(a, b *Attempt)) {
 // actors checks the calls to each ID, against each other and against the hosts' logs.
 func (v *verdict) actors(keys map[string][]*Attempt) {
 	slices.SortFunc(v.Execs, func(a, b *Exec) int { return cmp.Compare(a.At, b.At) })
+	v.runs = groupBy(v.Execs, func(e *Exec) (string, bool) { return e.Key, true })
 	histories := map[string]*history{}
 	of := func(id, key string) *history {
 		if histories[id] == nil {
@@ -254,6 +255,24 @@ func (h *history) cause(last, told *Exec, why string) {
 	}
 }
 
+// mayHavePicked says whether a request from outside the namespace's datacenters may have created the actor in one that was lost.
+// Its answer does not show that: a request that picks a home which is already dead but unnoticed is answered by the standby, after the declaration.
+func (h *history) mayHavePicked(a *Attempt, lost func(dc string) bool) bool {
+	return a.creates() && !slices.Contains(h.Allowed, a.DC) && a.Sent < h.execs[0].At && slices.ContainsFunc(h.Allowed, func(dc string) bool {
+		return lost(dc) && a.Sent < h.declaredBy(dc) && (a.Done > h.Lost[dc] || a.Outcome == "maybe")
+	})
+}
+
+// declaredBy returns when the last command that declared a datacenter lost ended, or 0.
+func (r *Record) declaredBy(dc string) (end T) {
+	for _, f := range r.Faults {
+		if f.Verb == "berth" && strings.HasPrefix(f.Name, "dc declare-lost "+dc+" ") {
+			end = f.To
+		}
+	}
+	return end
+}
+
 // told checks each run of the hook for lost state.
 func (h *history) told() {
 	for _, e := range h.execs {
@@ -263,11 +282,7 @@ func (h *history) told() {
 		h.counts["actors told of a loss, with "+map[bool]string{true: "no state", false: map[bool]string{true: "a backup", false: "older state"}[e.Backup]}[e.Due == 0]]++
 		lost := func(dc string) bool { return h.Lost[dc] != 0 && h.Lost[dc] < e.At }
 		if !slices.ContainsFunc(h.execs, func(x *Exec) bool { return lost(x.DC) }) && !slices.ContainsFunc(h.all, func(a *Attempt) bool {
-			// Berth picks a home from the list. An answer that came after that home was lost names the standby.
-			elsewhere := a.creates() && !slices.Contains(h.Allowed, a.DC) && slices.ContainsFunc(h.Allowed, func(dc string) bool {
-				return lost(dc) && (a.Home == "" || a.Done > h.Lost[dc]) && a.Sent < e.At
-			})
-			return elsewhere || a.ID == h.id && lost(a.Home) || a.Kind == "move" && lost(a.To) || a.creates() && lost(cmp.Or(a.Place, a.DC))
+			return h.mayHavePicked(a, lost) || a.ID == h.id && lost(a.Home) || a.Kind == "move" && lost(a.To) || a.creates() && lost(cmp.Or(a.Place, a.DC))
 		}) && (!strings.Contains(e.Key, "/inner-") || len(h.Lost) == 0) {
 			h.failAt("D8", e.At, "an actor was told of a loss, though none of its homes had lost more than one disk: "+e.String())
 		}

@@ -95,7 +95,8 @@ func main() {
 	fmt.Println("the record and logs go to", dir)
 	r := &run{berth: *berth, host: *host, dir: dir, shards: *shards, rng: rand.New(rand.NewPCG(*seed, 0)),
 		rec: Record{Scenario: *scenario, Seed: *seed, TypeScript: strings.HasSuffix(*host, ".mjs"), Lost: map[string]T{}, Listings: map[string][]string{}, Seen: map[string][]string{}}}
-	if *scenario == "upgrade" {
+	if strings.HasPrefix(*scenario, "upgrade") {
+		os.Setenv("AUDIT_MIXED", "1")
 		r.releases, r.rec.Mixed = &releases{installed: dir + "/berth", berth: *berth, oldBerth: *old + "/berth", oldHost: *old + "/audit-host"}, never
 	}
 	cleanUp = sync.OnceFunc(r.stop)

@@ -35,6 +35,7 @@ type Order struct {
 	Work, In       T      `json:",omitempty"` // how long the handler takes; when an alarm is due, or how long a relay's inner call reads
 	Name, Relation string `json:",omitempty"` // an alarm's or a socket's; the key that a relay calls, or those that a chain calls in turn
 	Noise          int    `json:",omitempty"` // random bytes to keep in the state
+	Cargo          int    `json:",omitempty"` // bytes to add to the request
 	Fails          bool   `json:",omitempty"` // the hook fails for this message, or this stream kills its host
 }
 

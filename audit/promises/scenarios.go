@@ -48,6 +48,7 @@ var scenarios = map[string]scenario{
 	"copiedmayhem": {copied(mayhem), 60 * sec}, "copiedfaults": {copied(faults), 100 * sec}, "copiedrewind": {copied(rewind), 8 * sec},
 	"copiedtwodisks": {copied(twoDisks), 30 * sec}, "copiedlosses": {copied(losses), 45 * sec}, "copiedlatedisk": {copied(lateDisk), 14 * sec},
 	"copiedstalevoter": {copied(staleVoter), 45 * sec}, "copiedvouch": {copied(vouch), 8 * sec}, "copiedfences": {copied(lostFences), sec},
+	"cargo": {withCargo(copied(cargo)), 40 * sec}, "upgradecargo": {withCargo(upgrade), 25 * sec},
 }
 
 func except(out ...string) []string {

@@ -57,7 +57,7 @@ func (r *run) request(ctx context.Context, a *Attempt) *http.Request {
 		path += "/reschedule"
 	default:
 		path += "/call/" + a.Kind
-		if body, _ = json.Marshal(a.Order); a.Place != "" {
+		if body = a.body(); a.Place != "" {
 			query.Set("home", a.Place)
 		}
 		if a.NoCreate {
@@ -98,6 +98,9 @@ func (r *run) request(ctx context.Context, a *Attempt) *http.Request {
 func (r *run) sendFor(a Attempt, wait T) *Attempt {
 	if a.Op == 0 {
 		a.Op = r.ops.Add(1)
+	}
+	if r.cargo && a.call() {
+		a.addCargo()
 	}
 	if a.Node == "" {
 		a.Node = r.pickNode(a.DC, a.Class == "hot" && chance(0.2))
@@ -176,7 +179,7 @@ func (a *Attempt) reply(data []byte) {
 	line, pad, _ := bytes.Cut(data, []byte("\n"))
 	a.Reply = new(Exec)
 	err := json.Unmarshal(line, a.Reply)
-	if want := bytes.Repeat([]byte(a.Reply.Head+"/"), a.Pad/(len(a.Reply.Head)+1)+1)[:a.Pad]; err != nil || !bytes.Equal(pad, want) {
+	if err != nil || !bytes.Equal(pad, filler(a.Reply.Head, a.Pad)) {
 		a.Garbled = fmt.Sprintf("the reply has %d bytes, %.60q, for a padding of %d", len(data), data, a.Pad)
 	}
 }

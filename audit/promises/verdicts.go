@@ -27,6 +27,7 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
+	withUpgrade = "upgrade upgradecargo"
 	withDeclare = "destroyed catchup seeding again upgrade resident"
 	withCopies  = withDeclare + " takenback copiedrewind copiedtwodisks copiedlosses copiedlatedisk copiedstalevoter copiedvouch copiedfences"
 	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses thawed newest arrivals orphans"
@@ -50,7 +51,8 @@ var testedBy = map[string]string{
 	"D13": "rules", "D14": "rules", "E15": "rules", "E16": "rules", "E17": "rules", "W7": "rules", "W8": "rules", "W9": "rules", "H7": "rules",
 	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
 	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": withCopies, "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare, "Y15": "resident",
-	"U1": "upgrade", "U2": "upgrade", "U3": "upgrade", "U4": "upgrade",
+	"U1": withUpgrade, "U2": withUpgrade, "U3": withUpgrade, "U4": withUpgrade,
+	"E18": "cargo upgradecargo",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.

@@ -54,7 +54,8 @@ type order struct {
 	Pad, Fat, Seq  int
 	Work, In       time.Duration
 	Name, Relation string
-	Noise          int
+	Noise, Cargo   int
+	Bytes          string `json:",omitempty"`
 	Fails          bool
 	Batch          []int64
 }
@@ -182,6 +183,7 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			if err := json.Unmarshal(body, &o); err != nil {
 				return nil, actor.ErrBadRequest
 			}
+			checkCargo(o, body)
 			if what == "take" && s.Taken {
 				return step(kind, c, s, "get", o, nil), nil
 			}
@@ -190,7 +192,7 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 				switch head = e.Head; what {
 				case "fail":
 					c.Put("poison", []byte(e.Head))
-					err = errors.New("as ordered")
+					err = fmt.Errorf("as ordered by %d. Nothing is saved", o.Op)
 				case "set":
 					e.Due, e.Wall = e.At+o.In, time.Now().Add(o.In).UnixMilli()
 					c.SetAlarm(o.Name, time.UnixMilli(e.Wall), nil)
@@ -216,6 +218,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					method := map[bool]string{true: "get", false: "add"}[o.In > 0]
 					var reply []byte
 					inner := fmt.Appendf(nil, `{"Op":%d,"Work":%d}`, -o.Op, o.In)
+					if o.Cargo > 0 && os.Getenv("AUDIT_MIXED") == "" { // the last release's host would send another body
+						inner = fmt.Appendf(inner[:len(inner)-1], `,"Cargo":%d,"Bytes":"%s"}`, o.Cargo, o.Bytes)
+					}
 					if o.Name == "" {
 						reply, err = c.Call(name, key, method, inner)
 					}
@@ -366,6 +371,10 @@ func bridge(listen string, datacenters []string) {
 		}
 		ref := clients[r.PathValue("dc")].Actor("default", r.PathValue("name"), r.PathValue("key")).Pin(r.Header.Get("Berth-Actor-Id"))
 		got, err := ref.Do(r.Context(), req)
+		if bytes.Contains(req.Body, []byte(`"Cargo"`)) {
+			clear(req.Body) // its caller may use it again
+			keep("a reply", got.Body)
+		}
 		h := w.Header()
 		h.Set("Berth-Actor-Id", got.ID)
 		h.Set("Berth-Home", got.Home)
