@@ -48,6 +48,8 @@ const (
 	// Only in an Ask. The answer is `done` once the state that Ask.last_save names is on disk in a second datacenter too,
 	// or "stale_route" if that is not the actor's state here any more.
 	Op_AWAIT_COPY Op = 61
+	// A CALL that has Aliases.keys, on each hop. Release 0.1.0 would ignore those, and refuses this.
+	Op_ALIASED_CALL Op = 62
 )
 
 // Enum value maps for Op.
@@ -66,6 +68,7 @@ var (
 		10: "TICKET",
 		60: "LIST",
 		61: "AWAIT_COPY",
+		62: "ALIASED_CALL",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED":       0,
@@ -81,6 +84,7 @@ var (
 		"TICKET":               10,
 		"LIST":                 60,
 		"AWAIT_COPY":           61,
+		"ALIASED_CALL":         62,
 	}
 )
 
@@ -160,6 +164,8 @@ type Request struct {
 	Stream bool `protobuf:"varint,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Of a call by an actor: the IDs of all the actors that wait for it, outermost first. A client's is ignored.
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
+	// Of a call by an actor. A client's is ignored.
+	Aliases *Aliases `protobuf:"bytes,42,opt,name=aliases,proto3" json:"aliases,omitempty"`
 	// An earlier attempt at the same operation was admitted, so an overloaded gateway has more room for this one.
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
@@ -363,6 +369,13 @@ func (x *Request) GetChain() []string {
 	return nil
 }
 
+func (x *Request) GetAliases() *Aliases {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 func (x *Request) GetResumed() bool {
 	if x != nil {
 		return x.Resumed
@@ -433,6 +446,61 @@ func (x *Request) GetFirstLife() uint32 {
 	return 0
 }
 
+// Aliases keep a deploy that gives a call an ID from making it twice. See "Calls between actors" in docs/host-protocol.md.
+type Aliases struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The idempotency keys that the call could have had if it, or a call that waits for it, had no ID.
+	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Its handler has made the same call with an ID in this run, and means both.
+	BesideNamed   bool `protobuf:"varint,2,opt,name=beside_named,json=besideNamed,proto3" json:"beside_named,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aliases) Reset() {
+	*x = Aliases{}
+	mi := &file_berth_v1_call_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aliases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aliases) ProtoMessage() {}
+
+func (x *Aliases) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_call_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aliases.ProtoReflect.Descriptor instead.
+func (*Aliases) Descriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Aliases) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Aliases) GetBesideNamed() bool {
+	if x != nil {
+		return x.BesideNamed
+	}
+	return false
+}
+
 // Trace is W3C Trace Context's two headers. A gateway drops one that is long, or not printable ASCII.
 type Trace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -444,7 +512,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_berth_v1_call_proto_msgTypes[1]
+	mi := &file_berth_v1_call_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +524,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[1]
+	mi := &file_berth_v1_call_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +537,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{1}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Trace) GetParent() string {
@@ -527,7 +595,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_berth_v1_call_proto_msgTypes[2]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +607,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[2]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +620,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reply) GetSeq() uint64 {
@@ -706,7 +774,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_berth_v1_call_proto_msgTypes[3]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +786,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[3]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +799,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Error) GetCode() string {
@@ -805,7 +873,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +885,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +898,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ticket) GetDatacenter() uint32 {
@@ -909,7 +977,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +989,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1002,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -1123,7 +1191,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1203,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1216,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -1253,7 +1321,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x83\a\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xb0\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1284,7 +1352,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
-	"\x05chain\x18) \x03(\tR\x05chain\x12\x18\n" +
+	"\x05chain\x18) \x03(\tR\x05chain\x12+\n" +
+	"\aaliases\x18* \x01(\v2\x11.berth.v1.AliasesR\aaliases\x12\x18\n" +
 	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
 	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
@@ -1296,7 +1365,10 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"state_sent\x18K \x01(\bR\tstateSent\x12\x1d\n" +
 	"\n" +
-	"first_life\x18n \x01(\rR\tfirstLife\"5\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\"@\n" +
+	"\aAliases\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12!\n" +
+	"\fbeside_named\x18\x02 \x01(\bR\vbesideNamed\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\"\xfb\x03\n" +
@@ -1389,7 +1461,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tcandidate\x18Z \x01(\v2\x11.berth.v1.BindingR\tcandidate\x12\x1d\n" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12)\n" +
-	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket*\xc7\x01\n" +
+	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket*\xd9\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +
@@ -1408,7 +1480,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x12\b\n" +
 	"\x04LIST\x10<\x12\x0e\n" +
 	"\n" +
-	"AWAIT_COPY\x10=B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"AWAIT_COPY\x10=\x12\x10\n" +
+	"\fALIASED_CALL\x10>B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_call_proto_rawDescOnce sync.Once
@@ -1423,36 +1496,38 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_berth_v1_call_proto_goTypes = []any{
 	(Op)(0),         // 0: berth.v1.Op
 	(*Request)(nil), // 1: berth.v1.Request
-	(*Trace)(nil),   // 2: berth.v1.Trace
-	(*Reply)(nil),   // 3: berth.v1.Reply
-	(*Error)(nil),   // 4: berth.v1.Error
-	(*Ticket)(nil),  // 5: berth.v1.Ticket
-	(*Ask)(nil),     // 6: berth.v1.Ask
-	(*Answer)(nil),  // 7: berth.v1.Answer
-	(*Binding)(nil), // 8: berth.v1.Binding
+	(*Aliases)(nil), // 2: berth.v1.Aliases
+	(*Trace)(nil),   // 3: berth.v1.Trace
+	(*Reply)(nil),   // 4: berth.v1.Reply
+	(*Error)(nil),   // 5: berth.v1.Error
+	(*Ticket)(nil),  // 6: berth.v1.Ticket
+	(*Ask)(nil),     // 7: berth.v1.Ask
+	(*Answer)(nil),  // 8: berth.v1.Answer
+	(*Binding)(nil), // 9: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
-	2,  // 1: berth.v1.Request.trace:type_name -> berth.v1.Trace
-	4,  // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
-	8,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
-	0,  // 4: berth.v1.Ask.op:type_name -> berth.v1.Op
-	8,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	5,  // 6: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
-	4,  // 7: berth.v1.Answer.error:type_name -> berth.v1.Error
-	8,  // 8: berth.v1.Answer.binding:type_name -> berth.v1.Binding
-	3,  // 9: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	8,  // 10: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
-	5,  // 11: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 1: berth.v1.Request.aliases:type_name -> berth.v1.Aliases
+	3,  // 2: berth.v1.Request.trace:type_name -> berth.v1.Trace
+	5,  // 3: berth.v1.Reply.error:type_name -> berth.v1.Error
+	9,  // 4: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	0,  // 5: berth.v1.Ask.op:type_name -> berth.v1.Op
+	9,  // 6: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	6,  // 7: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
+	5,  // 8: berth.v1.Answer.error:type_name -> berth.v1.Error
+	9,  // 9: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	4,  // 10: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
+	9,  // 11: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	6,  // 12: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_call_proto_init() }
@@ -1467,7 +1542,7 @@ func file_berth_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

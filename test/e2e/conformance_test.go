@@ -30,7 +30,7 @@ var stories = map[string]func(*story){
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
-	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "wait": tellWait, "bound": tellBound, "shared": tellShared, "carry": tellCarry,
+	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "renamed": tellRenamed, "wait": tellWait, "bound": tellBound, "shared": tellShared, "carry": tellCarry,
 }
 
 // harmfulStory harms nodes, so it has a datacenter to itself, and takes the languages in turn.

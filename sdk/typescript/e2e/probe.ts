@@ -176,11 +176,25 @@ const probe = actor({
     },
     async tell(
       c,
-      { holdOn, first, second, named }: { holdOn: string; first: string[]; second: string[]; named?: boolean },
+      {
+        holdOn,
+        first,
+        second,
+        named,
+        renamed,
+      }: { holdOn: string; first: string[]; second: string[]; named?: boolean; renamed?: boolean },
     ) {
       const replies: string[] = [];
       for (const text of holdOn === c.host ? first : second)
-        replies.push(await c.actor<Self>(name, "sink").call.note(text, named ? { id: text } : {}));
+        replies.push(
+          await c
+            .actor<Self>(name, "sink")
+            .call.note(text, named || (renamed && holdOn !== c.host) ? { id: text } : {})
+            .catch((error) => {
+              if (renamed && error.message.includes("treat it as done")) return "refused";
+              throw error;
+            }),
+        );
       await hold(c, holdOn);
       return replies;
     },

@@ -2,6 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { toMilliseconds } from "../wire/frame.js";
 import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
+import { MADE_UNDER_ALIAS } from "./aliases.js";
 import { type Bytes, toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
@@ -153,7 +154,8 @@ export class Calls {
         continue;
       }
       if (!call.stream?.end(call.outcome)) {
-        for (const attempt of call.attempts) this.#answer(attempt, call.outcome, false, call);
+        for (const attempt of call.attempts)
+          this.#answer(attempt, call.outcome, call.outcome === MADE_UNDER_ALIAS, call);
       }
       this.#held.shift();
       this.#forget(call);

@@ -1,0 +1,102 @@
+package host
+
+import (
+	"strings"
+	"testing"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// callsOfRun returns what a handler sends for identical calls with these IDs, of which "-" is none.
+func callsOfRun(t *testing.T, outer *wire.Request, ids string) (sent []*wire.Request) {
+	s := awakeStory(t)
+	s.hear(nodeA, s.forwarded(outer))
+	for id := range strings.FieldsSeq(ids) {
+		s.shard.CallWithID(s.now, s.running, strings.Trim(id, "-"), "default/ledger/main", "debit", []byte("5"), nil, func(*wire.Reply) {})
+		sent = append(sent, s.inner)
+	}
+	return sent
+}
+
+// forwarded is a handler's call as it reaches the story's actor.
+func (s *story) forwarded(inner *wire.Request) *wire.Request {
+	m := s.request(inner.IdempotencyKey)
+	m.Op, m.Aliases, m.Chain = inner.Aliases.Op(), inner.Aliases, []string{"caller"}
+	return m
+}
+
+// debit reports whether the story's actor runs a call, which then writes.
+func (s *story) debit(inner *wire.Request) bool {
+	s.running = nil
+	if s.hear(nodeA, s.forwarded(inner)); s.running == nil {
+		return false
+	}
+	s.finish("ok", "k=v")
+	return true
+}
+
+var outerCall = &wire.Request{IdempotencyKey: "outer"}
+
+func TestADeployThatNamesACallDoesNotMakeItAgain(t *testing.T) {
+	for _, c := range []struct {
+		first, second string
+		writes        int
+	}{
+		{"- -", "A B", 2}, {"A B", "- -", 2}, {"- -", "B", 2},
+		{"- A", "- A", 2}, {"A -", "A -", 2}, {"A", "A - B -", 4}, {"-", "- A - B", 4}, // handlers that mean both
+	} {
+		for _, between := range []string{"restart", "no Save", "relay"} {
+			ledger, writes := awakeStory(t), 0
+			if between == "no Save" { // all that follows stays in the backlog
+				ledger.call("earlier")
+				ledger.finish("ok", "k=v")
+			}
+			for _, ids := range []string{c.first, c.second} {
+				for _, m := range callsOfRun(t, outerCall, ids) {
+					if between == "relay" { // which writes nothing itself
+						m = callsOfRun(t, m, "-")[0]
+					}
+					if !ledger.debit(m) {
+						continue
+					}
+					if writes++; between != "no Save" {
+						ledger.ack()
+						ledger.restart()
+					}
+				}
+			}
+			if writes != c.writes {
+				t.Errorf("%q and then %q, with %s, wrote %d times; want %d", c.first, c.second, between, writes, c.writes)
+			}
+		}
+	}
+}
+
+func TestANamedCallIsRefusedIfARetryWithNoIDHasWritten(t *testing.T) {
+	ledger := awakeStory(t)
+	ledger.debit(callsOfRun(t, outerCall, "- - -")[2])
+	ledger.ack()
+	ledger.skip()
+	ledger.debit(callsOfRun(t, outerCall, "A")[0])
+	ledger.want("#2 idempotency_key_reused maybe")
+}
+
+func TestANamedCallThatDidNotWriteIsNotTakenForTheUnnamedOneAfterIt(t *testing.T) {
+	ledger, calls := awakeStory(t), callsOfRun(t, outerCall, "A -")
+	ledger.debit(calls[1])
+	if ledger.ack(); !ledger.debit(calls[0]) {
+		t.Errorf("the host did %q", ledger.log)
+	}
+}
+
+// Release 0.1.0 would drop the aliases, so it is sent an operation that it refuses.
+func TestANamedCallSaysWhatToUpgrade(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	var got *wire.Error
+	s.shard.CallWithID(s.now, s.running, "A", "default/ledger/main", "debit", nil, nil, func(r *wire.Reply) { got = r.Error })
+	s.hear(nodeA, &wire.Reply{Seq: s.inner.Seq, Error: wire.Errorf(wire.CodeForbidden, "62 is not taken on this connection")})
+	if s.inner.Op != wire.Op_ALIASED_CALL || !strings.Contains(got.GetDetail(), "upgrade") {
+		t.Errorf("a %v ended with %v", s.inner.Op, got)
+	}
+}
