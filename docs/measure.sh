@@ -4,6 +4,7 @@
 #
 #   docs/measure.sh quarter
 #   docs/measure.sh load 0.4      # at another scale
+#   docs/measure.sh one-dc 1      # one datacenter alone, with its share of the peak at that scale, and AWAKE (80000) actors
 #
 #   docs/measure.sh surge         # twice what one core can carry, by the Go client
 #   docs/measure.sh surge-http    # the same over HTTP
@@ -24,6 +25,9 @@ case $name in
 peak) edit=. concurrency=4096 ;;
 quarter) file=peak edit="$tenth | .phases[1].duration_s = 45" ;;
 load) file=peak edit='.population = 1000000 | .awake = 400000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 15' ;;
+one-dc) file=peak concurrency=512 scale=${2:-1} edit="
+	.awake = (5 * ${AWAKE:-80000} / $scale | ceil) | .population = .awake + 500000 | .set_up_in = [\"us-east\"] | .phases[1].duration_s = 15
+	| .phases[0] |= (.duration_s = 5 | .weights = [1, 0, 0, 0, 0] | .locality = 1 | .rates[] /= 5 | .rates.move = 0)" ;;
 flat | steep | one-region | abroad) edit="$tenth | .phases[0].duration_s = 10 | .phases[1].duration_s = 20" ;;
 storm-calls) edit="$tenth | .phases[0].duration_s = 10 | .phases[1].duration_s = 26 | .storms[].at_s |= 12 + (. - 25) * 0.3" ;;
 bursts-few) file=bursts edit='.population = 1000000 | .awake = 400000' ;;
@@ -61,12 +65,17 @@ if [ "$file" = surge ]; then
 	bench=("${others[@]}" "${bench[@]}" --cluster "$dir/cluster/cluster.json")
 fi
 
+if [ -n "${PORT:-}" ] && [ -z "$cores" ] && [ "$file" != surge ]; then
+	bench+=(--port "$PORT")
+fi
+
 steal() { awk '/^cpu /{print $9}' /proc/stat; }
 before=$(steal)
 "${bench[@]}" >&2 || true # a run that fails is a result too
 
 jq -c --arg name "$name" --arg commit "${COMMIT:-$(git rev-parse --short HEAD)}" --argjson steal $((($(steal) - before) / 100)) '
 def ms: if . < 100 then . * 10 | round / 10 else round end;
+def fine: . * 100 | round / 100;
 def thousands: . / 100 | round / 10;
 def mib: . / 1048576 | round;
 def each(f): [.timeline[] | f];
@@ -75,6 +84,8 @@ def each(f): [.timeline[] | f];
   per_s: (.ops_per_s | round), failed, unexcused: .check.failures.unexcused, violations,
   number_ms: (.p99_over_floor_ms | ms), cpu_us: (.cpu_us_per_op | round),
   p50_ms: (.timed.over_floor_ms.p50 | ms), p99_ms: (.timed.over_floor_ms.p99 | ms),
+  read_ms: [.local_read_ms | .p50, .p99 | values | fine], write_ms: [.local_write_ms | .p50, .p99 | values | fine],
+  cores: (.timed.duration_s as $s | .usage | map_values(.cpu_s / $s | fine)),
   lateness_p99_ms: (.timed.generator_lateness_ms.p99 | ms), node_mib: (.usage.node.peak_rss_bytes | mib),
   p50_p99_ms: ([.timed.rows[] | select(.op == "call" or .op == "get_or_create")
     | {"\(.op) \(.keys)": [.over_floor_ms | .p50, .p99 | ms]}] | add)

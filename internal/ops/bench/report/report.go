@@ -28,6 +28,9 @@ type Report struct {
 	P99OverFloorMS float64 `json:"p99_over_floor_ms"`
 	StormSlowestMS float64 `json:"storm_slowest_ms"` // the whole wait, floor included
 	CPUUSPerOp     float64 `json:"cpu_us_per_op"`    // nodes and hosts
+	// These are the waits of calls from an awake actor's own datacenter that wait for no other.
+	LocalReadMS  Percentiles `json:"local_read_ms"`
+	LocalWriteMS Percentiles `json:"local_write_ms"`
 	// SpaceAmplification is Space.PeakDiskBytes over Space.LiveBytes, from time 0 on.
 	SpaceAmplification float64 `json:"space_amplification"`
 	// StandbyLagP99S is absent if nothing was copied. See CopyLags.

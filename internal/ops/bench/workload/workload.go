@@ -25,6 +25,8 @@ type Workload struct {
 	Storms      []Storm `json:"storms"`
 	Faults      []Fault `json:"faults"`
 
+	// SetUpIn, if it is given, leaves the other datacenters' keys out of the setup. A few cores can then give one its full load.
+	SetUpIn []DC `json:"set_up_in,omitempty"`
 	// ReplicatedShare is the share of keys whose writes ask to be replicated.
 	ReplicatedShare float64 `json:"replicated_share,omitempty"`
 }
@@ -150,6 +152,11 @@ func (w *Workload) PhaseAt(t time.Duration) int {
 
 // End is when the last phase ends.
 func (w *Workload) End() time.Duration { return w.PhaseStart(len(w.Phases)) }
+
+// SetsUp reports whether the setup creates the keys whose first home is a datacenter.
+func (w *Workload) SetsUp(home DC) bool {
+	return len(w.SetUpIn) == 0 || slices.Contains(w.SetUpIn, home)
+}
 
 // Lost reports whether a fault has destroyed a datacenter by time t.
 func (w *Workload) Lost(dc DC, t time.Duration) bool {
