@@ -216,6 +216,7 @@ func (s *server) beat() (beat *wire.Heartbeat, busy bool) {
 	s.eachShard(func(core *host.Shard, now time.Duration) {
 		beat.Load += uint64(core.Awake())
 		core.ReportHung(beat)
+		core.ReportFailingTasks(beat)
 		beat.Patient, busy = beat.Patient && core.Patient(now), busy || core.Busy()
 	})
 	return beat, busy

@@ -99,6 +99,8 @@ func (a *Actor) refuse(m *wire.Request) *wire.Error {
 		return wire.Errorf(wire.CodeStaleActor, "the actor has been destroyed")
 	case i < 0:
 		return wire.Errorf(wire.CodeUnknownName, "the host does not run %s", wire.KindOf(a.key))
+	case m.NoCreate && a.id == "":
+		return wire.Errorf(wire.CodeNotFound, "the key has no actor")
 	case !slices.Contains(a.h.host.Kinds[i].Methods, m.Method):
 		return wire.Errorf(wire.CodeUnknownMethod, "%s has no method %q", wire.KindOf(a.key), m.Method)
 	}
@@ -112,7 +114,9 @@ func (a *Actor) wake() {
 	a.awake, a.generation = true, a.generation+1
 	m := &wire.State{Term: term, Session: session, Key: a.key, Id: a.id, Generation: a.generation, Lost: a.lost, Restored: a.restored, Accepted: a.restored}
 	for _, key := range slices.Sorted(maps.Keys(a.entries)) {
-		m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: a.entries[key]})
+		if key[0] != wire.OutputPrefix {
+			m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: a.entries[key]})
+		}
 	}
 	a.h.tell(m)
 }

@@ -74,7 +74,7 @@ func NewHost(kinds ...actor.Kind) *Host {
 	if err != nil {
 		panic(fmt.Sprint("actortest: ", err))
 	}
-	h.tell(&wire.Lease{Term: term, Session: session, Duration: int64(forever)})
+	h.tell(&wire.Lease{Term: term, Session: session, Duration: int64(forever), ClusterVersion: wire.NewestVersion})
 	return h
 }
 
@@ -121,10 +121,12 @@ func (h *Host) Now() time.Time {
 }
 
 // Advance moves the clock on. On the way each alarm runs, and each idle actor goes to sleep, at its own time.
-// Advance(0) runs the alarms that are due already. It panics if those go on setting others that are.
+// Tasks run until they wait or end. If a step blocks for a second of real time, the clock goes on without waiting for any.
+// Advance(0) runs the tasks, and the alarms that are due already. It panics if those go on setting others that are.
 func (h *Host) Advance(d time.Duration) {
 	end := h.Now().Add(max(d, 0))
-	for rings := 0; ; rings++ {
+	for rings, patient := 0, true; ; rings++ {
+		patient = patient && h.runTasks()
 		a, due := h.nextAlarm()
 		switch now := h.Now(); {
 		case rings == maxRings:

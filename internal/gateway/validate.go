@@ -54,7 +54,7 @@ func validateOp(m *wire.Request) *wire.Error {
 		return badRequest("that is not an actor ID")
 	case m.Id != "" && finds:
 		return badRequest("only a call, destroy, reschedule or move can be pinned to an ID")
-	case len(m.Method) > wire.MaxName, m.Op == wire.Op_CALL && !wire.ValidName(m.Method) && m.Method != wire.SocketMethod:
+	case len(m.Method) > wire.MaxName, m.Op == wire.Op_CALL && !wire.ValidName(m.Method) && m.Method != wire.SocketMethod && !betweenTasks(m):
 		return badRequest("a method is " + nameRule)
 	case (m.Op == wire.Op_MOVE || m.Op == wire.Op_DECLARE_LOST) && m.Home == "":
 		return badRequest("the request must name a home")
@@ -67,6 +67,9 @@ func validateOp(m *wire.Request) *wire.Error {
 	}
 	return nil
 }
+
+// betweenTasks reports whether a call is one host's word to another about a task. Only a host's request has a chain.
+func betweenTasks(m *wire.Request) bool { return m.Method == wire.TaskMethod && len(m.Chain) > 0 }
 
 func badRequest(detail string) *wire.Error {
 	return &wire.Error{Code: wire.CodeBadRequest, Detail: detail}

@@ -44,6 +44,7 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 		return
 	}
 	m.HungKeys = h.ownKeys(m.HungKeys)
+	m.FailingTaskKeys = h.ownKeys(m.FailingTaskKeys)
 	before := h.last.Load()
 	if before == nil {
 		if !h.keep(m) {
@@ -118,6 +119,7 @@ func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 // continues completes a heartbeat from the one before, and reports whether to pass it on.
 func (h *hostHeartbeats) continues(before, m *wire.Heartbeat) bool {
 	m.Name, m.Methods, m.HostVersion, m.Lease = before.Name, before.Methods, before.HostVersion, before.Lease
+	m.KnowsTasks = before.KnowsTasks
 	// A host cannot take back that it has gone. If it could, two tiny frames would have every shard end its session and
 	// store a new one, with all of its methods.
 	m.Gone, m.Draining = m.Gone || before.Gone, m.Draining || before.Draining

@@ -66,7 +66,7 @@ func NamespaceOf(full string) string {
 
 // Size is how much one actor stores. Hosts and homes must agree on it: see docs/host-protocol.md.
 type Size struct {
-	// State is what its handlers have stored: their entries and their alarms.
+	// State is what its handlers have stored: their entries, alarms and tasks.
 	State int64
 	// Receipts is what its host keeps for it for a while: receipts, the entries of open WebSockets, and the list of shared values.
 	Receipts int64
@@ -84,7 +84,9 @@ func (s *Size) Add(key, value []byte) {
 		return
 	}
 	switch key[0] {
-	case UserPrefix:
+	case TaskPrefix:
+		s.State += EntrySize(len(key)-1, max(len(value), leastTaskRecord))
+	case UserPrefix, TaskValuePrefix, OutputPrefix:
 		s.State += EntrySize(len(key)-1, len(value))
 	case AlarmPrefix:
 		// Only the payload counts, so that an alarm can be put off or set again by an actor that may not grow.

@@ -20,14 +20,19 @@ const (
 	AgeKey           = 'a' // how long the actor has been awake, by which its receipts expire; never deleted
 	OlderKey         = "b" // the time up to which older state is complete, until the hook for lost state has been told
 	ConnectionPrefix = 'c' // then a WebSocket's ID: its Connection
-	DueKey           = "d" // when the earliest alarm is due, which is all that a home reads of alarms
+	DueKey           = "d" // when the earliest alarm or task is due, which is all that a home reads of alarms
 	ChangedKey       = "g" // the last generation in which a call wrote, if the kind has a hook for a destroy
 	AlarmPrefix      = 'l' // then a name: its Alarm
 	OutboxKey        = 'o' // an Outbox without its posts
 	ReceiptPrefix    = 'r' // then a number: a slot, which holds some receipts; a home reads them once the actor is destroyed
 	SharedKey        = "s" // the places at which the typed state holds one value
+	TaskPrefix       = 't' // then a task's ID: its TaskRecord
 	UserPrefix       = 'u' // then a handler's key, or nothing for the typed state
+	TaskValuePrefix  = 'v' // then a task's ID and a name: see TaskInput
 )
+
+// OutputPrefix starts the keys that hosts write and never load: see OutputKey. Whatever they load must sort before it.
+const OutputPrefix = 'x'
 
 const (
 	// SlotKeyLength is the length of a slot's key: ReceiptPrefix and a number.

@@ -8,7 +8,7 @@ package wire
 const (
 	// Version1 is that of release 0.1.0.
 	Version1 = 1
-	// Version2 adds standby copies.
+	// Version2 adds tasks and standby copies.
 	Version2 = 2
 
 	// NewestVersion is the one that this release starts a new cluster at, and upgrades an old one to.

@@ -31,6 +31,7 @@ type actor struct {
 	receipts   *receipts
 	sockets    *sockets
 	shared     *[]byte // see wire.SharedKey; nil if it has none
+	tasks      *tasks
 	work       *work
 	size       wire.Size // with every finished call's writes
 	watch      Watch     // on what its last handler may still change
@@ -136,6 +137,9 @@ func (s *Shard) advance(a *actor) {
 	for s.startNext(a) {
 		s.release(a)
 	}
+	if a.tasks != nil {
+		s.advanceTasks(a)
+	}
 	if a.phase == stopping {
 		if s.bidFarewell(a); w.quiet() && w.farewell != destroyOwed {
 			a.phase, w.askAt = stopped, 0
@@ -145,12 +149,12 @@ func (s *Shard) advance(a *actor) {
 		s.pour(c)
 	}
 	if w.outcalls != nil {
-		s.pursue(a)
+		s.pursue(w.outcalls)
 	}
 	s.lineUp(a, a.bulkyQuestion())
 	s.ask(a)
 	if a.phase == serving {
-		if w.quiet() {
+		if w.quiet() && a.tasks.quiet() {
 			s.disengage(a)
 		}
 		s.arm(a)
@@ -213,6 +217,7 @@ func (s *Shard) stop(a *actor) {
 		w.uncopied = nil
 	}
 	a.phase = stopping
+	a.tasks.stop()
 	s.turnAway(&w.recalling)
 	s.turnAway(&w.queued)
 	if w.farewell == nothingOwed && a.kind.Sleeps {
@@ -238,6 +243,7 @@ func (s *Shard) evict(a *actor) {
 	if a.phase == over {
 		return
 	}
+	a.tasks.drop()
 	if w := a.work; w != nil {
 		if c := w.running; c != nil {
 			s.abandon(c)
@@ -259,7 +265,7 @@ func (s *Shard) evict(a *actor) {
 	delete(s.alarms, a)
 	delete(s.trials.suspects, a)
 	a.phase, a.state, a.receipts, a.sockets = over, nil, nil, nil
-	a.shared = nil
+	a.shared, a.tasks = nil, nil
 	s.awake--
 	// A late State would otherwise be taken for leave to run. Each was sent before the generation ended.
 	s.timers.Set(&a.timer, s.now+clock.Outlast(wire.MaxFrameAge))
@@ -292,7 +298,7 @@ func (s *Shard) onTimer(a *actor) {
 	switch {
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)
-	case a.sleepAfter != 0 && (s.couldNotWake(a) || a.hasBoundSockets()): // one whose host needs its memory still sleeps
+	case a.sleepAfter != 0 && (s.couldNotWake(a) || a.hasBoundSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
 		a.due = s.now + stayAwakeFor
 		s.timers.Set(&a.timer, a.due)
 	case a.receipts.any() && !a.tidy:

@@ -160,7 +160,7 @@ func (s *Shard) onRing(m *wire.Ring) {
 	if a == nil {
 		return
 	}
-	if a.phase < stopping && (a.work == nil || a.work.ring == nil) && s.refuse(a) == nil {
+	if onlyTasks := s.ringTasks(a, m); !onlyTasks && a.phase < stopping && (a.work == nil || a.work.ring == nil) && s.refuse(a) == nil {
 		request := &wire.Request{Key: a.key, Id: a.id, Generation: a.generation, Method: AlarmMethod}
 		request.KeepReceipt = true // of its calls to other actors, which it may repeat after a long back-off
 		c := s.enqueue(a, request, s.now+wire.MaxTimeout)
@@ -180,7 +180,8 @@ func (s *Shard) pickAlarm(c *Call) bool {
 	}
 	own.name, own.alarm = s.alarms[c.actor].earliest()
 	if own.alarm == nil || own.alarm.Due > min(own.rungAt, wire.Millis(s.cfg.Wall())) {
-		return false
+		own.alarm = nil
+		return c.actor.tasks != nil && c.actor.lost && c.actor.kind.Restores // its tasks wait for that hook too
 	}
 	c.expires = s.now + wire.MaxTimeout
 	own.writes, own.added, own.bytes = alarms{own.name: nil}, -1, alarmSize(own.name, nil)
@@ -220,6 +221,10 @@ func (s *Shard) saveAlarms(a *actor, m *wire.Save) {
 			e.Value = wire.Marshal(writes[name])
 		}
 		m.Entries = append(m.Entries, e)
+	}
+	if a.tasks != nil {
+		a.tasks.noteAlarms()
+		return
 	}
 	due := &wire.Entry{Key: []byte(wire.DueKey), Deleted: true}
 	if _, first := s.alarms[a].earliest(); first != nil {

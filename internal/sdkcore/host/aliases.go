@@ -38,7 +38,7 @@ func (c *Call) aliases(to callIdentity, which string, numbers *callNumbers) *wir
 	var keys []string
 	for _, other := range append(others, which) {
 		for _, outerKey := range append(slices.Clip(outer.GetKeys()), c.outerKey()) {
-			keys = append(keys, c.innerKey(outerKey, to, other))
+			keys = append(keys, c.actor.innerKey(outerKey, to, other))
 		}
 	}
 	keys = keys[:min(len(keys)-1, wire.MaxAliases)] // the last is the call's own

@@ -54,6 +54,9 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	if c.alarms != nil {
 		growth += c.alarms.writes.growthOver(s.alarms[a])
 	}
+	if c.tasks != nil {
+		growth += c.tasks.growth
+	}
 	needs := need{int32(max(growth, -1)), int32(c.written())}
 	if waking {
 		a.waking = needs

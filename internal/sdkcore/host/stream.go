@@ -80,6 +80,9 @@ func (s *Shard) offerStream(c *Call) {
 // mayAct reports whether a running handler's parts and calls may leave. Its own writes are
 // not yet the actor's, so any that are unsaved are earlier calls'.
 func (s *Shard) mayAct(a *actor) bool {
+	if a.tasks != nil { // which may never stop writing
+		return s.leased() && a.saved >= a.tasks.turnsIn
+	}
 	return s.leased() && a.work.saving == nil && a.work.backlog.empty()
 }
 

@@ -27,6 +27,11 @@ type Transaction struct {
 	// Done is called once: when the result may leave, or with stale_route if the generation ends first. The error has Maybe if
 	// the writes may have been saved all the same. Done must not block or call the Shard.
 	Done func(reply []byte, err *wire.Error)
+
+	// Only tasks set these.
+	key    string                          // of its calls to other actors, which a later generation may repeat
+	run    *TaskRun                        // without which it must not start
+	record func(*Call, []byte) *wire.Error // adds to the writes of a handler that has succeeded
 }
 
 // Transaction returns what a call of TransactionMethod runs, and nil for any other call. It may be called at any time.
@@ -52,11 +57,14 @@ func (s *Shard) submit(a *actor, t *Transaction) bool {
 		return false
 	}
 	request := &wire.Request{Key: a.key, Id: a.id, Generation: a.generation, Method: TransactionMethod, Body: t.Body}
+	request.KeepReceipt = t.key != ""
 	s.submitted++
 	request.Seq = s.submitted // which tells its calls to other actors from those of another transaction
 	s.enqueue(a, request, never).submitted = t
 	return true
 }
+
+func (t *Transaction) unwanted() bool { return t != nil && t.run != nil && t.run.over }
 
 // finish does nothing for a call that is no transaction, or has been finished.
 func (t *Transaction) finish(reply []byte, err *wire.Error) {

@@ -143,6 +143,9 @@ func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
 
 // place finds a host for a sleeping actor.
 func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
+	if s, err := placeWithTasks(h, b, last, avoid); s != nil || err != nil {
+		return s, err
+	}
 	if last.reserved != nil {
 		if s := h.reconsider(last.reserved, b, avoid); s != nil {
 			return s, nil

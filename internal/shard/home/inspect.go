@@ -58,6 +58,9 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 	if loss := unmarkedLoss(h.losses, b, h.t.Get); loss != nil {
 		m.StateAsOf = markFor(loss, m.StateAsOf)
 	}
+	if len(from) == 0 {
+		m.Tasks = inspectTasks(h.states, b)
+	}
 	room := wire.PageBytes
 	h.states.Scan(states.Of(b), string(wire.UserPrefix), from, func(key, value []byte) bool {
 		if len(key) > 0 { // the typed state is not one of the entries that were asked for

@@ -158,11 +158,12 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	if m.Lost {
 		note := h.states.Note(states.Of(a.binding))
 		m.Restored, m.Accepted = note.Token != 0 || note.NewestCopy, note.Accepted || a.afresh
+		m.NewestCopy = note.NewestCopy && note.Token == 0
 	}
 	var last states.SaveNumber
 	if !blank {
 		last = h.states.StoredLast(a.binding.Id)
-		m.Entries, m.Next = readLoadPage(h.states, a.binding, from)
+		m.Entries, m.Next = withoutOutput(readLoadPage(h.states, a.binding, from))
 	}
 	m.LastSave = h.nameSave(m.Id, m.Generation, last)
 	return m

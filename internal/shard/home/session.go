@@ -45,6 +45,7 @@ type session struct {
 	unasked   loadLine
 	witness   witness
 
+	knowsTasks bool
 	replicated []string // the kinds that always wait for a second datacenter
 
 	listed   []string      // those of its methods that the catalog has
@@ -83,6 +84,7 @@ func (h *Home) loadSessions() {
 // addSession assumes that the host has just been given a full lease.
 func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	s := &session{number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
+	s.knowsTasks = stored.KnowsTasks
 	s.usualLease = leaseLength(stored.Lease)
 	s.lease = s.usualLease
 	h.list(s, stored.Methods)
@@ -180,7 +182,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		}
 		h.t.Progress.Sessions++
 		h.t.SaveProgress()
-		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion, Lease: m.Lease}
+		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion, Lease: m.Lease, KnowsTasks: m.KnowsTasks}
 		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 	}
@@ -190,6 +192,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	}
 	s.load, s.placed = m.Load, 0
 	s.full = m.Full
+	s.knowsTasks = m.KnowsTasks // a leader of release 0.1.0 has not stored it
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	s.askedAt = m.AskedAt
 	h.chooseLease(s)

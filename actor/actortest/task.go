@@ -1,0 +1,65 @@
+package actortest
+
+import (
+	"bytes"
+	"time"
+
+	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/wire"
+)
+
+// stepPatience is how long, really, Host.Advance waits for a step that does nothing.
+const stepPatience = time.Second
+
+// Task describes a task as it is saved. It wakes nothing.
+func (a *Actor) Task(id string) (_ actor.TaskInfo, ok bool) {
+	var saved wire.TaskRecord
+	record, ok := a.entries[wire.TaskKey(id)]
+	if !ok || saved.UnmarshalVT(record) != nil {
+		return actor.TaskInfo{}, false
+	}
+	return actor.TaskInfo{
+		ID: id, Name: saved.Name, Status: actor.TaskStatus(saved.Status.Word()), Result: bytes.Clone(a.entries[wire.TaskValueKey(id, wire.TaskResult)]),
+		Code: saved.Error.GetCode(), Error: saved.Error.GetDetail(),
+	}, true
+}
+
+// Output returns the events that a task has emitted so far, less those that a reader would have been told to discard.
+func (a *Actor) Output(id string) (output []string) {
+	var steps []string
+	for n := uint64(0); ; n++ {
+		var batch wire.Output
+		if saved, ok := a.entries[wire.OutputKey(id, n)]; !ok || batch.UnmarshalVT(saved) != nil {
+			return output
+		}
+		for _, e := range batch.Events {
+			if e.Discard == 0 {
+				output, steps = append(output, string(e.Data)), append(steps, e.Step)
+			}
+			for i := len(steps) - 1; e.Discard > 0; i-- {
+				if steps[i] == e.Step {
+					output, steps = append(output[:i], output[i+1:]...), append(steps[:i], steps[i+1:]...)
+					e.Discard--
+				}
+			}
+		}
+	}
+}
+
+// runTasks lets every task run until it waits or has ended, and reports whether they all have.
+func (h *Host) runTasks() (rested bool) {
+	for giveUp := time.Now().Add(stepPatience); time.Now().Before(giveUp); {
+		h.settle(func() {})
+		h.host.Do(func(core *host.Shard, _ time.Duration) { rested = !core.TasksAtWork() && !core.Busy() })
+		if rested {
+			return true
+		}
+		select {
+		case <-h.stirred:
+			giveUp = time.Now().Add(stepPatience)
+		case <-time.After(time.Millisecond): // a step that is replayed sends no frame
+		}
+	}
+	return false
+}

@@ -1,0 +1,297 @@
+package host
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// Limits on steps. A task that breaks one fails.
+const (
+	// MaxSteps bounds those of one task, and MaxStepsAtOnce those that are not done.
+	MaxSteps       = 10_000
+	MaxStepsAtOnce = 256
+	// MaxStepName is in bytes, and bounds an event's name too.
+	MaxStepName = 128
+)
+
+// NoTimeout is the Wait of a step that waits for as long as it takes.
+const NoTimeout = never
+
+// Step is a part of a task whose outcome is saved. With none of Run, Handler, Event and Task, it sleeps.
+// Its functions must not block or call the Shard.
+type Step struct {
+	// Name is how a later run finds its outcome.
+	Name string
+	// Run starts a try, whose end is reported to Shard.FinishTry.
+	Run func(*Try)
+	// Handler is run as a Transaction, whose writes are saved with the step's outcome.
+	Handler any
+	// Event is the name of one to wait for, and Task another task to wait for.
+	Event string
+	Task  *wire.TaskRef
+	// Wait is how long it sleeps or waits, from when it was first begun.
+	Wait time.Duration
+	// Done is called with its outcome once that is saved, unless the run ends first.
+	Done func(value []byte, err *wire.Error)
+
+	run     *TaskRun
+	saved   wire.StepRecord
+	try     *Try
+	waiting bool
+	wakeAt  uint64 // while it waits
+	asking  *outcalls
+	nudged  bool // while it was asking after its Task
+}
+
+// Try is one execution of a step's function. Its exported fields never change.
+type Try struct {
+	// Key is the same in every try, on any host.
+	Key      string
+	Failures int
+
+	step  *Step
+	calls outcalls
+	err   *wire.Error // the first of its events that was refused
+}
+
+func (t *Try) active() bool { return t.step.try == t }
+
+// ValidStepName reports whether a step or an event may have a name. A line break would end its field in a server-sent event.
+func ValidStepName(name string) bool {
+	return name != "" && len(name) <= MaxStepName && utf8.ValidString(name) && !strings.ContainsAny(name, "\r\n")
+}
+
+func checkTaskValue(what string, value []byte) *wire.Error {
+	if len(value) > MaxTaskValue {
+		return wire.Errorf(wire.CodeTooLarge, "%s has %d bytes, and the limit is %d", what, len(value), MaxTaskValue)
+	}
+	return nil
+}
+
+// checkValue is for one that is added to a task's.
+func (t *task) checkValue(what string, value []byte) *wire.Error {
+	if t.valueBytes+len(value) > MaxTaskBytes {
+		return wire.Errorf(wire.CodeTooLarge, "a task's results and events are at most %d bytes in all", MaxTaskBytes)
+	}
+	return checkTaskValue(what, value)
+}
+
+// Step begins one of a run's steps, or gives it the outcome that an earlier run has saved.
+func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
+	s.inRun(now, r, func() {
+		if err := r.admit(st); err != nil {
+			r.finish(nil, err)
+			return
+		}
+		st.run, r.names[st.Name] = r, true
+		saved, begun := r.task.values.get(wire.TaskStepPrefix + st.Name)
+		assert(st.saved.UnmarshalVT(saved) == nil, "a step reads back as it was saved")
+		if r.activate(); st.saved.Done {
+			st.Done(st.saved.Value, st.saved.Error)
+			return
+		}
+		r.steps = append(r.steps, st)
+		st.whenRoom(func() {
+			if !begun && !st.executes() {
+				st.beginWait()
+			}
+			st.proceed()
+		})
+	})
+}
+
+func (r *TaskRun) admit(st *Step) *wire.Error {
+	switch {
+	case !ValidStepName(st.Name):
+		return wire.Errorf(wire.CodeBadRequest, "a step's name is 1 to %d bytes of UTF-8, on one line", MaxStepName)
+	case r.names[st.Name]:
+		return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", st.Name)
+	case len(r.names) == MaxSteps:
+		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps: have its last transaction start another", MaxSteps)
+	case len(r.steps) == MaxStepsAtOnce:
+		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps under way", MaxStepsAtOnce)
+	}
+	return nil
+}
+
+func (st *Step) executes() bool { return st.Run != nil || st.Handler != nil }
+
+func (st *Step) whenRoom(write func()) { st.run.k.whenRoom(st.run.unlessOver(write)) }
+
+func (r *TaskRun) unlessOver(do func()) func() {
+	return func() {
+		if !r.over {
+			do()
+		}
+	}
+}
+
+// proceed takes a step as far as it can go now. The backlog has room.
+func (st *Step) proceed() {
+	switch k := st.run.k; {
+	case !st.executes():
+		st.look()
+	case st.saved.Due > k.rungAt:
+		st.wait(st.saved.Due)
+	default:
+		st.voidOutput()
+		k.onceSaved(st.run.unlessOver(st.execute))
+	}
+}
+
+func (st *Step) execute() {
+	r := st.run
+	sum := sha256.Sum256([]byte(r.task.Key + "/" + st.Name))
+	key := hex.EncodeToString(sum[:16])
+	if st.Run != nil {
+		st.try = &Try{Key: key, Failures: int(st.saved.Failures), step: st}
+		st.Run(st.try)
+		return
+	}
+	r.k.s.submit(r.k.a, &Transaction{
+		Handler: st.Handler, key: key, run: r, record: st.recordInTurn,
+		Done: func(_ []byte, err *wire.Error) {
+			if err != nil {
+				st.whenRoom(func() { st.fail(err) })
+			} else if !r.over {
+				st.deliver()
+			}
+		},
+	})
+}
+
+// recordInTurn makes a transaction's result one of its own writes, so that both are saved or neither is.
+func (st *Step) recordInTurn(c *Call, value []byte) *wire.Error {
+	if st.run.over { // a later run may have begun the same step, or the task has been cancelled
+		return errTurnOver()
+	}
+	c.taskWrites().add(len(value), st.run.unlessOver(func() { st.record(value, nil) }))
+	return st.run.task.checkValue("a step's result", value)
+}
+
+// FinishTry takes what a step's function returned. The value must not be changed afterwards.
+func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.Error) {
+	st := try.step
+	s.inRun(now, st.run, func() {
+		st.endTry()
+		st.whenRoom(func() {
+			if try.err != nil { // its output has a gap
+				err = try.err
+			}
+			if err == nil {
+				err = st.run.task.checkValue("a step's result", value)
+			}
+			if err == nil {
+				err = st.run.k.mayGrow(len(value))
+			}
+			if err != nil {
+				st.fail(err)
+			} else {
+				st.finish(value, nil)
+			}
+		})
+	})
+}
+
+func (st *Step) endTry() {
+	if try := st.try; try != nil {
+		st.try = nil
+		st.run.k.s.dropOutcalls(&try.calls)
+	}
+}
+
+func (st *Step) abort() {
+	if st.endTry(); st.asking != nil {
+		st.run.k.s.dropOutcalls(st.asking)
+	}
+}
+
+// passing reports whether an error is Berth's own, and will pass. Nothing is given up for such a one.
+func passing(err *wire.Error) bool {
+	return err.Code == wire.CodeDiskFull || err.Code == wire.CodeOverloaded || err.Code == wire.CodeTimeout
+}
+
+// fail has a step tried again later. Its last failure is saved as its outcome, so that a task which catches that and goes on
+// takes the same path in every run.
+func (st *Step) fail(err *wire.Error) {
+	k, t := st.run.k, st.run.task
+	if st.saved.Failures++; st.saved.Failures >= keptFailing {
+		k.s.noteFailing(k.a.key, true)
+	}
+	if final(err) || st.saved.Failures >= k.maxTries() && !passing(err) {
+		st.finish(nil, &wire.Error{Code: wire.CodeStepFailed, Detail: err.Detail})
+		return
+	}
+	st.saved.Due = k.after(backOff(st.saved.Failures))
+	t.Error = &wire.Error{Code: err.Code, Detail: fmt.Sprintf("try %d of the step %q failed: %s", st.saved.Failures, st.Name, err.Detail)}
+	k.change(t)
+	st.put()
+	st.wait(st.saved.Due)
+}
+
+func (st *Step) put() {
+	st.run.k.put(st.run.task, wire.TaskStepPrefix+st.Name, present(wire.Marshal(&st.saved)))
+}
+
+func (st *Step) finish(value []byte, err *wire.Error) {
+	st.record(value, err)
+	st.run.k.onceSaved(st.run.unlessOver(st.deliver))
+}
+
+func (st *Step) record(value []byte, err *wire.Error) {
+	k, t := st.run.k, st.run.task
+	if err == nil && max(st.saved.Failures, t.Tries) >= keptFailing {
+		k.s.noteFailing(k.a.key, false)
+	}
+	st.saved = wire.StepRecord{Done: true, Value: value, Error: err}
+	st.put()
+	t.Tries, t.Error = 1, nil
+	t.Retries = slices.DeleteFunc(t.Retries, st.emitted)
+	k.change(t)
+}
+
+func (st *Step) deliver() {
+	r := st.run
+	r.steps = slices.DeleteFunc(r.steps, func(other *Step) bool { return other == st })
+	r.activeAt = r.k.s.now
+	st.Done(st.saved.Value, st.saved.Error)
+}
+
+// CallFromStep is Call for a step. The call has no chain, since no actor's turn waits for it.
+func (s *Shard) CallFromStep(now time.Duration, try *Try, key, method string, body []byte, done func(*wire.Reply)) {
+	r := try.step.run
+	if len(body) > wire.MaxBody {
+		done(&wire.Reply{Error: wire.Errorf(wire.CodeTooLarge, "a body is at most %d bytes", wire.MaxBody)})
+		return
+	}
+	if !try.active() {
+		done(&wire.Reply{Error: errTurnOver()})
+		return
+	}
+	s.inRun(now, r, func() {
+		from := callOrigin{actor: r.k.a, key: try.Key, keepReceipt: true, replicated: r.Kind.Replicated}
+		s.addOutcall(r.k.caller(&try.calls), from, "", key, method, body, nil, done)
+	})
+}
+
+// caller has some calls pursued until they have ended.
+func (k *tasks) caller(calls *outcalls) *outcalls {
+	if !slices.Contains(k.callers, calls) {
+		k.callers = append(k.callers, calls)
+	}
+	return calls
+}
+
+func (k *tasks) pursueCalls() {
+	for _, calls := range k.callers {
+		k.s.pursue(calls)
+	}
+	k.callers = slices.DeleteFunc(k.callers, func(calls *outcalls) bool { return len(calls.waiting) == 0 })
+}

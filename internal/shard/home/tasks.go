@@ -1,0 +1,67 @@
+package home
+
+import (
+	"cmp"
+	"slices"
+
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// Hosts run tasks, and the home rings for them as for alarms. This is the little else that it must know of them.
+
+// withoutOutput ends a load where tasks' output begins. Only readers need that, and it may be far larger than the rest.
+func withoutOutput(entries []*wire.Entry, next []byte) ([]*wire.Entry, []byte) {
+	isOutput := func(key []byte) bool { return len(key) > 0 && key[0] == wire.OutputPrefix }
+	if i := slices.IndexFunc(entries, func(e *wire.Entry) bool { return isOutput(e.Key) }); i >= 0 {
+		return entries[:i], nil
+	}
+	if isOutput(next) {
+		return entries, nil
+	}
+	return entries, next
+}
+
+// placeWithTasks keeps an actor with tasks from hosts of release 0.1.0. One of those would overwrite the time at which the
+// tasks are due, or settle a loss of state without ending them. It returns neither a host nor an error if any host will do.
+func placeWithTasks(h *Home, b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
+	kind, predates := wire.KindOf(b.Key), func(s *session) bool { return !s.knowsTasks }
+	hasTasks := false
+	if (last.generation != 0 || h.stateLost(b)) && slices.ContainsFunc(h.byKind[kind], predates) {
+		h.states.Scan(states.Of(b), string(wire.TaskPrefix), nil, func(_, _ []byte) bool {
+			hasTasks = true
+			return false
+		})
+	}
+	if !hasTasks {
+		return nil, nil
+	}
+	if s := h.choose(kind, slices.DeleteFunc(slices.Clone(h.byKind[kind].from(last.hostVersion)), predates), avoid); s != nil {
+		return s, nil
+	}
+	return nil, wire.Errorf(wire.CodeNoHost, "the actor has tasks, and no host of %s that can take it has an SDK later than 0.1.0", kind)
+}
+
+// maxInspectedTasks bounds the ended tasks that an inspection shows.
+const maxInspectedTasks = 20
+
+// inspectTasks reads an actor's tasks. A host may have saved anything, so it bounds what it reads, and skips what is garbled.
+func inspectTasks(table *states.Table, b *wire.Binding) (tasks []*wire.InspectedTask) {
+	room, ended := wire.PageBytes, []*wire.InspectedTask(nil)
+	table.Scan(states.Of(b), string(wire.TaskPrefix), nil, func(id, value []byte) bool {
+		t := &wire.InspectedTask{Id: string(id), Record: new(wire.TaskRecord)}
+		if room -= len(value) + wire.EntryCharge; room < 0 || !wire.ValidID(t.Id) || t.Record.UnmarshalVT(value) != nil {
+			return room > 0
+		}
+		if t.Record.Closed {
+			ended = append(ended, t)
+		} else {
+			tasks = append(tasks, t)
+		}
+		return true
+	})
+	latestFirst := func(x, y *wire.InspectedTask) int { return cmp.Compare(y.Record.StartedAt, x.Record.StartedAt) }
+	slices.SortStableFunc(tasks, latestFirst)
+	slices.SortStableFunc(ended, latestFirst)
+	return append(tasks, ended[:min(len(ended), maxInspectedTasks)]...)
+}
