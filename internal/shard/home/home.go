@@ -108,6 +108,8 @@ type actor struct {
 	dropped    bool   // its latest found no room, and will be repeated
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
+	beforeSaves states.Known // the number of its state, while saved is 0
+
 	changed bool // its note says that it has written since it lost its state, so noteSave has no more to do
 	afresh  bool // it was woken with no state, and an operator has accepted that
 

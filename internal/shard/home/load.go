@@ -165,6 +165,7 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 		last = h.states.StoredLast(a.binding.Id)
 		m.Entries, m.Next = withoutOutput(readLoadPage(h.states, a.binding, from))
 	}
+	a.beforeSaves = h.states.Know(m.Id, last)
 	m.LastSave = h.nameSave(m.Id, m.Generation, last)
 	return m
 }

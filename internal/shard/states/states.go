@@ -61,6 +61,8 @@ type Table struct {
 
 	t       *lead.Term
 	erasing map[Copy]bool // see EraseNow
+
+	renumbered uint64 // counts calls of Renumber: see Known
 }
 
 // Open begins a term's use of the table.
