@@ -33,12 +33,12 @@ const (
 // raftLog is what a store needs of its log.
 type raftLog interface {
 	// add queues an entry, and sync makes all that are queued durable, with one write.
-	add(group int, e *pb.Entry) error
+	add(group int, e pb.Entry) error
 	sync() error
 	// trim drops the entries before an index in each group.
 	trim(first [groups]uint64) error
 	// read returns a group's entries in [from, to), up to readBytes of them.
-	read(group int, from, to uint64) ([]*pb.Entry, error)
+	read(group int, from, to uint64) ([]pb.Entry, error)
 	close() error
 }
 
@@ -154,7 +154,7 @@ func (d *driver) step(upTo int) error {
 	for d.written < upTo {
 		group, size := d.random.IntN(groups), d.minBytes+d.random.IntN(d.maxBytes-d.minBytes)
 		data := d.noise[d.random.IntN(len(d.noise)-size):][:size]
-		if err := d.log.add(group, &pb.Entry{Term: new(uint64(1)), Index: new(d.next[group]), Data: data}); err != nil {
+		if err := d.log.add(group, pb.Entry{Term: uint64(1), Index: d.next[group], Data: data}); err != nil {
 			return err
 		}
 		d.next[group]++
@@ -188,7 +188,7 @@ func (d *driver) readBack() error {
 			continue
 		}
 		entries, err := d.log.read(d.turn, from, to)
-		if err != nil || len(entries) == 0 || entries[0].GetIndex() != from {
+		if err != nil || len(entries) == 0 || entries[0].Index != from {
 			return errors.Join(fmt.Errorf("cannot read entry %d of group %d", from, d.turn), err)
 		}
 		d.sent[d.turn] += uint64(len(entries))

@@ -53,18 +53,18 @@ func appendKey(key []byte, group int, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(key, byte(group)), index)
 }
 
-func (p *pebbleLog) add(group int, e *pb.Entry) error {
+func (p *pebbleLog) add(group int, e pb.Entry) error {
 	op := p.batch.SetDeferred(keyBytes, termBytes+len(e.Data))
-	appendKey(op.Key[:0], group, e.GetIndex())
-	binary.BigEndian.PutUint64(op.Value, e.GetTerm())
+	appendKey(op.Key[:0], group, e.Index)
+	binary.BigEndian.PutUint64(op.Value, e.Term)
 	copy(op.Value[termBytes:], e.Data)
 	if err := op.Finish(); err != nil {
 		return err
 	}
 	hard := p.batch.SetDeferred(keyBytes, 2*termBytes)
 	appendKey(hard.Key[:0], group, 0)
-	binary.BigEndian.PutUint64(hard.Value, e.GetTerm())
-	binary.BigEndian.PutUint64(hard.Value[termBytes:], e.GetIndex()-1)
+	binary.BigEndian.PutUint64(hard.Value, e.Term)
+	binary.BigEndian.PutUint64(hard.Value[termBytes:], e.Index-1)
 	return hard.Finish()
 }
 
@@ -81,7 +81,7 @@ func (p *pebbleLog) trim(first [groups]uint64) (err error) {
 	return err
 }
 
-func (p *pebbleLog) read(group int, from, to uint64) (entries []*pb.Entry, err error) {
+func (p *pebbleLog) read(group int, from, to uint64) (entries []pb.Entry, err error) {
 	it, err := p.db.NewIter(&pebble.IterOptions{LowerBound: appendKey(nil, group, from), UpperBound: appendKey(nil, group, to)})
 	if err != nil {
 		return nil, err
@@ -90,7 +90,7 @@ func (p *pebbleLog) read(group int, from, to uint64) (entries []*pb.Entry, err e
 	for it.First(); it.Valid() && size < readBytes; it.Next() {
 		value := it.Value()
 		term, index := binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(it.Key()[1:])
-		entries = append(entries, &pb.Entry{Term: &term, Index: &index, Data: append([]byte(nil), value[termBytes:]...)})
+		entries = append(entries, pb.Entry{Term: term, Index: index, Data: append([]byte(nil), value[termBytes:]...)})
 		size += len(value)
 	}
 	return entries, it.Close()

@@ -26,10 +26,10 @@ func openSegments(dir string) (raftLog, error) {
 	return segments{d, l}, err
 }
 
-func (s segments) add(group int, e *pb.Entry) error {
+func (s segments) add(group int, e pb.Entry) error {
 	shard := s.log.Shard(wire.Shard(group))
-	shard.Append([]*pb.Entry{e})
-	shard.SetHard(raftlog.Hard{Term: e.GetTerm(), Commit: e.GetIndex() - 1})
+	shard.Append([]pb.Entry{e})
+	shard.SetHard(raftlog.Hard{Term: e.Term, Commit: e.Index - 1})
 	return nil
 }
 
@@ -53,7 +53,7 @@ func (s segments) trim(first [groups]uint64) error {
 	return nil
 }
 
-func (s segments) read(group int, from, to uint64) ([]*pb.Entry, error) {
+func (s segments) read(group int, from, to uint64) ([]pb.Entry, error) {
 	return s.log.Shard(wire.Shard(group)).Entries(from, to, readBytes)
 }
 

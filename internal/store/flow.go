@@ -128,20 +128,20 @@ func (n *node) owesReport(f *flow) bool {
 
 // outgoing is an append that waits for its turn, or for its entries to be read.
 type outgoing struct {
-	*pb.Message
+	pb.Message
 	unread bool
 }
 
-func (o *outgoing) end() uint64 { return o.GetIndex() + uint64(len(o.Entries)) }
+func (o *outgoing) end() uint64 { return o.Index + uint64(len(o.Entries)) }
 
 // blank stands in for the data of applied entries. Raft looks only at its length, so its pages are never touched.
 var blank [wire.MaxFrame]byte
 
-func isBlank(e *pb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &blank[0] }
+func isBlank(e pb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &blank[0] }
 
 // Entries does not read applied entries, which would block the loop. Raft asks for those only in order to
 // send them, and sendAppend has them read on another goroutine first.
-func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+func (s storage) Entries(lo, hi, maxSize uint64) ([]pb.Entry, error) {
 	if lo > s.r.applied.Index {
 		return s.Shard.Entries(lo, hi, maxSize)
 	}
@@ -158,18 +158,18 @@ func (r *replica) sendAppend(p *peer, m *pb.Message) {
 		}
 		return
 	}
-	unread := m.GetIndex() < r.applied.Index
+	unread := m.Index < r.applied.Index
 	if !unread && len(p.queue) == 0 && !f.queued && r.node.hasRoom(f) {
 		r.transmit(p, m)
 		return
 	}
 	switch {
-	case len(p.queue) == 0 || m.GetIndex() == p.queue[len(p.queue)-1].end() && m.GetTerm() == p.queue[0].GetTerm():
-		p.queue = append(p.queue, &outgoing{m, unread})
-	case m.GetIndex() == p.queue[0].GetIndex() && m.GetTerm() == p.queue[0].GetTerm() && p.probe:
+	case len(p.queue) == 0 || m.Index == p.queue[len(p.queue)-1].end() && m.Term == p.queue[0].Term:
+		p.queue = append(p.queue, &outgoing{*m, unread})
+	case m.Index == p.queue[0].Index && m.Term == p.queue[0].Term && p.probe:
 		// Raft repeats a probe at each heartbeat. If that replaced the first, a read that takes longer would never be sent.
 	default: // Raft has gone back
-		p.queue = []*outgoing{{m, unread}}
+		p.queue = []*outgoing{{*m, unread}}
 	}
 	f.queued = true
 	r.readQueued(p)
@@ -229,8 +229,8 @@ func (r *replica) sendNext(to wire.Addr) (sent bool) {
 	if p == nil || len(p.queue) == 0 || p.queue[0].unread {
 		return false
 	}
-	m := p.queue[0].Message
-	if !r.joined || !r.leading() || m.GetTerm() != r.hard.Term {
+	m := &p.queue[0].Message
+	if !r.joined || !r.leading() || m.Term != r.hard.Term {
 		p.queue = nil
 		return false
 	}

@@ -1,9 +1,8 @@
 package store
 
 import (
+	"reflect"
 	"testing"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // FuzzRaftMessage only decodes. A peer that has a node's certificate is trusted to keep to Raft.
@@ -21,7 +20,7 @@ func FuzzRaftMessage(f *testing.F) {
 		var p packet
 		p.addRaft(&m.Message, m.willing, m.urgent)
 		d = decoder{rest: p.message.Data}
-		if again := d.raftMessage(1); d.bad || len(d.rest) > 0 || !proto.Equal(&again.Message, &m.Message) {
+		if again := d.raftMessage(1); d.bad || len(d.rest) > 0 || !reflect.DeepEqual(again.Message, m.Message) {
 			t.Fatalf("%v reads back as %v", &m.Message, &again.Message)
 		}
 	})

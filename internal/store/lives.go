@@ -50,7 +50,7 @@ func (r *replica) appliedLives() (value []byte, ok bool) {
 	return r.node.state.Reader(r.shard).Get(r.node.Lives.Key)
 }
 
-func (r *replica) noteLivesOfEntry(e *pb.Entry) {
+func (r *replica) noteLivesOfEntry(e pb.Entry) {
 	if r.node.Lives.Read == nil || len(e.Data) == 0 || e.Data[0] == 0 { // the store's own entries start with a zero
 		return
 	}

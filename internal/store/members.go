@@ -26,8 +26,7 @@ func (r *replica) member() bool { return r.hard.Members.Has(r.node.Self) }
 
 func (r *replica) votes() bool { return r.hard.Members.Votes(r.node.Self) }
 
-func (r *replica) confState() *pb.ConfState {
-	state := new(pb.ConfState)
+func (r *replica) confState() (state pb.ConfState) {
 	for _, voter := range r.hard.Members.Voting() {
 		state.Voters = append(state.Voters, uint64(voter))
 	}
@@ -69,12 +68,12 @@ func (r *replica) stepDown() {
 }
 
 // applyMembers reports whether an entry changes the members, and if so acts on it.
-func (r *replica) applyMembers(e *pb.Entry) bool {
+func (r *replica) applyMembers(e pb.Entry) bool {
 	data, ok := bytes.CutPrefix(e.Data, membersEntry)
 	if ok {
 		d := decoder{rest: data}
 		next := raftlog.ReadMembers(d.uint)
-		if next.At = (raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()}); r.hard.Members.At.Before(next.At) {
+		if next.At = (raftlog.Position{Term: e.Term, Index: e.Index}); r.hard.Members.At.Before(next.At) {
 			r.adopt(next)
 		}
 	}
@@ -84,7 +83,7 @@ func (r *replica) applyMembers(e *pb.Entry) bool {
 func (r *replica) adopt(next raftlog.Members) {
 	was := r.hard.Members
 	change := func(kind pb.ConfChangeType, node wire.Addr) {
-		r.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(uint64(node))})
+		r.raft.ApplyConfChange(pb.ConfChange{Type: kind, NodeID: uint64(node)})
 	}
 	for _, voter := range next.Voting() {
 		if !was.Votes(voter) {

@@ -129,11 +129,11 @@ func eachBatch(log *raftlog.Shard, after uint64, visit func(raftlog.Position, kv
 			return err
 		}
 		for _, e := range entries {
-			after = e.GetIndex()
+			after = e.Index
 			if len(e.Data) == 0 || e.Data[0] == 0 { // the store's own entries start with a zero
 				continue
 			}
-			if err := visit(raftlog.Position{Term: e.GetTerm(), Index: after}, e.Data); err != nil {
+			if err := visit(raftlog.Position{Term: e.Term, Index: after}, e.Data); err != nil {
 				return err
 			}
 		}

@@ -116,8 +116,8 @@ type transfers struct {
 	declinedFor int // ticks for which an offer that was declined for lack of room is taken to stand
 }
 
-func (r *replica) snapshotAt(at raftlog.Position) *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &at.Term, Index: &at.Index, ConfState: r.confState()}}
+func (r *replica) snapshotAt(at raftlog.Position) pb.Snapshot {
+	return pb.Snapshot{Metadata: pb.SnapshotMetadata{Term: at.Term, Index: at.Index, ConfState: r.confState()}}
 }
 
 // needsSnapshot stays true until the peer acknowledges an entry that the log goes on from.
@@ -376,7 +376,7 @@ func (r *replica) writeChunk(in *incoming, c chunk) {
 // acceptSnapshot gives Raft a snapshot that the leader has confirmed. Raft installs it, or acknowledges that it has no need to.
 func (r *replica) acceptSnapshot(p *peer, o offer) {
 	if r.heardLeader(o.term) && r.agrees(o.held) {
-		r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(p.addr)), Term: &o.term, Snapshot: r.snapshotAt(o.held)})
+		r.step(&pb.Message{Type: pb.MsgSnap, From: uint64(p.addr), Term: o.term, Snapshot: new(r.snapshotAt(o.held))})
 		r.advance()
 	}
 	if !r.installing {
@@ -385,12 +385,12 @@ func (r *replica) acceptSnapshot(p *peer, o offer) {
 }
 
 // install replaces the shard's data, and then its log. A crash between the two is repaired by raftlog's Resume.
-func (r *replica) install(m *pb.Message) {
+func (r *replica) install(m pb.Message) {
 	r.installing = true
 	r.incoming.lane = bulkLane // so that a halt closes the sink after Install, and not during it
 	var (
 		sink = r.incoming.sink
-		at   = raftlog.Position{Term: m.Snapshot.Metadata.GetTerm(), Index: m.Snapshot.Metadata.GetIndex()}
+		at   = raftlog.Position{Term: m.Snapshot.Metadata.Term, Index: m.Snapshot.Metadata.Index}
 		mark state.Mark
 	)
 	// The term goes first, so that no crash leaves data on a disk whose log has never heard of the shard.
@@ -409,7 +409,7 @@ func (r *replica) install(m *pb.Message) {
 				r.hard.Reported = mark.Reported
 				r.forgetProposedLife()
 				r.noteLivesOfData()
-				r.persist(m)
+				r.persist(&m)
 				r.endImport()
 				r.backoff = snapshotBackoff{}
 				r.node.snapshots.Installed++

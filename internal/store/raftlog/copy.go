@@ -24,7 +24,7 @@ type Copy struct {
 	hard   Hard
 	after  Position
 	places []place
-	recent []*pb.Entry // the last of those, which may not be on the disk yet
+	recent []pb.Entry // the last of those, which may not be on the disk yet
 }
 
 // Copy captures the entries after an index that is within the log. The log must not be trimmed until WriteTo has returned.
@@ -48,13 +48,13 @@ func (c *Copy) WriteTo(d *disk.Disk) (err error) {
 	to.Reset(c.after)
 	firstRecent := len(c.places) - len(c.recent)
 	for i, p := range c.places {
-		e := &pb.Entry{Term: new(p.term), Index: new(to.End().Index + 1)}
+		e := pb.Entry{Term: p.term, Index: to.End().Index + 1}
 		if i >= firstRecent {
 			e.Data = c.recent[i-firstRecent].Data
 		} else if e.Data, err = from.read(p); err != nil {
-			return fmt.Errorf("entry %d of shard %d: %w", e.GetIndex(), c.shard, err)
+			return fmt.Errorf("entry %d of shard %d: %w", e.Index, c.shard, err)
 		}
-		to.Append([]*pb.Entry{e})
+		to.Append([]pb.Entry{e})
 		if len(l.frame) >= copyWriteBytes {
 			if err := l.sync(); err != nil {
 				return err

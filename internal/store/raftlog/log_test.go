@@ -48,7 +48,7 @@ func write(t *testing.T, l *Log, term, first, last uint64) {
 	s := l.Shard(0)
 	for index := first; index <= last; index++ {
 		s.SetHard(Hard{Term: term})
-		s.Append([]*pb.Entry{{Term: new(term), Index: new(index), Data: data(term, index)}})
+		s.Append([]pb.Entry{{Term: term, Index: index, Data: data(term, index)}})
 		w := l.Cut()
 		must(t, w.Run())
 		l.Done(w)
@@ -64,8 +64,8 @@ func wantEntries(t *testing.T, l *Log, first uint64, terms ...uint64) {
 		t.Fatalf("the log ends at %v; want %d entries from %d", s.End(), len(terms), first)
 	}
 	for i, e := range entries {
-		if e.GetTerm() != terms[i] || !bytes.Equal(e.Data, data(terms[i], first+uint64(i))) {
-			t.Fatalf("entry %d is wrong", e.GetIndex())
+		if e.Term != terms[i] || !bytes.Equal(e.Data, data(terms[i], first+uint64(i))) {
+			t.Fatalf("entry %d is wrong", e.Index)
 		}
 	}
 }

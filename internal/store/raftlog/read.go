@@ -12,12 +12,12 @@ import (
 
 // Outline is Entries without reading anything: each entry's data is a prefix of blank, of the right length.
 // The caller knows that hi is within the log.
-func (s *Shard) Outline(lo, hi, maxSize uint64, blank []byte) ([]*pb.Entry, error) {
+func (s *Shard) Outline(lo, hi, maxSize uint64, blank []byte) ([]pb.Entry, error) {
 	if lo <= s.base.Index {
 		return nil, raft.ErrCompacted
 	}
 	var (
-		entries []*pb.Entry
+		entries []pb.Entry
 		size    uint64
 	)
 	for index := lo; index < hi; index++ {
@@ -26,7 +26,7 @@ func (s *Shard) Outline(lo, hi, maxSize uint64, blank []byte) ([]*pb.Entry, erro
 		if size > maxSize && index > lo {
 			break
 		}
-		entries = append(entries, &pb.Entry{Term: new(p.term), Index: new(index), Data: blank[:p.size]})
+		entries = append(entries, pb.Entry{Term: p.term, Index: index, Data: blank[:p.size]})
 	}
 	return entries, nil
 }
@@ -44,11 +44,11 @@ type Read struct {
 func (s *Shard) NewRead() *Read { return &Read{shard: s} }
 
 // Add returns a copy of some entries, in which those up to applied will have their data after Run.
-func (r *Read) Add(entries []*pb.Entry, applied uint64) []*pb.Entry {
+func (r *Read) Add(entries []pb.Entry, applied uint64) []pb.Entry {
 	s := r.shard
 	entries = slices.Clone(entries)
 	for i, e := range entries {
-		index := e.GetIndex()
+		index := e.Index
 		if index > applied {
 			break
 		}
@@ -57,8 +57,8 @@ func (r *Read) Add(entries []*pb.Entry, applied uint64) []*pb.Entry {
 		} else if after := s.End().Index - index; after < uint64(len(s.recent)) {
 			entries[i] = s.recent[len(s.recent)-1-int(after)] // it may have been carried to a write that is not yet done
 		} else {
-			entries[i] = &pb.Entry{Term: e.Term, Index: e.Index}
-			r.entries, r.places = append(r.entries, entries[i]), append(r.places, s.places[index-s.base.Index-1])
+			entries[i] = pb.Entry{Term: e.Term, Index: e.Index}
+			r.entries, r.places = append(r.entries, &entries[i]), append(r.places, s.places[index-s.base.Index-1])
 		}
 	}
 	return entries
@@ -70,7 +70,7 @@ func (r *Read) Run() error {
 	defer from.close()
 	for i, p := range r.places {
 		if r.entries[i].Data, r.err = from.read(p); r.err != nil {
-			r.err = fmt.Errorf("entry %d of shard %d: %w", r.entries[i].GetIndex(), r.shard.id, r.err)
+			r.err = fmt.Errorf("entry %d of shard %d: %w", r.entries[i].Index, r.shard.id, r.err)
 			break
 		}
 		if i == 0 || r.places[i-1].segment != p.segment {

@@ -79,10 +79,10 @@ type Shard struct {
 	log     *Log
 	id      wire.Shard
 	hard    Hard
-	base    Position    // of the entry before the first
-	places  []place     // of every entry after base
-	recent  []*pb.Entry // the last few, until they are applied
-	trimmed uint64      // the running total, as of the last trim
+	base    Position   // of the entry before the first
+	places  []place    // of every entry after base
+	recent  []pb.Entry // the last few, until they are applied
+	trimmed uint64     // the running total, as of the last trim
 	written uint64
 	carried uint64 // the write to which Carry last moved entries
 
@@ -148,11 +148,11 @@ func (s *Shard) End() Position {
 }
 
 // Append adds entries, in place of any from the first one's index on.
-func (s *Shard) Append(entries []*pb.Entry) {
+func (s *Shard) Append(entries []pb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	first, end := entries[0].GetIndex(), s.End().Index
+	first, end := entries[0].Index, s.End().Index
 	if first <= s.base.Index || first > end+1 {
 		panic(fmt.Sprintf("raftlog: entry %d does not fit (%d, %d]", first, s.base.Index, end))
 	}
@@ -161,8 +161,8 @@ func (s *Shard) Append(entries []*pb.Entry) {
 	s.recent = append(s.recent[:max(0, len(s.recent)-replaced)], entries...)
 	l := s.log
 	for _, e := range entries {
-		l.record(entryRecord, s, e.GetTerm(), e.GetIndex(), uint64(len(e.Data)))
-		s.add(placeOf(e.GetTerm(), l.segment, l.offset+len(l.frame), e.Data))
+		l.record(entryRecord, s, e.Term, e.Index, uint64(len(e.Data)))
+		s.add(placeOf(e.Term, l.segment, l.offset+len(l.frame), e.Data))
 		l.frame = append(l.frame, e.Data...)
 	}
 }
@@ -271,7 +271,7 @@ func (s *Shard) Term(index uint64) (uint64, error) {
 }
 
 // Entries is part of raft.Storage. If the disk fails it panics with a disk.ReadError, as Raft cannot take the error.
-func (s *Shard) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+func (s *Shard) Entries(lo, hi, maxSize uint64) ([]pb.Entry, error) {
 	next := s.End().Index + 1
 	if lo <= s.base.Index {
 		return nil, raft.ErrCompacted
@@ -280,7 +280,7 @@ func (s *Shard) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		return nil, raft.ErrUnavailable
 	}
 	var (
-		entries     []*pb.Entry
+		entries     []pb.Entry
 		size        uint64
 		firstRecent = next - uint64(len(s.recent))
 		r           = reader{disk: s.log.disk}
@@ -299,7 +299,7 @@ func (s *Shard) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		if err != nil {
 			panic(disk.ReadError{Err: fmt.Errorf("entry %d of shard %d: %w", index, s.id, err)})
 		}
-		entries = append(entries, &pb.Entry{Term: new(p.term), Index: new(index), Data: data})
+		entries = append(entries, pb.Entry{Term: p.term, Index: index, Data: data})
 	}
 	return entries, nil
 }
