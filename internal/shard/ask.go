@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"berth.dev/berth/internal/shard/directory"
@@ -117,6 +118,9 @@ func (a *ask) route(r directory.Result) {
 		}
 		var route home.Route
 		route, r.Err = a.l.home.Wake(r.Binding, a.from)
+		if r.Err != nil && a.Deadline != 0 {
+			r.Err = cmp.Or(a.l.home.Recovery.Outlasts(r.Binding, time.Duration(a.Deadline)), r.Err)
+		}
 		a.tellRoute(r, route)
 	}
 }

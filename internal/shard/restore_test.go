@@ -74,6 +74,9 @@ func (s *backupStage) write(h *host, with byte, pages int) {
 	save := &wire.Save{Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves, Entries: []*wire.Entry{
 		{Key: []byte(wire.DueKey), Value: []byte(lead.Number(60_000))}, {Key: []byte{wire.ConnectionPrefix, 1}},
 	}}
+	if s.leaders[h.dc].t.StandbyOf(wire.NamespaceOf(savedKey)).On { // as a call's Save has, so that its copy must wait
+		save.Entries = append(save.Entries, receiptSlot(9, wire.BriefReceipts, "call"))
+	}
 	for i := range pages {
 		save.Entries = append(save.Entries, &wire.Entry{Key: fmt.Append(nil, "u", i), Value: bytes.Repeat([]byte{with}, wire.PageBytes)})
 	}

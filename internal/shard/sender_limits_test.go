@@ -178,3 +178,39 @@ func recoverWithNoRoom(t *testing.T, pages int) {
 	s.wantPages(1, pages)
 	s.call(holder)
 }
+
+// On a busy machine the nearest datacenter may be slow just while a shard first chooses.
+func TestANearerStandbyTakesOverWhileThatIsCheap(t *testing.T) {
+	s := newUncopiedStage(t)
+	s.loses = func(f wire.Frame) bool {
+		slow := f.From.DC() == 1 && f.To.DC() == 0
+		if slow {
+			s.deliver(f, 3*remote)
+		}
+		return slow
+	}
+	s.elect()
+	s.setStandby(true)
+	s.run(2 * time.Second)
+	s.wantStandby(2)
+	w := s.newSaver("k")
+	s.put(w, entry("u", "1"))
+	s.loses = func(f wire.Frame) bool {
+		far := f.From.DC() == 2 && f.To.DC() == 0
+		if far {
+			s.deliver(f, 3*remote)
+		}
+		return far
+	}
+	s.elect()
+	s.run(15 * time.Second)
+	s.wantStandby(1)
+	s.wantCopied(1, w)
+
+	// One that has failed as a standby would otherwise be chosen again and again.
+	s.leaders[0].t.StandbyTimeout, s.cut[1] = 10*time.Second, true
+	s.run(20 * time.Second)
+	s.cut[1] = false
+	s.run(time.Minute)
+	s.wantStandby(2)
+}

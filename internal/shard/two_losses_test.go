@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -178,5 +179,45 @@ func TestARecoveryThatIsInterruptedNeverRunsPartOfACopy(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The former standby has a watermark, and the datacenter that has the actor's only copy has none yet.
+func TestAnActorWhoseHomeAndUnseededStandbyAreBothLostIsHeld(t *testing.T) {
+	const key, blank = kind + "new", kind + "blank"
+	for _, standbyIsLost := range []bool{true, false} {
+		t.Run(fmt.Sprint("standbyIsLost=", standbyIsLost), func(t *testing.T) {
+			t.Parallel()
+			s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+			s.setStandby(true)
+			s.create(blank)
+			s.run(prologue)
+			former := s.standbyOf(0)
+			s.drops = func(f wire.Frame) bool { // as if the seeding took long
+				if m, ok := f.Body.(*wire.Deltas); ok && f.From.DC() == 0 {
+					m.Watermarks = nil
+				}
+				return false
+			}
+			s.leaders[0].t.StandbyTimeout, s.cut[former] = 10*time.Second, true
+			s.run(20 * time.Second)
+			s.create(key, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
+			s.run(copyTime)
+			standby := s.standbyOf(0)
+			s.cut[former], s.cut[standby] = false, standbyIsLost
+			s.destroyDatacenter(0, prologue)
+			if !standbyIsLost {
+				s.run(prologue)
+				if err := s.tryCall(s.anyBut(), blank).Error; err != nil {
+					t.Fatalf("held: it had saved nothing, and every holder has answered: %v", err)
+				}
+				return
+			}
+			s.destroyDatacenter(standby, 0)
+			s.run(prologue)
+			if err := s.tryCall(s.anyBut(), key).Error; err.GetCode() != wire.CodeHeld {
+				t.Fatalf("not held: it had state, and the error is %v", err)
+			}
+		})
 	}
 }

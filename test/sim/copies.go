@@ -80,8 +80,7 @@ func (c contents) differs(state contents) string {
 		}
 	}
 	for _, e := range state {
-		brief := e.key[0] == wire.ReceiptPrefix && len(e.value) > 0 && e.value[0] == wire.BriefReceipts
-		if _, found := got.find(e.key); !found && !brief {
+		if _, found := got.find(e.key); !found && !e.brief() {
 			return fmt.Sprintf("lacks %.40q", e.key)
 		}
 	}
@@ -147,6 +146,7 @@ func (g *group) noteRevision(b *wire.Binding) {
 	at := revisedAt(b.Id, revision)
 	if earlier, known := g.w.revisions[at]; !known {
 		g.w.revisions[at] = state
+		g.w.noteReceipts(b.Id, state)
 	} else if difference := state.differs(earlier); difference != "" {
 		g.w.failf("one revision, two states: %s has {%v} of %s again, but now %s", g.dc.name, revision, b.Id, difference)
 	}

@@ -47,7 +47,7 @@ func (w *world) recoveryIsCutOff(k *key) bool {
 	})
 }
 
-// waitsForReceipts reports whether some actor must be recovered from a copy that has changed in the last 30 s.
+// waitsForReceipts reports whether some actor must be recovered from a copy that lacks receipts of the last 30 s.
 // That wait goes on if the copy is erased meanwhile, as when the standby is turned off and on again.
 func (w *world) waitsForReceipts() bool {
 	if !w.plan.standby.used {
@@ -63,7 +63,10 @@ func (w *world) waitsForReceipts() bool {
 		for _, dc := range w.datacenters {
 			data := dc.groups[shard].data
 			if r := data.copyRecord(key); r.HasState() && r.Revision.Compare(own) > 0 {
-				left := time.Duration(r.ChangedAt)*time.Millisecond + receiptLife - data.age()
+				if r.UsableAt == 0 { // it lacks no receipt
+					continue
+				}
+				left := min(time.Duration(r.UsableAt)*time.Millisecond, time.Duration(r.ChangedAt)*time.Millisecond+receiptLife) - data.age()
 				w.receiptsExpire[b.Id] = max(w.receiptsExpire[b.Id], w.now+left)
 			}
 		}

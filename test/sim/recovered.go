@@ -16,12 +16,13 @@ import (
 //   - An actor that awaits recovery is not run, moved or sent to a holder.
 //   - A recovery ends with a state that some home has committed, and no datacenter that it had to ask has a newer one.
 //   - The time that the actor is given is earlier than every answered write that it lacks.
+//   - The state that it takes has every receipt of the last 30 s.
 //   - Once faults stop, and with no call to prompt it, every actor is recovered, and every orphan that has a copy is adopted.
 
 // generationsPerLife is the directory's, so that these checks need none of its code.
 const generationsPerLife = 1_000_000_000
 
-// receiptLife is for how long after its last Save a copy may not be used.
+// receiptLife is for how long a copy that lacks a receipt may not be used.
 const receiptLife = 30 * time.Second
 
 // lossLife returns the life after the shard's last loss of data, or 0.
@@ -147,6 +148,7 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	}
 	if taken.Compare(own) != 0 {
 		w.note("sim: a recovery took a copy")
+		g.inspectReceipts(b, taken, state)
 		mark, _ := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
 		w.inspectRecoveredTime(b, taken, state, lead.ParseNumber(mark))
 	}

@@ -46,6 +46,7 @@ type world struct {
 	standbySetting standbySetting
 	residency      residency
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
+	receiptsSaved  map[string]time.Duration // see noteReceipts
 	replicated     replicated
 	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds | replicatedKindSeeds | residencySeeds
 

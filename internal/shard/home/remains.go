@@ -93,7 +93,7 @@ func (h *Home) OutcomeQuery(b *wire.Binding, idempotencyKey string) (receipt *wi
 		whole = err == nil && size < maxOutcomeQueryBytes
 		return whole && receipt == nil
 	})
-	if receipt != nil && h.Replicated.includes(b.Key) { // its Save may never have been copied, and now never will be
+	if receipt != nil && h.Replicated.Includes(b.Key) { // its Save may never have been copied, and now never will be
 		return nil, 0
 	}
 	if receipt != nil || !whole {

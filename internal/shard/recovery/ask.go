@@ -13,10 +13,6 @@ const (
 	maxAsking  = 2048
 	// A state of up to inlineBytes comes with the answer. So the answers that wait for others take at most 32 MiB.
 	inlineBytes = 16 << 10
-
-	// A copy lacks the receipts of calls whose idempotency keys Berth chose, so it is used only once they would have expired.
-	// Otherwise a repeat of a call that it has saved would take effect again.
-	receiptLife = wire.BriefReceiptLife
 )
 
 // search is what the datacenters have said of one actor.
@@ -28,11 +24,15 @@ type search struct {
 	holder        wire.DC       // of that
 	savedBy       time.Duration // its last Save was made before this
 	completeUntil uint64        // as in its record
+	// A copy may lack the receipts of calls whose idempotency keys Berth chose. It is then used only once they would have expired.
+	// Otherwise a repeat of a call that it has saved would take effect again.
+	usableAt time.Duration
 
 	released bool   // some datacenter has had a copy, and has given it up
 	seeded   uint64 // the latest time at which the home's standby had all of the namespace's state, or 0
 	// The latest watermark that a holder stands for, and the latest that one has heard of from another.
 	watermark, announced *wire.SeatWatermark
+	partial              []*wire.PartialHolder
 }
 
 func later(a, b *wire.SeatWatermark) *wire.SeatWatermark {
@@ -138,6 +138,7 @@ func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
 	s := &j.search
 	s.answered, s.seeded = s.answered|1<<from, max(s.seeded, found.SeededUntil)
 	s.watermark, s.announced = later(s.watermark, found.Seeded), later(s.announced, found.Announced)
+	s.partial = append(s.partial, found.Partial...)
 	switch record := found.Record; {
 	case record.GetId() != j.binding.Id:
 	case !record.HasState():
@@ -151,15 +152,21 @@ func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
 }
 
 // consider keeps the higher of two copies. Two of one revision are the same state, so what either holder knows of it is true.
+// But one may have receipts that the other lacks.
 func (s *search) consider(from wire.DC, found *wire.Found, now time.Duration, local bool) {
 	savedBy := now - time.Duration(found.UnchangedMs)*time.Millisecond
+	usableAt := time.Duration(0)
+	if found.UnusableMs > 0 {
+		usableAt = now + time.Duration(found.UnusableMs)*time.Millisecond
+	}
 	switch order := found.Record.Revision.Compare(s.best.GetRecord().GetRevision()); {
 	case order > 0:
 		s.best, s.holder, s.savedBy, s.completeUntil = found, from, savedBy, found.Record.CompleteUntil
+		s.usableAt = usableAt
 	case order == 0:
 		s.savedBy, s.completeUntil = min(s.savedBy, savedBy), max(s.completeUntil, found.Record.CompleteUntil)
-		if local {
-			s.best, s.holder = found, from
+		if usableAt < s.usableAt || usableAt == s.usableAt && local {
+			s.best, s.holder, s.usableAt = found, from, usableAt
 		}
 	}
 }
@@ -172,10 +179,16 @@ func (r *Recoverer) choose(j *job) {
 	}
 	own := s.query.Has
 	source, adopted := r.source(b)
+	for _, p := range s.partial {
+		if r.dir.Lost()&(1<<p.Holder) != 0 || r.t.Life(p.Holder) > p.HolderLife { // the only copy may have gone with it
+			s.announced = later(s.announced, p.Since)
+		}
+	}
 	if s.watermark.Compare(s.announced) < 0 { // it is a former standby's, and what the last one had is lost
 		s.seeded = 0
 	}
 	s.seeded = max(s.seeded, source.SeededUntil)
+	usableAt := min(s.usableAt, s.savedBy+wire.BriefReceiptLife) // another holder may have had that revision for longer
 	switch {
 	case s.best == nil && own == nil && source.Generation == 0 && !s.released && s.seeded > 0:
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
@@ -184,9 +197,9 @@ func (r *Recoverer) choose(j *job) {
 		r.commit(j)
 	case s.best == nil || s.best.Record.Revision.Compare(own) <= 0:
 		r.keep(j, s.best != nil)
-	case r.t.Now < s.savedBy+receiptLife:
+	case r.t.Now < usableAt:
 		r.t.Note("put off a recovery until receipts had expired")
-		j.readyAt, j.search = s.savedBy+receiptLife, search{}
+		j.readyAt, j.search = usableAt, search{}
 		r.enter(j, expiring, nil)
 		r.t.Timers.Set(&j.timer, j.readyAt)
 		r.sweep.ended(b.Key)

@@ -32,6 +32,8 @@ const (
 	resendAfter = time.Second
 	// A job that gets no further for stallTimeout is dropped, so that it keeps no other out. A call or the sweep starts it again.
 	stallTimeout = 15 * time.Second
+	// lastRefusal allows for a gateway's pause between attempts, and for the way back to a caller in another datacenter.
+	lastRefusal = 600 * time.Millisecond
 )
 
 // Home is the keeper of the actors' state, as recovery needs it.
@@ -86,7 +88,7 @@ type stage int
 
 const (
 	asking   stage = iota
-	expiring       // see receiptLife
+	expiring       // see search.usableAt
 	fetching
 	committing
 )
@@ -161,6 +163,24 @@ func (r *Recoverer) Need(b *wire.Binding) *wire.Error {
 		return err
 	}
 	return wire.Errorf(wire.CodeUnavailable, "the actor's state is being recovered from another datacenter")
+}
+
+// Outlasts returns an error, which no gateway retries, if an actor's recovery is held up for about as long as a call has left.
+// Trying until the deadline would give its caller a timeout in place of the reason.
+func (r *Recoverer) Outlasts(b *wire.Binding, deadline time.Duration) *wire.Error {
+	if !r.Awaits(b) {
+		return nil
+	}
+	_, err := r.demand(b)
+	earliest := r.t.Now
+	if j := r.jobs[b.Key]; j != nil && j.stage == expiring {
+		earliest = j.readyAt
+	}
+	if err.GetCode() != wire.CodeUnavailable || earliest+lastRefusal < deadline {
+		return nil
+	}
+	err.CutOff = true
+	return err
 }
 
 // Hold reports whether an actor awaits a recovery that should end soon. If so, retry is called then, unless it has expired.

@@ -30,10 +30,10 @@ func (c *coverage) due(home wire.DC, mark *wire.Watermark) bool {
 	return true
 }
 
-func (h *Holder) announce(home wire.DC, marks []*wire.SeatWatermark) {
+func (h *Holder) announce(home wire.DC, marks []*wire.SeatWatermark, partial []*wire.PartialHolder) {
 	for dc := range wire.DC(len(h.t.Cluster.Datacenters)) {
-		if len(marks) > 0 && dc != home && h.dir.Hears(dc) {
-			h.t.Send(wire.LeaderAddr(dc), &wire.LostWatermarks{Home: home, Announced: marks})
+		if len(marks)+len(partial) > 0 && dc != home && h.dir.Hears(dc) {
+			h.t.Send(wire.LeaderAddr(dc), &wire.LostWatermarks{Home: home, Announced: marks, Partial: partial})
 		}
 	}
 }

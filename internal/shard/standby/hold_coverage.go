@@ -3,6 +3,7 @@ package standby
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -20,11 +21,12 @@ type coverage struct {
 	t     *lead.Term
 	known map[string]*wire.Coverage // by the key in the table; at most one for each datacenter and namespace
 
-	announcements map[string]announcement // the last that this leader has made, by the same key
+	announcements map[string]announcement  // the last that this leader has made, by the same key
+	partialDue    map[string]time.Duration // see partialNews
 }
 
 func newCoverage(t *lead.Term) *coverage {
-	return &coverage{t: t, known: map[string]*wire.Coverage{}, announcements: map[string]announcement{}}
+	return &coverage{t: t, known: map[string]*wire.Coverage{}, announcements: map[string]announcement{}, partialDue: map[string]time.Duration{}}
 }
 
 func byFirstLife(w *wire.SeatWatermark, life uint32) int { return cmp.Compare(w.FirstLife, life) }
@@ -110,6 +112,9 @@ func (h *Holder) SeededUntil(orphan *wire.Binding) uint64 {
 	namespace := wire.NamespaceOf(orphan.Key)
 	w := h.coverage.latest(orphan.Home, orphan.HomeLife, namespace, true)
 	if w == nil || w.Watermark.Setting != h.t.StandbyOf(namespace).Version || w.Compare(h.coverage.announced(orphan.Home, orphan.HomeLife, namespace)) < 0 {
+		return 0
+	}
+	if len(h.coverage.partialAfter(w, orphan.Home, orphan.HomeLife, namespace)) > 0 { // one may be lost before the recovery has asked it
 		return 0
 	}
 	return w.Watermark.CompleteUntil

@@ -15,13 +15,18 @@ const (
 	tripsToChoose, chooseWithin = 2, 2 * time.Second
 	// Round trips that differ by less count as equal, so that a home's shards agree although each measures for itself.
 	sameTrip = 5 * time.Millisecond
+	// A datacenter that has been nearer than the standby for this long takes its place, if the shard is small enough to be seeded in
+	// seconds. So a first choice is mended that was made while the nearest was slow or down.
+	nearerFor                   = 5 * time.Second
+	cheapKeys, cheapBytes int64 = 16 << 10, 64 << 20
 	// maxSeats is above the number of any datacenter.
 	maxSeats = 32
 )
 
 // choice is what a sender knows towards picking a standby.
 type choice struct {
-	since time.Duration // when a datacenter was first in reach while there was no standby, or 0
+	since   time.Duration // when a datacenter was first in reach while there was no standby, or 0
+	outdone time.Duration // for how long another has been nearer than the standby
 }
 
 // allowed reports whether a datacenter may hold this sender's copies.
@@ -56,7 +61,7 @@ func (s *sender) nearest(skip func(wire.DC) bool) (best wire.DC, found bool) {
 		if !s.allowed(dc) || !s.dir.MayTell(dc) || skip(dc) {
 			continue
 		}
-		if trip, _ := s.dir.RoundTrip(dc); !found || trip+sameTrip < shortest {
+		if trip := s.trip(dc); !found || trip+sameTrip < shortest {
 			best, shortest, found = dc, trip, true
 		}
 	}
@@ -97,12 +102,14 @@ func (s *sender) reviewStandby() {
 	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == saved.Standby })
 	switch {
 	case has && s.main.open() && s.main.answered > 0 && !s.main.noRoom:
-		s.choice, saved.StalledMs = choice{}, 0 // the next frame saves that
+		s.choice.since, saved.StalledMs = 0, 0 // the next frame saves that
+		s.preferNearer(saved)
 	case !found: // it is this home that is cut off, and the standby may well be the first to be heard again
 	case has:
 		saved.StalledMs += uint64(sendEvery.Milliseconds())
 		s.t.SaveProgress()
 		if saved.StalledMs >= uint64(cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout).Milliseconds()) {
+			saved.Failed |= 1 << saved.Standby
 			s.beginStream(next)
 		}
 	default:
@@ -113,13 +120,40 @@ func (s *sender) reviewStandby() {
 	}
 }
 
+// preferNearer replaces a standby that works. The margin is twice that of a tie, so that two at the same distance never take turns.
+func (s *sender) preferNearer(stream *wire.Stream) {
+	next, found := s.nearest(func(dc wire.DC) bool { return stream.Failed&(1<<dc) != 0 })
+	if !found || s.trip(next)+2*sameTrip >= s.trip(stream.Standby) || !s.cheapToSeed() {
+		s.choice.outdone = 0
+	} else if s.choice.outdone += sendEvery; s.choice.outdone >= nearerFor {
+		s.beginStream(next)
+	}
+}
+
+func (s *sender) trip(dc wire.DC) time.Duration {
+	shortest, _ := s.dir.RoundTrip(dc)
+	return shortest
+}
+
+func (s *sender) cheapToSeed() bool {
+	var keys, bytes int64
+	for _, ns := range s.ordered {
+		if !ns.scanned() { // it may be waiting for recoveries, which need the watermark that the standby has
+			return false
+		}
+		usage := s.t.Usage(ns.name)
+		keys, bytes = keys+usage.GetKeys(), bytes+usage.GetStateBytes()
+	}
+	return keys <= cheapKeys && bytes <= cheapBytes
+}
+
 // beginStream numbers a stream by a beat and by this datacenter, so that no other has had that number.
 func (s *sender) beginStream(to wire.DC) {
 	s.t.Note("began a stream to a standby")
 	s.t.Beat()
 	stream := &wire.Stream{
 		Number: s.t.OwnBeat()*maxSeats + uint64(s.t.DC()), Life: s.t.Life(s.t.DC()), Standby: to, StandbyLife: s.t.Life(to),
-		Datacenters: uint32(s.within),
+		Datacenters: uint32(s.within), Failed: s.savedStream().GetFailed(),
 	}
 	others := slices.DeleteFunc(slices.Clone(s.t.Progress.Streams), func(old *wire.Stream) bool { return old.Datacenters == stream.Datacenters })
 	s.t.Progress.Streams, s.choice = append(others, stream), choice{}

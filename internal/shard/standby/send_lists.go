@@ -122,6 +122,7 @@ func (c *changes) fill(o *outbound, u *upload) bool {
 		if e.Deleted = !found || o.brief(a, e.Key, value); !e.Deleted {
 			e.Value = value
 		}
+		u.omits = u.omits || found && e.Deleted
 		u.page, size = append(u.page, e), size+len(e.Key)+len(e.Value)+entryOverhead
 		o.s.credit -= readCost + byteCost*time.Duration(len(value))
 	}

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+var (
+	briefSave = []*wire.Entry{receiptSlot(1, wire.BriefReceipts, "brief"), entry("u", "1")}
+	keptSave  = []*wire.Entry{receiptSlot(2, wire.BriefReceipts+1, "kept"), entry("u", "2")}
+)
+
+func TestOnlyACopyThatLacksRecentReceiptsWaits(t *testing.T) {
+	for name, c := range map[string]struct {
+		story func(*backupStage)
+		waits bool
+	}{
+		"a Save with no receipt": {story: func(s *backupStage) { s.create(savedKey, briefSave[1:]) }},
+		"a caller's own key":     {story: func(s *backupStage) { s.create(savedKey, keptSave) }},
+		"a receipt that has expired": {story: func(s *backupStage) {
+			s.create(savedKey, briefSave)
+			s.run(receiptsExpire)
+			s.create(savedKey, keptSave)
+		}},
+		"a receipt before the last Save": {waits: true, story: func(s *backupStage) {
+			s.create(savedKey, briefSave)
+			s.run(copyTime)
+			s.create(savedKey, keptSave)
+		}},
+		"a receipt in a state that went in pages": {waits: true, story: func(s *backupStage) {
+			s.dropDeltas()
+			s.create(savedKey, briefSave)
+			s.electOn(0, s.disk(0))
+			s.drops = nil
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCopiedStage(t, 2)
+			s.run(receiptsExpire)
+			c.story(s)
+			s.run(copyTime)
+			adopter := s.standbyOf(0)
+			s.destroyDatacenter(0, prologue)
+			s.run(time.Second)
+			if err := s.tryCall(adopter, savedKey).Error; (err != nil) != c.waits {
+				t.Fatalf("wrong wait: a call gets %v", err)
+			}
+		})
+	}
+}
+
+func TestAReplicatedKindIsRecoveredAtOnceWithItsReceipts(t *testing.T) {
+	s := newReplicatedStage(t, 1)
+	route := s.route("k")
+	s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(dcA, leaderNode), Body: &wire.Request{
+		Seq: 99, Op: wire.Op_CALL, Key: kind + "k", Id: route.Binding.Id, Generation: route.Generation, Method: "add", IdempotencyKey: "chosen",
+	}})
+	s.run(time.Second)
+	b := &backupStage{stage: s.stage, T: t}
+	b.destroyDatacenter(dcA, prologue)
+	s.run(2 * time.Second)
+	for _, e := range b.stored(kind + "k") {
+		if e.Key[0] == wire.ReceiptPrefix && e.Value[0] == wire.BriefReceipts && strings.Contains(string(e.Value), "chosen") {
+			return
+		}
+	}
+	t.Fatalf("not recovered with its receipt: %v", b.stored(kind+"k"))
+}
+
+func TestACallThatCannotOutlastARecoveryIsToldWhyAtOnce(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	s.create(savedKey, briefSave)
+	s.run(copyTime)
+	adopter := s.standbyOf(0)
+	s.destroyDatacenter(0, prologue)
+	for _, hopeless := range []bool{true, false} {
+		s.run(time.Second)
+		ask := &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Deadline: int64(s.now + wire.MaxTimeout)}
+		if err := s.ask(adopter, ask).(*wire.Answer).Error; !err.Retryable() || err.CutOff != hopeless || !strings.Contains(err.Detail, "recovered in") {
+			t.Fatalf("hopeless=%v, and the error is %v", hopeless, err)
+		}
+		s.run(22*time.Second - prologue)
+	}
+}
