@@ -9,6 +9,8 @@ import { action, card, skeleton } from "./parts.js";
 
 /** As in the status, which warns of a longer one. */
 const WORRYING_LAG_SECONDS = 10;
+/** Writes are sent twice a second, so a home that keeps writing never shows less. Nothing is overdue at this lag. */
+const USUAL_LAG_SECONDS = 0.6;
 
 /** The datacenter whose destruction has yet to be confirmed. */
 let doomed = null;
@@ -48,8 +50,9 @@ function describe({ state, standby, copied_until: until }, destroyed, all) {
   const away = (dc) => standby.datacenters.includes(dc.name) && ["unreachable", "cut off", "lost"].includes(dc.state);
   if (all.some(away)) return [to, "Its standby is out of reach", "warn"];
   if (standby.seeded_percent !== undefined) return [to, `First copy: ${standby.seeded_percent}% done`, "warn"];
+  if (standby.lag_seconds <= USUAL_LAG_SECONDS) return [to, "Up to date", "good"];
   const tone = standby.lag_seconds < WORRYING_LAG_SECONDS ? "good" : "warn";
-  return [to, standby.lag_seconds ? `${millis(standby.lag_seconds * 1000)} behind` : "Up to date", tone];
+  return [to, `${millis(standby.lag_seconds * 1000)} behind`, tone];
 }
 
 // Only a datacenter that `berth dev` has destroyed can be declared lost here. Of any other, the page cannot know that it is off.

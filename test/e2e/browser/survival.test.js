@@ -57,4 +57,11 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   await click(page, `Rebuild ${HOME}`);
   await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
   await screenshot(page, "survival-rebuilt");
+
+  // The pages' pings are writes, so the board's home always has some that are yet to be sent.
+  const barelyBehind = page.locator(`${copiesOf(home)} .detail`, { hasText: /^[1-4]?\d?\d ms behind/ });
+  for (let sample = 0; sample < 3; sample++) {
+    await page.waitForTimeout(1000);
+    assert.equal(await barelyBehind.count(), 0, "a home that keeps up with its writes is shown as behind");
+  }
 });
