@@ -61,7 +61,7 @@ The home still holds back what it shows by itself, which is posts and inspection
 and no call sits in a queue that other kinds share. The same holds while the shard has rejoined without some datacenter, which may be the only witness of a rollback. A move is refused then too, or the actor would run elsewhere.
 
 Such an actor has one Save in flight for each round trip, so the callers of a busy one wait for up to two. Letting the next Save go early would halve that, and was not built.
-Receipts whose keys Berth chose are still not copied, so these actors also wait 30 s after a loss. Automatic failover will need both.
+These actors also waited 30 s after a loss, [until all their receipts were copied](waiting-for-receipts.md).
 
 ## Numbers
 

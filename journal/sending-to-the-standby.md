@@ -63,7 +63,12 @@ A Save costs the sender one map lookup and an append, and one allocation for eac
 - A waiting call dated its actor by the watermark, and so [stopped it](bugs/waiting-calls-stop-the-watermark.md).
 - The sender first read the settings at its first tick. A Save that came before that left a gap in its actor's lists of keys, and the actor went whole after every election.
 
+## A nearer standby
+
+The standby was at first chosen once. If the nearest datacenter was slow or down in those two seconds, every replicated write of that shard paid for a longer trip from then on.
+A shard now moves to a datacenter that has been 10 ms nearer for 5 s, if it has at most 16,384 keys and 64 MiB, which it can seed in seconds. It never returns to one that it left for taking nothing: a full disk would otherwise cost ten minutes without copies, again and again.
+
 ## What is left
 
 - A seeding's place in its scan is kept only in memory. An election starts it again, which costs a probe for each actor, and no state. A shard probes about 5,000 a second, so one with a million actors needs 200 s with no election.
-- The standby is chosen once. If the nearest datacenter was down then, a farther one stays the standby.
+- A large shard chooses its standby once. If the nearest datacenter was down then, a farther one stays the standby.

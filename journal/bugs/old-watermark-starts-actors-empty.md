@@ -18,6 +18,6 @@ Found by review before the code was released. The design had listed the first ca
 | Let the home tell a former standby | Rejected. That misses one that is away, and what was passed on. |
 | Compare the streams' numbers | Rejected for the beats. A namespace can return to an older stream. |
 
-**What is left.** Until a new standby has been seeded it announces nothing. If it is lost together with the home before then, the former standby's watermark counts, as its older copies do. The time that the actor is given is true.
+**What is left.** Until a new standby has been seeded it announces nothing. If it is lost together with the home before then, the former standby's watermark counts, as its older copies do. The time that the actor is given is true. [That was fixed later.](unseeded-standby-starts-actors-empty.md)
 
 **Test.** All three stories of `TestAnActorWhoseHomeAndStandbyAreBothLostIsHeld` failed before the fix.
