@@ -28,3 +28,15 @@ With copying on, 94 of the first 900 seeds failed, and none for a wrong copy. Ea
 
 The easy way was to excuse any error whose text speaks of a recovery. Then a recovery that never ended would have passed. `test/sim/delays.go` finds both delays from the disks.
 The first row is a real cost. Without a standby such an actor would have gone on at once with older state, or none.
+
+## Narrowing P5's excuses
+
+Three of P5's excuses went further than the guarantees do, and could each have hidden a bug. They are now in `ops/check/excuses.go`.
+
+| Excuse | It covered | It covers |
+|---|---|---|
+| A home outside the list | Any error, at any time, if any list of the run left that home out | Only `unknown_home`, from when such a list was set until every node had heard of the next |
+| A recovery | Any refusal or timeout while the actor awaited one | Only while its copy lacked receipts that had yet to expire, or some datacenter was neither in its home's reach nor declared lost. A recovery that is merely slow is no excuse. |
+| No standby | The caller's datacenter counted as a home, one dead node put a standby out of reach, every list of the run applied, and any fault explained a timeout | Only the actor's possible homes, only a standby that is down or cut off, only the lists in force, and only faults of links, nodes or the setting |
+
+The first 800 seeds with the standby and the narrower checks found nothing.

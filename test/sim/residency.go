@@ -26,6 +26,7 @@ type residency struct {
 	within    wire.Within
 	version   uint64
 	ever      []wire.Within
+	lists     []check.List // the same, for the checker
 	changedAt time.Duration
 	met       bool // twice in a row
 	metOnce   bool
@@ -54,6 +55,11 @@ func (w *world) setResidency(within wire.Within, spread time.Duration) {
 	w.logf("the namespace's datacenters are now %b", within)
 	now := w.standbyNow()
 	w.publish(&wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(now.On), StandbyVersion: now.Version}, spread)
+	heard := w.standbySetting.changes[len(w.standbySetting.changes)-1].heardByAll()
+	for i := range r.lists {
+		r.lists[i].Until = min(r.lists[i].Until, heard)
+	}
+	r.lists = append(r.lists, check.List{DCs: check.DCs(within), From: w.now, Until: check.Forever})
 }
 
 // troubleResidency changes the list while faults strike.

@@ -56,9 +56,7 @@ func (w *world) run() Outcome {
 		w.note("sim: store: ended at a loss that nobody witnessed")
 		err = nil
 	} else if err == nil {
-		for _, within := range w.residency.ever {
-			w.history.Run.Lists = append(w.history.Run.Lists, check.DCs(within))
-		}
+		w.history.Run.Lists = w.residency.lists
 		if result := check.Check(w.history); !result.OK() {
 			err = errors.New(result.String())
 		}

@@ -224,13 +224,16 @@ func (w *world) record(op *operation, reply *wire.Reply) {
 	code, flags := outcome(reply.Error)
 	op.Answered, op.ID, op.Code, op.Flags = w.now, check.IDOf(reply.Id), code, op.Flags|flags
 	if home, named := w.cluster.DC(op.intent.Home); named && reply.Error.GetCode() == wire.CodeUnknownHome && (w.datacenters[home].losses != nil || w.everOutside(home)) {
-		op.Code = check.Unavailable // a right answer, for which the checker has no code
+		op.Code, op.Flags = check.Unavailable, op.Flags|check.HomeRefused // a right answer, for which the checker has no code
 	}
 	if w.inspectRefusal(op, reply.Error); op.quarantined && reply.Error.Retryable() && code != check.StaleActor {
 		op.Code = check.Quarantined
 	}
 	if op.metRecovery() {
 		op.Code = check.Recovering
+		if b := w.latest[op.key.name]; w.receiptsExpire[b.GetId()] > op.Sent || w.receiptsExpire[reply.Id] > op.Sent {
+			op.Flags |= check.MetReceiptWait
+		}
 	}
 	if op.held && reply.Error.Retryable() && code != check.StaleActor {
 		op.Code = check.Held // however its last attempt ended

@@ -12,7 +12,7 @@ type Run struct {
 	Datacenters []string // names, in the order of their indexes
 	NodesPerDC  int
 	// Lists has each list of datacenters that the namespace has had. A create from outside one may pick any home inside.
-	Lists []DCs
+	Lists []List
 	// Skew is the most by which the clocks of any two recorders differ; 0 if one process recorded everything.
 	// One event counts as before another only if it is earlier by more than this.
 	Skew time.Duration

@@ -174,6 +174,10 @@ const (
 	Replicated
 	// Background marks a move that Berth began by itself. No caller was told how it ended, so P5 does not judge it.
 	Background
+	// HomeRefused marks an operation that failed as unknown_home, for the home that it named in To.
+	HomeRefused
+	// MetReceiptWait marks one during which the disks showed that its actor's copy lacked receipts that had yet to expire.
+	MetReceiptWait
 )
 
 // Code is OK, or the code of an error.

@@ -11,12 +11,12 @@ const (
 	cutOffChange  verdict = "excused: a destroy or move from a datacenter with no majority"
 	homeAway      verdict = "excused: the key's home, or a datacenter claiming it, was cut off, down or lost"
 	targetAway    verdict = "excused: the target of the move was cut off, down or lost"
-	outsideList   verdict = "excused: it named a home outside a list of its namespace's datacenters"
+	outsideList   verdict = "excused: it named a home outside the list of its namespace's datacenters"
 	changing      verdict = "excused: a destroy or move was under way"
 	unlearned     verdict = "excused: sent across a cut to an actor whose destroy its datacenter may not have learned"
 	beingRerouted verdict = "excused: a link had only just been cut"
 	reportedLoss  verdict = "excused: its home lost the actor's state"
-	recovering    verdict = "excused: its home lost the actor's state, which was yet to be recovered from a copy"
+	recovering    verdict = "excused: its home lost the actor's state, whose recovery waited for a datacenter or for receipts to expire"
 	noStandby     verdict = "excused: it asked to be replicated, and its home had no standby in reach"
 	quarantined   verdict = "excused: its actor was quarantined, after hosts had died during its trials"
 
@@ -62,7 +62,7 @@ func (k *key) judge(op *Op) verdict {
 		return inActor
 	case op.Code == Quarantined:
 		return quarantined
-	case op.Code == Recovering && k.mayHaveLostState(-Forever, op.Answered):
+	case op.Code == Recovering && k.mayHaveLostState(-Forever, op.Answered) && k.recoveryMayWait(op, &c):
 		return recovering
 	case c.down.Has(op.Origin):
 		return originDown
@@ -79,7 +79,7 @@ func (k *key) judge(op *Op) verdict {
 		return cutOffChange
 	case !c.hasMajority(op.Origin):
 		return noMajority
-	case (op.Kind == Move || op.Has(Placed)) && slices.ContainsFunc(k.Lists, func(list DCs) bool { return !list.Has(op.To) }):
+	case k.refusedByAList(op):
 		return outsideList
 	case op.Code == StaleActor && op.Has(Maybe) && k.mayNotHaveLearned(op, &c):
 		return unlearned

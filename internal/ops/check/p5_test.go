@@ -1,6 +1,9 @@
 package check
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAnActorThatFailsInTheSweepLeavesItsKeyUnverified(t *testing.T) {
 	for _, code := range []Code{ActorError, ActorPanic, ActorTimeout} {
@@ -22,12 +25,20 @@ func TestP5(t *testing.T) {
 	call := failed(Call, euWest)
 	astray := do(50, Call, 0).fails(StaleActor).with(Maybe).from(usWest)
 	astray.ID = a
+	wiped, recovery := fault(Wipe, 1, 2, usEast).nodes(3), do(99, Call, 0).fails(Recovering).from(usWest)
+	uncopied := call.fails(NotReplicated).with(WantsReplicated)
 
 	for _, c := range []struct {
 		name string
 		want verdict
 		script
 	}{
+		{"a recovery that needs a datacenter which is cut off", recovering, script{cut, wiped, outside, recovery}},
+		{"one that can go round the cut", amongMajority, script{fault(Cut, 60, 100, euWest).to(usEast), wiped, outside, recovery}},
+		{"one that waits for receipts", recovering, script{fault(Cut, 60, 100, euWest).to(usEast), wiped, outside, recovery.with(MetReceiptWait)}},
+		{"a replicated call in a cut", noStandby, script{cut, inside, uncopied}},
+		{"with one link cut", ownActor, script{partial, inside, uncopied}},
+		{"with a node dead in each standby", ownActor, script{partial, fault(Kill, 40, 60, 1, 3, 4), inside, uncopied}},
 		{"its own actor", ownActor, script{cut, inside, call}},
 		{"get-or-create of it", ownActor, script{cut, inside, failed(GetOrCreate, euWest)}},
 		{"a lookup of it", ownActor, script{cut, inside, failed(Lookup, euWest)}},
@@ -91,6 +102,21 @@ func TestP5(t *testing.T) {
 			c.breaks(t, c.name, P5)
 		} else {
 			c.holds(t, c.name)
+		}
+	}
+}
+
+func TestAListExcusesOnlyItsOwnRefusalsWhileItIsInForce(t *testing.T) {
+	refused := move(50, a, usWest).fails(Unavailable)
+	for _, c := range []struct {
+		until   time.Duration
+		op      scripted
+		excused int
+	}{{Forever, refused.with(HomeRefused), 1}, {Forever, refused, 0}, {40 * time.Second, refused.with(HomeRefused), 0}} {
+		history := script{Actor{ID: a, Home: usEast}, c.op}.history()
+		history.Run.Lists = []List{{DCs: SetOf(usEast) | SetOf(euWest), Until: c.until}}
+		if got := Check(history).Failures; got.Excused != c.excused {
+			t.Errorf("until %v, with the flags %b: %v", c.until, c.op.Flags, got.Reasons)
 		}
 	}
 }

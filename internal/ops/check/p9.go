@@ -64,24 +64,3 @@ func (k *key) mayMissAWitness(f *Fault) bool {
 		return (o.cuts() || o.In&^f.In != 0 && (o.Nodes > 0 || o.Kind == Lose)) && o.during(f.Start, f.End+restoring, healing)
 	})
 }
-
-// failedAsUncopied reports whether a call's error is one that want of a standby may cause. A replicated kind's call waits in
-// its host, so it times out if its deadline comes before the home has noticed a fault.
-func (k *key) failedAsUncopied(op *Op) bool {
-	unnoticed := func(f Fault) bool { return f.Start <= op.Answered && op.Answered < f.Start+noticing }
-	return op.Code == NotReplicated || op.Code == Timeout && slices.ContainsFunc(k.faults, unnoticed)
-}
-
-// mayLackAStandby reports whether a replicated call may have found no second datacenter for its actor's home to copy to.
-func (k *key) mayLackAStandby(op *Op, c *conditions) bool {
-	if slices.ContainsFunc(k.faults, func(f Fault) bool { return f.Kind == NoStandby && f.during(op.Sent, op.Answered, 0) }) {
-		return true
-	}
-	for home := range (k.whereabouts().homes(op.Sent, op.Answered) | SetOf(op.Origin)).all() {
-		standbys := c.neighbours(home) &^ SetOf(home) &^ c.troubled
-		if standbys == 0 || slices.ContainsFunc(k.Lists, func(list DCs) bool { return standbys&list == 0 }) {
-			return true
-		}
-	}
-	return false
-}

@@ -142,8 +142,8 @@ func (k *key) homesFor(op *Op) DCs {
 	}
 	homes := SetOf(op.Origin)
 	for _, list := range k.Lists {
-		if !list.Has(op.Origin) {
-			homes |= list
+		if list.during(op) && !list.Has(op.Origin) {
+			homes |= list.DCs
 		}
 	}
 	return homes

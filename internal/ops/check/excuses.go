@@ -1,0 +1,67 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// List is one list of a namespace's datacenters, from when it was set until every node had heard of the next.
+type List struct {
+	DCs
+	From, Until time.Duration
+}
+
+func (l List) during(op *Op) bool { return l.From <= op.Answered && op.Sent <= l.Until }
+
+// refusedByAList reports whether an operation was refused for naming a home that a list in force left out.
+func (k *key) refusedByAList(op *Op) bool {
+	return op.Has(HomeRefused) && slices.ContainsFunc(k.Lists, func(l List) bool { return l.during(op) && !l.Has(op.To) })
+}
+
+// recoveryMayWait reports whether an operation met one of the two things for which a recovery may wait: receipts that its copy
+// lacks, or a datacenter that is neither in the home's reach nor declared lost. Any other takes a few round trips, and fails no call.
+func (k *key) recoveryMayWait(op *Op, c *conditions) bool {
+	if op.Has(MetReceiptWait) {
+		return true
+	}
+	for home := range k.possibleHomes(op, c).all() {
+		for dc := range (c.everyone &^ c.rehomed).all() {
+			if c.down.Has(dc) || c.neighbours(home)&c.neighbours(dc) == 0 || c.freshCut && c.severed[home].Has(dc) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// possibleHomes returns where an operation's actor may have been homed. Any survivor may have adopted that of a lost datacenter.
+func (k *key) possibleHomes(op *Op, c *conditions) DCs {
+	homes := k.whereabouts().homes(op.Sent, op.Answered)
+	if slices.ContainsFunc(k.faults, func(f Fault) bool { return f.Kind == Lose && f.Start <= op.Answered && f.In&homes != 0 }) {
+		return c.everyone &^ c.rehomed
+	}
+	return homes
+}
+
+// failedAsUncopied reports whether a call's error is one that want of a standby may cause. A replicated kind's call waits in
+// its host, so it times out if its deadline comes before the home has noticed a fault that took its standby away.
+func (k *key) failedAsUncopied(op *Op) bool {
+	unnoticed := func(f Fault) bool {
+		return (f.cuts() || f.Nodes > 0 || f.Kind == Lose || f.Kind == NoStandby) && f.Start <= op.Answered && op.Answered < f.Start+noticing
+	}
+	return op.Code == NotReplicated || op.Code == Timeout && slices.ContainsFunc(k.faults, unnoticed)
+}
+
+// mayLackAStandby reports whether a replicated call may have found no second datacenter for its actor's home to copy to.
+func (k *key) mayLackAStandby(op *Op, c *conditions) bool {
+	if slices.ContainsFunc(k.faults, func(f Fault) bool { return f.Kind == NoStandby && f.during(op.Sent, op.Answered, 0) }) {
+		return true
+	}
+	for home := range k.possibleHomes(op, c).all() {
+		standbys := c.neighbours(home) &^ SetOf(home)
+		if standbys == 0 || slices.ContainsFunc(k.Lists, func(l List) bool { return l.during(op) && standbys&l.DCs == 0 }) {
+			return true
+		}
+	}
+	return false
+}
