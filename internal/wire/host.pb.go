@@ -1080,6 +1080,8 @@ type Save struct {
 	// Names the Save before this one, as the last Saved did, or else State. The home writes this one on top of no other.
 	LastSave []byte  `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	Outbox   *Outbox `protobuf:"bytes,30,opt,name=outbox,proto3" json:"outbox,omitempty"`
+	// Someone will wait for this to be in a second datacenter, so the home sends it there at once. It is only a hint.
+	Awaited bool `protobuf:"varint,15,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The actor's size once this is written. See Size in internal/wire/quota.go.
 	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
@@ -1171,6 +1173,13 @@ func (x *Save) GetOutbox() *Outbox {
 		return x.Outbox
 	}
 	return nil
+}
+
+func (x *Save) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 func (x *Save) GetStateBytes() int64 {
@@ -1845,7 +1854,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xb2\x02\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xcc\x02\n" +
 	"\x04Save\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -1856,7 +1865,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12)\n" +
 	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12\x1b\n" +
 	"\tlast_save\x18L \x01(\fR\blastSave\x12(\n" +
-	"\x06outbox\x18\x1e \x01(\v2\x10.berth.v1.OutboxR\x06outbox\x12\x1f\n" +
+	"\x06outbox\x18\x1e \x01(\v2\x10.berth.v1.OutboxR\x06outbox\x12\x18\n" +
+	"\aawaited\x18\x0f \x01(\bR\aawaited\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
 	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xcf\x01\n" +

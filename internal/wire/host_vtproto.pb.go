@@ -303,6 +303,7 @@ func (m *Save) CloneVT() *Save {
 	r.Generation = m.Generation
 	r.Seq = m.Seq
 	r.Outbox = m.Outbox.CloneVT()
+	r.Awaited = m.Awaited
 	r.StateBytes = m.StateBytes
 	r.ReceiptBytes = m.ReceiptBytes
 	if rhs := m.Entries; rhs != nil {
@@ -1453,6 +1454,16 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2338,6 +2349,9 @@ func (m *Save) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Awaited {
+		n += 2
 	}
 	if m.Outbox != nil {
 		l = m.Outbox.SizeVT()
@@ -5005,6 +5019,26 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outbox", wireType)

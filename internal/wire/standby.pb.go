@@ -103,8 +103,10 @@ type Deltas struct {
 	Deltas []*Delta `protobuf:"bytes,5,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	// Only what this standby has already acknowledged counts towards these.
 	Watermarks []*Watermark `protobuf:"bytes,6,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
-	// With watermarks: the first life of the home's datacenter that has not been declared lost, as the home knows it.
+	// The first life of the home's datacenter that has not been declared lost, as the home knows it.
 	FirstLife uint32 `protobuf:"varint,7,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// A caller waits for the answer.
+	Awaited bool `protobuf:"varint,8,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The datacenters of all its namespaces, as in Namespace. No other may relay it.
 	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -188,6 +190,13 @@ func (x *Deltas) GetFirstLife() uint32 {
 		return x.FirstLife
 	}
 	return 0
+}
+
+func (x *Deltas) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 func (x *Deltas) GetDatacenters() uint32 {
@@ -1942,7 +1951,7 @@ var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xb0\x02\n" +
+	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xca\x02\n" +
 	"\x06Deltas\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12%\n" +
@@ -1953,7 +1962,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"watermarks\x18\x06 \x03(\v2\x13.berth.v1.WatermarkR\n" +
 	"watermarks\x12\x1d\n" +
 	"\n" +
-	"first_life\x18\a \x01(\rR\tfirstLife\x12 \n" +
+	"first_life\x18\a \x01(\rR\tfirstLife\x12\x18\n" +
+	"\aawaited\x18\b \x01(\bR\aawaited\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +

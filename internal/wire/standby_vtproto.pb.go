@@ -29,6 +29,7 @@ func (m *Deltas) CloneVT() *Deltas {
 	r.Stream = m.Stream
 	r.CompleteUntil = m.CompleteUntil
 	r.FirstLife = m.FirstLife
+	r.Awaited = m.Awaited
 	r.Datacenters = m.Datacenters
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]*SettingVersion, len(rhs))
@@ -662,6 +663,16 @@ func (m *Deltas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.FirstLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLife))
@@ -2337,6 +2348,9 @@ func (m *Deltas) SizeVT() (n int) {
 	if m.FirstLife != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLife))
 	}
+	if m.Awaited {
+		n += 2
+	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
@@ -3186,6 +3200,26 @@ func (m *Deltas) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
