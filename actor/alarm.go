@@ -3,6 +3,7 @@ package actor
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/sdkcore/host"
@@ -36,7 +37,9 @@ func newAlarm(name string, saved *wire.Alarm) Alarm {
 // ring fails in a kind that has lost its hook, so that its alarms wait for a host that has one.
 func (s Spec[S]) ring(ctx *Context, state *S, _ []byte) ([]byte, error) {
 	alarm, err := newAlarm(ctx.call.Ringing()), errors.New("the kind has no OnAlarm")
-	if s.OnAlarm != nil {
+	if isSchedule(alarm.Name) {
+		err = s.Schedules.ring(ctx, state, alarm)
+	} else if s.OnAlarm != nil {
 		err = s.OnAlarm(ctx, state, alarm)
 	}
 	if err != nil { // no caller will hear of it
@@ -51,10 +54,13 @@ func (c *Context) Now() time.Time { return c.shard.server.cfg.Wall() }
 // SetAlarm has [Spec.OnAlarm] run at or after the given time, even if the actor is asleep by then.
 // It replaces any alarm of that name. Like every write, it takes effect only if the handler succeeds.
 //
-// It panics if the kind has no OnAlarm.
+// It panics if the kind has no OnAlarm, or the name starts with "$schedule:".
 func (c *Context) SetAlarm(name string, at time.Time, payload []byte) {
 	if !c.call.Kind().Alarms {
 		panic("actor: SetAlarm in a kind that has no OnAlarm")
+	}
+	if isSchedule(name) {
+		panic("actor: SetAlarm with a name that is kept for schedules")
 	}
 	payload = bytes.Clone(payload)
 	c.write("SetAlarm", func(call *host.Call) { c.shard.core.SetAlarm(call, name, at, payload) })
@@ -62,11 +68,21 @@ func (c *Context) SetAlarm(name string, at time.Time, payload []byte) {
 
 // CancelAlarm removes an alarm, if there is one of that name.
 func (c *Context) CancelAlarm(name string) {
+	if isSchedule(name) {
+		return
+	}
 	c.write("CancelAlarm", func(call *host.Call) { c.shard.core.CancelAlarm(call, name) })
 }
 
 // Alarm returns an alarm that has yet to run. It sees the call's own writes.
 func (c *Context) Alarm(name string) (alarm Alarm, ok bool) {
+	if isSchedule(name) {
+		return Alarm{}, false
+	}
+	return c.alarm(name)
+}
+
+func (c *Context) alarm(name string) (alarm Alarm, ok bool) {
 	c.read(func(call *host.Call) {
 		if saved := c.shard.core.Alarm(call, name); saved != nil {
 			alarm, ok = newAlarm(name, saved), true
@@ -79,7 +95,7 @@ func (c *Context) Alarm(name string) (alarm Alarm, ok bool) {
 func (c *Context) Alarms() []Alarm {
 	var alarms []Alarm
 	c.read(func(call *host.Call) {
-		for _, name := range c.shard.core.AlarmNames(call) {
+		for _, name := range slices.DeleteFunc(c.shard.core.AlarmNames(call), isSchedule) {
 			alarms = append(alarms, newAlarm(name, c.shard.core.Alarm(call, name)))
 		}
 	})

@@ -11,7 +11,8 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Limits on WebSockets, in bytes. A call that breaks one fails with too_large. What it sends also counts towards [MaxWrites].
+// Limits on WebSockets, in bytes. A call that breaks one fails with too_large. What it sends also counts towards [MaxWrites],
+// but for messages of over 1 MiB, of which it may send 128 MiB.
 const (
 	MaxMessage    = wire.MaxMessage
 	MaxAttachment = wire.MaxAttachment
@@ -41,6 +42,7 @@ type ConnectRequest struct {
 // What its methods do takes effect if the call succeeds. They do nothing once it has closed.
 //
 // A Send or Close after the handler has returned is lost: the host logs an error, and closes the socket with the code 1012.
+// But a kind with [Spec.BoundSockets] may keep a Conn, and its later sends go through the [Instance].
 type Conn struct {
 	ctx *Context
 	id  string
@@ -52,12 +54,23 @@ func (c Conn) ID() string { return c.id }
 // Send sends a copy of a message. A socket gets all that is sent or broadcast to it, in order, or is closed.
 func (c Conn) Send(m Message) {
 	data := bytes.Clone(m.Data)
-	c.post("Send", func(call *host.Call) { call.Send(c.id, data, m.Text) })
+	c.post("Send", host.Send{Bytes: len(data), Do: func(call *host.Call) { call.Send(c.id, data, m.Text) }})
+}
+
+// SendEphemeral sends a copy of a message of up to 1 MiB that is never saved, such as a cursor's position.
+// It keeps its place among the socket's other messages, but may be dropped: if the client is behind, or anything fails.
+//
+// If [Spec.OnMessage] sends only such messages and writes nothing, no disk is touched. It may then run again for the same message after a failure.
+func (c Conn) SendEphemeral(m Message) {
+	data := bytes.Clone(m.Data)
+	c.ctx.send("SendEphemeral", host.Send{Bytes: len(data), Ephemeral: true, Do: func(call *host.Call) { call.SendEphemeral(c.id, data, m.Text) }})
 }
 
 // Close closes the socket after all that has been sent on it. The code must be 1000, or 3000 to 4999, and the reason at most 123 bytes.
 func (c Conn) Close(code int, reason string) {
-	c.post("Close", func(call *host.Call) { call.Disconnect(c.id, code, reason) })
+	disconnect := func(call *host.Call) { call.Disconnect(c.id, code, reason) }
+	c.post("Close", host.Send{Bytes: MaxAttachment, Do: disconnect})
+	c.ctx.withCall(disconnect) // if it was queued, a loop that closes until none is left must still see that
 }
 
 // Attach keeps a copy of a small value with the connection, through sleep, reschedule and move.
@@ -73,14 +86,16 @@ func (c Conn) Attachment() (attachment []byte) {
 
 // Broadcast sends a copy of a message to every open connection but the exceptions. It costs the actor the same however many there are.
 func (c *Context) Broadcast(m Message, except ...Conn) {
-	data, ids := bytes.Clone(m.Data), make([]string, len(except))
-	for i, conn := range except {
-		ids[i] = conn.id
-	}
-	late := c.write("Broadcast", func(call *host.Call) { call.Broadcast(data, m.Text, ids) })
+	ids := idsOf(except)
+	late := c.send("Broadcast", broadcastOf(m, ids, false))
 	if late {
 		c.shard.do(func(core *host.Shard, now time.Duration) { core.LoseBroadcast(now, c.call, ids) })
 	}
+}
+
+// BroadcastEphemeral is to Broadcast as [Conn.SendEphemeral] is to Send.
+func (c *Context) BroadcastEphemeral(m Message, except ...Conn) {
+	c.send("BroadcastEphemeral", broadcastOf(m, idsOf(except), true))
 }
 
 // Conn returns the connection with an ID, and whether it is open.

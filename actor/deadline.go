@@ -71,6 +71,9 @@ func (s *server) logOverruns() {
 	s.cfg.Overran = func(call *host.Call, err *wire.Error) {
 		s.log.Warn("a handler ran out of time, and saved nothing", "key", call.Request.Key, "method", call.Request.Method, "error", err.Detail)
 	}
+	s.cfg.InstanceFailed = func(key string, err *wire.Error) {
+		s.log.Warn("a queued send or transaction was refused, so the actor's sockets are closed", "key", key, "code", err.Code, "error", err.Detail)
+	}
 	s.cfg.Hung = func(key string, handlers int) {
 		s.log.Error("handlers that were given up on have not returned; they should heed their context", "key", key, "handlers", handlers)
 	}

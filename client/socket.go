@@ -43,7 +43,7 @@ type Socket struct {
 	end     error          // of the first read that failed
 }
 
-// Message is one message on a Socket, of at most 1 MiB.
+// Message is one message on a Socket, of at most 32 MiB.
 type Message struct {
 	Data []byte
 	Text bool // Data is UTF-8

@@ -291,7 +291,7 @@ paths:
       operationId: connect
       summary: Open a WebSocket to the actor, creating or waking it if needed
       description: |
-        Messages, text or binary and up to 1 MiB, are the actor's own, with no envelope. So is the query, but for the parameters that start with `berth-`.
+        Messages, text or binary and up to 32 MiB, are the actor's own, with no envelope. So is the query, but for the parameters that start with `berth-`.
         The socket stays open while the actor sleeps, is rescheduled, moves or loses its host. When Berth closes it, the reason is an error's code, a colon and its detail. Only that of 1009 has no set form.
         A client's close is echoed only once the actor has handled every message before it. If one is given up, the answer has a code from the table instead.
         The actor's own close may cross the client's, with the same code and reason. To tell it from the echo, offer the subprotocol `berth.mark-closes` beside `berth.accepted`.

@@ -35,6 +35,7 @@ type Actor struct {
 	saved      struct{ generation, seq uint64 }
 	held       []func() // calls that wait for a stop to end
 	conns      []*Conn
+	posts      []*wire.Post // that wait for the first, which is large
 }
 
 // Call calls a method, and first creates or wakes the actor if it must.

@@ -1,7 +1,7 @@
 package actortest
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -13,6 +13,9 @@ import (
 
 // ErrClosed is what [Conn.Send] returns once its socket has closed.
 var ErrClosed = errors.New("actortest: the socket is closed")
+
+// party starts the ID of every connection.
+const party = "00000000000000000000"
 
 // Conn is a client's end of a WebSocket.
 type Conn struct {
@@ -27,7 +30,7 @@ type Conn struct {
 
 // Connect opens a socket to the actor, with the parameters of its URL, which may be nil. It fails if OnConnect does.
 func (a *Actor) Connect(query url.Values) (*Conn, error) {
-	c := &Conn{a: a, id: fmt.Sprintf("%0*d-%d", wire.IDLength, 0, a.h.number()), subject: a.h.subject}
+	c := &Conn{a: a, id: fmt.Sprint(party, "-", a.h.number()), subject: a.h.subject}
 	a.conns = append(a.conns, c) // the hook may already send on it
 	reply := a.call(c.request(&wire.SocketEvent{Kind: wire.SocketEvent_CONNECT, Query: query.Encode(), Datacenter: datacenter}))
 	if reply.Error != nil {
@@ -45,10 +48,18 @@ func (c *Conn) Send(m actor.Message) error {
 	if c.code != 0 {
 		return ErrClosed
 	}
+	if len(m.Data) > wire.MaxMessage {
+		c.Close(1009, "")
+		return ErrClosed
+	}
 	c.sent++
+	event := &wire.SocketEvent{Kind: wire.SocketEvent_MESSAGE, Number: c.sent, Data: m.Data, Text: m.Text}
+	if len(m.Data) > wire.MaxPost {
+		event = c.upload(event)
+	}
 	var reply *wire.Reply
 	c.a.h.settle(func() {
-		c.a.send(c.request(&wire.SocketEvent{Kind: wire.SocketEvent_MESSAGE, Number: c.sent, Data: m.Data, Text: m.Text}), func(r *wire.Reply) {
+		c.a.send(c.request(event), func(r *wire.Reply) {
 			if reply = r; r.Error != nil {
 				c.close(wire.CloseLost, wire.CloseReason(r.Error))
 			}
@@ -63,8 +74,9 @@ func (c *Conn) Send(m actor.Message) error {
 	return errorOf(reply)
 }
 
-// Received returns the messages that have arrived since it was last called.
+// Received returns the messages that have arrived since it was last called. It first runs what an [actor.Instance] has queued.
 func (c *Conn) Received() (messages []actor.Message) {
+	c.a.h.settle(func() {})
 	messages, c.received = c.received, nil
 	return messages
 }
@@ -78,7 +90,7 @@ func (c *Conn) Close(code int, reason string) {
 func (c *Conn) Closed() (code int, reason string, closed bool) { return c.code, c.reason, c.code != 0 }
 
 func (c *Conn) request(event *wire.SocketEvent) *wire.Request {
-	event.Connection = c.id
+	event.Connection, event.Oldest = c.id, c.sent
 	return &wire.Request{Op: wire.Op_CALL, Key: c.a.key, Method: wire.SocketMethod, Body: wire.Marshal(event), Subject: c.subject}
 }
 
@@ -104,17 +116,7 @@ func (a *Actor) dropConns(code int, why *wire.Error) {
 // deliver hands out a Save's posts, and keeps the rest of its outbox for the actor's next wake.
 func (a *Actor) deliver(outbox *wire.Outbox) {
 	a.entries[string(wire.OutboxKey)] = wire.Marshal(&wire.Outbox{Epoch: outbox.Epoch, Next: outbox.Next})
-	for _, post := range outbox.Posts {
-		for _, c := range slices.Clone(a.conns) {
-			switch {
-			case post.To != "" && post.To != c.id, slices.Contains(post.Except, c.id):
-			case post.Code != 0 && a.doomed:
-				c.drop(int(post.Code), post.Reason)
-			case post.Code != 0:
-				c.close(int(post.Code), post.Reason)
-			default:
-				c.received = append(c.received, actor.Message{Data: bytes.Clone(post.Data), Text: post.Text})
-			}
-		}
-	}
+	posts := slices.Concat(outbox.Ephemeral, outbox.Posts)
+	slices.SortStableFunc(posts, func(a, b *wire.Post) int { return cmp.Compare(a.Number, b.Number) })
+	a.post(posts)
 }

@@ -30,6 +30,8 @@ func (h *Host) receive(body wire.Message) {
 		h.onPart(m)
 	case *wire.Save:
 		h.actor(m.Key).onSave(m)
+	case *wire.Ephemeral:
+		h.actor(m.Key).post(m.Posts)
 	case *wire.Recall:
 		entry := &wire.Entry{Key: m.EntryKey, Value: h.actor(m.Key).entries[string(m.EntryKey)]}
 		h.tell(&wire.Recalled{Id: m.Id, Generation: m.Generation, Entry: entry})

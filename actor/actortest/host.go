@@ -74,7 +74,7 @@ func NewHost(kinds ...actor.Kind) *Host {
 	if err != nil {
 		panic(fmt.Sprint("actortest: ", err))
 	}
-	h.tell(&wire.Lease{Term: term, Session: session, Duration: int64(forever), ClusterVersion: wire.NewestVersion})
+	h.tell(&wire.Lease{Term: term, Session: session, Duration: int64(forever), ClusterVersion: wire.NewestVersion, TakesEphemeral: true})
 	return h
 }
 

@@ -9,7 +9,7 @@ import * as awareness from "./awareness.js";
 
 const SYNC = 0;
 const MAX_UPDATES = 200;
-/** A new client gets the whole document in one message. */
+/** One call saves the whole document, and may broadcast as much again. */
 const MAX_BYTES = 1_000_000;
 /** An update can add far more to a document than its own size: to delete a character splits an item in three. */
 const MAX_GROWTH = 32;

@@ -192,7 +192,7 @@ func fragment(opcode byte, size int) []byte {
 const continuation, firstOfBinary, wholeBinary, ping = 0x00, 0x02, 0x82, 0x89
 
 func holdMessages(a *attacker) {
-	unfinished := fragment(firstOfBinary, wire.MaxMessage-1)
+	unfinished := fragment(firstOfBinary, wire.MaxPost-1)
 	a.sockets(2000, func(conn net.Conn) {
 		a.send(conn, unfinished)
 		discard(conn)

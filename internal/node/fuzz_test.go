@@ -29,6 +29,7 @@ func FuzzGuest(f *testing.F) {
 		&wire.Heartbeat{Name: "h", Methods: []string{"default/a/m"}}, &wire.Request{Op: wire.Op_LIST, TimeoutMs: 100},
 		new(wire.Flow), new(wire.Reply), new(wire.Part), new(wire.Witness), new(wire.Refresh), new(wire.Ping), new(wire.Hello), new(wire.Welcome),
 		&wire.Load{Key: key}, &wire.Save{Key: key}, &wire.Recall{Key: key}, &wire.Stopped{Key: key}, &wire.Trial{Key: key}, &wire.AwaitCopy{Key: key},
+		&wire.Ephemeral{Key: key},
 		&wire.Ask{Key: key}, new(wire.Answer), new(wire.Consensus), new(wire.Sealed), new(wire.Replication), new(wire.Restore), new(wire.Define),
 	}
 	for i := range messages {

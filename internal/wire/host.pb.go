@@ -270,6 +270,8 @@ type Lease struct {
 	Duration int64  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
 	// For each namespace that the host runs.
 	Quotas []*Quota `protobuf:"bytes,60,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// This leader knows Ephemeral. An older one would slow the host's connection for each, as for any frame that it does not know.
+	TakesEphemeral bool `protobuf:"varint,63,opt,name=takes_ephemeral,json=takesEphemeral,proto3" json:"takes_ephemeral,omitempty"`
 	// The cluster's active version, in a lease with a duration. A node of release 0.1.0 sends none.
 	ClusterVersion uint32 `protobuf:"varint,120,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -339,6 +341,13 @@ func (x *Lease) GetQuotas() []*Quota {
 		return x.Quotas
 	}
 	return nil
+}
+
+func (x *Lease) GetTakesEphemeral() bool {
+	if x != nil {
+		return x.TakesEphemeral
+	}
+	return false
 }
 
 func (x *Lease) GetClusterVersion() uint32 {
@@ -1766,13 +1775,14 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
 	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\x12\x1f\n" +
 	"\vknows_tasks\x18y \x01(\bR\n" +
-	"knowsTasks\"\xbe\x01\n" +
+	"knowsTasks\"\xe7\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x1a\n" +
 	"\bduration\x18\x04 \x01(\x03R\bduration\x12'\n" +
 	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\x12'\n" +
+	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\"\x89\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +

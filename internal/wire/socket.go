@@ -15,7 +15,9 @@ const CodeOutOfOrder = "out_of_order"
 
 // Limits on sockets, in bytes.
 const (
-	MaxMessage    = MaxBody
+	MaxMessage    = 32 << 20
+	MaxPost       = MaxBody // a larger message travels in pieces, and is not saved
+	PieceBytes    = 256 << 10
 	MaxAttachment = 4 << 10
 	MaxQuery      = 8 << 10
 	MaxReason     = 123 // of a close, by RFC 6455
@@ -63,7 +65,19 @@ func (m *Push) Cost() (cost uint64) {
 	for _, post := range m.Posts {
 		cost += uint64(post.SizeVT())
 	}
+	for _, post := range m.Ephemeral {
+		cost += uint64(post.SizeVT())
+	}
 	return cost
+}
+
+// Pieces says in how many a large message of so many bytes travels.
+func Pieces(size int) int { return (size + PieceBytes - 1) / PieceBytes }
+
+// PieceOf returns one of them, or nothing if there are fewer.
+func PieceOf(message []byte, piece uint32) []byte {
+	rest := message[min(int(piece)*PieceBytes, len(message)):]
+	return rest[:min(PieceBytes, len(rest))]
 }
 
 // SocketConn is the connection beneath a WebSocket. It never returns io.EOF, which the WebSocket library would take for
@@ -76,4 +90,9 @@ func (c SocketConn) Read(p []byte) (int, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err
+}
+
+// StoredSize is how much of an outbox, which may be nil, is written to disk.
+func (m *Outbox) StoredSize() int {
+	return (&Outbox{Epoch: m.GetEpoch(), Next: m.GetNext(), Parties: m.GetParties(), Posts: m.GetPosts()}).SizeVT()
 }

@@ -527,7 +527,9 @@ type Outbox struct {
 	Parties []string `protobuf:"bytes,3,rep,name=parties,proto3" json:"parties,omitempty"`
 	Posts   []*Post  `protobuf:"bytes,4,rep,name=posts,proto3" json:"posts,omitempty"`
 	// Only in the answer to CONNECT: the connection ends with this generation.
-	Bound         bool `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`
+	Bound bool `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`
+	// Ephemeral messages that these posts would otherwise overtake. They are published with those, and are not stored.
+	Ephemeral     []*Post `protobuf:"bytes,6,rep,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *Outbox) GetBound() bool {
 		return x.Bound
 	}
 	return false
+}
+
+func (x *Outbox) GetEphemeral() []*Post {
+	if x != nil {
+		return x.Ephemeral
+	}
+	return nil
 }
 
 // Audience is a home's note that an actor has connections, which it must see closed even if the actor sleeps, or posts to trim.
@@ -1057,13 +1066,14 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12$\n" +
-	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\"\x88\x01\n" +
+	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\"\xb6\x01\n" +
 	"\x06Outbox\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x18\n" +
 	"\aparties\x18\x03 \x03(\tR\aparties\x12$\n" +
 	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\x12\x14\n" +
-	"\x05bound\x18\x05 \x01(\bR\x05bound\"g\n" +
+	"\x05bound\x18\x05 \x01(\bR\x05bound\x12,\n" +
+	"\tephemeral\x18\x06 \x03(\v2\x0e.berth.v1.PostR\tephemeral\"g\n" +
 	"\bAudience\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x18\n" +
@@ -1133,15 +1143,16 @@ var file_berth_v1_socket_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.SocketEvent.kind:type_name -> berth.v1.SocketEvent.Kind
 	3,  // 1: berth.v1.Ephemeral.posts:type_name -> berth.v1.Post
 	3,  // 2: berth.v1.Outbox.posts:type_name -> berth.v1.Post
-	10, // 3: berth.v1.Follow.learned:type_name -> berth.v1.Binding
-	3,  // 4: berth.v1.Push.posts:type_name -> berth.v1.Post
-	10, // 5: berth.v1.Push.binding:type_name -> berth.v1.Binding
-	3,  // 6: berth.v1.Push.ephemeral:type_name -> berth.v1.Post
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 3: berth.v1.Outbox.ephemeral:type_name -> berth.v1.Post
+	10, // 4: berth.v1.Follow.learned:type_name -> berth.v1.Binding
+	3,  // 5: berth.v1.Push.posts:type_name -> berth.v1.Post
+	10, // 6: berth.v1.Push.binding:type_name -> berth.v1.Binding
+	3,  // 7: berth.v1.Push.ephemeral:type_name -> berth.v1.Post
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_socket_proto_init() }

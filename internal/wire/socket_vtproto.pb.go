@@ -160,6 +160,13 @@ func (m *Outbox) CloneVT() *Outbox {
 		}
 		r.Posts = tmpContainer
 	}
+	if rhs := m.Ephemeral; rhs != nil {
+		tmpContainer := make([]*Post, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Ephemeral = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -650,6 +657,18 @@ func (m *Outbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Ephemeral) > 0 {
+		for iNdEx := len(m.Ephemeral) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Ephemeral[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.Bound {
 		i--
@@ -1218,6 +1237,12 @@ func (m *Outbox) SizeVT() (n int) {
 	}
 	if m.Bound {
 		n += 2
+	}
+	if len(m.Ephemeral) > 0 {
+		for _, e := range m.Ephemeral {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2521,6 +2546,40 @@ func (m *Outbox) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Bound = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ephemeral", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ephemeral = append(m.Ephemeral, &Post{})
+			if err := m.Ephemeral[len(m.Ephemeral)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

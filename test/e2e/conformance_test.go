@@ -31,6 +31,7 @@ var stories = map[string]func(*story){
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
 	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "renamed": tellRenamed, "wait": tellWait, "bound": tellBound, "shared": tellShared, "carry": tellCarry,
+	"cursors": tellCursors, "timers": tellTimers, "large": tellLarge, "schedules": tellSchedules,
 }
 
 // harmfulStory harms nodes, so it has a datacenter to itself, and takes the languages in turn.

@@ -85,7 +85,7 @@ func securityLeaveMessages(t *testing.T, closes bool) {
 		failed  atomic.Int64
 		last    atomic.Value
 	)
-	message := make([]byte, wire.MaxMessage-1024)
+	message := make([]byte, wire.MaxPost-1024)
 	sending.Go(func() {
 		securityEach(sockets, 16, func(i int) {
 			_, _ = conns[i].Write(ctx, websocket.MessageBinary, message), conns[i].Write(ctx, websocket.MessageBinary, message)

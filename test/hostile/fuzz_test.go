@@ -161,6 +161,8 @@ type visitor struct{ open bool }
 
 func (v *visitor) Opened(m *wire.Reply)    { v.open = m.Error == nil }
 func (*visitor) Deliver(m *wire.Post) bool { return len(m.Data) < 100 }
+func (*visitor) Offer(*wire.Post)          {}
+func (*visitor) Hold(*wire.Post) func()    { return func() {} }
 func (*visitor) Skipped()                  {}
 func (*visitor) Handled(int)               {}
 func (*visitor) Close(uint32, string)      {}

@@ -41,6 +41,8 @@ type deed struct {
 	host       *host
 	key, id    string
 	generation uint64
+	library    *library // of the instance that did it, if sockets are bound
+	queued     *queued  // that did it, if any
 }
 
 // concerns reports whether a deed must be seen on a connection that was accepted before it.
@@ -55,6 +57,7 @@ func (h *host) noteDeed(c *hosting.Call, d deed) []byte {
 		d.before = w.deeds[order.Uint32(last)]
 	}
 	d.host, d.key, d.id, d.generation = h, c.Request.Key, c.Request.Id, c.Request.Generation
+	d.library = h.libraryOf(c)
 	number := order.AppendUint32(nil, uint32(len(w.deeds)))
 	w.deeds = append(w.deeds, &d)
 	c.Put(deedKey, number)
@@ -69,7 +72,11 @@ const diceFailure = "the dice failed message "
 
 // runSocketHook runs one of the counter's hooks.
 func (h *host) runSocketHook(c *hosting.Call, shard *hosting.Shard) {
+	h.w.unsaved.lastOfCall = len(h.w.unsaved.ephemeral)
 	err := h.handleSocket(c)
+	if err != nil {
+		h.w.unsaved.noteFailed()
+	}
 	takes := h.w.spread(5 * time.Millisecond)
 	if c.Event().Kind >= wire.SocketEvent_CLOSE {
 		takes += h.w.plan.closeHookDelay
@@ -99,6 +106,11 @@ func (h *host) handleSocket(c *hosting.Call) *wire.Error {
 		h.noteDeed(c, deed{kind: accepted, connection: id})
 		c.Attach(id, []byte(id))
 	case wire.SocketEvent_MESSAGE:
+		if len(event.Data) == cursorBytes {
+			h.sendEphemeral(c, deed{kind: broadcast, connection: id})
+			return nil
+		}
+		w.inspectLarge(event.Data, heardLarge)
 		h.noteDeed(c, deed{kind: heard, connection: id, number: order.Uint32(event.Data)})
 	default:
 		w.inspectParting(event)
@@ -131,13 +143,20 @@ func (h *host) speak(c *hosting.Call) {
 			padding = nil
 		}
 	}
+	h.whisper(c, open)
 	if w.oneIn(2) {
 		to := pick(w, open...)
-		c.Send(to, h.noteDeed(c, deed{kind: sent, connection: to}), false)
+		c.Send(to, w.enlarge(h.noteDeed(c, deed{kind: sent, connection: to})), false)
 	}
+	h.whisper(c, open)
 	if except := pick(w, "", "", pick(w, open...)); !w.turmoil || !w.oneIn(4) {
-		c.Broadcast(append(h.noteDeed(c, deed{kind: broadcast, connection: except}), padding...), false, []string{except})
+		data := append(h.noteDeed(c, deed{kind: broadcast, connection: except}), padding...)
+		if len(padding) == 0 {
+			data = w.enlarge(data)
+		}
+		c.Broadcast(data, false, []string{except})
 	}
+	h.whisper(c, open)
 	if w.turmoil && w.oneIn(60) {
 		to := pick(w, open...)
 		c.Disconnect(to, dismissal, hex.EncodeToString(h.noteDeed(c, deed{kind: dismissed, connection: to})))
@@ -156,6 +175,9 @@ func (w *world) inspectDeeds(key, value []byte) {
 	}
 	for d := w.deeds[order.Uint32(value)]; d != nil && !d.saved; d = d.before {
 		d.saved = true
+		if d.queued != nil {
+			defer d.queued.inspectEffect() // once those before it are marked
+		}
 		w.inspectGeneration(d.host, d.key, d.id, d.generation)
 		if d.kind > buried {
 			continue
@@ -186,7 +208,7 @@ func (w *world) visitorOf(connection string) *visitor {
 func (w *world) noteFailure(connection string, value []byte) {
 	var entry wire.Connection
 	if v := w.visitorOf(connection); v != nil && entry.UnmarshalVT(value) == nil && entry.Failure != "" {
-		v.failedAt = uint32(entry.Received) + 1
+		v.failedAt = v.numbers[entry.Received]
 	}
 }
 
@@ -196,7 +218,7 @@ func (v *visitor) inspectFailure(reason string) {
 	v.toldOfFailure = true
 	_, blamed, _ := strings.Cut(reason, diceFailure)
 	number, err := strconv.ParseUint(blamed, 10, 32)
-	if err == nil && v.did(heard, uint32(number)) {
+	if err == nil && v.did(heard, v.numbers[number-1]) {
 		v.node.w.failf("saved before 1011: message %d of %s", number, v.name)
 	}
 }
@@ -227,6 +249,7 @@ func (v *visitor) inspectDelivery(number []byte) {
 		w.failf("delivered before it was saved: %s gets %+v", v.name, d)
 	}
 	w.requireDeedCopied(d, number)
+	v.inspectInstance(d.library)
 	var between []*deed
 	start := d.before
 	for ; start != nil && !v.reached(start); start = start.before {

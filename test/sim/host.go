@@ -138,7 +138,7 @@ func (h *host) Send(f wire.Frame) {
 	reply, isReply := f.Body.(*wire.Reply)
 	switch {
 	case ofAgent || !isReply || reply.Error != nil:
-	case len(reply.Body) == 0:
+	case len(reply.Body) == 0, h.w.unsaved.on && isPiece(reply.Body):
 		// An acknowledged receipt has lost its body, and so names no execution. Releasing it still takes a lease.
 		h.dc.groups[f.Shard].inspectLease(h)
 	case !h.w.plan.sockets || isResult(reply.Body):
@@ -171,6 +171,10 @@ func (h *host) Run(c *hosting.Call) {
 	if request.Method == hosting.AlarmMethod {
 		takes, err := h.runAlarm(shard, c)
 		h.after(takes, func() { shard.Finish(h.clock(), c, nil, err) })
+		return
+	}
+	if queuedOf(c) != nil {
+		h.runQueued(c, shard)
 		return
 	}
 	if c.Event() != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"berth.dev/berth/internal/gateway/sockets"
@@ -33,6 +34,10 @@ type visitor struct {
 	skipped       bool
 	failedAt      uint32 // the number of the message whose failure its actor has committed, if any
 	toldOfFailure bool   // it was closed with 1011
+
+	numbers    []uint32 // of each message as its socket counts them. A cursor has that of the next other message
+	holds      int
+	lastQueued *queued
 }
 
 func (v *visitor) open() bool { return v.actor != "" && !v.closed && v.node.state != dead }
@@ -76,7 +81,12 @@ func (v *visitor) say(count int) {
 		}
 		for range count {
 			v.said++
-			v.socket.Say(order.AppendUint32(nil, v.said), false)
+			v.numbers = append(v.numbers, v.said)
+			v.socket.Say(v.node.w.enlarge(order.AppendUint32(nil, v.said)), false)
+			for v.node.w.unsaved.on && v.node.w.oneIn(2) {
+				v.numbers = append(v.numbers, v.said+1)
+				v.socket.Say(make([]byte, cursorBytes), false)
+			}
 		}
 	})
 }
@@ -103,18 +113,26 @@ func (v *visitor) Deliver(post *wire.Post) bool {
 	if w := v.node.w; w.turmoil && w.oneIn(500) {
 		return false
 	}
+	if len(post.Data) == queuedBytes {
+		v.inspectQueued(post.Data)
+		return true
+	}
+	v.node.w.inspectLarge(post.Data, gotLarge)
 	v.inspectDelivery(post.Data)
 	return true
 }
 
 // Handled implements sockets.Client.
-func (v *visitor) Handled(int) {
+func (v *visitor) Handled(bytes int) {
+	if bytes == cursorBytes {
+		return
+	}
 	v.handled++
 	afterFailure := v.failedAt != 0 && v.handled >= v.failedAt // the socket is closing with 1011, and these are dropped
 	if afterFailure && v.did(heard, v.handled) {
 		v.node.w.failf("saved after 1011: message %d of %s", v.handled, v.name)
 	}
-	if !v.did(heard, v.handled) && !v.did(dismissed, 0) && !afterFailure {
+	if !v.did(heard, v.handled) && !v.did(dismissed, 0) && !afterFailure && !v.orphaned() {
 		v.node.w.failf("lost message: number %d of %s counts as handled", v.handled, v.name)
 	}
 	if !v.did(heard, v.handled) && !v.skipped {
@@ -142,6 +160,9 @@ func (v *visitor) Close(code uint32, reason string) {
 	v.node.logf("%s is closed with %d %s", v.name, code, reason)
 	if b := w.latest[v.key.name]; v.closed || code == wire.CloseDestroyed && b.Live() && b.Id == v.actor {
 		w.failf("wrong close: %s gets %d %s", v.name, code, reason)
+	}
+	if strings.Contains(reason, "large message was lost") {
+		w.note(lostLarge)
 	}
 	if code == dismissal {
 		number, _ := hex.DecodeString(reason) // speak wrote it
@@ -175,17 +196,28 @@ func (w *world) settleSockets(alive []*datacenter) {
 	}
 	w.await(recoveryTime, "sockets", w.unsettled)
 	for _, v := range open {
-		if v.closed {
+		if v.closed && w.instances == nil {
 			w.failf("needless close: %s, in a healthy cluster", v.name)
+		}
+		if !v.closed && w.instances != nil {
+			w.failf("outlived its instance: %s is open after a reschedule", v.name)
 		}
 	}
 }
 
 // unsettled names a connection whose two ends disagree.
 func (w *world) unsettled() string {
+	for _, v := range w.visitors {
+		if v.holds != 0 && v.node.state != dead {
+			return v.name + " holds memory for a large message"
+		}
+	}
 	held := map[string]bool{}
 	for _, v := range w.openVisitors() {
 		held[v.connection] = true
+		if v.orphaned() {
+			return v.name + " is open, and its instance has ended"
+		}
 		if v.handled < v.said {
 			return v.name + " has messages unhandled"
 		}

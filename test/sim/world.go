@@ -27,21 +27,23 @@ type world struct {
 	network     network
 	hosts       map[wire.Addr]*host // every one that ever ran
 
-	turmoil  bool      // callers and faults are at work
-	outcasts check.DCs // that healQuorum has left cut off
-	drilling bool      // but only the faults of a drill
-	keys     []*key
-	ops      []*operation
-	faults   []*fault
-	ambushes []ambush
-	visitors []*visitor
-	deeds    []*deed
-	alarms   alarms
-	deploys  deploys
-	agents   *agents   // nil unless the seed has agentSeeds
-	surge    *surge    // nil unless it has surgeSeeds
-	operator *operator // nil unless it has restoreSeeds
-	admin    admin
+	turmoil   bool      // callers and faults are at work
+	outcasts  check.DCs // that healQuorum has left cut off
+	drilling  bool      // but only the faults of a drill
+	keys      []*key
+	ops       []*operation
+	faults    []*fault
+	ambushes  []ambush
+	visitors  []*visitor
+	deeds     []*deed
+	unsaved   unsaved
+	instances *instances
+	alarms    alarms
+	deploys   deploys
+	agents    *agents   // nil unless the seed has agentSeeds
+	surge     *surge    // nil unless it has surgeSeeds
+	operator  *operator // nil unless it has restoreSeeds
+	admin     admin
 
 	standbySetting standbySetting
 	residency      residency
@@ -91,7 +93,8 @@ type datacenter struct {
 }
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
-const features = alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
+const features = unsavedSeeds | boundSeeds |
+	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
@@ -150,6 +153,12 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
+	}
+	if seed&unsavedSeeds != 0 {
+		w.unsaved = unsaved{on: true, largeLeft: 12}
+	}
+	if seed&boundSeeds != 0 {
+		w.planInstances()
 	}
 	if w.plan.singleLinks {
 		w.plan.postBytes = min(w.plan.postBytes, 30<<10) // it has so many visitors that larger posts would take minutes to simulate

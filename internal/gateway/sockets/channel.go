@@ -134,7 +134,7 @@ func (c *channel) pump() {
 		if c.queue[0], c.queue = nil, c.queue[1:]; p.standing == queued && c.parties[p.name] == p {
 			p.standing = asking
 			c.asking++
-			c.send(&wire.Follow{Party: p.name, Key: p.key, Id: p.id, Epoch: p.epoch, From: p.next, Learned: p.learned})
+			c.send(&wire.Follow{Party: p.name, Key: p.key, Id: p.id, Epoch: p.epoch, From: p.next, Learned: p.learned, TakesEphemeral: true})
 		}
 	}
 }

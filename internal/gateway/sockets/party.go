@@ -42,6 +42,9 @@ type party struct {
 	standing standing
 	adrift   bool // giveUp is set
 	giveUp   timer.Timer
+
+	probe     probe
+	downloads downloads
 }
 
 // standing is where a party is with its channel.
@@ -107,6 +110,7 @@ func (p *party) disband() {
 	p.retire()
 	delete(p.s.parties, p.name)
 	p.s.timers.Stop(&p.giveUp)
+	p.s.timers.Stop(&p.probe.timer)
 	p.quitChannel()
 }
 
@@ -153,6 +157,7 @@ func (p *party) join(k *Socket, home wire.DC, epoch uint64) {
 }
 
 func (p *party) leave(k *Socket) {
+	k.held.discard()
 	last := len(p.open) - 1
 	p.open[last].place, p.open[k.place] = k.place, p.open[last]
 	p.open[last], p.open = nil, p.open[:last]
@@ -212,18 +217,25 @@ func (p *party) redirect(b *wire.Binding) {
 }
 
 func (p *party) take(m *wire.Push) {
+	ephemeral := m.Ephemeral
+	p.probe.heard = p.probe.heard || len(m.Posts)+len(ephemeral) > 0
 	for _, post := range m.Posts {
+		ephemeral = p.offerUpTo(ephemeral, post.Number)
 		if post.Number >= p.next {
 			p.deliver(post)
 			p.recent, p.recentBytes = append(p.recent, post), p.recentBytes+post.SizeVT()
 		}
 	}
+	p.offerUpTo(ephemeral, m.Next)
 	if p.next = max(p.next, m.Next); p.connecting == 0 || p.recentBytes > maxRecent {
 		p.recent, p.recentFrom, p.recentBytes = nil, p.next, 0
 	}
 }
 
 func (p *party) deliver(post *wire.Post) {
+	if p.takesLarge(post) {
+		p.downloadOf(post) // so that the host is told even if no socket here wants it
+	}
 	if post.To != "" {
 		if k := p.sockets[post.To]; k != nil {
 			k.deliver(bare(post))
@@ -247,7 +259,7 @@ func bare(post *wire.Post) *wire.Post {
 	if len(post.Except) == 0 && post.Reason == "" {
 		return post
 	}
-	short := &wire.Post{Number: post.Number, To: post.To, Data: post.Data, Text: post.Text, Code: post.Code}
+	short := &wire.Post{Number: post.Number, To: post.To, Data: post.Data, Text: post.Text, Code: post.Code, Size: post.Size}
 	if post.Code != 0 && len(post.Reason) <= wire.MaxReason {
 		short.Reason = post.Reason
 	}

@@ -39,6 +39,7 @@ type Socket struct {
 	phase   phase
 	next    uint64 // the first post that it has not had
 	place   int    // in party.open
+	held    held
 
 	unhandled []*wire.SocketEvent // oldest first; the last may be its close
 	numbered  uint64              // messages so far
@@ -49,6 +50,7 @@ type Socket struct {
 	failures  int  // in a row
 	movedAt   time.Duration
 	retry     timer.Timer
+	upload    *upload // of its last large message
 }
 
 // connect asks the actor to accept the socket. If that may have happened and the answer is lost, the client is refused, and
@@ -111,6 +113,9 @@ func (k *Socket) onAccepted(reply *wire.Reply) {
 	k.actor, k.phase, k.next = reply.Id, open, outbox.Next
 	k.client.Opened(reply)
 	k.party.join(k, home, outbox.Epoch)
+	if outbox.Bound {
+		k.party.startProbing()
+	}
 	if k.s.stopped {
 		k.drop(wire.CloseLost, wire.CloseReason(errStopping))
 	}
@@ -150,10 +155,20 @@ func (k *Socket) deliver(post *wire.Post) {
 	if k.phase != open || post.Number < k.next {
 		return
 	}
+	k.next = post.Number + 1
+	if post.Size == 0 && len(k.held.posts) == 0 {
+		k.pass(post)
+	} else if kept := k.hold(post); !kept {
+		k.drop(wire.CloseTryLater, wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "too much was waiting behind a large message")))
+	}
+}
+
+// pass gives the client a message or a close.
+func (k *Socket) pass(post *wire.Post) {
 	if post.Code == wire.CloseFailed {
 		k.s.Note("closed a socket whose message failed")
 	}
-	if k.next = post.Number + 1; post.Code != 0 {
+	if post.Code != 0 {
 		k.abort(post.Code, post.Reason)
 	} else if !k.client.Deliver(post) {
 		k.s.Note("dropped a slow reader")
@@ -188,11 +203,26 @@ func (k *Socket) pump() {
 		if event.Kind == wire.SocketEvent_CLOSE && k.sent > 0 {
 			return
 		}
-		k.sent, k.inFlight = k.sent+1, k.inFlight+1
-		call := request(k.party.key, k.actor, event)
-		call.Subject, call.Repeat = k.subject, k.failures > 0
-		k.s.Call(call, func(reply *wire.Reply) { k.onReply(event, reply) })
+		if len(event.Data) > wire.MaxPost {
+			if k.sent > 0 {
+				return
+			}
+			if whole := k.uploadPieces(event); !whole {
+				return
+			}
+			event = uploaded(event)
+		}
+		k.sent++
+		k.call(event, func(reply *wire.Reply) { k.onReply(event, reply) })
 	}
+}
+
+func (k *Socket) call(event *wire.SocketEvent, done func(*wire.Reply)) {
+	k.inFlight++
+	event.Oldest = k.unhandled[0].Number
+	call := request(k.party.key, k.actor, event)
+	call.Subject, call.Repeat = k.subject, k.failures > 0
+	k.s.Call(call, done)
 }
 
 // onReply takes the outcome of the call that carried a message, or the close.
@@ -219,11 +249,17 @@ func (k *Socket) onReply(event *wire.SocketEvent, reply *wire.Reply) {
 		return
 	case err.Retryable() || err.Code == wire.CodeOutOfOrder || closes:
 		k.failed = true
+		k.upload.onRefusal(event, err)
 	default:
 		// This attempt did not reach the hook, but another still may, so the message's fate is unknown.
 		// If the hook itself fails, the host saves that, and its close comes by way of the outbox.
 		k.abort(wire.CloseLost, wire.CloseReason(err))
 	}
+	k.goOn()
+}
+
+// goOn follows the end of a call.
+func (k *Socket) goOn() {
 	if !k.failed {
 		k.pump()
 	} else if k.inFlight == 0 {
@@ -268,6 +304,7 @@ func (k *Socket) goBack() {
 
 func (k *Socket) resume() {
 	k.failed, k.sent, k.window = false, 0, 1
+	k.upload.rewind()
 	k.pump()
 }
 

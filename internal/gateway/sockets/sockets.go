@@ -47,6 +47,11 @@ type Client interface {
 	Opened(*wire.Reply)
 	// Deliver queues a message, which must not be changed, or reports that the client is too far behind.
 	Deliver(*wire.Post) bool
+	// Offer queues an ephemeral message, which must not be changed, unless the client is behind.
+	Offer(*wire.Post)
+	// Hold counts the memory of a message that is yet to be delivered, until its result is called. It returns nil if there is no room.
+	// A large message counts by its Size, and may have no data yet.
+	Hold(*wire.Post) (release func())
 	// Handled says that the actor has dealt with the client's oldest message, of so many bytes.
 	// The client must bound what it has sent and not seen handled.
 	Handled(bytes int)

@@ -28,6 +28,8 @@ type story struct {
 	follow  *wire.Follow
 	home    wire.DC // where that went
 	pushes  uint64
+	holds   int
+	full    bool // Hold finds no room
 	seen    []string
 	freed   []string // what the client has been told that the gateway no longer keeps
 }
@@ -76,6 +78,16 @@ func (s *story) Handled(int)              { s.freed = append(s.freed, "handled")
 func (s *story) Skipped()                 { s.freed = append(s.freed, "skipped") }
 func (s *story) Dropped()                 { s.freed = append(s.freed, "dropped") }
 func (s *story) Ended()                   { s.freed = append(s.freed, "ended") }
+
+func (s *story) Offer(post *wire.Post) { s.seen = append(s.seen, "~"+string(post.Data)) }
+
+func (s *story) Hold(*wire.Post) func() {
+	if s.full {
+		return nil
+	}
+	s.holds++
+	return func() { s.holds-- }
+}
 
 func (s *story) Deliver(post *wire.Post) bool {
 	s.seen = append(s.seen, string(post.Data))
@@ -243,4 +255,17 @@ func TestAClientThatHasGoneIsToldWhatIsNoLongerKept(t *testing.T) {
 	s.all.Stop()
 	s.all.Open(&wire.Request{Key: "k"}, "", s)
 	want("ended", "ended")
+}
+
+func TestASilentActorWithBoundSocketsIsCalled(t *testing.T) {
+	s := newStory(t)
+	s.all.Open(&wire.Request{Key: "k"}, "", s)
+	s.calls[0](&wire.Reply{Id: "id", Home: "home", Body: wire.Marshal(&wire.Outbox{Epoch: 1, Bound: true})})
+	s.calls = nil
+	s.push(&wire.Push{Term: 1, Ephemeral: []*wire.Post{{}}})
+	for round, want := range []int{0, 1, 1} { // it has spoken, then it is silent, and then a call is under way
+		if s.idle(probeEvery); len(s.calls) != want {
+			t.Fatalf("there are %d calls after round %d", len(s.calls), round)
+		}
+	}
 }

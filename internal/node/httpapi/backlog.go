@@ -25,14 +25,15 @@ var (
 
 // backlog is the messages that wait for one namespace's slow sockets. Each counts once, however many it is for.
 type backlog struct {
-	share *limit.Share
+	share     *limit.Share
+	overdraft chan struct{} // holds a token while a socket has the right that readRest describes
 
 	mu      sync.Mutex
 	holders map[*wire.Post]int
 }
 
 func newBacklog(pool *limit.Pool) *backlog {
-	return &backlog{share: pool.NewShare(), holders: map[*wire.Post]int{}}
+	return &backlog{share: pool.NewShare(), overdraft: make(chan struct{}, 1), holders: map[*wire.Post]int{}}
 }
 
 func backlogOf(namespace string) *backlog {
@@ -48,18 +49,39 @@ func (b *backlog) hold(post *wire.Post) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	others := b.holders[post]
-	if !b.share.Take(holding(post, others)) {
+	if taken := b.take(post, others); !taken {
 		return false
 	}
 	b.holders[post] = others + 1
 	return true
 }
 
+// take leaves half of the pool to small messages, which cannot wait for room. But a large one always fits if it is alone.
+func (b *backlog) take(post *wire.Post, others int) bool {
+	switch {
+	case post.Size == 0:
+		return b.share.Take(holding(post, others))
+	case others == 0:
+		return !b.share.Tight() && b.share.TakeAtLeastOnce(b.largeCost(post))
+	}
+	b.share.Add(slotBytes)
+	return true
+}
+
+// largeCost is at most half of the pool. On a small node, one message would otherwise leave no room for those behind it.
+func (b *backlog) largeCost(post *wire.Post) int {
+	return min(int(post.Size), int(b.share.PoolSize()/2))
+}
+
 func (b *backlog) release(post *wire.Post) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	others := b.holders[post] - 1
-	if b.share.Return(holding(post, others)); others == 0 {
+	cost := holding(post, others)
+	if post.Size > 0 && others == 0 {
+		cost = b.largeCost(post)
+	}
+	if b.share.Return(cost); others == 0 {
 		delete(b.holders, post)
 	} else {
 		b.holders[post] = others

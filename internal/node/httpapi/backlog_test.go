@@ -7,7 +7,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-var longest = make([]byte, wire.MaxMessage)
+var longest = make([]byte, wire.MaxPost)
 
 // stall gives one long message each to new sockets that write nothing, until one is refused.
 func stall(b *backlog) (stalled []*socket) {

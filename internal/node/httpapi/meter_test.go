@@ -215,11 +215,11 @@ func (l onePipe) Accept() (net.Conn, error) {
 
 // The clock is simulated, so all the time that passes is spent waiting for the account.
 func TestAnHonestMessageIsNotChargedAsWaste(t *testing.T) {
-	for _, size := range []int{wire.MaxMessage, limit.Small, 3 << 10, 100} {
+	for _, size := range []int{wire.MaxPost, limit.Small, 3 << 10, 100} {
 		synctest.Test(t, func(t *testing.T) {
 			const count = 20
 			near, far := net.Pipe()
-			m := tenantsMeter(8 * wire.MaxMessage)
+			m := tenantsMeter(8 * wire.MaxPost)
 			m.Conn, m.closed = far, func() {}
 			c := &conn{Conn: m, meter: m, tenants: limit.NewTenants(8, func(string) *wire.Limits { return nil })}
 			c.caller.Store(new(limit.Caller))

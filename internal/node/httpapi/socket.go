@@ -14,6 +14,8 @@ const (
 	outOverhead, inOverhead = 128, 4 << 10
 	// A client with this much waiting for it is dropped. Sockets to one actor share their messages' memory.
 	maxUnwritten = 8 << 20
+	// Large messages are counted apart, and so are ephemeral ones, which must never cost a client its socket.
+	maxUnwrittenLarge, maxUnwrittenEphemeral = 2 * wire.MaxMessage, 256 << 10
 	// Nothing more is read from a client while its actor has this much to handle.
 	maxUnhandled = 2 << 20
 
@@ -44,15 +46,17 @@ type socket struct {
 	// lapse is the close for a client that may have no more messages, as when its token has expired.
 	lapse atomic.Pointer[wire.Post]
 
-	mu        sync.Mutex
-	writable  sync.Cond
-	readable  sync.Cond
-	queue     []queued // ends with the close, if there is one
-	unwritten int
-	unhandled int
-	reserved  int // of those bytes, in the namespace's account
-	closed    bool
-	hangUp    *time.Timer // once it runs
+	mu               sync.Mutex
+	writable         sync.Cond
+	readable         sync.Cond
+	queue            []queued // ends with the close, if there is one
+	unwritten        int
+	large, ephemeral int  // the bytes of such messages in the queue
+	overdrawn        bool // see readRest
+	unhandled        int
+	reserved         int // of those bytes, in the namespace's account
+	closed           bool
+	hangUp           *time.Timer // once it runs
 
 	// These decide the answer to a client's close: see awaitAnswer.
 	ownClose                          *wire.Post // the node's, once it is being written
@@ -75,8 +79,9 @@ const fewExceptions = 8
 // queued is a post that waits to be written.
 type queued struct {
 	*wire.Post
-	size int  // what it adds to unwritten
-	held bool // in the backlog
+	size      int  // what it adds to unwritten
+	held      bool // in the backlog
+	ephemeral int  // what it adds to that
 }
 
 func newSocket(b *backlog) *socket {
@@ -99,15 +104,32 @@ func (s *socket) Deliver(post *wire.Post) bool {
 	if measured {
 		size = post.SizeVT() + outOverhead // a host also chooses how long the rest of it is
 	}
+	if post.Size > 0 {
+		size, measured = outOverhead, false
+		s.large += int(post.Size)
+	}
 	unwritten := s.unwritten + size
 	held := unwritten > smallUnwritten || !measured
-	if s.unwritten >= maxUnwritten || held && !s.backlog.hold(post) {
+	if s.large > maxUnwrittenLarge || s.unwritten >= maxUnwritten || held && !s.backlog.hold(post) {
 		s.discard() // so that the close comes sooner
 		return false
 	}
-	s.queue, s.unwritten = append(s.queue, queued{post, size, held}), unwritten
+	s.queue, s.unwritten = append(s.queue, queued{Post: post, size: size, held: held}), unwritten
 	s.writable.Signal()
 	return true
+}
+
+// Offer implements sockets.Client.
+func (s *socket) Offer(post *wire.Post) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := len(post.Data) + outOverhead
+	held := s.ephemeral+size > smallUnwritten
+	if s.closed || s.unwritten+s.large+s.ephemeral >= maxUnwrittenEphemeral || held && (s.backlog.share.Tight() || !s.backlog.hold(post)) {
+		return
+	}
+	s.queue, s.ephemeral = append(s.queue, queued{Post: post, ephemeral: size, held: held}), s.ephemeral+size
+	s.writable.Signal()
 }
 
 func (s *socket) discard() {
@@ -159,6 +181,7 @@ func (s *socket) Ended() {
 func (s *socket) settle() {
 	if s.gone && s.dropped {
 		s.releaseReserved(s.reserved)
+		s.repay()
 	}
 }
 
@@ -174,6 +197,9 @@ func (s *socket) Handled(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unhandled -= bytes + inOverhead
+	if bytes > wire.MaxPost {
+		s.repay()
+	}
 	s.releaseReserved(s.reserved - max(0, s.unhandled))
 	s.readable.Signal()
 }

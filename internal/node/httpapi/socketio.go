@@ -120,7 +120,10 @@ func (s *socket) readMessage(hangUp func(), conn *websocket.Conn) (kind int, dat
 		s.unfinished.Reset(maxMessageTime)
 	}
 	defer s.unfinished.Stop()
-	data, reserved, err = readPayload(s.meter, http.MaxBytesReader(nil, io.NopCloser(message), wire.MaxMessage), wire.MaxMessage)
+	data, reserved, err = readPayload(s.meter, io.LimitReader(message, wire.MaxPost+1), wire.MaxPost+1)
+	if len(data) > wire.MaxPost {
+		data, reserved, err = s.readRest(data, message)
+	}
 	s.meter.used(framingBytes)
 	return kind, data, reserved, err
 }
@@ -192,6 +195,7 @@ func (s *socket) next() queued {
 	}
 	post := s.queue[0]
 	s.queue[0], s.queue, s.unwritten = queued{}, s.queue[1:], s.unwritten-post.size
+	s.ephemeral, s.large = s.ephemeral-post.ephemeral, s.large-int(post.Size)
 	return post
 }
 

@@ -132,6 +132,7 @@ func (s *Shard) meet(key, id string, generation uint64) *actor {
 // advance does all that a busy actor can do now. Every event that concerns one ends here.
 func (s *Shard) advance(a *actor) {
 	w := a.work
+	a.sockets.advance(s, a)
 	s.flush(a)
 	s.release(a)
 	for s.startNext(a) {
@@ -261,6 +262,7 @@ func (s *Shard) evict(a *actor) {
 	s.leaveToRunaways(a)
 	s.receipts -= a.receipts.count()
 	s.dropLocals(a)
+	a.sockets.end(s)
 	a.setWatch(nil)
 	delete(s.alarms, a)
 	delete(s.trials.suspects, a)
@@ -298,7 +300,7 @@ func (s *Shard) onTimer(a *actor) {
 	switch {
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)
-	case a.sleepAfter != 0 && (s.couldNotWake(a) || a.hasBoundSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
+	case a.sleepAfter != 0 && (s.couldNotWake(a) || a.sleepEndsSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
 		a.due = s.now + stayAwakeFor
 		s.timers.Set(&a.timer, a.due)
 	case a.receipts.any() && !a.tidy:

@@ -11,17 +11,23 @@ var inheritedReason = wire.CloseReason(wire.Errorf(wire.CodeUnavailable, "the ac
 // The entry says whether it is bound, or a deploy that drops the kind's option would let such sockets live on.
 func (a *actor) newConnection() []byte {
 	if a.kind.BoundSockets {
-		return wire.Marshal(&wire.Connection{BoundTo: a.generation})
+		return wire.Marshal(&wire.Connection{BoundTo: a.generation, Instance: a.sockets.instances})
 	}
 	return []byte{}
 }
 
 func (a *actor) inherited(entry *wire.Connection) bool {
+	if entry.BoundTo == a.generation && a.sockets != nil {
+		return entry.Instance < a.sockets.instances
+	}
 	return entry.BoundTo != 0 && entry.BoundTo < a.generation
 }
 
-// hasBoundSockets reports whether the actor's sleep might end a socket.
-func (a *actor) hasBoundSockets() bool {
+// sleepEndsSockets reports whether the actor has bound sockets, or a large message under way.
+func (a *actor) sleepEndsSockets() bool {
+	if a.sockets != nil && len(a.sockets.large) > 0 {
+		return true
+	}
 	if !a.kind.BoundSockets || a.sockets == nil {
 		return false
 	}
@@ -29,11 +35,12 @@ func (a *actor) hasBoundSockets() bool {
 	return some
 }
 
-// closeInherited has a generation that has just loaded close the sockets that were bound to earlier ones, ahead of all that it sends.
+// closeInherited closes the sockets that were bound to earlier generations or instances, ahead of all that the next sends.
 // It rewrites no entry, since those of many connections would not fit in a Save. For the same reason
 // one close goes to all, unless a deploy has left some sockets unbound and the others are few.
 func (a *actor) closeInherited() {
-	if a.sockets == nil || a.lost {
+	everybody := recipientsOf("", nil)
+	if a.sockets == nil || a.lost || a.sockets.lateCloses[everybody] {
 		return
 	}
 	var closes socketWrites
@@ -49,7 +56,7 @@ func (a *actor) closeInherited() {
 		return
 	}
 	if !unbound || closes.size() >= maxBacklog {
-		closes = socketWrites{}
+		closes, a.sockets.lateCloses = socketWrites{}, map[string]bool{everybody: true}
 		closes.add(&wire.Post{Code: wire.CloseLost, Reason: inheritedReason})
 	}
 	a.commitSockets(&closes)

@@ -95,11 +95,17 @@ func (c *Call) post(post *wire.Post) {
 	case len(post.Data) > wire.MaxMessage:
 		c.err = wire.Errorf(wire.CodeTooLarge, "a message of %d bytes is over the limit of %d", len(post.Data), wire.MaxMessage)
 	case post.Text && !utf8.Valid(post.Data):
-		c.err = wire.Errorf(wire.CodeActorError, "a text message must be UTF-8")
+		c.err = errNotUTF8()
+	case len(post.Data) > wire.MaxPost:
+		c.postLarge(post)
 	default:
 		c.socket.add(post)
 		c.checkWrites()
 	}
+}
+
+func errNotUTF8() *wire.Error {
+	return wire.Errorf(wire.CodeActorError, "a text message must be UTF-8")
 }
 
 // sockets returns the actor's, without the call's own writes.
@@ -121,8 +127,16 @@ func (c *Call) hasSockets() bool {
 	return true
 }
 
-// entry returns a copy of a connection's entry, or nil.
+// entry returns a copy of a connection's entry, or nil. One that is bound to an instance that has ended is closing.
 func (c *Call) entry(id string) *wire.Connection {
+	entry := c.savedEntry(id)
+	if entry != nil {
+		entry.Closing = entry.Closing || c.actor.inherited(entry)
+	}
+	return entry
+}
+
+func (c *Call) savedEntry(id string) *wire.Connection {
 	if !c.hasSockets() {
 		return nil
 	}
@@ -133,9 +147,7 @@ func (c *Call) entry(id string) *wire.Connection {
 	if value == nil {
 		return nil
 	}
-	entry := parseConnection(value)
-	entry.Closing = entry.Closing || c.actor.inherited(entry)
-	return entry
+	return parseConnection(value)
 }
 
 func parseConnection(value []byte) *wire.Connection {

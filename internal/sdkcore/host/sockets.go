@@ -1,6 +1,10 @@
 package host
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"berth.dev/berth/internal/wire"
 )
 
@@ -16,6 +20,39 @@ type sockets struct {
 	epoch, next uint64
 	// lateCloses has the recipients of the closes that late sends have caused, since a call last changed the sockets.
 	lateCloses map[string]bool
+
+	unsaved   map[string]uint64 // by connection: the last message whose handling was not saved
+	ephemeral ephemeralQueue
+	large     largeMessages
+	instance  *Instance // nil until a handler runs, and unless the kind binds its sockets
+	instances uint32    // that have ended in this generation
+}
+
+// shardSockets is what the sockets of a shard's actors share.
+type shardSockets struct {
+	ephemeralTerm uint64 // the last whose leader has said that it takes ephemeral messages
+	largeBytes    int
+}
+
+// advance must come before the actor's next Save is made, and before its next handler starts.
+func (own *sockets) advance(s *Shard, a *actor) {
+	if own != nil && a.phase < stopped {
+		own.retireInstance(s, a)
+		own.ephemeral.release(s, a)
+	}
+}
+
+// end frees what a generation that is over has of its shard's.
+func (own *sockets) end(s *Shard) {
+	if own == nil {
+		return
+	}
+	byID := func(a, b largeID) int {
+		return cmp.Or(cmp.Compare(a.connection, b.connection), cmp.Compare(a.post, b.post))
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(own.large), byID) {
+		own.large.drop(s, id)
+	}
 }
 
 // socketWrites is what one call, or a backlog, has done to an actor's sockets.
@@ -23,6 +60,12 @@ type socketWrites struct {
 	connections writes
 	posts       []*wire.Post
 	postBytes   int
+
+	// These are only a call's, and are never saved.
+	ephemeral      []*wire.Post // each numbered by how many of the posts come before it
+	ephemeralBytes int
+	large          []largePost
+	largeBytes     int
 }
 
 func (w *socketWrites) size() int {
@@ -35,8 +78,9 @@ func (w *socketWrites) size() int {
 // socketCall is the part of a Call that concerns sockets. Most have none.
 type socketCall struct {
 	socketWrites
-	event *wire.SocketEvent // nil in an ordinary call
-	reply []byte
+	event    *wire.SocketEvent // nil in an ordinary call
+	reply    []byte
+	instance *Instance
 }
 
 func (a *actor) loadSockets(entries []*wire.Entry) {
@@ -77,12 +121,15 @@ func (s *Shard) answerEvent(c *Call) bool {
 // It is asked again after each hook that must come first.
 func (s *Shard) prepareEvent(c *Call) (reply []byte, runs bool, err *wire.Error) {
 	own, event := c.actor.withSockets(), new(wire.SocketEvent)
-	if event.UnmarshalVT(c.Request.Body) != nil || event.Kind < wire.SocketEvent_CONNECT || event.Kind > wire.SocketEvent_LOST_SEND {
+	if event.UnmarshalVT(c.Request.Body) != nil || event.Kind < wire.SocketEvent_CONNECT || event.Kind > wire.SocketEvent_DOWNLOADED {
 		return nil, false, wire.Errorf(wire.CodeBadRequest, "that is no event of a socket")
 	}
 	if event.Kind == wire.SocketEvent_LOST_SEND {
 		s.closeLate(c.actor, event.Connection, event.Except)
 		return nil, false, nil
+	}
+	if event.Kind >= wire.SocketEvent_DOWNLOAD {
+		return own.large.download(s, event), false, nil
 	}
 	if event.Kind == wire.SocketEvent_SWEEP {
 		if first, ok := own.connections.ceiling(event.Connection); ok && wire.PartyOf(first.key) == event.Connection {
@@ -94,28 +141,37 @@ func (s *Shard) prepareEvent(c *Call) (reply []byte, runs bool, err *wire.Error)
 	case event.Kind == wire.SocketEvent_CONNECT && entry != nil: // its receipt has expired
 		return nil, false, wire.Errorf(wire.CodeOutOfOrder, "the connection was made long ago")
 	case event.Kind == wire.SocketEvent_CONNECT:
-		c.socket.reply = wire.Marshal(&wire.Outbox{Epoch: own.epoch, Next: own.next})
+		c.socket.reply = wire.Marshal(&wire.Outbox{Epoch: own.epoch, Next: own.next, Bound: c.actor.kind.BoundSockets})
 		c.socket.connections.set(event.Connection, c.actor.newConnection())
 	case c.closes() && entry != nil:
 		if entry.Failure != "" { // the client may have left before it could be told
 			event.Code, event.Reason = wire.CloseFailed, entry.Failure
+		} else if c.actor.inherited(entry) && !c.savedEntry(event.Connection).Closing {
+			event.Code, event.Reason = wire.CloseLost, inheritedReason
 		}
 		c.removeConnection()
-	case c.closes(), event.Number <= entry.GetReceived():
+	case c.closes(), event.Number <= own.received(entry, event):
 		return nil, false, nil
 	case entry.GetClosing(), entry.GetFailure() != "":
 		// With an empty reply, the gateway would tell a client that is closing that the message had been handled.
 		return wire.Marshal(wire.Errorf(wire.CodeOutOfOrder, "the connection has been closed")), false, nil
-	case entry == nil || event.Number > entry.Received+1:
+	case entry == nil || event.Number > own.received(entry, event)+1:
 		return nil, false, wire.Errorf(wire.CodeOutOfOrder, "that is not the connection's next message")
-	default:
-		entry.Received = event.Number
-		c.socket.connections.set(event.Connection, wire.Marshal(entry))
+	case event.Kind == wire.SocketEvent_UPLOAD:
+		return nil, false, own.upload(s, event)
+	case event.Kind == wire.SocketEvent_UPLOADED:
+		whole := own.large.assemble(event)
+		if !whole {
+			return nil, false, wire.Errorf(wire.CodeOutOfOrder, "a piece of the message is missing")
+		}
 	}
 	return nil, true, nil
 }
 
-func (c *Call) closes() bool { return c.Event().GetKind() >= wire.SocketEvent_CLOSE }
+func (c *Call) closes() bool {
+	kind := c.Event().GetKind()
+	return kind == wire.SocketEvent_CLOSE || kind == wire.SocketEvent_SWEEP
+}
 
 // removeConnection is all that a close does besides its hook.
 func (c *Call) removeConnection() {
@@ -136,8 +192,8 @@ func (c *Call) removeConnection() {
 func (c *Call) failConnection(err *wire.Error) {
 	id := c.socket.event.Connection
 	c.socket.socketWrites = socketWrites{}
-	entry := c.entry(id)
-	entry.Failure = wire.CloseReason(err)
+	entry := c.savedEntry(id)
+	entry.Received, entry.Failure = c.socket.event.Number-1, wire.CloseReason(err)
 	c.socket.connections.set(id, wire.Marshal(entry))
 	c.socket.add(&wire.Post{To: id, Code: wire.CloseFailed, Reason: entry.Failure})
 	c.socket.reply = wire.Marshal(err)
@@ -145,7 +201,12 @@ func (c *Call) failConnection(err *wire.Error) {
 
 // settleEvent turns a hook's result into its call's. If the hook for a message or a close fails, its
 // writes are dropped, and the call succeeds in closing the connection.
-func (c *Call) settleEvent(err *wire.Error) ([]byte, *wire.Error) {
+func (c *Call) settleEvent(s *Shard, err *wire.Error) ([]byte, *wire.Error) {
+	own, id := c.actor.sockets, c.Event().Connection
+	own.large.drop(s, largeID{connection: id}) // even if it is to run again, since the hook may have changed the data
+	if c.closes() {
+		delete(own.unsaved, id)
+	}
 	if err == nil || err.Retryable() || c.Event().Kind == wire.SocketEvent_CONNECT {
 		return c.socket.reply, err
 	}
@@ -160,8 +221,10 @@ func (c *Call) settleEvent(err *wire.Error) ([]byte, *wire.Error) {
 }
 
 func (w *socketWrites) add(post *wire.Post) {
-	w.posts, w.postBytes = append(w.posts, post), w.postBytes+post.SizeVT()+entryOverhead
+	w.posts, w.postBytes = append(w.posts, post), w.postBytes+postSize(post)
 }
+
+func postSize(post *wire.Post) int { return post.SizeVT() + entryOverhead }
 
 func (c *Call) socketBytes() int {
 	if c.socket == nil {
@@ -196,8 +259,14 @@ func (a *actor) saveSockets(m *wire.Save) {
 	for id, value := range unsaved.connections.all() {
 		m.Entries = append(m.Entries, &wire.Entry{Key: append([]byte{wire.ConnectionPrefix}, id...), Value: value, Deleted: value == nil})
 	}
-	m.Outbox = &wire.Outbox{Epoch: own.epoch, Next: own.next, Posts: unsaved.posts}
+	m.Outbox = &wire.Outbox{Epoch: own.epoch, Next: own.next, Posts: unsaved.posts, Parties: own.parties()}
+	unsaved.postBytes += own.ephemeral.addTo(m.Outbox)
+}
+
+// parties lists those that have a connection, in order.
+func (own *sockets) parties() (parties []string) {
 	for e, ok := own.connections.ceiling(""); ok; e, ok = own.connections.ceiling(wire.PartyOf(e.key) + "\xff") {
-		m.Outbox.Parties = append(m.Outbox.Parties, wire.PartyOf(e.key))
+		parties = append(parties, wire.PartyOf(e.key))
 	}
+	return parties
 }

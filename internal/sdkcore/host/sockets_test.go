@@ -73,8 +73,8 @@ func TestWhatCannotBeSentFailsTheCall(t *testing.T) {
 		"bytes as text":      func(c *Call) { c.Broadcast([]byte{0xff}, true, nil) },
 		"one of our codes":   func(c *Call) { c.Disconnect(visitor, wire.CloseLost, "") },
 		"too much in all": func(c *Call) {
-			c.Put("k", make([]byte, MaxWrites-wire.MaxMessage))
-			c.Broadcast(make([]byte, wire.MaxMessage), false, nil)
+			c.Put("k", make([]byte, MaxWrites-wire.MaxPost))
+			c.Broadcast(make([]byte, wire.MaxPost), false, nil)
 		},
 	} {
 		s := connectedStory(t)

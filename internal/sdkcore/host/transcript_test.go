@@ -26,11 +26,11 @@ func TestTranscripts(t *testing.T) {
 	}
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) {
-			text, err := os.ReadFile(file)
+			content, err := os.ReadFile(file)
 			if err != nil {
 				t.Fatal(err)
 			}
-			want := strings.Split(string(text), "\n")
+			want := strings.Split(string(content), "\n")
 			got := replay(want)
 			if *update {
 				if err := os.WriteFile(file, []byte(strings.Join(got, "\n")), 0o600); err != nil {
@@ -83,6 +83,7 @@ type player struct {
 	save            *wire.Save // the last
 	call            *Call      // the last that has run
 	said            []string
+	instance        *Instance // that the program has got
 }
 
 func newPlayer() *player {
@@ -98,7 +99,7 @@ func (p *player) wall() time.Time { return time.Unix(0, int64(p.now)) }
 func (p *player) hear(m wire.Message) { p.shard.Receive(p.now, wire.Frame{From: nodeA, Body: m}) }
 
 func (p *player) lease() {
-	p.hear(&wire.Lease{Term: 1, Session: 1, AskedAt: int64(p.now), Duration: int64(3 * time.Second)})
+	p.hear(&wire.Lease{Term: 1, Session: 1, AskedAt: int64(p.now), Duration: int64(3 * time.Second), TakesEphemeral: true})
 }
 
 func (p *player) request(method, key string, body []byte, repeat bool) {
@@ -117,6 +118,19 @@ func (p *player) event(connection string, event *wire.SocketEvent) {
 func number(word string) uint64 {
 	n, _ := strconv.ParseUint(word, 10, 64)
 	return n
+}
+
+// large has five pieces, of which the last is one byte.
+var large = make([]byte, wire.MaxPost+1)
+
+func text(word string) []byte {
+	switch word {
+	case "LARGE":
+		return large
+	case "LARGEST":
+		return make([]byte, wire.MaxMessage)
+	}
+	return []byte(word)
 }
 
 func (p *player) step(w []string) {
@@ -157,7 +171,13 @@ func (p *player) step(w []string) {
 	case "connect":
 		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_CONNECT})
 	case "message":
-		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_MESSAGE, Number: number(w[2])})
+		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_MESSAGE, Number: number(w[2]), Oldest: number(w[3])})
+	case "upload", "uploaded", "download", "downloaded":
+		event := &wire.SocketEvent{Number: number(w[2]), Piece: uint32(number(w[3])), Size: uint32(len(large))}
+		if event.Kind = wire.SocketEvent_Kind(wire.SocketEvent_Kind_value[strings.ToUpper(w[0])]); w[0] == "upload" {
+			event.Data = wire.PieceOf(large, event.Piece)
+		}
+		p.event(strings.TrimPrefix(w[1], "post"), event)
 	case "close":
 		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_CLOSE, Code: 1000})
 
@@ -179,11 +199,21 @@ func (p *player) handle(w []string) {
 	case "alarm":
 		p.shard.SetAlarm(p.call, w[1], p.wall().Add(time.Duration(number(w[2]))*time.Millisecond), nil)
 	case "send":
-		p.call.Send(transcriptParty+w[1], []byte(w[2]), true)
+		p.call.Send(transcriptParty+w[1], text(w[2]), true)
 	case "broadcast":
-		p.call.Broadcast([]byte(w[1]), true, nil)
+		p.call.Broadcast(text(w[1]), true, nil)
 	case "disconnect":
 		p.call.Disconnect(transcriptParty+w[1], 1000, "")
+	case "ephemeral":
+		p.call.BroadcastEphemeral(text(w[1]), true, nil)
+	case "instance":
+		p.instance = p.call.Instance()
+		p.instance.UsedBy(p.call)
+	case "queue", "queue-ephemeral":
+		broadcast := map[bool]func(*Call, []byte, bool, []string){true: (*Call).Broadcast, false: (*Call).BroadcastEphemeral}[w[0] == "queue"]
+		p.instance.Send(p.now, Send{Do: func(c *Call) { broadcast(c, text(w[1]), true, nil) }, Ephemeral: w[0] != "queue"})
+	case "queue-transaction":
+		p.instance.Submit(p.now, &Transaction{Done: func(_ []byte, err *wire.Error) { p.say("done %s %s", w[1], err.GetCode()) }})
 	case "late":
 		p.shard.LoseSend(p.now, p.call, transcriptParty+w[1])
 	case "return":
@@ -216,6 +246,8 @@ func (p *player) Heartbeat() {}
 func (p *player) Run(c *Call) {
 	p.call = c
 	switch {
+	case c.closes():
+		p.say("run %v %s %d", c.Event().Kind, c.Event().Connection, c.Event().Code)
 	case c.Event() != nil:
 		p.say("run %v %s %s", c.Event().Kind, c.Event().Connection, showBytes(c.Event().Data))
 	case c.Transaction() != nil:
@@ -230,6 +262,11 @@ func (p *player) Send(f wire.Frame) {
 	case *wire.Save:
 		p.save = m.CloneVT()
 		p.say("Save %d: %s %s", m.Seq, showEntries(m.Entries), showPosts(m.Outbox.GetPosts()))
+		if ephemeral := m.Outbox.GetEphemeral(); len(ephemeral) > 0 {
+			p.say("Save %d carries %s", m.Seq, showPosts(ephemeral))
+		}
+	case *wire.Ephemeral:
+		p.say("Ephemeral %s", showPosts(m.Posts))
 	case *wire.Reply:
 		p.say("Reply %d: %s %s %s", m.Seq, showBytes(m.Body), m.Error.GetCode(), map[bool]string{true: "maybe"}[m.Error.GetMaybe()])
 	default:
@@ -265,7 +302,9 @@ func showEntries(entries []*wire.Entry) string {
 func showPosts(posts []*wire.Post) (text string) {
 	for _, post := range posts {
 		what := showBytes(post.Data)
-		if post.Code != 0 {
+		if post.Size != 0 {
+			what = fmt.Sprint("size ", post.Size)
+		} else if post.Code != 0 {
 			what = fmt.Sprint("close ", post.Code)
 		}
 		text += fmt.Sprintf(" [%d to %s: %s]", post.Number, cmp.Or(post.To, "all"), what)

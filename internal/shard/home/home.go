@@ -190,6 +190,10 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onTrial(from, m)
 	case *wire.AwaitCopy:
 		h.Replicated.onAwaitCopy(from, m)
+	case *wire.Ephemeral:
+		if a := h.current(from, m.Key, m.Id, m.Generation); a != nil {
+			h.outboxes.Ephemeral(m)
+		}
 	case *wire.Follow:
 		h.outboxes.Receive(from, m)
 	case *wire.Copy:

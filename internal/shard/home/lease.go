@@ -78,7 +78,7 @@ func (h *Home) grant(s *session, askedAt int64, length time.Duration, patient bo
 	duration := min(length, h.t.Lease(h.horizonOf(s)))
 	f := h.t.Frame(s.host, &wire.Lease{
 		Term: h.t.Number(), Session: s.number, AskedAt: askedAt, Duration: int64(duration), Quotas: h.quotas(s),
-		ClusterVersion: h.t.ClusterVersion(),
+		ClusterVersion: h.t.ClusterVersion(), TakesEphemeral: true,
 	})
 	f.Lazy = patient
 	h.t.Transmit(f)

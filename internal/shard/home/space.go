@@ -152,7 +152,7 @@ func (h *Home) fenceCredit(a *actor, m *wire.Save) int64 {
 // spaceCost returns the bytes that a Save writes, less a credit for shrinking its actor, so that deletes cost nothing.
 // A host gains little by pretending to shrink an actor: it is charged again for the writes that make the actor larger.
 func spaceCost(m *wire.Save, before, after wire.Size) int64 {
-	written := int64(m.Outbox.SizeVT())
+	written := int64(m.Outbox.StoredSize())
 	for _, e := range m.Entries {
 		written += wire.EntrySize(len(e.Key), len(e.Value))
 	}

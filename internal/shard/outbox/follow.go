@@ -45,6 +45,8 @@ type follower struct {
 	live    bool   // it has caught up
 	next    uint64 // the first post that has not been looked at for it
 	told    uint64 // the value of next that it was last told
+
+	takesEphemeral bool
 }
 
 // Receive handles a gateway's frame.
@@ -124,7 +126,7 @@ func (o *Outboxes) follow(c *channel, m *wire.Follow) {
 	if followed && x.followers[i].channel.number > c.number {
 		return // from a channel that its gateway has left
 	}
-	f := &follower{party: m.Party, channel: c, box: x, epoch: m.Epoch, next: m.From, told: m.From}
+	f := &follower{party: m.Party, channel: c, box: x, epoch: m.Epoch, next: m.From, told: m.From, takesEphemeral: m.TakesEphemeral}
 	if followed {
 		delete(x.followers[i].channel.followers, f.party)
 		x.followers = slices.Delete(x.followers, i, i+1)
@@ -232,6 +234,7 @@ func (o *Outboxes) release(x *box, last *wire.Outbox) {
 
 // publish pushes posts that have just been released. A live follower is of their epoch, since Clear and Erase end all the others.
 func (o *Outboxes) publish(x *box, m *wire.Outbox) {
+	due := slices.Concat(m.Ephemeral, o.dueEphemeral(x))
 	for _, f := range x.followers {
 		if f.live && f.channel.full() {
 			o.t.Note("held posts back")
@@ -241,11 +244,12 @@ func (o *Outboxes) publish(x *box, m *wire.Outbox) {
 			x.outran = true
 			continue
 		}
-		if posts := f.take(nil, m.Posts); len(posts) > 0 {
+		posts := f.take(nil, m.Posts)
+		if ephemeral := f.takeEphemeral(due); len(posts)+len(ephemeral) > 0 {
 			if f.channel.gateway.DC() != o.t.DC() {
 				o.t.Note(event.PushedPosts)
 			}
-			o.push(f, &wire.Push{Posts: posts})
+			o.push(f, &wire.Push{Posts: posts, Ephemeral: ephemeral})
 		}
 	}
 }

@@ -55,6 +55,8 @@ type Outboxes struct {
 	abandoned map[string]int
 	// posted is the bytes of the posts that are stored and not trimmed, by namespace. See mayStorePosts.
 	posted map[string]int
+	// ephemeralBytes is the memory of all outboxes' ephemeral messages.
+	ephemeralBytes int
 	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
 	outdated func(*wire.Binding) bool
 	// onceWitnessed calls a function once an actor's host has heard of every commit so far, or is gone.
@@ -71,7 +73,8 @@ type box struct {
 	followers []*follower // in the order of their parties
 
 	// withheld has the posts that are yet to be published, by Save. Whoever follows meanwhile must find this box, or would miss them.
-	withheld []*wire.Outbox
+	withheld  []*wire.Outbox
+	ephemeral ephemeralQueue
 	// The store may have posts from an earlier leader, whose host never heard of their commit. None leaves until vetted is set.
 	vetting, vetted bool
 
@@ -391,6 +394,7 @@ func (o *Outboxes) remove(x *box) {
 		o.t.Delete(lead.Audiences, x.key)
 	}
 	o.charge(x, 0)
+	o.dropEphemeral(x)
 	o.countPosts(x, 0, 0)
 	delete(o.boxes, x.key)
 	o.t.Timers.Stop(&x.sweeping)

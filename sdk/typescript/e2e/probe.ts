@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { readSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ActorDefinition, actor, BerthError, type Context, local, serve } from "@berth/sdk";
+import { live } from "./live.js";
 
 interface State {
   count: number;
@@ -299,5 +300,5 @@ const sharing = actor({
   },
 });
 
-const variants = { PROBE_NEWER: newer, PROBE_TRAILING: trailing, PROBE_SHARING: sharing };
+const variants = { PROBE_LIVE: live, PROBE_NEWER: newer, PROBE_TRAILING: trailing, PROBE_SHARING: sharing };
 await serve([Object.entries(variants).find(([variable]) => process.env[variable])?.[1] ?? probe]);

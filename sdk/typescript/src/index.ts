@@ -8,6 +8,7 @@ export {
   local,
   type RawMethod,
   raw,
+  type Schedule,
   type StateOf,
   type Storable,
 } from "./definition.js";

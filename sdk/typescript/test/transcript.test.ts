@@ -8,6 +8,8 @@ import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { setAlarm } from "../src/core/alarms.js";
 import { type Bytes, fromArray, toArray } from "../src/core/bytes.js";
 import { Failure, type Hook, type Host, type Kind, NO_REPLY, type Outcome, TICK_EVERY } from "../src/core/host.js";
+import type { Instance } from "../src/core/instance.js";
+import { MAX_MESSAGE, pieceOf } from "../src/core/large.js";
 import { Pacer } from "../src/core/pacer.js";
 import { Shard } from "../src/core/shard.js";
 import * as sockets from "../src/core/sockets.js";
@@ -20,6 +22,10 @@ import * as wire from "../src/wire/messages.js";
 const FOLDER = new URL("../../../../test/transcripts/", import.meta.url);
 /** Starts the ID of every connection. */
 const PARTY = "0123456789abcdefghjk";
+/** It has five pieces, of which the last is one byte. */
+const LARGE = Buffer.alloc((1 << 20) + 1);
+const text = (word: string) =>
+  word === "LARGE" ? LARGE : word === "LARGEST" ? Buffer.alloc(MAX_MESSAGE) : Buffer.from(word);
 const doc = actor({ name: "doc", methods: { edit() {} }, onMessage() {} });
 
 /** Plays the home, the gateway, the clock and the handlers of one actor. */
@@ -41,6 +47,8 @@ class Player implements Host {
   /** The last that has run, and how to end it. */
   #turn!: Turn;
   #finish!: (outcome: Outcome) => void;
+  /** The one that the program has got. */
+  #instance: Instance | undefined;
 
   constructor() {
     this.#kind.run = (turn) => {
@@ -67,6 +75,9 @@ class Player implements Host {
     if (m.$typeName === "berth.v1.Save") {
       this.#save = m;
       this.#say(`Save ${m.seq}: ${m.entries.map(showEntry).sort().join(" ")} ${showPosts(m.outbox?.posts ?? [])}`);
+      if (m.outbox?.ephemeral.length) this.#say(`Save ${m.seq} carries ${showPosts(m.outbox.ephemeral)}`);
+    } else if (m.$typeName === "berth.v1.Ephemeral") {
+      this.#say(`Ephemeral ${showPosts(m.posts)}`);
     } else if (m.$typeName === "berth.v1.Reply") {
       this.#say(`Reply ${m.seq}: ${showBytes(m.body)} ${m.error?.code ?? ""} ${m.error?.maybe ? "maybe" : ""}`);
     } else {
@@ -117,7 +128,19 @@ class Player implements Host {
       case "connect":
         return this.#event(a, { kind: wire.SocketEvent_Kind.CONNECT });
       case "message":
-        return this.#event(a, { kind: wire.SocketEvent_Kind.MESSAGE, number: BigInt(b) });
+        return this.#event(a, {
+          kind: wire.SocketEvent_Kind.MESSAGE,
+          number: BigInt(b),
+          oldest: BigInt(words[3] ?? 0),
+        });
+      case "upload":
+      case "uploaded":
+      case "download":
+      case "downloaded": {
+        const [kind, piece] = [wire.SocketEvent_Kind[verb.toUpperCase() as "UPLOAD"], Number(words[3] ?? 0)];
+        const data = verb === "upload" ? pieceOf(LARGE, piece) : undefined;
+        return this.#event(a.replace("post", ""), { kind, number: BigInt(b), piece, size: LARGE.length, data });
+      }
       case "close":
         return this.#event(a, { kind: wire.SocketEvent_Kind.CLOSE, code: 1000 });
 
@@ -139,11 +162,28 @@ class Player implements Host {
       case "alarm":
         return setAlarm(turn, a, this.#time + Number(b), NO_REPLY);
       case "send":
-        return sockets.send(turn, PARTY + a, Buffer.from(b), true);
+        return sockets.send(turn, PARTY + a, text(b), true);
       case "broadcast":
-        return sockets.broadcast(turn, [], Buffer.from(a), true);
+        return sockets.broadcast(turn, [], text(a), true);
       case "disconnect":
         return sockets.close(turn, PARTY + a, 1000, "");
+      case "ephemeral":
+        return sockets.broadcastEphemeral(turn, [], text(a), true);
+      case "instance":
+        this.#instance = turn.instance;
+        return turn.actor.locals?.use();
+      case "queue":
+        return this.#instance?.send({ make: (turn) => sockets.broadcast(turn, [], text(a), true) });
+      case "queue-ephemeral":
+        return this.#instance?.send({
+          make: (turn) => sockets.broadcastEphemeral(turn, [], text(a), true),
+          ephemeral: true,
+        });
+      case "queue-transaction":
+        return this.#instance?.submit({
+          task: { job: { type: "transaction", name: "", handler() {} } },
+          done: (outcome) => this.#say(`done ${a} ${outcome instanceof Failure ? outcome.code : ""}`),
+        });
       case "late":
         return sockets.loseSend(turn, PARTY + a);
       case "return":
@@ -165,7 +205,7 @@ class Player implements Host {
 
   #lease(): void {
     const [askedAt, duration] = [toNanoseconds(this.#time), toNanoseconds(3000)];
-    this.#hear(create(wire.LeaseSchema, { term: 1n, session: 1n, askedAt, duration }));
+    this.#hear(create(wire.LeaseSchema, { term: 1n, session: 1n, askedAt, duration, takesEphemeral: true }));
   }
 
   #request(request: Partial<Pick<wire.Request, "method" | "idempotencyKey" | "repeat" | "body">>): void {
@@ -193,7 +233,7 @@ class Player implements Host {
 
 function showJob(job: Job): string {
   if (job.type === "socket")
-    return `${wire.SocketEvent_Kind[job.event.kind]} ${job.event.connection} ${showBytes(job.event.data)}`;
+    return `${wire.SocketEvent_Kind[job.event.kind]} ${job.event.connection} ${showBytes(job.event.data)} ${job.event.code || ""}`;
   if (job.type === "transaction") return job.type;
   return "name" in job ? job.name : `$${job.type}`;
 }
@@ -209,7 +249,7 @@ function showEntry({ key, value, deleted }: wire.Entry): string {
 }
 
 function showPosts(posts: wire.Post[]): string {
-  const what = ({ code, data }: wire.Post) => (code ? `close ${code}` : showBytes(data));
+  const what = ({ size, code, data }: wire.Post) => (size ? `size ${size}` : code ? `close ${code}` : showBytes(data));
   return posts.map((post) => `[${post.number} to ${post.to || "all"}: ${what(post)}]`).join(" ");
 }
 

@@ -63,6 +63,8 @@ export interface Kind {
   overran(turn: Turn, failure: Failure): void;
   /** Hears of an actor whose handlers run on long after they were given up on. */
   hung(key: string, handlers: number): void;
+  /** Hears of a refusal that has ended an instance. */
+  instanceFailed(key: string, failure: Failure): void;
 }
 
 export class Failure {
@@ -92,7 +94,7 @@ export const RESEND_EVERY = 400;
 export const MAX_TIMEOUT = 10_000;
 /** No attempt at a call arrives later than this after its sender has given up. */
 export const ATTEMPT_LIFE = MAX_TIMEOUT + 4000;
-/** Bounds a reply, or a message on a socket. */
+/** Bounds a reply, or a socket's message that travels in one piece. */
 export const MAX_BODY = 1 << 20;
 
 export const tooLarge = (what: string, size: number, limit: number): Failure | undefined =>

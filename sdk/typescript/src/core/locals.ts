@@ -8,6 +8,13 @@ export class Locals {
   readonly #kept = new Map<object, Kept>();
   /** The running handler has got one of them. */
   #used = false;
+  /** It must not run the user's code. */
+  onClear: (() => void) | undefined;
+
+  /** Has them dropped if the running handler fails, or the next if none runs. */
+  use(): void {
+    this.#used = true;
+  }
 
   get(key: object): { readonly value: unknown } | undefined {
     const kept = this.#kept.get(key);
@@ -37,5 +44,6 @@ export class Locals {
     // It is the user's code, which must not run in the middle of the host's.
     for (const { drop } of this.#kept.values()) queueMicrotask(drop);
     this.#kept.clear();
+    this.onClear?.();
   }
 }

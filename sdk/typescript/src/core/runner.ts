@@ -48,6 +48,10 @@ export class Runner {
     this.#actor = actor;
   }
 
+  get running(): boolean {
+    return this.#turn !== undefined;
+  }
+
   get idle(): boolean {
     return !this.#turn && !this.#farewell;
   }
@@ -156,7 +160,7 @@ export class Runner {
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (storage.lost && !kind.hooks.has("$restore"))
       return new Failure("state_lost", LOST + (storage.stateAsOf === undefined ? NOT_AFRESH : UNACCEPTED));
-    if (transaction) return transaction.task;
+    if (transaction) return transaction.answer?.() ?? transaction.task;
     if (ring?.tellsOfLoss) return storage.lost ? { job: { type: "hook", name: "$restore" } } : NO_REPLY;
     if (ring) return alarmTask(storage.entries, ring, shard.host) ?? NO_REPLY;
     if (request.method === SOCKET_METHOD) return socketTask(this.#actor, request.body);
@@ -256,7 +260,9 @@ export class Runner {
     storage.receipts?.expire(shard.host.now());
     const replyBytes = returned instanceof Failure ? 0 : returned.length;
     if (overrun) this.#actor.kind?.overran(turn, overrun);
-    const failure = overrun ?? turn.failure ?? this.#judge(turn, returned) ?? shard.quotas.charge(turn, replyBytes);
+    const fault = overrun ?? turn.failure ?? this.#judge(turn, returned);
+    task.conclude?.(turn, !fault);
+    const failure = fault ?? shard.quotas.charge(turn, replyBytes);
     let outcome = failure ?? task.reply ?? returned;
     // A gateway repeats a socket's message that finds no disk space.
     const repeated = failure?.code === "timeout" || (failure?.code === "disk_full" && task.job.type === "socket");
@@ -268,7 +274,7 @@ export class Runner {
 
     if (!(outcome instanceof Failure)) {
       this.#actor.sleepAfter = turn.sleepAfter ?? this.#actor.sleepAfter;
-      if (turn.wrote) storage.commit(turn, outcome);
+      turn.commit(outcome);
       if (call) call.wrote = turn.wrote;
     }
     turn.draft = draft; // a handler that runs on goes on from its own writes

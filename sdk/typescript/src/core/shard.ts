@@ -49,6 +49,8 @@ export class Shard {
   readonly runaways = new Runaways(this);
   readonly lossReports = new LossReports(this);
   readonly timers: Timers;
+  /** What its actors' sockets share: the last term whose leader takes ephemeral messages, and the memory of large ones. */
+  readonly sockets = { ephemeralTerm: 0n, largeBytes: 0 };
 
   readonly #index: number;
   readonly #actors = new Map<string, Actor>(); // by ID
@@ -236,6 +238,7 @@ export class Shard {
   }
 
   #onLease(m: Lease): void {
+    if (m.takesEphemeral) this.sockets.ephemeralTerm = m.term;
     if (m.session < this.session) return;
     if (m.session > this.session) {
       // The host was declared dead. An actor that is loading may belong to either session,

@@ -6,19 +6,18 @@ import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
 import { Failure, MAX_BODY, MAX_TIMEOUT, NO_REPLY, type Outcome } from "./host.js";
+import { MAX_LARGE_SENDS, MAX_MESSAGE, PARTY_LENGTH } from "./large.js";
 import type { Recipients } from "./loss-reports.js";
 import { asHost } from "./origin.js";
 import type { Storage } from "./storage.js";
 import { type Entries, scan } from "./table.js";
-import type { Task, Turn } from "./turn.js";
+import { MAX_WRITES, postBytes, type Task, type Turn } from "./turn.js";
 
 export const SOCKET_METHOD = "$socket";
 /** Starts the key of each connection's entry. */
 export const CONNECTION = "c";
 const OUTBOX_KEY = "o";
-/** A connection's ID starts with its party: one gateway's sockets to one actor. */
-const PARTY_LENGTH = 20;
-const MAX_ATTACHMENT = 4 << 10;
+export const MAX_ATTACHMENT = 4 << 10;
 /** Bounds the reason of a close, in bytes. */
 export const MAX_REASON = 123;
 /** Well within a call's time, so that a close hook that hangs is found at fault, and is not tried again for ever. */
@@ -27,23 +26,26 @@ const CLOSE_LIMIT = MAX_TIMEOUT / 2;
 const CLOSE_FAILED = 1011;
 const CLOSE_LOST = 1012;
 const LATE_REASON = "actor_error: a message was lost, because the actor sent it after its handler had returned";
+const OLD_NODE_REASON = "too_large: this node must be upgraded to pass on a message of over 1 MiB";
 const INHERITED_REASON = "unavailable: the actor has restarted, and its sockets end with it";
+const OUT_OF_TURN = new Failure("out_of_order", "an earlier message is missing");
 
 const keyOf = (id: string) => (CONNECTION + id) as Bytes;
 const decode = (value: Bytes) => fromBinary(wire.ConnectionSchema, toArray(value));
 
-const isInherited = ({ boundTo }: wire.Connection, generation: bigint) => boundTo !== 0n && boundTo < generation;
+const isInherited = ({ boundTo, instance }: wire.Connection, { generation, sockets }: Actor) =>
+  boundTo === generation ? instance < (sockets?.instances ?? 0) : boundTo !== 0n && boundTo < generation;
 
-/** Decodes an entry as a generation sees it. A connection that is bound to an earlier one is closing. */
-function decodeFor(generation: bigint, value: Bytes): wire.Connection {
+/** Decodes an entry as a generation sees it. A connection that is bound to an earlier one, or to an earlier instance, is closing. */
+function decodeFor(actor: Actor, value: Bytes): wire.Connection {
   const connection = decode(value);
-  connection.closing ||= isInherited(connection, generation);
+  connection.closing ||= isInherited(connection, actor);
   return connection;
 }
 
-function read(entries: Entries, id: string, generation: bigint): wire.Connection | undefined {
+function read(entries: Entries, id: string, actor: Actor): wire.Connection | undefined {
   const value = entries.get(keyOf(id));
-  return value === undefined ? undefined : decodeFor(generation, value);
+  return value === undefined ? undefined : decodeFor(actor, value);
 }
 
 function write(turn: Turn, id: string, connection: wire.Connection): void {
@@ -51,8 +53,27 @@ function write(turn: Turn, id: string, connection: wire.Connection): void {
 }
 
 function post(turn: Turn, init: MessageInitShape<typeof wire.PostSchema>): void {
-  turn.limit("the bytes of a message", init.data?.length ?? 0, MAX_BODY);
-  turn.post(create(wire.PostSchema, init));
+  const post = create(wire.PostSchema, init);
+  const { data } = post;
+  turn.limit("the bytes of a message", data.length, MAX_MESSAGE);
+  if (data.length > MAX_BODY && !turn.over && !turn.failure) {
+    turn.posts.large ??= { list: [], bytes: 0 };
+    turn.posts.large.list.push({ post, data });
+    turn.posts.large.bytes += data.length;
+    turn.limit("the bytes of one call's large messages", turn.posts.large.bytes, MAX_LARGE_SENDS);
+    Object.assign(post, { size: data.length, data: NO_REPLY, code: CLOSE_LOST, reason: OLD_NODE_REASON });
+  }
+  turn.post(post);
+}
+
+function postEphemeral(turn: Turn, init: MessageInitShape<typeof wire.PostSchema>, hasRecipient: boolean): void {
+  const post = create(wire.PostSchema, init);
+  post.number = BigInt(turn.posts.list.length);
+  turn.posts.ephemeral ??= { list: [], bytes: 0 }; // even with no recipient, so that a user who is alone writes nothing either
+  turn.posts.ephemeral.bytes += postBytes(post);
+  turn.limit("the bytes of an ephemeral message", post.data.length, MAX_BODY);
+  turn.limit("the bytes of one call's ephemeral messages", turn.posts.ephemeral.bytes, MAX_WRITES);
+  if (hasRecipient && !turn.over && !turn.failure) turn.posts.ephemeral.list.push(post);
 }
 
 /** Numbers an actor's posts, through all its generations. */
@@ -74,6 +95,10 @@ export class Numbering {
     return post;
   }
 
+  get next(): bigint {
+    return this.#next;
+  }
+
   get position(): wire.Outbox {
     return create(wire.OutboxSchema, { epoch: this.#epoch, next: this.#next });
   }
@@ -91,7 +116,8 @@ export class Numbering {
 }
 
 /** Returns what to run for a call to `$socket`, or its outcome if nothing is to be. */
-export function socketTask({ storage, generation, kind }: Actor, body: Uint8Array): Task | Outcome {
+export function socketTask(actor: Actor, body: Uint8Array): Task | Outcome {
+  const { storage, generation, kind } = actor;
   const { entries, numbering } = storage;
   let event: wire.SocketEvent;
   try {
@@ -100,41 +126,75 @@ export function socketTask({ storage, generation, kind }: Actor, body: Uint8Arra
     return new Failure("bad_request", `not a socket's event: ${error}`);
   }
   const id = event.connection;
-  const known = read(entries, id, generation);
-  const job = { type: "socket", event, attachment: known?.attachment ?? NO_REPLY } as const;
+  const known = read(entries, id, actor);
+  const bound = kind?.boundSockets ? { boundTo: generation, instance: actor.withSockets().instances } : undefined;
 
   switch (event.kind) {
     case wire.SocketEvent_Kind.CONNECT:
       if (known) return new Failure("out_of_order", "the connection was made long ago");
       return {
-        job,
+        job: { type: "socket", event, attachment: NO_REPLY },
         // The entry says whether it is bound, or a deploy that drops the kind's option would let such sockets live on.
-        prepare: (turn) =>
-          write(turn, id, create(wire.ConnectionSchema, { boundTo: kind?.boundSockets ? generation : 0n })),
-        reply: toBinary(wire.OutboxSchema, numbering.position),
+        prepare: (turn) => write(turn, id, create(wire.ConnectionSchema, bound)),
+        reply: toBinary(wire.OutboxSchema, { ...numbering.position, bound: bound !== undefined }),
       };
     case wire.SocketEvent_Kind.MESSAGE:
-      if (known && known.received >= event.number) return NO_REPLY;
-      // With an empty reply, the gateway would tell a client that is closing that the message had been handled.
-      if (known?.closing || known?.failure) {
-        const skipped = { code: "out_of_order", detail: "the connection has been closed" };
-        return toBinary(wire.ErrorSchema, create(wire.ErrorSchema, skipped));
-      }
-      if (known?.received !== event.number - 1n) return new Failure("out_of_order", "an earlier message is missing");
-      return {
-        job,
-        prepare: (turn) => write(turn, id, { ...known, received: event.number }),
-        recover: (turn, failure) => failConnection(turn, id, known, failure),
-      };
+    case wire.SocketEvent_Kind.UPLOAD:
+    case wire.SocketEvent_Kind.UPLOADED:
+      return known ? messageTask(actor, event, known) : OUT_OF_TURN;
+    case wire.SocketEvent_Kind.DOWNLOAD:
+    case wire.SocketEvent_Kind.DOWNLOADED:
+      return actor.withSockets().large.download(event);
     case wire.SocketEvent_Kind.CLOSE:
-      return known ? closeTask(event, known) : NO_REPLY;
+      return known ? closeTask(actor, event, decode(entries.get(keyOf(id)) as Bytes)) : NO_REPLY;
     case wire.SocketEvent_Kind.SWEEP:
-      return sweepTask(entries, event) ?? NO_REPLY;
+      return sweepTask(actor, event) ?? NO_REPLY;
     case wire.SocketEvent_Kind.LOST_SEND:
       closeLate(storage, { to: id, except: event.except });
       return NO_REPLY;
     default:
       return new Failure("bad_request", "an unknown kind of event");
+  }
+}
+
+/** Deals with a message, or a piece of one. */
+function messageTask(actor: Actor, told: wire.SocketEvent, known: wire.Connection): Task | Outcome {
+  const { kind, connection: id, number, oldest } = told;
+  const { unsaved, large } = actor.withSockets();
+  // An earlier generation may have handled some without saving that, and then only their gateway knows.
+  const received = [known.received, unsaved.get(id) ?? 0n, oldest - 1n].reduce((a, b) => (a > b ? a : b));
+  if (received >= number) return NO_REPLY;
+  // With an empty reply, the gateway would tell a client that is closing that the message had been handled.
+  if (known.closing || known.failure) {
+    const skipped = { code: "out_of_order", detail: "the connection has been closed" };
+    return toBinary(wire.ErrorSchema, create(wire.ErrorSchema, skipped));
+  }
+  if (received !== number - 1n) return OUT_OF_TURN;
+  if (kind === wire.SocketEvent_Kind.UPLOAD) return large.upload(told);
+  const event = kind === wire.SocketEvent_Kind.UPLOADED ? large.assemble(told) : told;
+  if (!event) return new Failure("out_of_order", "a piece of the message is missing");
+  return {
+    job: { type: "socket", event, attachment: known.attachment },
+    conclude(turn, succeeded) {
+      large.drop(id);
+      if (succeeded) noteHandled(turn, event, known);
+    },
+    recover: (turn, failure) => failConnection(turn, id, { ...known, received }, failure),
+  };
+}
+
+/**
+ * Records that the hook for a message has succeeded.
+ *
+ * That need not be saved if the hook wrote nothing and its messages were ephemeral, since a second run can only repeat those.
+ * Nor need it be for a bound socket, whose messages no later generation handles.
+ */
+function noteHandled(turn: Turn, { connection: id, number, oldest }: wire.SocketEvent, known: wire.Connection): void {
+  if (turn.wrote || (known.boundTo === 0n && (!turn.posts.ephemeral || oldest === 0n))) {
+    const entry = { ...decode(turn.draft.get(keyOf(id)) as Bytes), received: number };
+    turn.draft.set(keyOf(id), fromArray(toBinary(wire.ConnectionSchema, entry)));
+  } else {
+    turn.actor.withSockets().unsaved.set(id, number);
   }
 }
 
@@ -154,15 +214,18 @@ function failConnection(turn: Turn, id: string, connection: wire.Connection, { c
 }
 
 /** Closes one connection of a party whose gateway has gone. */
-function sweepTask(entries: Entries, event: wire.SocketEvent): Task | undefined {
-  const [first] = scan(entries, keyOf(event.connection));
-  return first && closeTask({ ...event, connection: first[0].slice(1) }, decode(first[1]));
+function sweepTask(actor: Actor, event: wire.SocketEvent): Task | undefined {
+  const [first] = scan(actor.storage.entries, keyOf(event.connection));
+  return first && closeTask(actor, { ...event, connection: first[0].slice(1) }, decode(first[1]));
 }
 
 /** Removes a connection, even if its hook fails. */
-function closeTask(told: wire.SocketEvent, { attachment, failure }: wire.Connection): Task {
-  // If a message failed, the client may have left before it could be told.
-  const event = failure ? { ...told, code: CLOSE_FAILED, reason: failure } : told;
+function closeTask(actor: Actor, told: wire.SocketEvent, saved: wire.Connection): Task {
+  const { attachment, failure } = saved;
+  // If a message failed or the instance has ended, the client may have left before it could be told.
+  let event = told;
+  if (failure) event = { ...told, code: CLOSE_FAILED, reason: failure };
+  else if (isInherited(saved, actor) && !saved.closing) event = { ...told, code: CLOSE_LOST, reason: INHERITED_REASON };
   const { connection: id, code, reason } = event;
   const sweeps = event.kind === wire.SocketEvent_Kind.SWEEP;
   const reply = sweeps ? Buffer.from(id) : NO_REPLY;
@@ -171,7 +234,18 @@ function closeTask(told: wire.SocketEvent, { attachment, failure }: wire.Connect
     turn.write(keyOf(id), null);
     return reply;
   };
-  return { job: { type: "socket", event, attachment }, prepare: remove, recover: remove, reply, limit: CLOSE_LIMIT };
+  const conclude = ({ actor }: Turn) => {
+    actor.sockets?.unsaved.delete(id);
+    actor.sockets?.large.drop(id);
+  };
+  return {
+    job: { type: "socket", event, attachment },
+    prepare: remove,
+    conclude,
+    recover: remove,
+    reply,
+    limit: CLOSE_LIMIT,
+  };
 }
 
 // A send is late if its handler has already returned, as when it comes from a timer or through a connection that was kept.
@@ -189,7 +263,10 @@ function lose(turn: Turn, recipients: Recipients): void {
     turn.lostSends.push(() => lose(turn, recipients));
     return;
   }
-  const sender = turn.actor;
+  loseFrom(turn.actor, recipients);
+}
+
+export function loseFrom(sender: Actor, recipients: Recipients): void {
   const actor = sender.shard.running(sender.id);
   // This is the user's code, which may be running in the middle of the host's.
   if (!actor) asHost(() => sender.shard.lossReports.add(sender, recipients));
@@ -225,34 +302,42 @@ export function reportUnsavedCloses(actor: Actor): void {
 // after the socket's end, so it can leave no gap, even if the host dies before it has reported the send.
 
 /**
- * Has a generation that has just loaded close the sockets that were bound to earlier ones, ahead of all that it sends.
+ * Closes the sockets that were bound to earlier generations or instances, ahead of all that the next sends.
  * It rewrites no entry, since those of many connections would not fit in a Save. For the same reason
  * one close goes to all, unless a deploy has left some sockets unbound and the others are few.
  */
-export function closeInherited({ generation, storage }: Actor): void {
+export function closeInherited(actor: Actor): void {
+  const { storage } = actor;
   if (storage.lost || storage.garbled) return;
   const all = [...scan(storage.entries, CONNECTION)];
-  const inherited = all.filter(([, value]) => isInherited(decode(value), generation)).map(([key]) => key.slice(1));
+  const inherited = all.filter(([, value]) => isInherited(decode(value), actor)).map(([key]) => key.slice(1));
   if (inherited.length === 0) return;
   for (const to of inherited.length === all.length ? [""] : inherited) {
     storage.commitLateClose(create(wire.PostSchema, { to, code: CLOSE_LOST, reason: INHERITED_REASON }));
   }
 }
 
-/** Whether the actor's sleep might end a socket. */
-export const hasBoundSockets = ({ kind, storage }: Actor): boolean =>
+/** The connections from before the kind bound its sockets. */
+export const listUnbound = ({ storage }: Actor): string[] =>
+  [...scan(storage.entries, CONNECTION)]
+    .filter(([, value]) => decode(value).boundTo === 0n)
+    .map(([key]) => key.slice(1));
+
+/** Whether the actor has bound sockets, or a large message under way. */
+export const sleepEndsSockets = ({ kind, storage, sockets }: Actor): boolean =>
+  sockets?.large.empty === false ||
   Boolean(kind?.boundSockets && storage.entries.ceiling(keyOf(""))?.startsWith(CONNECTION));
 
 // The rest is for handlers, from which a connection that is closing is hidden.
 
 export function findConnection({ actor, draft }: Turn, id: string): wire.Connection | undefined {
-  const connection = read(draft, id, actor.generation);
+  const connection = read(draft, id, actor);
   return connection?.closing ? undefined : connection;
 }
 
 export function* listConnections({ actor, draft }: Turn): Generator<[id: string, connection: wire.Connection]> {
   for (const [key, value] of scan(draft, CONNECTION)) {
-    const connection = decodeFor(actor.generation, value);
+    const connection = decodeFor(actor, value);
     if (!connection.closing) yield [key.slice(1), connection];
   }
 }
@@ -263,6 +348,14 @@ export function send(turn: Turn, to: string, data: Uint8Array, text: boolean): v
 
 export function broadcast(turn: Turn, except: string[], data: Uint8Array, text: boolean): void {
   if (!listConnections(turn).next().done) post(turn, { except, data, text });
+}
+
+export function sendEphemeral(turn: Turn, to: string, data: Uint8Array, text: boolean): void {
+  postEphemeral(turn, { to, data, text }, findConnection(turn, to) !== undefined);
+}
+
+export function broadcastEphemeral(turn: Turn, except: string[], data: Uint8Array, text: boolean): void {
+  postEphemeral(turn, { except, data, text }, !listConnections(turn).next().done);
 }
 
 export function attach(turn: Turn, id: string, attachment: Uint8Array): void {

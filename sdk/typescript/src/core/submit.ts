@@ -10,6 +10,8 @@ import type { Task } from "./turn.js";
 
 export interface Transaction {
   readonly task: Task;
+  /** Is asked when its turn comes, and may give its outcome in place of the task. */
+  readonly answer?: () => Outcome | undefined;
   /** Counts towards the limits on waiting calls. */
   readonly body?: Uint8Array;
   /**

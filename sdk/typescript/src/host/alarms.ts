@@ -4,6 +4,7 @@ import type { Turn } from "../core/turn.js";
 import { decodeStored, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
 import { isLate } from "./late.js";
+import { isSchedule } from "./schedules.js";
 
 export const toAlarm = ({ name, saved }: NamedAlarm): Alarm => ({
   name,
@@ -19,17 +20,21 @@ export const alarmsOf = (turn: Turn, program: Program): Alarms => ({
   set(name, at, payload) {
     if (isLate(turn, program, "alarms.set")) return;
     if (!program.hasAlarms) throw new TypeError(`${program.name} sets an alarm, and has no onAlarm`);
+    if (isSchedule(name)) throw new RangeError(`the name "${name}" is kept for schedules`);
     if (typeof at === "string") throw new TypeError("an alarm's time is a number or a Date, and not a string");
     if (Number.isNaN(new Date(Number(at)).getTime())) throw new RangeError(`an alarm cannot be set for ${at}`);
     setAlarm(turn, name, Number(at), encodeStorable(payload, "payload"));
   },
   get(name) {
-    const alarm = getAlarm(turn.draft, name);
+    const alarm = isSchedule(name) ? undefined : getAlarm(turn.draft, name);
     return alarm && toAlarm(alarm);
   },
   cancel(name) {
     isLate(turn, program, "alarms.cancel");
-    cancelAlarm(turn, name);
+    if (!isSchedule(name)) cancelAlarm(turn, name);
   },
-  list: () => listAlarms(turn.draft).map(toAlarm),
+  list: () =>
+    listAlarms(turn.draft)
+      .filter(({ name }) => !isSchedule(name))
+      .map(toAlarm),
 });

@@ -1,5 +1,18 @@
-import type { Connection, Message } from "../context.js";
-import { attach, close, findConnection, loseSend, MAX_REASON, send } from "../core/sockets.js";
+import type { BroadcastOptions, Connection, Message, SendOptions } from "../context.js";
+import type { Send } from "../core/instance.js";
+import {
+  attach,
+  broadcast,
+  broadcastEphemeral,
+  close,
+  findConnection,
+  loseBroadcast,
+  loseSend,
+  MAX_ATTACHMENT,
+  MAX_REASON,
+  send,
+  sendEphemeral,
+} from "../core/sockets.js";
 import type { Turn } from "../core/turn.js";
 import { checkBytes } from "../input.js";
 import { decodeStored, encodeStorable } from "./codecs.js";
@@ -11,6 +24,33 @@ export const encodeMessage = (message: Message): [data: Uint8Array, text: boolea
   Buffer.from(typeof message === "string" ? message : checkBytes(message, "a message that is not a string")),
   typeof message === "string",
 ];
+
+const idsOf = ({ except = [] }: BroadcastOptions<unknown>) => [except].flat().map(({ id }) => id);
+
+export function broadcastOf(message: Message, options: BroadcastOptions<unknown> = {}): Send {
+  const [data, text] = encodeMessage(message);
+  const [except, { ephemeral }] = [idsOf(options), options];
+  const make = (turn: Turn) => (ephemeral ? broadcastEphemeral : broadcast)(turn, except, data, text);
+  return { make, bytes: data.length, exceptions: except.length, ephemeral };
+}
+
+export function broadcastFrom(
+  turn: Turn,
+  program: Program,
+  message: Message,
+  options: BroadcastOptions<unknown> = {},
+): void {
+  const made = makeSend(turn, program, "broadcast", broadcastOf(message, options));
+  if (!made && !options.ephemeral) loseBroadcast(turn, idsOf(options));
+}
+
+/** Makes a send part of a turn, or queues it if the handler has returned and the kind has an instance. It reports whether it could. */
+function makeSend(turn: Turn, program: Program, operation: string, send: Send): boolean {
+  if (turn.returned && turn.instance) turn.instance.send(send);
+  else if (isLate(turn, program, operation)) return false;
+  else send.make(turn);
+  return true;
+}
 
 export class ActorConnection implements Connection<unknown> {
   readonly #turn: Turn;
@@ -43,13 +83,16 @@ export class ActorConnection implements Connection<unknown> {
     attach(this.#turn, this.id, this.#lastAttachment);
   }
 
-  send(message: Message): void {
-    if (isLate(this.#turn, this.#program, "send")) loseSend(this.#turn, this.id);
-    else send(this.#turn, this.id, ...encodeMessage(message));
+  send(message: Message, options?: SendOptions): void {
+    const [data, text] = encodeMessage(message);
+    const ephemeral = options?.ephemeral;
+    const make = (turn: Turn) => (ephemeral ? sendEphemeral : send)(turn, this.id, data, text);
+    const made = makeSend(this.#turn, this.#program, "send", { make, bytes: data.length, ephemeral });
+    if (!made && !ephemeral) loseSend(this.#turn, this.id);
   }
 
   close(code = 1000, reason = ""): void {
-    if (isLate(this.#turn, this.#program, "close")) {
+    if (!this.#turn.instance && isLate(this.#turn, this.#program, "close")) {
       loseSend(this.#turn, this.id);
       close(this.#turn, this.id, 1000, ""); // this is never saved, but a loop that closes every connection must see it
       return;
@@ -57,7 +100,12 @@ export class ActorConnection implements Connection<unknown> {
     if (code !== 1000 && !(Number.isInteger(code) && code >= 3000 && code <= 4999)) {
       throw new RangeError("a close code is 1000, or 3000 to 4999");
     }
-    this.#turn.limit("the bytes of a close's reason", Buffer.byteLength(reason), MAX_REASON);
-    close(this.#turn, this.id, code, reason);
+    const reasonBytes = Buffer.byteLength(reason);
+    const make = (turn: Turn) => {
+      turn.limit("the bytes of a close's reason", reasonBytes, MAX_REASON);
+      close(turn, this.id, code, reason);
+    };
+    makeSend(this.#turn, this.#program, "close", { make, bytes: MAX_ATTACHMENT });
+    close(this.#turn, this.id, code, reason); // if it was queued, such a loop must see it too
   }
 }

@@ -4,6 +4,8 @@ import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/p
 import type { Alarm, Message, SocketClose } from "../context.js";
 import { listAlarms } from "../core/alarms.js";
 import { type Bytes, fromArray, toText, view } from "../core/bytes.js";
+import { MAX_BODY } from "../core/host.js";
+import { MAX_MESSAGE, PARTY_LENGTH, pieceOf, pieces } from "../core/large.js";
 import { CONNECTION, SOCKET_METHOD } from "../core/sockets.js";
 import { OLDER, USER } from "../core/storage.js";
 import { Table } from "../core/table.js";
@@ -87,12 +89,13 @@ export class TestActor<D extends ActorDefinition> {
 
   /** Opens a socket, or fails as `onConnect` does. */
   async connect(query: Record<string, string> = {}): Promise<TestSocket> {
-    const socket = new TestSocket(this.#home.getOrCreate(this.#key), (event) =>
-      this.#call({
-        method: SOCKET_METHOD,
-        body: toBinary(wire.SocketEventSchema, create(wire.SocketEventSchema, event)),
-      }),
-    );
+    const record = this.#home.getOrCreate(this.#key);
+    const socket = new TestSocket(record, this.#home.downloads, (init) => {
+      const event = create(wire.SocketEventSchema, init);
+      const request = { method: SOCKET_METHOD, body: toBinary(wire.SocketEventSchema, event) };
+      if (event.kind < wire.SocketEvent_Kind.DOWNLOAD) return this.#call(request);
+      return this.#home.submit({ ...request, ...this.#address, id: record.id }).then(({ body }) => body);
+    });
     await socket.open(new URLSearchParams(query).toString(), this.#home.datacenter);
     return socket;
   }
@@ -182,6 +185,7 @@ export class TestActor<D extends ActorDefinition> {
   async #call(request: { method: string; body: Uint8Array; idempotencyKey?: string }): Promise<Uint8Array> {
     this.#own.count++;
     const reply = await this.#home.submit({ ...request, ...this.#address, keepReceipt: true });
+    await this.#home.delivered();
     this.#own.count--;
     return outcome(reply);
   }
@@ -227,14 +231,20 @@ export class TestSocket {
   readonly #id = `${randomUUID().slice(0, 20)}-1`;
   readonly #record: ActorRecord;
   readonly #tell: (event: Event) => Promise<Uint8Array>;
+  readonly #downloads: Set<Promise<void>>;
+  /** The last post that waits for a large one. */
+  #behind: Promise<void> | undefined;
   #sent = 0n;
+  /** The last message, for which the next waits. */
+  #saying: Promise<Uint8Array> | undefined;
   /** Resolves once `onClose` has run for a close that the actor posted. */
   #closedByActor: Promise<void> | undefined;
 
   /** @internal */
-  constructor(record: ActorRecord, tell: (event: Event) => Promise<Uint8Array>) {
+  constructor(record: ActorRecord, downloads: Set<Promise<void>>, tell: (event: Event) => Promise<Uint8Array>) {
+    this.#downloads = downloads;
     this.#record = record;
-    this.#tell = (event) => tell({ ...event, connection: this.#id });
+    this.#tell = (event) => tell({ connection: this.#id, ...event });
   }
 
   /** @internal */
@@ -247,8 +257,13 @@ export class TestSocket {
   async send(message: Message): Promise<void> {
     if (this.closed) throw new Error(`the socket was closed with ${this.closed.code}`);
     const [data, text] = encodeMessage(message);
-    const event = { kind: wire.SocketEvent_Kind.MESSAGE, number: ++this.#sent, data, text };
-    const failure = await this.#tell(event).catch(async (error) => {
+    if (data.length > MAX_MESSAGE) {
+      await this.close(1009);
+      throw new BerthError("too_large", `a message is at most ${MAX_MESSAGE} bytes`);
+    }
+    const say = () => this.#say(data, text);
+    this.#saying = this.#saying ? this.#saying.then(say, say) : say();
+    const failure = await this.#saying.catch(async (error) => {
       await this.close(1012, String(error));
       throw error;
     });
@@ -263,12 +278,49 @@ export class TestSocket {
     if (this.#end(code, reason)) await this.#tell({ kind: wire.SocketEvent_Kind.CLOSE, code, reason });
   }
 
-  readonly #hear = ({ to, except, data, text, code, reason }: wire.Post, forgotten = false): void => {
+  async #say(data: Uint8Array, text: boolean): Promise<Uint8Array> {
+    const { MESSAGE, UPLOAD, UPLOADED } = wire.SocketEvent_Kind;
+    const message = { number: ++this.#sent, oldest: this.#sent, text };
+    if (data.length <= MAX_BODY) return this.#tell({ ...message, kind: MESSAGE, data });
+    for (let piece = 0; piece < pieces(data.length); piece++) {
+      await this.#tell({ ...message, kind: UPLOAD, piece, size: data.length, data: pieceOf(data, piece) });
+    }
+    return this.#tell({ ...message, kind: UPLOADED, size: data.length });
+  }
+
+  readonly #hear = (post: wire.Post, forgotten = false): void => {
+    if (forgotten || !(post.size || (this.#behind && this.#downloads.has(this.#behind)))) {
+      this.#take(post, forgotten);
+      return;
+    }
+    const taken: Promise<void> = Promise.resolve(this.#behind).then(async () => {
+      this.#take(post.size ? await this.#download(post) : post, false);
+      this.#downloads.delete(taken);
+    });
+    this.#behind = taken;
+    this.#downloads.add(taken);
+  };
+
+  /** Turns the post of a large message into an ordinary one, as a gateway does. */
+  async #download(post: wire.Post): Promise<wire.Post> {
+    const named = { connection: this.#id.slice(0, PARTY_LENGTH), number: post.number };
+    const parts: Uint8Array[] = [];
+    while (parts.length < pieces(post.size) && (post.to === "" || post.to === this.#id)) {
+      parts.push(await this.#tell({ ...named, kind: wire.SocketEvent_Kind.DOWNLOAD, piece: parts.length }));
+    }
+    await this.#tell({ ...named, kind: wire.SocketEvent_Kind.DOWNLOADED });
+    const data = Buffer.concat(parts);
+    if (data.length === post.size) return { ...post, data, code: 0 };
+    return { ...post, reason: "unavailable: a large message was lost on its way from the actor" };
+  }
+
+  #take({ to, except, data, text, code, reason }: wire.Post, forgotten: boolean): void {
+    if (this.closed) return;
     if (to ? to !== this.#id : except.includes(this.#id)) return;
     if (!code) this.messages.push(text ? view(data).toString() : new Uint8Array(data));
     else if (forgotten) this.#end(code, reason);
     else this.#closedByActor = this.close(code, reason).catch(() => {});
-  };
+  }
 
   #end(code: number, reason: string): boolean {
     this.closed ??= { code, reason };

@@ -51,6 +51,7 @@ export class TestCluster {
     const home = this.#home;
     const end = home.elapsed + milliseconds;
     let lastEvent = home.elapsed;
+    await home.delivered();
     for (;;) {
       if (await this.#ringAlarms()) lastEvent = home.elapsed;
       if (home.elapsed >= end) return;
@@ -86,5 +87,6 @@ export class TestCluster {
   async #settle(): Promise<void> {
     await setImmediate();
     while (this.#home.shard.busy.size > 0 && this.#own.count === 0) await setTimeout(1);
+    if (this.#own.count === 0) await this.#home.delivered();
   }
 }

@@ -40,6 +40,8 @@ export class Home implements Host {
   readonly records = new Map<string, ActorRecord>();
   /** Hear the parts of streams, by their request's seq. */
   readonly readers = new Map<bigint, (part: wire.Part) => void>();
+  /** The sockets that are fetching a large message. */
+  readonly downloads = new Set<Promise<void>>();
   /** The milliseconds that have passed. */
   elapsed = 0;
   saves = 0;
@@ -55,7 +57,9 @@ export class Home implements Host {
   ) {
     this.#start = start;
     this.shard = new Shard(this, 0);
-    this.tell(create(wire.LeaseSchema, { term: TERM, session: 1n, duration: toNanoseconds(FOREVER) }));
+    this.tell(
+      create(wire.LeaseSchema, { term: TERM, session: 1n, duration: toNanoseconds(FOREVER), takesEphemeral: true }),
+    );
   }
 
   now(): number {
@@ -119,6 +123,12 @@ export class Home implements Host {
     return due === undefined ? undefined : Number(toArray(due).readBigUInt64BE());
   }
 
+  /** Waits for what follows a call: the sends and quick transactions that it queued, and the passage of large messages. */
+  async delivered(): Promise<void> {
+    if ([...this.kinds.values()].some((kind) => kind.boundSockets)) await new Promise((resume) => setImmediate(resume));
+    while (this.downloads.size > 0) await Promise.all(this.downloads);
+  }
+
   nextSeq(): bigint {
     return ++this.#lastSeq;
   }
@@ -161,6 +171,9 @@ export class Home implements Host {
       case "berth.v1.Save":
         this.#save(m);
         break;
+      case "berth.v1.Ephemeral":
+        this.#post(m, m.posts);
+        break;
       case "berth.v1.Recall": {
         const value = this.#current(m)?.entries.get(fromArray(m.entryKey));
         const entry = value === undefined ? undefined : { key: m.entryKey, value: toArray(value) };
@@ -178,9 +191,15 @@ export class Home implements Host {
     }
   }
 
-  #current({ key, id, generation }: wire.Save | wire.Recall | wire.Stopped): ActorRecord | undefined {
+  #current({ key, id, generation }: wire.Save | wire.Ephemeral | wire.Recall | wire.Stopped): ActorRecord | undefined {
     const record = this.records.get(key);
     return record?.awake && record.id === id && record.generation === generation ? record : undefined;
+  }
+
+  #post(from: wire.Save | wire.Ephemeral, posts: wire.Post[]): void {
+    for (const post of posts) {
+      for (const hear of this.#current(from)?.listeners ?? []) hear(post);
+    }
   }
 
   #save(save: wire.Save): void {
@@ -192,10 +211,13 @@ export class Home implements Host {
       if (deleted) record.entries.delete(fromArray(key));
       else record.entries.set(fromArray(key), fromArray(value));
     }
-    if (outbox) record.entries.set("o" as Bytes, fromArray(toBinary(wire.OutboxSchema, { ...outbox, posts: [] })));
-    for (const post of outbox?.posts ?? []) {
-      for (const hear of record.listeners) hear(post);
-    }
+    if (outbox)
+      record.entries.set("o" as Bytes, fromArray(toBinary(wire.OutboxSchema, { ...outbox, posts: [], ephemeral: [] })));
+    if (outbox)
+      this.#post(
+        save,
+        [...outbox.ephemeral, ...outbox.posts].sort((a, b) => Number(a.number - b.number)),
+      );
     this.tell(create(wire.SavedSchema, { term: TERM, id, generation, seq }));
   }
 }

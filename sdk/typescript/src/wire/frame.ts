@@ -35,6 +35,7 @@ const kinds = {
   31: wire.RecalledSchema,
   32: wire.AwaitCopySchema,
   33: wire.CopyConfirmedSchema,
+  63: wire.EphemeralSchema,
   70: wire.PartSchema,
   71: wire.FlowSchema,
   80: wire.RingSchema,

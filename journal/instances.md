@@ -1,0 +1,29 @@
+# Libraries send and save from their own timers
+
+<!-- topic: What an actor can do, and how it is seen -->
+
+tldraw's room batches its sends on a 16 ms timer. Each such send was late, and closed its socket. Flushing its private queues in every handler worked, but at 50 users the median latency was 1.5 to 2.8 s.
+
+A kind with bound sockets now has an *instance*. Its transactions, its broadcasts and the sends of kept connections join the actor's queue of calls. Since nothing leaves before earlier writes are saved, "save, then send" needs no waiting.
+
+## What ends it
+
+The library's memory runs ahead of the queue. If one transaction fails, every later send may show a change that is not saved. So any failure ends the instance, its locals and its sockets together.
+In Go the instance simply is one of the locals, whose rule was already "all or none".
+
+| Option | Why it lost |
+|---|---|
+| End the whole generation | It needs no new state, but loads the actor again, and interrupts its tasks and queued calls, for one bad message. |
+| Mark each connection as closing | The entries of many connections do not fit in a Save. A connection has the number of its instance instead, and one post closes all. |
+| Run queued sends as handlers | Each would decode the typed state in Go, and cost several promises in TypeScript. The core runs them itself, and neighbours share a turn. |
+
+## Who tells a client that only listens
+
+Only the next generation closes bound sockets, and nothing wakes it if the clients are silent. The design kept an alarm 10 s ahead. That is a Save every few seconds for each room, and "cursors write nothing" would have been untrue.
+A gateway now calls an actor from which it has heard nothing for 3 s, with an event that does nothing. The call finds a dead host as any other does. A generation that stops in good order closes its sockets itself.
+
+## What the tests found
+
+- The simulator showed a close hook that saw the client's own 1000, though its last messages had been skipped because the instance had ended. It now sees 1012.
+- A socket from before a deploy bound the kind's sockets outlives the instance, and so could miss a queued send. I first closed all such sockets on loading, which broke the promise that they live on. Now the first queued send is late for them, and closes them.
+- A shape that was added, and removed before the addition was confirmed, came back after a reconnect. tldraw's client does that on a bare WebSocket server too, since the two changes cancel in its memory. The test now removes only confirmed shapes.

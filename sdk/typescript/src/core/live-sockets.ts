@@ -1,0 +1,51 @@
+import type { Actor } from "./actor.js";
+import { EphemeralQueue } from "./ephemeral.js";
+import { Instance } from "./instance.js";
+import { LargeMessages } from "./large.js";
+import { Locals } from "./locals.js";
+import { closeInherited } from "./sockets.js";
+
+/** What a generation knows of its sockets and never saves. */
+export class LiveSockets {
+  /** By connection: the last message whose handling was not saved. */
+  readonly unsaved = new Map<string, bigint>();
+  readonly ephemeral = new EphemeralQueue();
+  readonly large: LargeMessages;
+  /** How many instances have ended. */
+  instances = 0;
+
+  readonly #actor: Actor;
+  #instance: Instance | undefined;
+
+  constructor(actor: Actor) {
+    this.#actor = actor;
+    this.large = new LargeMessages(actor.shard);
+  }
+
+  /** The one in which the next handler runs. */
+  get instance(): Instance {
+    if (!this.#instance) {
+      const instance = new Instance(this.#actor);
+      this.#instance = instance;
+      this.#actor.locals ??= new Locals();
+      this.#actor.locals.onClear = () => instance.end();
+    }
+    return this.#instance;
+  }
+
+  /**
+   * Must come before the actor's next Save is made, and before its next handler starts.
+   * The sockets of an instance that has ended wait for a running handler, which may be accepting one more.
+   */
+  advance({ running, idle }: { running: boolean; idle: boolean }, destroying: boolean): void {
+    const actor = this.#actor;
+    if (actor.phase === "stopping" && idle && !destroying) this.#instance?.end();
+    if (this.#instance?.ended && !running && actor.phase !== "stopped") {
+      this.#instance = undefined;
+      this.instances++;
+      actor.locals?.clear();
+      closeInherited(actor);
+    }
+    this.ephemeral.release(actor);
+  }
+}
