@@ -12,7 +12,7 @@ E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
-.PHONY: build release browser nginx typescript lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
+.PHONY: build release browser nginx typescript tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
 .PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
@@ -51,7 +51,7 @@ check-sim:
 # So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
 test:
 	$(call stage,check-generated check-journal)
-	$(call stage,lint browser nginx test-typescript)
+	$(call stage,lint browser nginx test-typescript tldraw)
 	$(call stage,test-units test-pure)
 	$(call stage,test-e2e test-sim)
 	$(call stage,test-mutants)
@@ -84,7 +84,13 @@ typescript: sdk/typescript/node_modules/.package-lock.json
 test-typescript: typescript
 	npm --prefix sdk/typescript run lint
 	npm --prefix sdk/typescript test
-	sdk/typescript/node_modules/.bin/biome ci --config-path sdk/typescript examples/agent/*.ts examples/yjs/*.ts
+	sdk/typescript/node_modules/.bin/biome ci --config-path sdk/typescript examples/agent/*.ts examples/yjs/*.ts test/tldraw/*.ts
+
+tldraw: typescript test/tldraw/node_modules
+	npm --prefix test/tldraw run build
+
+test/tldraw/node_modules: test/tldraw/package-lock.json
+	npm --prefix test/tldraw ci --no-audit --no-fund
 
 sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json
 	npm --prefix sdk/typescript ci
@@ -106,7 +112,7 @@ test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 # The simulators fill every core for hours. At the usual priority they would starve the real processes beside them.
 SIMULATORS := test/sim internal/store internal/shard/consensus internal/shard internal/ops/check
 SOAK := go test -count=1 -timeout=0 -p 2
-soak: browser nginx typescript
+soak: browser nginx tldraw
 	$(MAKE) $(TOGETHER) --keep-going soak-processes soak-simulators
 
 soak-processes:
