@@ -418,7 +418,7 @@ paths:
       summary: Create a namespace, or replace its record
       tags: [operator]
       description: |
-        A majority of datacenters decides it. The answer then waits, for at most 1.5 s, until all the others have it on disk.
+        A majority of the voters decides it. The answer then waits, for at most 1.5 s, until all the others have it on disk.
         The body's `version` is the one that it replaces; leave it out to create. If that is not the latest, the answer is
         409 `conflict`, unless the latest is just what this request would have made: so a request can safely be repeated.
       requestBody:
@@ -835,7 +835,7 @@ components:
         | 500 | `actor_panic` | no | The handler panicked, and only its host's log says how. The call saved nothing. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
         | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. Or the actor is quarantined for a while, because it may be killing its hosts. |
-        | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |
+        | 503 | `no_majority` | yes | This needs a majority of the voting datacenters, and it cannot be reached. |
         | 503 | `no_host` | yes | No host can run the actor just now. |
         | 503 | `held_for_restore` | yes | The actor lost its state, and waits for an operator to restore it. |
         | 503 | `not_replicated` | yes | The call asked for `replicated`, and no second datacenter confirmed its state. Unless `executed` is `no`, its write may be saved at home. |
@@ -1006,7 +1006,8 @@ components:
               state:
                 type: string
                 enum: [ok, degraded, unreachable, lost]
-                description: Degraded if a problem is about it, unreachable if none of its nodes answered, and lost if an operator has declared that.
+                description: Degraded if a problem is about it or it reaches no majority, unreachable if none of its nodes answered, and lost if an operator has declared that.
+              voter: {type: boolean, description: "It counts toward the majority that a create, destroy or move needs."}
               rebalancing: {type: boolean, description: "Replicas or leaders are moving between its nodes, or are about to."}
               copied_until:
                 type: string

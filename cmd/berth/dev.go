@@ -23,6 +23,7 @@ import (
 type devCmd struct {
 	Dir          string        `default:"${dir}" help:"The cluster's folder. The same folder resumes the same cluster."`
 	Port         int           `default:"${port}" help:"The first of at most 500 ports."`
+	Datacenters  *int          `placeholder:"5" help:"1 to 9, of which the five most central vote. A resumed cluster keeps its number."`
 	NodesPerDC   *int          `name:"nodes-per-dc" placeholder:"${nodes}" help:"1, or 3 to 16. A resumed cluster keeps its number."`
 	Shards       int           `placeholder:"N" help:"The default is four for each node of a datacenter. A resumed cluster keeps its number."`
 	HostsPerDC   int           `name:"hosts-per-dc" default:"${hosts}" help:"Host processes in each datacenter."`
@@ -36,8 +37,8 @@ type devCmd struct {
 }
 
 func (c *devCmd) Validate() error {
-	if c.Port < 1 || c.HostsPerDC < 1 || c.NodesPerDC != nil && *c.NodesPerDC < 1 {
-		return errors.New("--port, --nodes-per-dc and --hosts-per-dc must be at least 1")
+	if c.Port < 1 || c.HostsPerDC < 1 || c.NodesPerDC != nil && *c.NodesPerDC < 1 || c.Datacenters != nil && *c.Datacenters < 1 {
+		return errors.New("--port, --datacenters, --nodes-per-dc and --hosts-per-dc must be at least 1")
 	}
 	return nil
 }
@@ -50,6 +51,9 @@ func (c *devCmd) Run(ctx context.Context) error {
 	options.NodeMemory, options.HostMemory = c.NodeMemory, c.HostMemory
 	options.Examples = map[string]fs.FS{"whiteboard": whiteboard.Page()}
 	options.Standby = isOn(c.Standby)
+	if c.Datacenters != nil {
+		options.Datacenters = *c.Datacenters
+	}
 	if c.NodesPerDC != nil {
 		options.NodesPerDC = *c.NodesPerDC
 	}
@@ -91,7 +95,9 @@ func (c *devCmd) greet(m dev.Manifest, took time.Duration) {
 	}
 	_ = table.Flush()
 	fmt.Printf("\n\n  console     %s\n  whiteboard  %[1]s/examples/whiteboard/\n  logs        %s\n", m.Console, filepath.Join(c.Dir, "logs"))
-	if len(gateways) > 0 {
+	if len(gateways) == 1 {
+		fmt.Printf("\nCall an actor:\n\n  curl -X POST %s/v1/namespaces/default/actors/counter/hello/call/add\n", gateways[0].URL)
+	} else if len(gateways) > 1 {
 		near, far := gateways[0], gateways[len(gateways)-1]
 		fmt.Printf("\nCall one actor from %s, then from %s:\n\n", near.DC, far.DC)
 		for _, p := range []dev.Process{near, far} {

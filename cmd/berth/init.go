@@ -16,7 +16,7 @@ type initCmd struct {
 }
 
 func (*initCmd) Help() string {
-	return `The plan lists 3 to 6 datacenters, each with one node or at least three:
+	return `The plan lists 1 to 32 datacenters, each with one node or at least three:
 
     {"datacenters": [
        {"name": "us-east", "nodes": [{"address": "10.0.0.1:7701", "http": "10.0.0.1:7700"}, ...]},
@@ -25,6 +25,7 @@ func (*initCmd) Help() string {
 
 Round trips are optional; without them, list the most central datacenter first. So are "namespaces", and "shards",
 which can never change: the default is four for each node of the largest datacenter. Keep it a multiple of the nodes.
+The five most central datacenters vote, unless "voters" names two to five.
 With "standby": false, the state of those namespaces is not copied to a second datacenter.
 
 "http" is served under TLS unless it is on loopback. Start it with http:// or https:// to say otherwise. List under

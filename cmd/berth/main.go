@@ -19,7 +19,7 @@ type commands struct {
 	LogFormat string     `env:"BERTH_LOG_FORMAT" enum:"text,json" default:"text" group:"Logs" help:"text or json."`
 	LogLevel  slog.Level `env:"BERTH_LOG_LEVEL" default:"info" group:"Logs" help:"debug, info, warn or error."`
 
-	Dev       devCmd       `cmd:"" help:"Run five datacenters on this machine."`
+	Dev       devCmd       `cmd:"" help:"Run a cluster on this machine, with five datacenters by default."`
 	Actor     actorCmd     `cmd:"" help:"Look at, call, list, move or destroy actors."`
 	Namespace namespaceCmd `cmd:"" help:"Create, change or list namespaces."`
 	Token     tokenCmd     `cmd:"" help:"Make tokens, and rotate the keys that sign them."`

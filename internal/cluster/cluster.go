@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -35,11 +36,13 @@ type Cluster struct {
 	RebuildAfterS float64 `json:"rebuild_after_s,omitempty"`
 }
 
-// Datacenter is one voter.
+// Datacenter is a home for actors, and holds every binding.
 type Datacenter struct {
 	Name string `json:"name"`
 	// Rank breaks ties between ballots. Ranks run from 0, and the most central datacenter should have the highest.
 	Rank int `json:"rank"`
+	// NonVoting is true of one that began with no vote. See Voters.
+	NonVoting bool `json:"non_voting,omitempty"`
 	// Nodes lists all that it has ever had, since a node's place here is its identity.
 	Nodes []Node `json:"nodes"`
 }
@@ -137,9 +140,6 @@ func (c *Cluster) Partners(a, b wire.Addr) bool {
 	return false
 }
 
-// Majority is the number of datacenters that make a quorum.
-func (c *Cluster) Majority() int { return len(c.Datacenters)/2 + 1 }
-
 // Validate says what is wrong with the description, if anything.
 func (c *Cluster) Validate() error {
 	switch n := len(c.Datacenters); {
@@ -149,8 +149,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("%d shards: want 1 to %d", c.Shards, maxShards)
 	case c.RebuildAfterS < 0 || c.RebuildAfterS > maxRebuildAfterS:
 		return fmt.Errorf("rebuild_after_s is %v: want 0 to %d", c.RebuildAfterS, maxRebuildAfterS)
-	case n < 3 || n > 6:
-		return fmt.Errorf("%d datacenters: want 3 to 6, for which a majority is a safe fast quorum", n)
+	case n < 1 || n > quorum.MaxDatacenters:
+		return fmt.Errorf("%d datacenters: want 1 to %d", n, quorum.MaxDatacenters)
 	}
 	for _, namespace := range c.Namespaces {
 		if !wire.ValidName(namespace) {
@@ -182,5 +182,5 @@ func (c *Cluster) Validate() error {
 			}
 		}
 	}
-	return nil
+	return c.checkVoters(c.FoundingVoters().Present, quorum.MaxSafeVoters)
 }

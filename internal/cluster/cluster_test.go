@@ -12,17 +12,23 @@ import (
 func withDatacenters(n int) *Cluster {
 	c := &Cluster{ID: "test", Shards: DefaultShards(3), Namespaces: []string{"default"}}
 	for rank := range n {
-		name := string(rune('a' + rank))
+		name := "abcdefghijklmnopqrstuvwxyzABCDEFGH"[rank:][:1]
 		nodes := []Node{{Name: name + "1"}, {Name: name + "2"}, {Name: name + "3"}}
 		c.Datacenters = append(c.Datacenters, Datacenter{Name: name, Rank: rank, Nodes: nodes})
 	}
 	return c
 }
 
-func TestThreeToSixDatacenters(t *testing.T) {
-	for n := range 8 {
-		if err := withDatacenters(n).Validate(); (err == nil) != (3 <= n && n <= 6) {
-			t.Errorf("%d datacenters: %v", n, err)
+func TestHowManyDatacentersAndVoters(t *testing.T) {
+	for n := range 34 {
+		for voters := range n + 1 {
+			c := withDatacenters(n)
+			for dc := voters; dc < n; dc++ {
+				c.Datacenters[dc].NonVoting = true
+			}
+			if err := c.Validate(); (err == nil) != (1 <= n && n <= 32 && min(n, 2) <= voters && voters <= 6) {
+				t.Errorf("%d voters of %d datacenters: %v", voters, n, err)
+			}
 		}
 	}
 }

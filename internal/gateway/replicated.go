@@ -40,6 +40,9 @@ func (g *Gateway) validateReplicated(m *wire.Request) *wire.Error {
 
 // needStandbyOn gives a namespace whose setting this node has yet to hear the benefit of the doubt.
 func (g *Gateway) needStandbyOn(key string) *wire.Error {
+	if len(g.Cluster.Datacenters) == 1 {
+		return wire.NoSecondDatacenter()
+	}
 	settings, namespace := wire.NoStandby, wire.NamespaceOf(key)
 	if g.Standby != nil {
 		settings = g.Standby()

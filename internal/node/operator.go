@@ -51,17 +51,11 @@ func (n *node) vouched(now time.Duration) bool { return now < time.Duration(n.vo
 
 // Advice implements httpapi.Backend. It goes by what this node knows at first hand, since a probe must not poll the cluster.
 func (n *node) Advice() string {
-	view, reached := n.view.Load(), 0
-	for dc := range wire.DC(len(n.cluster.Datacenters)) {
-		if !view.CutOff(dc) {
-			reached++
-		}
-	}
-	stuck := false
+	view, stuck := n.view.Load(), false
 	for _, l := range n.leaders {
 		stuck = stuck || view.Leaderless(n.self.DC(), l.shard) || l.waiting.Load() != nil
 	}
-	if own := n.cluster.Datacenters[n.self.DC()].Name; stuck && reached < n.cluster.Majority() {
+	if own := n.cluster.Datacenters[n.self.DC()].Name; stuck && view.CutOffFromMajority() {
 		return fmt.Sprintf("%s is cut off. Start any of its nodes that are down, and restore its links. If that cannot be done, "+
 			"`berth status` says whether `berth dc vouch %s` can help, and with which flags.", own, own)
 	}

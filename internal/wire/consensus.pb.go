@@ -39,6 +39,8 @@ const (
 	Consensus_ACCEPT Consensus_Kind = 5
 	// So has the sender.
 	Consensus_ACCEPTED Consensus_Kind = 6
+	// From a datacenter that does not vote: asks a voter to propose claim as its own. It has no ballot.
+	Consensus_OFFER Consensus_Kind = 7
 )
 
 // Enum value maps for Consensus_Kind.
@@ -51,6 +53,7 @@ var (
 		4: "PROMISED",
 		5: "ACCEPT",
 		6: "ACCEPTED",
+		7: "OFFER",
 	}
 	Consensus_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -60,6 +63,7 @@ var (
 		"PROMISED":         4,
 		"ACCEPT":           5,
 		"ACCEPTED":         6,
+		"OFFER":            7,
 	}
 )
 
@@ -320,7 +324,7 @@ var File_berth_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_berth_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/consensus.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xb6\x03\n" +
+	"\x18berth/v1/consensus.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xc1\x03\n" +
 	"\tConsensus\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -333,7 +337,7 @@ const file_berth_v1_consensus_proto_rawDesc = "" +
 	"\x06unsure\x18\t \x01(\bR\x06unsure\x12\x16\n" +
 	"\x06forgot\x18\n" +
 	" \x01(\bR\x06forgot\x12\x14\n" +
-	"\x05lives\x18\x14 \x03(\rR\x05lives\"g\n" +
+	"\x05lives\x18\x14 \x03(\rR\x05lives\"r\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\t\n" +
@@ -342,7 +346,8 @@ const file_berth_v1_consensus_proto_rawDesc = "" +
 	"\bPROMISED\x10\x04\x12\n" +
 	"\n" +
 	"\x06ACCEPT\x10\x05\x12\f\n" +
-	"\bACCEPTED\x10\x06\"\xc9\x01\n" +
+	"\bACCEPTED\x10\x06\x12\t\n" +
+	"\x05OFFER\x10\a\"\xc9\x01\n" +
 	"\x04Vote\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x11.berth.v1.BindingR\x05claim\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\x04R\x05voted\x12\x1a\n" +

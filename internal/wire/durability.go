@@ -34,3 +34,8 @@ func StandbyIsOff(namespace string) *Error {
 func NoStandbyInReach(home string) *Error {
 	return &Error{Code: CodeNotReplicated, Detail: "the actor's home, " + home + ", can reach no other datacenter", CutOff: true}
 }
+
+// NoSecondDatacenter is the error of what must be replicated, in a cluster that has only one datacenter.
+func NoSecondDatacenter() *Error {
+	return Errorf(CodeNotReplicated, "the cluster has only one datacenter, so no state can be copied to a second")
+}

@@ -223,7 +223,7 @@ func (g *group) inspectStandbyFrame(body wire.Message) (told []*wire.Binding) {
 
 // awaitCopies comes once faults have stopped. Actors may still be writing, so it asks only for what they had at its start.
 func (w *world) awaitCopies(alive []*datacenter) {
-	if !w.plan.standby.used {
+	if !w.plan.standby.used || len(w.datacenters) == 1 {
 		return
 	}
 	w.awaitRejoins(alive)

@@ -178,9 +178,9 @@ func (w *world) cutSome(victim *process) {
 	w.inflictAWhile(w.cut(pick(w, check.Cut, check.CutOneWay), sides[first], sides[1-first]))
 }
 
-// othersThan draws at least one other datacenter.
+// othersThan draws at least one other datacenter, if there is any.
 func (w *world) othersThan(dc *datacenter) (others check.DCs) {
-	for others == 0 {
+	for others == 0 && len(w.datacenters) > 1 {
 		others = check.DCs(w.Uint32()) & w.everyone() &^ dc.set()
 	}
 	return others

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -219,15 +220,15 @@ func (g *group) inspectLife() {
 	if !g.intact() {
 		return
 	}
-	life, unaware := g.data.seat(g.dc.index).GetLife(), 0
+	life, unaware := g.data.seat(g.dc.index).GetLife(), quorum.Of(g.dc.index)
 	for _, dc := range g.w.datacenters {
 		other := dc.groups[g.shard]
 		if !other.intact() || other.data.seat(g.dc.index).GetLife() >= life {
 			continue
 		}
-		unaware++
+		unaware = unaware.With(dc.index)
 		mayBeSilent := g.data.seat(dc.index).GetUnsurveyed() != nil && g.data.progress().LossReportedIn != life
-		if !mayBeSilent || 1+unaware >= g.w.cluster.Majority() {
+		if !mayBeSilent || (unaware&g.w.voters()).Len() >= g.w.voters().Majority() {
 			g.w.failf("unknown life: %s serves in life %d, which %s has not met", g.dc.name, life, dc.name)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
 )
@@ -12,14 +13,15 @@ import (
 
 // mayDamage reports whether a datacenter may lose data now, and if so counts it as damaged.
 func (w *world) mayDamage(victim *datacenter) bool {
-	others := 0
+	damaged := quorum.Of(victim.index)
 	for _, dc := range w.datacenters {
-		if dc.damaged = dc.damaged && !dc.sound(); dc.damaged && dc != victim {
-			others++
+		if dc.damaged = dc.damaged && !dc.sound(); dc.damaged {
+			damaged = damaged.With(dc.index)
 		}
 	}
-	victim.damaged = victim.damaged || others < w.plan.tolerance()
-	return others < w.plan.tolerance()
+	may := damaged.Len() <= w.plan.tolerance() && (damaged&w.voters()).Len() <= survivable(w.voters())
+	victim.damaged = victim.damaged || may
+	return may
 }
 
 // sound reports whether a datacenter is a full voter on every version of every key.

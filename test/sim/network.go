@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxDCs = 6
+	maxDCs = 9
 	// A datacenter's machines are its nodes, its hosts, and its client.
 	firstHost, clientMachine, machinesPerDC = 5, 8, 9
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -12,6 +13,7 @@ import (
 // since a rare order of events needs a few kinds often more than it needs every kind once.
 type plan struct {
 	datacenters, nodes, hosts, shards int // nodes and hosts are of each datacenter
+	nonVoters                         quorum.Set
 	length                            time.Duration
 	commitTime                        time.Duration // at most, on a healthy disk
 
@@ -151,5 +153,5 @@ func (p plan) tolerance() int {
 	if p.hostsWitness {
 		return 1 // the old home is the only witness of a move's copy, so two rollbacks could hide each other
 	}
-	return (p.datacenters - 1) / 2
+	return survivable(quorum.First(p.datacenters)&^p.nonVoters) + min(2, p.nonVoters.Len())
 }

@@ -87,12 +87,11 @@ func (e errands) do(dc *datacenter, k *key, kind wire.Op) {
 // One that learns of its loss only from that majority must stop, and another majority is then drawn.
 func (w *world) healQuorum() {
 	sound := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return !dc.sound() })
-	majority := w.cluster.Majority()
-	if len(sound) < majority {
+	if majority, _ := w.bareMajority(sound); majority == nil {
 		return
 	}
 	w.Shuffle(len(sound), func(i, j int) { sound[i], sound[j] = sound[j], sound[i] })
-	quorum, outcasts := sound[:majority], sound[majority:]
+	quorum, outcasts := w.bareMajority(sound)
 	if !w.listSuits(quorum) {
 		return
 	}
@@ -239,6 +238,11 @@ func (w *world) healAll() {
 
 // settleLosses requires that the operator can declare what is lost, whatever state the others are in. It refills some seats.
 func (w *world) settleLosses() {
+	for _, dc := range w.datacenters {
+		if !w.mayDeclare(dc) {
+			w.refill(dc)
+		}
+	}
 	w.await(recoveryTime, "no progress", func() string {
 		for _, dc := range w.datacenters {
 			if dc.loss != nil && !dc.loss.givenUp && dc.loss.declared < len(dc.groups) {

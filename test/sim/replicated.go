@@ -251,6 +251,10 @@ func (w *world) requireReplicatedCalls(keys []*key, alive []*datacenter) {
 				op.Flags = check.Sweep
 				op.askReplicated()
 				w.perform(op, func(*wire.Reply) {
+					if len(w.datacenters) == 1 {
+						report(op.Code == check.NotReplicated && !op.Has(check.Maybe))
+						return
+					}
 					report(!op.Failed() || op.Code == check.StateLost || op.Code == check.Held && w.mayHold())
 				})
 			})

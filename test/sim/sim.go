@@ -22,6 +22,7 @@
 // one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks, and has calls wait for that (replicated.go),
 // or with replicatedKindSeeds too has every kind wait (replicated_kinds.go),
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
+// one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim

@@ -89,7 +89,7 @@ func TestSeeds(t *testing.T) {
 	cover(t, seedsToRun(1), inTurn(0), required(t, func(note string) bool {
 		return !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
 			!aboutSurges(note) && !aboutSpace(note) && !aboutReservations(note) && !aboutLinks(note) && !aboutAfresh(note) &&
-			!aboutStandby(note) && !aboutResidency(note) && note != everyHostFull && note != declined
+			!aboutStandby(note) && !aboutResidency(note) && !aboutShapes(note) && note != everyHostFull && note != declined
 	}))
 }
 
@@ -206,6 +206,9 @@ func mixed(base uint64) func(uint64) []uint64 {
 			if random.Uint64N(f.n) == 0 {
 				seed += f.feature
 			}
+		}
+		if random.Uint64N(3) == 0 {
+			return []uint64{seed, seed | shapeSeeds}
 		}
 		return []uint64{seed}
 	}

@@ -95,7 +95,8 @@ type datacenter struct {
 // features has every bit of a seed that adds something to its run. Any of them go together.
 const features = unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
-	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds
+	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
+	shapeSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -145,10 +146,13 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 {
+	if seed&shapeSeeds != 0 {
+		w.planShape()
+	}
+	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 && w.plan.datacenters > 1 {
 		w.planReplicatedKinds()
 	}
-	if seed&standbySeeds != 0 && seed&residencySeeds != 0 {
+	if seed&standbySeeds != 0 && seed&residencySeeds != 0 && w.plan.datacenters > 2 {
 		w.planResidency()
 	}
 	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
@@ -176,8 +180,9 @@ func (w *world) found() {
 		dc := &datacenter{index: wire.DC(i), name: fmt.Sprint("dc", i)}
 		w.datacenters, run.Datacenters = append(w.datacenters, dc), append(run.Datacenters, dc.name)
 		w.cluster.Datacenters = append(w.cluster.Datacenters,
-			cluster.Datacenter{Name: dc.name, Rank: rank, Nodes: make([]cluster.Node, p.nodes)})
+			cluster.Datacenter{Name: dc.name, Rank: rank, NonVoting: p.nonVoters.Has(dc.index), Nodes: make([]cluster.Node, p.nodes)})
 	}
+	run.Voters = []check.DCs{check.DCs(w.voters())}
 	w.history = check.NewHistory(run)
 	w.layCables()
 	for _, dc := range w.datacenters {

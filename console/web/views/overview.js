@@ -27,12 +27,13 @@ function datacenters(cluster) {
   if (!status) return card(props, skeleton(5));
   const names = status.datacenters.map((dc) => dc.name);
   const [nodes, hosts] = [nodesOf(cluster), hostsOf(cluster)];
-  const row = ({ name, state }) => {
+  const row = ({ name, state, voter }) => {
     const here = (p) => p.dc === name;
+    const role = voter === false ? ", no vote" : "";
     const rate = sum(nodes.filter(here), (node) => rateAt(node.name) ?? 0);
     return h(
       "li",
-      h(".name", h("strong", name), h("span", badge(state), h("span.rate", `${integer(rate)} req/s`))),
+      h(".name", h("strong", name), h("span", badge(state), h("span.rate", `${integer(rate)} req/s${role}`))),
       h(
         ".pips",
         nodes.filter(here).map((p) => pip(p, "node")),

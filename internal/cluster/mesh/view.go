@@ -63,15 +63,16 @@ func (v *View) Leaderless(dc wire.DC, shard wire.Shard) bool {
 	return v.datacenters[dc].leaderless[shard]
 }
 
-// ReachesMajority reports whether there is a way to a majority of the datacenters, this one included.
+// ReachesMajority reports whether there is a way to a majority of the voters, this datacenter included if it is one.
 func (v *View) ReachesMajority() bool {
-	reached := 0
-	for _, dc := range v.datacenters {
-		if slices.ContainsFunc(dc.via, func(via wire.Addr) bool { return via != 0 }) {
-			reached++
-		}
-	}
-	return reached >= v.cluster.Majority()
+	return v.cluster.Voters().Quorum(v.cluster.Those(func(dc wire.DC) bool {
+		return slices.ContainsFunc(v.datacenters[dc].via, func(via wire.Addr) bool { return via != 0 })
+	}))
+}
+
+// CutOffFromMajority reports whether there has been no way to a majority of the voters for some seconds.
+func (v *View) CutOffFromMajority() bool {
+	return !v.cluster.Voters().Quorum(^v.cluster.Those(v.CutOff))
 }
 
 // Next returns the node that should have a frame next, which may be this one, or 0 to drop it.

@@ -101,7 +101,7 @@ func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, m *wire.Hold, f
 			return &wire.Hold{Seq: seq, On: m.On, Afresh: m.Afresh, Version: m.Version, Lives: m.Lives}
 		})
 		// A survivor that was rejoining has waited for the lost datacenter, and votes only a moment after the declaration.
-		if err.GetCode() == wire.CodeNoMajority && a.majorityMayAnswer() {
+		if err.GetCode() == wire.CodeNoMajority && !a.cfg.View().CutOffFromMajority() {
 			select {
 			case <-time.After(backoff):
 				continue
@@ -119,16 +119,6 @@ func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, m *wire.Hold, f
 		m = follow(m, held)
 	}
 	return nil
-}
-
-func (a *Admin) majorityMayAnswer() bool {
-	view, inReach := a.cfg.View(), 0
-	for dc := range wire.DC(len(a.cfg.Cluster.Datacenters)) {
-		if !view.CutOff(dc) {
-			inReach++
-		}
-	}
-	return inReach >= a.cfg.Cluster.Majority()
 }
 
 // tellHold tells each datacenter of a decision, and adds to held the losses that they know of, since this one may be behind.

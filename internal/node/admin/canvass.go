@@ -9,6 +9,7 @@ import (
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/mesh"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -159,7 +160,7 @@ type canvassed map[wire.Addr]standing
 
 type standing struct{ current, leads bool }
 
-// reachedLeaders reports whether a shard's leader has answered in this datacenter, or in a majority of them.
+// reachedLeaders reports whether a shard's leader has answered in this datacenter, or in a majority of the voters.
 //
 // Only a leader speaks for a datacenter, since it needs most of its shard's replicas. Other nodes may all have lost their links
 // together, however many they are: new ones would then let a revoked subject in on each other's word, and ones that were
@@ -185,13 +186,13 @@ func (heard canvassed) reachedLeaders(view *mesh.View, here wire.DC) bool {
 			delete(led, dc)
 		}
 	}
-	return led[here] || len(led) >= c.Majority()
+	return led[here] || c.Voters().Quorum(c.Those(func(dc wire.DC) bool { return led[dc] }))
 }
 
 // enough reports whether there is no need to wait for more. A neighbour that is current knows what the datacenter does. Failing
-// that, a change needs a majority of the datacenters, and their running nodes are told of it.
+// that, a change needs a majority of the voters, and their running nodes are told of it.
 func (heard canvassed) enough(c *cluster.Cluster, here wire.DC) bool {
-	datacenters := 0
+	var datacenters quorum.Set
 	for i := range c.Datacenters {
 		nodes := c.NodesOf(wire.DC(i))
 		current, answered := slices.ContainsFunc(nodes, func(node wire.Addr) bool { return heard[node].current }), 0
@@ -204,10 +205,10 @@ func (heard canvassed) enough(c *cluster.Cluster, here wire.DC) bool {
 		case own && current:
 			return true
 		case current, answered > len(nodes)/2:
-			datacenters++
+			datacenters = datacenters.With(wire.DC(i))
 		}
 	}
-	return datacenters >= c.Majority()
+	return c.Voters().Quorum(datacenters)
 }
 
 // firstShardLed returns the lowest shard that this node believes it leads.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -37,8 +38,9 @@ func (a *assembly) diagnose() {
 	a.diagnoseVersions()
 	a.diagnoseHold()
 	slices.SortStableFunc(a.Problems, func(p, q Problem) int { return cmp.Compare(p.Severity, q.Severity) }) // "error" sorts first
+	noMajority := !a.cluster.Voters().Quorum(a.cluster.Those(a.reached))                                     // reported once, but true of all that are reached
 	for i, d := range a.Datacenters {
-		if d.State == OK && slices.ContainsFunc(a.Problems, func(p Problem) bool { return p.DC == d.Name }) {
+		if d.State == OK && (noMajority || slices.ContainsFunc(a.Problems, func(p Problem) bool { return p.DC == d.Name })) {
 			a.Datacenters[i].State = Degraded
 		}
 	}
@@ -53,11 +55,12 @@ func (a *assembly) diagnoseReach() {
 	for _, d := range a.Datacenters {
 		inState[d.State] = append(inState[d.State], d.Name)
 	}
-	if reached := len(inState[OK]); reached < a.cluster.Majority() {
+	if voters, reached := a.cluster.Voters(), a.cluster.Those(a.reached); !voters.Quorum(reached) {
 		a.report(Error, a.DC,
-			fmt.Sprintf("%s reaches %d of %d datacenters, its own included, and that is no majority. From here, no actor can be created, "+
-				"destroyed or moved, and only those homed in %s can be called.", a.Node, reached, len(a.Datacenters), list(inState[OK])),
-			fmt.Sprintf("Mend the links to %s. A node there can say whether they are running.", list(slices.Concat(inState[Unreachable], inState[Lost]))))
+			fmt.Sprintf("%s reaches %s, and that is no majority. From here, no actor can be created, "+
+				"destroyed or moved, and only those homed in %s can be called.", a.Node, a.cluster.Tally(voters, reached, "its own"), list(inState[OK])),
+			fmt.Sprintf("Mend the links to %s. A node there can say whether they are running.%s",
+				list(slices.Concat(inState[Unreachable], inState[Lost])), a.adviceForHalf(reached)))
 	} else {
 		for _, dc := range inState[Unreachable] {
 			if trip := a.nearest(dc); trip > slowLinkMS { // it is heard, so it must not be declared lost
@@ -72,7 +75,11 @@ func (a *assembly) diagnoseReach() {
 		a.diagnoseVoters()
 	}
 	for _, dc := range inState[Lost] {
-		a.report(Warning, dc, fmt.Sprintf("%s has been declared lost, so the cluster has one voter fewer to spare.", dc),
+		summary := dc + " has been declared lost."
+		if a.Named(dc).Voter {
+			summary = dc + " has been declared lost, so the cluster has one voter fewer to spare."
+		}
+		a.report(Warning, dc, summary,
 			"Replace it: start nodes under the same names, on empty disks. Never start one on its old disk.")
 	}
 	for _, l := range a.Links {
@@ -81,6 +88,14 @@ func (a *assembly) diagnoseReach() {
 				"Mend the link.")
 		}
 	}
+}
+
+// adviceForHalf is for a node that reaches exactly half of the voters. Those cannot declare a loss, but they know of every decision.
+func (a *assembly) adviceForHalf(reached quorum.Set) string {
+	if voters := a.cluster.Voters().All(); 2*(reached&voters).Len() != voters.Len() {
+		return ""
+	}
+	return " If a voter is gone for good, start new nodes under its nodes' names, on empty disks. It then takes its actors back from their copies."
 }
 
 // nearest returns the shortest round trip to a datacenter in milliseconds, or 0 if no link to it is up.
@@ -95,13 +110,14 @@ func (a *assembly) nearest(dc string) (trip float64) {
 
 // diagnoseVoters is for when most datacenters answer. A shard that does not serve in one has no vote there.
 func (a *assembly) diagnoseVoters() {
-	voters := make([]int, a.cluster.Shards)
+	serving := make([]quorum.Set, a.cluster.Shards)
 	for _, s := range a.Shards {
 		if s.State == Serving && !s.Vouched {
-			voters[s.Shard]++
+			dc, _ := a.cluster.DC(s.DC)
+			serving[s.Shard] = serving[s.Shard].With(dc)
 		}
 	}
-	if short := slices.DeleteFunc(voters, func(n int) bool { return n >= a.cluster.Majority() }); len(short) > 0 {
+	if short := slices.DeleteFunc(serving, a.cluster.Voters().Quorum); len(short) > 0 {
 		a.report(Error, "", fmt.Sprintf("%d of the %d shards serve in no majority of the datacenters. Their keys' actors cannot be created, destroyed or moved anywhere.",
 			len(short), a.cluster.Shards), "Mend the other errors.")
 	}
@@ -222,13 +238,7 @@ func (a *assembly) unvouchedAdvice(dc wire.DC, why string) string {
 	if len(missing) > 0 {
 		remedies = append(remedies, fmt.Sprintf("Start %s, on the same disk if there still is one.", list(missing)))
 	}
-	reached := 0
-	for other := range wire.DC(len(a.cluster.Datacenters)) {
-		if a.reached(other) {
-			reached++
-		}
-	}
-	cutOff := reached < a.cluster.Majority()
+	cutOff := !a.cluster.Voters().Quorum(a.cluster.Those(a.reached))
 	if cutOff {
 		remedies = append(remedies, "Restore the links to the other datacenters, which can vouch for the disks.")
 	}

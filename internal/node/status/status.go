@@ -68,6 +68,8 @@ const (
 type Datacenter struct {
 	Name  string `json:"name"`
 	State string `json:"state"`
+	// Voter is true if it counts toward a majority.
+	Voter bool `json:"voter"`
 	// Rebalancing is true while replicas or leaders are moving between its nodes, or are about to.
 	Rebalancing bool `json:"rebalancing"`
 	// CopiedUntil is set only while it is silent. Other datacenters have every write that it answered before this time,

@@ -48,6 +48,8 @@ func newGenerator(o Options, slice Slice) (*generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.Fresh.Datacenters = w.DCs()
+	slice.Origins = slices.DeleteFunc(slices.Clone(slice.Origins), func(dc workload.DC) bool { return int(dc) >= w.DCs() })
 	// A restore would find nothing to do if the actors had come back from their copies.
 	if o.Fresh.Standby == nil && slices.ContainsFunc(w.Faults, func(f workload.Fault) bool { return f.Restore }) {
 		o.Fresh.Standby = new(false)
@@ -75,6 +77,9 @@ func (g *generator) runOnCluster(ctx context.Context) (err error) {
 	}
 	if g.cluster, err = readTarget(path); err != nil {
 		return err
+	}
+	if len(g.cluster.nodes[g.w.DCs()-1]) == 0 {
+		return fmt.Errorf("%s has weights for %d datacenters, and %s has no node", g.File, g.w.DCs(), workload.DC(g.w.DCs()-1))
 	}
 	return g.run(ctx)
 }

@@ -37,9 +37,9 @@ func TestEachOperationHasOneGenerator(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i := range 5000 {
-			origin, key, takers := workload.DC(i%workload.DCs), workload.Key(i/workload.DCs), 0
+			origin, key, takers := workload.DC(i%5), workload.Key(i/5), 0
 			for _, machine := range l.machines() {
-				if l.slice(machine).has(origin, key) {
+				if l.slice(machine).has(5, origin, key) {
 					takers++
 				}
 			}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"strconv"
 	"sync"
@@ -201,7 +202,7 @@ func (c *coordinator) merge() (report.Facts, *check.History, error) {
 	facts, history := c.facts[first], c.histories[first]
 	var uncertainties []time.Duration
 	for i, part := range c.facts {
-		if part.Generators > 0 && part.Plan != facts.Plan {
+		if part.Generators > 0 && !reflect.DeepEqual(part.Plan, facts.Plan) {
 			return facts, nil, fmt.Errorf("%s and %s drew different schedules", part.Machines[0].Address, facts.Machines[0].Address)
 		}
 		if part.Generators > 0 {

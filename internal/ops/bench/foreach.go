@@ -16,7 +16,7 @@ func (g *generator) forEach(ctx context.Context, what string, from, to int,
 	choose func(index int) (workload.DC, workload.Key, bool), do func(context.Context, workload.DC, workload.Key) error,
 ) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	var queues [workload.DCs]chan workload.Key
+	var queues [workload.MaxDCs]chan workload.Key
 	for _, origin := range g.Slice.Origins {
 		queues[origin] = make(chan workload.Key, g.Concurrency)
 		for range g.Concurrency {

@@ -52,6 +52,9 @@ func startFresh(ctx context.Context, o dev.Options, complaints io.Writer) (*fres
 	if o.Standby != nil {
 		c.cmd.Args = append(c.cmd.Args, "--standby", map[bool]string{true: "on", false: "off"}[*o.Standby])
 	}
+	if o.Datacenters != 0 {
+		c.cmd.Args = append(c.cmd.Args, "--datacenters", strconv.Itoa(o.Datacenters))
+	}
 	if o.NodesPerDC != 0 {
 		c.cmd.Args = append(c.cmd.Args, "--nodes-per-dc", strconv.Itoa(o.NodesPerDC))
 	}

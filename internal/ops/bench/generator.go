@@ -25,7 +25,7 @@ type generator struct {
 	plan    workload.Plan
 	uses    []use // by the plan's index
 	cluster *target
-	callers [workload.DCs]caller // of its own origins
+	callers [workload.MaxDCs]caller // of its own origins
 
 	zero    time.Time
 	offset  atomic.Int64 // added to this machine's clock, to get the coordinator's
@@ -56,7 +56,7 @@ func (g *generator) rehearse() (err error) {
 	var ofPopulation, ofNewKeys []use
 	g.plan, err = g.w.Plan(func(op workload.Op) {
 		var u use
-		if op.Verb.ByID() && g.Slice.has(op.Origin, op.Key) {
+		if op.Verb.ByID() && g.Slice.has(g.w.DCs(), op.Origin, op.Key) {
 			u |= pinnedHere
 		}
 		if op.Write {
@@ -131,14 +131,15 @@ func (g *generator) run(ctx context.Context) error {
 
 func (g *generator) begin() {
 	run := check.Run{NodesPerDC: len(g.cluster.nodes[0])}
-	for dc := range workload.DC(workload.DCs) {
+	for dc := range workload.DC(g.w.DCs()) {
 		run.Datacenters = append(run.Datacenters, dc.String())
 	}
+	run.Voters = []check.DCs{(1<<g.w.DCs() - 1) &^ setOf(g.cluster.nonVoters)}
 	g.history, g.seen = check.NewHistory(run), newSightings(g.plan.Keys())
 	g.facts = report.Facts{
 		Run: g.name, File: filepath.Base(g.File), Scale: g.Scale, Protocol: "the Go client",
 		Nodes: len(slices.Concat(g.cluster.nodes[:]...)), Hosts: len(g.cluster.hosts),
-		RoundTrips: g.cluster.roundTrips, Workload: g.w, Plan: g.plan, TimeoutsByNode: map[string]int{},
+		RoundTrips: g.cluster.roundTrips, NonVoters: g.cluster.nonVoters, Workload: g.w, Plan: g.plan, TimeoutsByNode: map[string]int{},
 	}
 	if !g.Slice.empty() {
 		g.facts.Generators = 1

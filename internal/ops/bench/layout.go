@@ -81,9 +81,9 @@ func readLayout(dir string) (l Layout, err error) {
 
 func (l Layout) validate() error {
 	for _, list := range [][]string{l.Nodes, l.Hosts, l.Generators} {
-		if len(list) == 0 || len(list)%workload.DCs != 0 {
+		if len(list) == 0 || len(list)%dev.DefaultDatacenters != 0 {
 			return fmt.Errorf("%d nodes, %d hosts and %d generators: each must be a positive multiple of the %d datacenters",
-				len(l.Nodes), len(l.Hosts), len(l.Generators), workload.DCs)
+				len(l.Nodes), len(l.Hosts), len(l.Generators), dev.DefaultDatacenters)
 		}
 	}
 	if len(slices.Compact(slices.Sorted(slices.Values(l.Generators)))) < len(l.Generators) {
@@ -97,7 +97,7 @@ func (l Layout) validate() error {
 
 // plan gives only the fields that every build's `berth init` knows.
 func (l Layout) plan(shards int) any {
-	dcs := make([]provision.PlannedDatacenter, workload.DCs)
+	dcs := make([]provision.PlannedDatacenter, dev.DefaultDatacenters)
 	for i, address := range l.Nodes {
 		dc, _ := place(l.Nodes, i)
 		dcs[dc].Name = dc.String()
@@ -108,7 +108,7 @@ func (l Layout) plan(shards int) any {
 
 // place returns the datacenter of a list's entry, and which of that datacenter's entries it is.
 func place(list []string, i int) (workload.DC, Share) {
-	perDC := len(list) / workload.DCs
+	perDC := len(list) / dev.DefaultDatacenters
 	return workload.DC(i / perDC), Share{Nth: i%perDC + 1, Of: perDC}
 }
 

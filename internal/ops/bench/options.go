@@ -44,11 +44,11 @@ type Slice struct {
 type Share struct{ Nth, Of int }
 
 // wholeRun is the slice of a run's only generator.
-var wholeRun = Slice{Origins: []workload.DC{0, 1, 2, 3, 4}, Share: Share{Nth: 1, Of: 1}}
+var wholeRun = Slice{Origins: []workload.DC{0, 1, 2, 3, 4, 5, 6, 7, 8}, Share: Share{Nth: 1, Of: 1}}
 
 // has shares by key and not by operation, so that whatever an origin saw of a key, one generator saw.
-func (s Slice) has(origin workload.DC, key workload.Key) bool {
-	return int(key/workload.DCs)%s.Share.Of == s.Share.Nth-1 && slices.Contains(s.Origins, origin)
+func (s Slice) has(dcs int, origin workload.DC, key workload.Key) bool {
+	return int(key)/dcs%s.Share.Of == s.Share.Nth-1 && slices.Contains(s.Origins, origin)
 }
 
 func (s Slice) empty() bool { return len(s.Origins) == 0 }

@@ -21,7 +21,7 @@ type actorID [wire.IDLength]byte
 
 type sighting struct {
 	latest actorID
-	seenBy uint8 // the set of origins whose last sight was of latest
+	seenBy uint16 // the set of origins whose last sight was of latest
 }
 
 type viewpoint struct {
@@ -44,7 +44,7 @@ func (s *sightings) saw(origin workload.DC, key int, id string) {
 	stripe.Lock()
 	defer stripe.Unlock()
 	if k.latest != seen {
-		for dc := range workload.DC(workload.DCs) {
+		for dc := range workload.DC(workload.MaxDCs) {
 			if k.seenBy&(1<<dc) != 0 {
 				stripe.older[viewpoint{key, dc}] = k.latest
 			}

@@ -27,15 +27,15 @@ func (g *generator) sweep(ctx context.Context) error {
 		g.await(ctx, g.w.End()+settle)
 	}
 	var survivors []workload.DC
-	for dc := range workload.DC(workload.DCs) {
+	for dc := range workload.DC(g.w.DCs()) {
 		if !g.w.Lost(dc, g.w.End()) {
 			survivors = append(survivors, dc)
 		}
 	}
 	choose := func(index int) (workload.DC, workload.Key, bool) {
 		// Dividing first keeps the origin independent of the key's home.
-		key, origin := g.plan.Key(index), survivors[index/workload.DCs%len(survivors)]
-		return origin, key, g.uses[index]&(written|rebound) != 0 && g.Slice.has(origin, key)
+		key, origin := g.plan.Key(index), survivors[index/g.w.DCs()%len(survivors)]
+		return origin, key, g.uses[index]&(written|rebound) != 0 && g.Slice.has(g.w.DCs(), origin, key)
 	}
 	return g.forEach(ctx, "Sweep", 0, g.plan.Keys(), choose, g.readBack)
 }

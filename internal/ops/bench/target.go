@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,10 +20,11 @@ type target struct {
 	dev.Manifest
 	control    *dev.Control // of the processes on this machine; nil for a cluster that someone else runs
 	tokens     *bearer.Keeper
-	nodes      [workload.DCs][]dev.Process
+	nodes      [workload.MaxDCs][]dev.Process
 	nodeNames  map[string]*string // by address and by URL
 	hosts      map[string]uint16
 	roundTrips report.RoundTrips
+	nonVoters  []workload.DC
 }
 
 // readTarget reads a cluster.json.
@@ -55,7 +57,10 @@ func newTarget(m dev.Manifest) (*target, error) {
 			t.hosts[p.Name] = uint16(len(t.hosts))
 		}
 	}
-	for from := range workload.DC(workload.DCs) {
+	for from := range workload.DC(max(1, len(m.Datacenters()))) {
+		if m.Voters != nil && !slices.Contains(m.Voters, from.String()) {
+			t.nonVoters = append(t.nonVoters, from)
+		}
 		if len(t.nodes[from]) == 0 {
 			return nil, fmt.Errorf("%s has no node", from)
 		}

@@ -62,7 +62,7 @@ const (
 type DC uint8
 
 // DCs is a set of datacenters.
-type DCs uint8
+type DCs uint16
 
 // SetOf makes a set of datacenters.
 func SetOf(dcs ...DC) DCs {
@@ -76,7 +76,7 @@ func SetOf(dcs ...DC) DCs {
 // Has reports whether dc is in the set.
 func (s DCs) Has(dc DC) bool { return s&(1<<dc) != 0 }
 
-func (s DCs) len() int { return bits.OnesCount8(uint8(s)) }
+func (s DCs) len() int { return bits.OnesCount16(uint16(s)) }
 
 func (s DCs) all() iter.Seq[DC] {
 	return func(yield func(DC) bool) {
@@ -88,4 +88,4 @@ func (s DCs) all() iter.Seq[DC] {
 	}
 }
 
-const maxDCs = 8
+const maxDCs = 9

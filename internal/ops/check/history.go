@@ -11,6 +11,8 @@ import (
 type Run struct {
 	Datacenters []string // names, in the order of their indexes
 	NodesPerDC  int
+	// Voters has each set of voters that the cluster has had. It is empty if all datacenters vote.
+	Voters []DCs
 	// Lists has each list of datacenters that the namespace has had. A create from outside one may pick any home inside.
 	Lists []List
 	// Skew is the most by which the clocks of any two recorders differ; 0 if one process recorded everything.

@@ -27,6 +27,9 @@ type world struct {
 
 func newWorld(run Run, faults []Fault) *world {
 	w := &world{Run: run, everyone: 1<<len(run.Datacenters) - 1, faults: slices.Clone(faults)}
+	if len(w.Voters) == 0 {
+		w.Voters = []DCs{w.everyone}
+	}
 	slices.SortStableFunc(w.faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	for i := range w.faults {
 		f := &w.faults[i]
@@ -177,7 +180,9 @@ func (c *conditions) sever(from, to DCs) {
 // neighbours returns the working datacenters to which dc has a direct link, itself included.
 func (c *conditions) neighbours(dc DC) DCs { return c.everyone &^ c.severed[dc] &^ c.down }
 
-func (c *conditions) hasMajority(dc DC) bool { return c.neighbours(dc).len() > c.everyone.len()/2 }
+func (c *conditions) hasMajority(dc DC) bool {
+	return !slices.ContainsFunc(c.Voters, func(voters DCs) bool { return (c.neighbours(dc) & voters).len() <= voters.len()/2 })
+}
 
 // serves reports whether home could take part in an operation from origin, if need be through a third datacenter.
 func (c *conditions) serves(home, origin DC) bool {

@@ -67,10 +67,14 @@ func count[T any](items []T, counts func(T) bool) (n int) {
 }
 
 func datacenters(s *status.Status) table {
-	t := table{{"DATACENTER", "STATE", "NODES READY", "SHARDS SERVING", "HOSTS", "AWAKE ACTORS", "STANDBY"}}
+	t := table{{"DATACENTER", "STATE", "NODES READY", "SHARDS SERVING", "HOSTS", "AWAKE ACTORS", "VOTES", "STANDBY"}}
 	for _, d := range s.Datacenters {
+		votes := "no"
+		if d.Voter {
+			votes = "yes"
+		}
 		if d.State == status.Unreachable || d.State == status.Lost {
-			t.add(d.Name, d.State, "?", "?", "?", "?", "?")
+			t.add(d.Name, d.State, "?", "?", "?", "?", votes, "?")
 			continue
 		}
 		var hosts, awake uint64
@@ -86,7 +90,7 @@ func datacenters(s *status.Status) table {
 			fmt.Sprintf("%d/%d",
 				count(s.Shards, func(s status.Shard) bool { return s.DC == d.Name && s.State == status.Serving }),
 				len(s.Shards)/len(s.Datacenters)),
-			hosts, awake, standbyOf(d.Standby))
+			hosts, awake, votes, standbyOf(d.Standby))
 	}
 	return t
 }

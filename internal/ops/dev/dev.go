@@ -1,4 +1,4 @@
-// Package dev runs five datacenters on one machine, and breaks them on request.
+// Package dev runs up to nine datacenters on one machine, and breaks them on request.
 //
 // Every node and host is a real process with its own sockets and disk folder. Links between
 // datacenters pass through a delay proxy in this process, so the nodes know nothing of
@@ -32,10 +32,11 @@ import (
 
 // The defaults of Options.
 const (
-	DefaultDir        = ".berth"
-	DefaultPort       = 7700
-	DefaultNodesPerDC = 3
-	DefaultHostsPerDC = 2
+	DefaultDir         = ".berth"
+	DefaultPort        = 7700
+	DefaultDatacenters = 5
+	DefaultNodesPerDC  = 3
+	DefaultHostsPerDC  = 2
 	// DefaultRebuildAfter is far shorter than a real cluster's, so that it can be watched.
 	DefaultRebuildAfter = 15 * time.Second
 )
@@ -48,11 +49,12 @@ const tokenLife = 365 * 24 * time.Hour
 
 // Options describes a local cluster. Zero fields take their defaults.
 type Options struct {
-	Dir        string
-	Port       int // the first of at most 500
-	NodesPerDC int // default: as many as Dir was made with
-	Shards     int // of a new cluster; default: by the nodes
-	HostsPerDC int
+	Dir         string
+	Port        int // the first of at most 500
+	Datacenters int // default: as many as Dir was made with
+	NodesPerDC  int // default: as many as Dir was made with
+	Shards      int // of a new cluster; default: by the nodes
+	HostsPerDC  int
 	// Standby says whether a new cluster copies its state to a second datacenter. Default: as in production.
 	Standby *bool
 	// These are the memory budgets of each node and each host. By default nodes share half of the machine, and hosts a quarter.
@@ -163,9 +165,9 @@ func (c *Cluster) start(ctx, serving context.Context) error {
 		return err
 	}
 
-	c.network = newNetwork(c.layout.roundTrips)
+	c.network = newNetwork(c.layout.names)
 	c.everyone.Store(new(c.newMembers()))
-	for _, dc := range datacenters {
+	for _, dc := range c.layout.names() {
 		if c.folder.isLost(dc) {
 			if err := c.lose(dc); err != nil {
 				return err
@@ -197,7 +199,8 @@ func (c *Cluster) Manifest() Manifest {
 		Control:      c.control,
 		PID:          os.Getpid(),
 		CA:           c.folder.ca(),
-		RoundTripsMS: c.layout.roundTrips,
+		Voters:       *c.layout.voters.Load(),
+		RoundTripsMS: roundTrips(c.layout.names()),
 	}
 	for _, member := range c.members() {
 		m.Processes = append(m.Processes, member.describe())

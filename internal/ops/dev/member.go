@@ -35,7 +35,7 @@ type member struct {
 }
 
 func (c *Cluster) newMember(p Process, args ...string) *member {
-	env := append(environment(len(datacenters)*(c.layout.nodesPerDC+c.layout.hostsPerDC)), c.options.Env...)
+	env := append(environment(len(c.layout.names())*(c.layout.nodesPerDC+c.layout.hostsPerDC)), c.options.Env...)
 	env = append(env, c.memoryBudgets()...)
 	p.Log = c.folder.log(p.Name)
 	m := &member{Process: p, command: command{binary: c.options.Binary, args: args, env: env, log: p.Log}}
@@ -70,7 +70,7 @@ func (c *Cluster) newMembers() []*member {
 		m.leaving.Store(l.cluster.Node(node).Standing == cluster.Leaving)
 		members = append(members, m)
 	}
-	for i, dc := range datacenters {
+	for i, dc := range l.names() {
 		for n := range l.hostsPerDC {
 			p := Process{Name: fmt.Sprintf("%s-host-%d", dc, n+1), Role: provision.RoleHost, DC: dc}
 			args := []string{"host", "--name", p.Name, "--ca", c.folder.ca(), "--nodes", strings.Join(addresses[wire.DC(i)], ",")}

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/ops/dev/wan"
-	"berth.dev/berth/internal/ops/provision"
 )
 
 // network is the links between datacenters.
 type network struct {
+	names func() []string // of those that the cluster has
 	links map[direction]*wan.Link
 	tally *wan.Tally
 
@@ -23,9 +23,9 @@ type network struct {
 
 type direction struct{ from, to string }
 
-func newNetwork(trips provision.RoundTrips) *network {
-	n := &network{links: map[direction]*wan.Link{}, tally: wan.NewTally(), lost: map[string]bool{}}
-	for from, row := range trips {
+func newNetwork(names func() []string) *network {
+	n := &network{names: names, links: map[direction]*wan.Link{}, tally: wan.NewTally(), lost: map[string]bool{}}
+	for from, row := range roundTrips(datacenters) {
 		for to, ms := range row {
 			n.links[direction{from, to}] = wan.NewLink(time.Duration(ms/2*float64(time.Millisecond)), n.tally)
 		}
@@ -36,11 +36,11 @@ func newNetwork(trips provision.RoundTrips) *network {
 // change acts once on each link from some datacenters to others, and unless oneWay on each link back.
 // An empty to means all the others. The links of a lost datacenter are left as they are.
 func (n *network) change(from, to []string, oneWay bool, act func(*wan.Link)) error {
-	if err := checkDatacenters(slices.Concat(from, to)...); err != nil {
+	if err := n.checkDatacenters(slices.Concat(from, to)...); err != nil {
 		return err
 	}
 	if len(to) == 0 {
-		to = slices.DeleteFunc(slices.Clone(datacenters), func(dc string) bool { return slices.Contains(from, dc) })
+		to = slices.DeleteFunc(slices.Clone(n.names()), func(dc string) bool { return slices.Contains(from, dc) })
 	}
 	between := func(a, b string) bool { return slices.Contains(from, a) && slices.Contains(to, b) }
 	n.mu.Lock()
@@ -85,17 +85,21 @@ func (n *network) replace(dc string) {
 func (n *network) cuts() [][2]string {
 	cuts := [][2]string{}
 	for d, link := range n.links {
-		if _, cut := link.State(); cut {
+		if _, cut := link.State(); cut && n.checkDatacenters(d.from, d.to) == nil {
 			cuts = append(cuts, [2]string{d.from, d.to})
 		}
 	}
 	return cuts
 }
 
-func checkDatacenters(names ...string) error {
+func (n *network) checkDatacenters(names ...string) error {
+	return checkDatacenters(n.names(), names...)
+}
+
+func checkDatacenters(all []string, names ...string) error {
 	for _, name := range names {
-		if !slices.Contains(datacenters, name) {
-			return fmt.Errorf("no datacenter is named %q: there are %s", name, strings.Join(datacenters, ", "))
+		if !slices.Contains(all, name) {
+			return fmt.Errorf("no datacenter is named %q: there are %s", name, strings.Join(all, ", "))
 		}
 	}
 	return nil

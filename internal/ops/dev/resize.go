@@ -33,7 +33,7 @@ func (c *Control) RemoveNode(ctx context.Context, name string) error {
 
 // addNode takes an operator's steps. It edits no other node's file.
 func (c *Cluster) addNode(ctx context.Context, dcName string) error {
-	if err := checkDatacenters(dcName); err != nil {
+	if err := c.network.checkDatacenters(dcName); err != nil {
 		return err
 	}
 	m, err := c.enlist(ctx, wire.DC(slices.Index(datacenters, dcName)))
@@ -53,8 +53,8 @@ func (c *Cluster) enlist(ctx context.Context, dc wire.DC) (*member, error) {
 	defer c.resizing.Unlock()
 	l, dir := c.layout, c.folder.nodes()
 	node := wire.NodeAddr(dc, len(l.cluster.Datacenters[dc].Nodes))
-	if l.addedOffset(node, portsPerNode-1) < l.end() {
-		return nil, fmt.Errorf("the %d ports leave no room for another node", maxPorts)
+	if err := l.needRoom(len(l.names()), append(l.cluster.Nodes(), node)); err != nil {
+		return nil, err
 	}
 	n := l.added(node)
 	next, err := l.cluster.Add(dc, n.Enlisted())
@@ -127,18 +127,13 @@ func (c *Cluster) ask(ctx context.Context, dc, method, path string, body []byte)
 	return nil, fmt.Errorf("no node of %s answers", dc)
 }
 
-// addedOffset counts down from the last port, so that the founders' stay where they are.
-func (l *layout) addedOffset(node wire.Addr, run int) int {
-	return maxPorts - 1 - run - portsPerNode*((node.Index()-l.nodesPerDC)*len(datacenters)+int(node.DC()))
-}
-
 // added describes a node that is no founder. Nobody's file need say how to reach it through a proxy.
 func (l *layout) added(node wire.Addr) cluster.Node {
 	n := cluster.Node{
 		Name: fmt.Sprintf("%s-node-%d", datacenters[node.DC()], node.Index()+1), Added: true,
 		Address: l.tls(node), URL: "http://" + l.http(node), AddressFrom: map[string]string{},
 	}
-	for dc, from := range datacenters {
+	for dc, from := range l.names() {
 		n.AddressFrom[from] = l.route(wire.DC(dc), node)
 	}
 	return n

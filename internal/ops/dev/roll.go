@@ -24,14 +24,14 @@ func (c *Control) Roll(ctx context.Context, name string, version uint64) error {
 
 // RollAll rolls every running process of a role in some datacenters, or in all: one at a time in each, and the datacenters side by side.
 func (c *Control) RollAll(ctx context.Context, role string, dcs []string, version uint64) error {
-	if len(dcs) == 0 {
-		dcs = datacenters
-	}
-	if err := checkDatacenters(dcs...); err != nil {
-		return err
-	}
 	m, err := c.Manifest(ctx)
 	if err != nil {
+		return err
+	}
+	if len(dcs) == 0 {
+		dcs = m.Datacenters()
+	}
+	if err := checkDatacenters(m.Datacenters(), dcs...); err != nil {
 		return err
 	}
 	var rolling errgroup.Group

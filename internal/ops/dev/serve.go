@@ -34,7 +34,7 @@ func (c *Cluster) serve(ctx context.Context) error {
 
 // serveProxies runs those through which the other datacenters reach a node.
 func (c *Cluster) serveProxies(node wire.Addr) error {
-	for dc, from := range datacenters {
+	for dc, from := range c.layout.names() {
 		to := datacenters[node.DC()]
 		if from == to {
 			continue
@@ -127,7 +127,10 @@ func (c *Cluster) obey(ctx context.Context, o order) error {
 	case doUncut:
 		return c.network.change(o.From, o.To, o.OneWay, (*wan.Link).Uncut)
 	case doHeal:
-		return c.network.change(datacenters, datacenters, false, (*wan.Link).Heal)
+		if len(c.layout.names()) == 1 {
+			return nil
+		}
+		return c.network.change(c.layout.names(), c.layout.names(), false, (*wan.Link).Heal)
 	case doLatency:
 		if o.Factor <= 0 || o.Factor > maxLatencyFactor {
 			return fmt.Errorf("a factor of %v: want more than 0, and at most %d", o.Factor, maxLatencyFactor)
@@ -150,7 +153,7 @@ func (c *Cluster) obey(ctx context.Context, o order) error {
 
 // lose marks the datacenter first, so that a resume finishes a loss that was interrupted.
 func (c *Cluster) lose(dc string) error {
-	if err := checkDatacenters(dc); err != nil {
+	if err := c.network.checkDatacenters(dc); err != nil {
 		return err
 	}
 	if err := c.folder.markLost(dc); err != nil {
@@ -167,7 +170,7 @@ func (c *Cluster) lose(dc string) error {
 }
 
 func (c *Cluster) replace(dc string) error {
-	if err := checkDatacenters(dc); err != nil {
+	if err := c.network.checkDatacenters(dc); err != nil {
 		return err
 	}
 	if !c.folder.isLost(dc) {

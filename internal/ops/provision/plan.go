@@ -14,6 +14,7 @@ import (
 
 	"berth.dev/berth/internal/base/typed"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
@@ -24,6 +25,8 @@ type Plan struct {
 	Shards      int                 `json:"shards"`     // default: cluster.DefaultShards of the largest datacenter
 	Namespaces  []string            `json:"namespaces"` // default: just "default"
 	Datacenters []PlannedDatacenter `json:"datacenters"`
+	// Voters names the datacenters that vote. Default: all of them, or the five most central.
+	Voters []string `json:"voters,omitempty"`
 	// Standby says whether the state of those namespaces is copied to a second datacenter. Default: namespace.StandbyByDefault.
 	Standby *bool `json:"standby,omitempty"`
 	// RoundTripsMS ranks the datacenters by how central they are. Without it, the first is taken for the most central.
@@ -111,7 +114,17 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 	}
 	c.Shards = cmp.Or(p.Shards, cluster.DefaultShards(largest))
 	rank(c.Datacenters, trips)
-	return c, c.Validate()
+	for i := range c.Datacenters {
+		c.Datacenters[i].NonVoting = c.Datacenters[i].Rank < len(c.Datacenters)-quorum.MaxVoters
+	}
+	if err := c.Validate(); err != nil || p.Voters == nil {
+		return c, err
+	}
+	voters, err := c.ChooseVoters(p.Voters)
+	for i := range c.Datacenters {
+		c.Datacenters[i].NonVoting = !voters.Has(wire.DC(i))
+	}
+	return c, err
 }
 
 // RoundTrips returns the plan's round trips both ways round, or nil if it gives none. It must give all or none.
@@ -163,7 +176,7 @@ func (p *Plan) Init(dir string) (Manifest, error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return Manifest{}, fmt.Errorf("%s is not empty, and a cluster's identity is never overwritten", dir)
 	}
-	m := Manifest{ID: c.ID, CA: CAFile, Signer: SignerFile, Hosts: p.Hosts}
+	m := Manifest{ID: c.ID, CA: CAFile, Signer: SignerFile, Hosts: p.Hosts, Voters: c.NamesOf(c.Voters().Present)}
 	if m.RoundTripsMS, err = p.RoundTrips(); err != nil {
 		return Manifest{}, err
 	}

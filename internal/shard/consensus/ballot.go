@@ -1,13 +1,9 @@
 package consensus
 
 import (
-	"math/bits"
-
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
-
-// maxDatacenters is the most for which a majority is a safe fast quorum.
-const maxDatacenters = 6
 
 // Config is one datacenter's view of the cluster. Many instances may share it.
 type Config struct {
@@ -15,6 +11,8 @@ type Config struct {
 	// Ranks has a number from 0 to 255 for each datacenter. The highest wins a
 	// conflict, so it should be the most central. Only speed depends on them.
 	Ranks []int
+	// Voters says who counts toward a majority. It may change between calls, as the package's comment describes.
+	Voters quorum.Voters
 	// Lost lists the datacenters that have been declared lost. It may change between calls.
 	Lost []wire.DC
 	// Lives has the latest life of each datacenter that this one has met, its own included.
@@ -25,7 +23,14 @@ type Config struct {
 	SkipsFastPath bool
 }
 
-func (c *Config) majority() int { return len(c.Ranks)/2 + 1 }
+// Alone reports whether this datacenter is the only voter.
+func (c *Config) Alone() bool { return c.Voters.All() == quorum.Of(c.Self) }
+
+// onFastPath reports whether this datacenter asks for first-round votes, and gives one. [canvass.choose] relies on all such
+// votes, and their proposers, being of one set of voters.
+func (c *Config) onFastPath() bool {
+	return !c.SkipsFastPath && c.Voters.Present.Has(c.Self) && !c.Voters.Changing()
+}
 
 func (c *Config) has(dc wire.DC) bool { return dc < wire.DC(len(c.Ranks)) }
 
@@ -49,12 +54,3 @@ const (
 func (b ballot) round() uint64 { return uint64(b >> 16) }
 
 func (b ballot) owner() wire.DC { return wire.DC(uint8(b)) }
-
-// A set holds datacenters.
-type set uint8
-
-func (s set) with(dc wire.DC) set { return s | 1<<dc }
-
-func (s set) has(dc wire.DC) bool { return s&(1<<dc) != 0 }
-
-func (s set) size() int { return bits.OnesCount8(uint8(s)) }

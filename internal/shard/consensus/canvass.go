@@ -1,6 +1,9 @@
 package consensus
 
-import "berth.dev/berth/internal/wire"
+import (
+	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/wire"
+)
 
 // A record is what one datacenter has done about a version, as it reports with a promise.
 type record struct {
@@ -15,14 +18,14 @@ type record struct {
 
 // A canvass sums up the records of those who have promised one ballot.
 type canvass struct {
-	members set
-	unsure  set
-	forgot  set
+	members quorum.Set
+	unsure  quorum.Set
+	forgot  quorum.Set
 	latest  record // the one with the highest acceptance
 	// First-round votes, by proposer: a datacenter makes at most one claim.
-	votes  [maxDatacenters]uint8
-	claims [maxDatacenters]*wire.Binding
-	lives  [maxDatacenters]uint32 // the latest that any answer has shown
+	votes  [quorum.MaxDatacenters]uint8
+	claims [quorum.MaxDatacenters]*wire.Binding
+	lives  [quorum.MaxDatacenters]uint32 // the latest that any answer has shown
 }
 
 // meet takes in the lives that someone has met. If a member has begun a new life since it answered, it may have
@@ -33,7 +36,7 @@ func (c *canvass) meet(lives []uint32) {
 			continue
 		}
 		c.lives[dc] = life
-		if c.members.has(wire.DC(dc)) {
+		if c.members.Has(wire.DC(dc)) {
 			*c = canvass{lives: c.lives}
 		}
 	}
@@ -45,15 +48,15 @@ func (c *canvass) outdated(from wire.DC, lives []uint32) bool {
 }
 
 func (c *canvass) add(from wire.DC, r record) {
-	if c.members.has(from) {
+	if c.members.Has(from) {
 		return
 	}
-	c.members = c.members.with(from)
+	c.members = c.members.With(from)
 	if r.unsure {
-		c.unsure = c.unsure.with(from)
+		c.unsure = c.unsure.With(from)
 	}
 	if r.forgot {
-		c.forgot = c.forgot.with(from)
+		c.forgot = c.forgot.With(from)
 	}
 	switch {
 	case r.accepted > c.latest.accepted:
@@ -68,24 +71,24 @@ func (c *canvass) add(from wire.DC, r record) {
 // or free if none may. The members must be a majority.
 //
 // A proposer among the members had not decided when it promised, and now never
-// will on the fast path, so its votes mean nothing. At most two datacenters are
+// will on the fast path, so its votes mean nothing. At most two voters are
 // outside. If one of them proposed, its claim is the only candidate, and if it
 // won, some member voted for it. If both did, each voted for itself, so a winner
 // got all its other votes from members, and that is more than half of them.
 //
 // Where data was lost, a winner may show no more votes than its rival. But then the
 // winner's proposer is one of those who lost it, or it would still know that it won.
-func (c *canvass) choose(free *wire.Binding, lost set) *wire.Binding {
+func (c *canvass) choose(free *wire.Binding, lost quorum.Set) *wire.Binding {
 	if c.latest.accepted != noBallot {
 		return c.latest.claim
 	}
 	choice, best := free, uint8(1)
-	for proposer := range wire.DC(maxDatacenters) {
+	for proposer := range wire.DC(quorum.MaxDatacenters) {
 		score := 2 * c.votes[proposer]
-		if (lost | c.forgot).has(proposer) {
+		if (lost | c.forgot).Has(proposer) {
 			score++
 		}
-		if score > best && !c.sure().has(proposer) {
+		if score > best && !c.sure().Has(proposer) {
 			choice, best = c.claims[proposer], score
 		}
 	}
@@ -95,7 +98,7 @@ func (c *canvass) choose(free *wire.Binding, lost set) *wire.Binding {
 // A tally holds who is known to have accepted the highest ballot heard of.
 type tally struct {
 	ballot    ballot
-	acceptors set
+	acceptors quorum.Set
 }
 
 func (t *tally) add(dc wire.DC, b ballot) {
@@ -103,6 +106,6 @@ func (t *tally) add(dc wire.DC, b ballot) {
 		*t = tally{ballot: b}
 	}
 	if b == t.ballot {
-		t.acceptors = t.acceptors.with(dc)
+		t.acceptors = t.acceptors.With(dc)
 	}
 }

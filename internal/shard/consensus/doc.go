@@ -1,4 +1,4 @@
-// Package consensus decides one version of one key among three to six
+// Package consensus decides one version of one key among up to six voting
 // datacenters, with no leader. It is pure: events go in, and what to save, send
 // and announce comes out.
 //
@@ -13,6 +13,12 @@
 // first ballot, so a proposer that hears from a majority and lacks the votes
 // asks for acceptances at once. Anyone may finish a hung version with a higher
 // ballot. [canvass.choose] says why a ballot never contradicts the fast path.
+//
+// # Datacenters that do not vote
+//
+// Every majority here is one of the voters. Any other datacenter may run a ballot, but
+// neither asks for first-round votes nor gives one. To get the fast path it offers its
+// claim to a voter, which proposes it as its own. A sole voter needs [Instance.DecideAlone].
 //
 // # What it guarantees
 //
@@ -53,7 +59,7 @@
 // # Rejoining without everyone
 //
 // A datacenter that is not known to have lost data may come back once
-// [Config.SurveyQuorum] others that are serving have answered. Those that stayed
+// enough others that are serving have answered: see [quorum.Voters.VouchFor]. Those that stayed
 // silent may hold things that it has forgotten, and three rules make them harmless:
 //
 //   - Its votes and promises. Each answer lists the lives that its sender has met,

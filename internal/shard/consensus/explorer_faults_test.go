@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"iter"
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -113,27 +115,29 @@ func (e *explorer) appendPowerCut(turns []turn, w world) []turn {
 
 // declared returns who has been declared lost and is not back. The others hear
 // of that at different times, so each step is tried with every part of the news.
-func (e *explorer) declared(w world) (all set) {
+func (e *explorer) declared(w world) (all quorum.Set) {
 	for dc := range wire.DC(e.datacenters) {
 		if v := e.sites[w[dc]].survey; v != nil && (v.fault == lost || v.fault == replaced) {
-			all = all.with(dc)
+			all = all.With(dc)
 		}
 	}
 	return all
 }
 
-func (c *Config) knowing(lost set) *Config {
+func (c *Config) knowing(lost quorum.Set) *Config {
 	known := *c
 	for dc := range wire.DC(len(c.Ranks)) {
-		if lost.has(dc) {
+		if lost.Has(dc) {
 			known.Lost = append(known.Lost, dc)
 		}
 	}
 	return &known
 }
 
-func (s set) subsets(yield func(set) bool) {
-	for sub := s; yield(sub) && sub != 0; {
-		sub = (sub - 1) & s
+func subsetsOf(s quorum.Set) iter.Seq[quorum.Set] {
+	return func(yield func(quorum.Set) bool) {
+		for sub := s; yield(sub) && sub != 0; {
+			sub = (sub - 1) & s
+		}
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func (e *explorer) checkFinish(w world, forgotten []*wire.Binding) error {
 	lost := e.declared(w)
 	for dc := range wire.DC(e.datacenters) {
 		switch s := &e.sites[w[dc]]; {
-		case lost.has(dc):
+		case lost.Has(dc):
 		case s.survey != nil || s.decided != nil:
 			return nil
 		default:
@@ -43,7 +44,7 @@ func (e *explorer) checkFinish(w world, forgotten []*wire.Binding) error {
 	return nil
 }
 
-func finishFromEach(serving [maxDatacenters]*local, lost set) (f finish) {
+func finishFromEach(serving [maxDatacenters]*local, lost quorum.Set) (f finish) {
 	for dc, l := range serving {
 		if l == nil || l.saved == nil {
 			continue
@@ -57,7 +58,7 @@ func finishFromEach(serving [maxDatacenters]*local, lost set) (f finish) {
 	return f
 }
 
-func finishFrom(recoverer wire.DC, serving [maxDatacenters]*local, lost set) *wire.Binding {
+func finishFrom(recoverer wire.DC, serving [maxDatacenters]*local, lost quorum.Set) *wire.Binding {
 	var instances [maxDatacenters]*Instance
 	for dc, l := range serving {
 		if l != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -13,7 +14,7 @@ type event struct {
 	deliver           *letter
 	propose, fallback *wire.Binding
 	recover           bool
-	lost              set // those that it knows to have been declared lost
+	lost              quorum.Set // those that it knows to have been declared lost
 }
 
 type result struct {
@@ -41,7 +42,7 @@ type options struct {
 type view struct {
 	dc    wire.DC
 	world world
-	lost  set
+	lost  quorum.Set
 }
 
 func (e *explorer) optionsOf(dc wire.DC, w world) *options {
@@ -59,7 +60,7 @@ func (e *explorer) optionsOf(dc wire.DC, w world) *options {
 	return o
 }
 
-func (e *explorer) findOptions(s site, inbox []*letter, lost set) *options {
+func (e *explorer) findOptions(s site, inbox []*letter, lost quorum.Set) *options {
 	o := &options{}
 	if s.survey != nil {
 		return o
@@ -83,11 +84,11 @@ func (e *explorer) findOptions(s site, inbox []*letter, lost set) *options {
 	return o
 }
 
-func (e *explorer) events(s site, at *local, inbox []*letter, lost set) []event {
+func (e *explorer) events(s site, at *local, inbox []*letter, lost quorum.Set) []event {
 	self := at.in.cfg.Self
 	events := make([]event, 0, len(inbox)+2+len(e.proposers))
 	for _, l := range inbox {
-		for known := range lost.subsets {
+		for known := range subsetsOf(lost) {
 			events = append(events, event{at: at, deliver: l, lost: known})
 		}
 	}
@@ -157,6 +158,8 @@ func (e *explorer) step(ev event) result {
 	switch {
 	case ev.deliver != nil:
 		out = l.in.Step(ev.deliver.from, ev.deliver.Body)
+	case ev.propose != nil && e.offersTo != nil && e.nonVoters.Has(l.in.cfg.Self):
+		out = l.in.Offer(e.offersTo[e.datacenters-1-int(l.in.cfg.Self)], ev.propose)
 	case ev.propose != nil:
 		out = l.in.Propose(ev.propose)
 	default:

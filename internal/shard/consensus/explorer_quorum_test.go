@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (l *local) lives() (met lives) {
 
 // answers is what a survey has learned of its peers' lives.
 type answers struct {
-	serving set
+	serving quorum.Set
 	own     lives // the life in which each answered
 	least   lives // the earliest life of each that any answer has shown
 }
@@ -80,9 +81,9 @@ func (s site) admits(l *letter) bool {
 	self, met := s.in.cfg.Self, s.lives()
 	switch {
 	case l.isRequest():
-		return l.lives[l.from] >= met[l.from] && !s.unsurveyed.has(l.from)
+		return l.lives[l.from] >= met[l.from] && !s.unsurveyed.Has(l.from)
 	case l.To == self:
-		return l.lives[l.from] >= met[l.from] && !s.unsurveyed.has(l.from) && l.lives[self] == met[self]
+		return l.lives[l.from] >= met[l.from] && !s.unsurveyed.Has(l.from) && l.lives[self] == met[self]
 	}
 	return true
 }
@@ -92,9 +93,9 @@ func (e *explorer) appendQuorumTurns(turns []turn, w world, dc wire.DC) []turn {
 	for peer := range wire.DC(e.datacenters) {
 		switch {
 		case e.sites[w[peer]].decided != nil || s.decided != nil:
-		case e.waiting(w, peer).has(dc):
+		case e.waiting(w, peer).Has(dc):
 			turns = append(turns, e.answerTurn(w, dc, peer))
-		case s.survey == nil && s.unsurveyed.has(peer):
+		case s.survey == nil && s.unsurveyed.Has(peer):
 			turns = append(turns, e.lateAnswerTurn(w, dc, peer))
 		}
 	}
@@ -117,7 +118,7 @@ func (e *explorer) answerTurn(w world, dc, peer wire.DC) turn {
 	asker, answerer := e.exchangeLives(w, dc, peer)
 	v, shown := *asker.survey, answerer.lives()
 	for other := range wire.DC(e.datacenters) {
-		if v.answered.has(other) && shown[other] > v.answers.own[other] { // the survey is torn, and starts again
+		if v.answered.Has(other) && shown[other] > v.answers.own[other] { // the survey is torn, and starts again
 			v = survey{disk: v.disk, fault: v.fault}
 		}
 	}
@@ -126,9 +127,9 @@ func (e *explorer) answerTurn(w world, dc, peer wire.DC) turn {
 			v.answers.least[other] = shown[other]
 		}
 	}
-	v.answered, v.answers.own[peer] = v.answered.with(peer), shown[peer]
+	v.answered, v.answers.own[peer] = v.answered.With(peer), shown[peer]
 	if answerer.survey == nil || e.shortcut == countsRejoiningPeers {
-		v.answers.serving = v.answers.serving.with(peer)
+		v.answers.serving = v.answers.serving.With(peer)
 	}
 	if answerer.saved != nil {
 		v.votes = append([]*wire.Vote{answerer.saved}, v.votes...)
@@ -139,16 +140,16 @@ func (e *explorer) answerTurn(w world, dc, peer wire.DC) turn {
 }
 
 func (e *explorer) surveyedEnough(s site) bool {
-	v, quorum := s.survey, s.in.cfg.SurveyQuorum()
+	v, needed := s.survey, s.in.cfg.Voters.Present.Blocking()
 	if e.shortcut == oneAnswerFewer {
-		quorum--
+		needed--
 	}
 	noticed := v.fault != suspect && v.fault != unnoticed
-	if !noticed && v.answers.serving.size() >= quorum {
+	if !noticed && v.answers.serving.Len() >= needed {
 		return true
 	}
 	for peer := range wire.DC(e.datacenters) {
-		if peer != s.in.cfg.Self && (!v.answered.has(peer) || v.answers.least[peer] != v.answers.own[peer]) {
+		if peer != s.in.cfg.Self && (!v.answered.Has(peer) || v.answers.least[peer] != v.answers.own[peer]) {
 			return false
 		}
 	}
@@ -157,8 +158,8 @@ func (e *explorer) surveyedEnough(s site) bool {
 
 func (e *explorer) rejoinTurn(w world, dc wire.DC) turn {
 	s := e.sites[w[dc]]
-	everyone := set(1<<e.datacenters - 1)
-	s.unsurveyed = everyone &^ s.survey.answered.with(dc)
+	everyone := quorum.Set(1<<e.datacenters - 1)
+	s.unsurveyed = everyone &^ s.survey.answered.With(dc)
 	s.local, s.survey = e.reconfigured(*s.survey.outcome, s.lives(), s.unsurveyed != 0), nil
 	if s.saved != nil {
 		e.reached[markRejoined] = true
@@ -180,7 +181,7 @@ func (e *explorer) lateAnswerTurn(w world, dc, peer wire.DC) turn {
 		l = l.from(intern(e.votes, string(wire.Marshal(saved)), saved))
 	}
 	asker.earlier = e.history(asker)
-	asker.unsurveyed &^= set(0).with(peer)
+	asker.unsurveyed &^= quorum.Set(0).With(peer)
 	asker.local = e.reconfigured(l, l.lives(), asker.unsurveyed != 0)
 	w[dc], w[peer] = e.siteID(asker), e.siteID(answerer)
 	return turn{dc: dc, what: "has a late answer from " + names[peer], after: w}

@@ -20,7 +20,9 @@ func (s *site) floor() uint64 {
 	return s.local.floor()
 }
 
-func (l *letter) spentFor(dc wire.DC, floor uint64) bool { return l.To == dc && l.Body.Ballot < floor }
+func (l *letter) spentFor(dc wire.DC, floor uint64) bool {
+	return l.To == dc && l.Body.Kind != wire.Consensus_OFFER && l.Body.Ballot < floor
+}
 
 type pruning struct {
 	sender   siteID

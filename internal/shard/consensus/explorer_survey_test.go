@@ -1,6 +1,9 @@
 package consensus
 
-import "berth.dev/berth/internal/wire"
+import (
+	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/wire"
+)
 
 // A survey is the directory's part in a rejoin. Each peer answers at a time of its
 // own, from its disk, even while it rejoins too. One that has decided would only
@@ -13,7 +16,7 @@ import "berth.dev/berth/internal/wire"
 type survey struct {
 	disk     *local
 	fault    fault
-	answered set
+	answered quorum.Set
 	votes    []*wire.Vote
 	outcome  *local // if no more were found
 	answers  answers
@@ -23,7 +26,7 @@ type survey struct {
 type surveyKey struct {
 	disk, outcome *local
 	fault         fault
-	answered      set
+	answered      quorum.Set
 	answers       answers
 }
 
@@ -56,7 +59,7 @@ func (e *explorer) answer(a answer) siteID {
 	if !ok {
 		s := e.sites[a.asker]
 		v := *s.survey
-		v.answered = v.answered.with(a.peer)
+		v.answered = v.answered.With(a.peer)
 		if a.vote != nil {
 			v.votes = append([]*wire.Vote{a.vote}, v.votes...)
 		}
@@ -68,10 +71,10 @@ func (e *explorer) answer(a answer) siteID {
 }
 
 // waiting returns who has yet to hear from a peer.
-func (e *explorer) waiting(w world, peer wire.DC) (askers set) {
+func (e *explorer) waiting(w world, peer wire.DC) (askers quorum.Set) {
 	for dc := range wire.DC(e.datacenters) {
-		if v := e.sites[w[dc]].survey; v != nil && v.fault != lost && dc != peer && !v.answered.has(peer) {
-			askers = askers.with(dc)
+		if v := e.sites[w[dc]].survey; v != nil && v.fault != lost && dc != peer && !v.answered.Has(peer) {
+			askers = askers.With(dc)
 		}
 	}
 	return askers
@@ -88,17 +91,17 @@ func (e *explorer) appendTurns(turns []turn, w world, t turn, to siteID) []turn 
 	}
 	now, then := e.sites[w[t.dc]], e.sites[to]
 	loses := then.survey != nil && then.survey.fault != suspect
-	waiting, early := e.waiting(w, t.dc), set(0)
+	waiting, early := e.waiting(w, t.dc), quorum.Set(0)
 	for dc := range wire.DC(e.datacenters) {
-		if waiting.has(dc) && now.decided == nil && (loses || then.decided != nil ||
+		if waiting.Has(dc) && now.decided == nil && (loses || then.decided != nil ||
 			e.answer(answer{w[dc], t.dc, now.saved}) != e.answer(answer{w[dc], t.dc, then.saved})) {
-			early = early.with(dc)
+			early = early.With(dc)
 		}
 	}
-	for t.answered = range early.subsets {
+	for t.answered = range subsetsOf(early) {
 		t.after = w
 		for dc := range wire.DC(e.datacenters) {
-			if t.answered.has(dc) {
+			if t.answered.Has(dc) {
 				t.after[dc] = e.answer(answer{w[dc], t.dc, now.saved})
 			}
 		}
@@ -123,7 +126,7 @@ func (e *explorer) refuses(t turn) bool {
 		return false
 	}
 	v := e.sites[t.after[t.move.deliver.from]].survey
-	return v != nil && v.answered.has(t.dc)
+	return v != nil && v.answered.Has(t.dc)
 }
 
 // tearsSurvey reports whether a loss would fall after some answers to a survey and before the loser's own.
@@ -131,7 +134,7 @@ func (e *explorer) refuses(t turn) bool {
 func (e *explorer) tearsSurvey(t turn) bool {
 	waiting := e.waiting(t.after, t.dc)
 	for dc := range wire.DC(e.datacenters) {
-		if waiting.has(dc) && e.sites[t.after[dc]].survey.answered != 0 {
+		if waiting.Has(dc) && e.sites[t.after[dc]].survey.answered != 0 {
 			return true
 		}
 	}
@@ -145,7 +148,7 @@ func (e *explorer) appendRejoin(turns []turn, w world, dc wire.DC) []turn {
 		return turns
 	}
 	for peer := range wire.DC(e.datacenters) {
-		if !e.waiting(w, peer).has(dc) {
+		if !e.waiting(w, peer).Has(dc) {
 			continue
 		}
 		if e.sites[w[peer]].decided != nil {

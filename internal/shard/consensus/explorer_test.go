@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -54,6 +55,8 @@ type explorer struct {
 
 type scope struct {
 	datacenters int
+	nonVoters   quorum.Set
+	offersTo    []wire.DC // by proposer that does not vote, counting from the last datacenter; without, it runs a ballot
 	proposers   []wire.DC // who may propose; ranks rise with the index
 	recoveries  int       // in all
 	recoverers  []wire.DC // nil is anyone
@@ -107,7 +110,7 @@ type site struct {
 	forgotten *wire.Binding // a decision that it made and lost
 	deposed   bool          // its hasty leader has been
 
-	unsurveyed set // those that it has rejoined without
+	unsurveyed quorum.Set // those that it has rejoined without
 }
 
 type (
@@ -127,6 +130,7 @@ func explore(s scope) (*explorer, error) {
 	}
 	var start world
 	for dc, cfg := range configs(s.datacenters) {
+		cfg.Voters.Present &^= s.nonVoters
 		for life := range len(s.faults[cfg.Self]) + 1 {
 			e.claims[dc] = append(e.claims[dc], &wire.Binding{Id: strings.ToUpper(names[dc]) + strings.Repeat("'", life)})
 		}
@@ -167,9 +171,9 @@ func (e *explorer) visit(w world) error {
 // A turn leads from one world to the next.
 type turn struct {
 	dc       wire.DC
-	answered set    // whose surveys it answered first
-	move     *move  // or else
-	what     string // happened to it
+	answered quorum.Set // whose surveys it answered first
+	move     *move      // or else
+	what     string     // happened to it
 	after    world
 }
 
@@ -244,7 +248,7 @@ func (e *explorer) story() string {
 	var b strings.Builder
 	for _, t := range e.path {
 		for dc := range wire.DC(e.datacenters) {
-			if t.answered.has(dc) {
+			if t.answered.Has(dc) {
 				fmt.Fprintf(&b, "  %s answers the survey of %s\n", names[t.dc], names[dc])
 			}
 		}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -22,7 +23,7 @@ type Instance struct {
 // New opens an instance from the last Vote that it saved, or from nil if none.
 // A Vote with only a Claim, which someone must have proposed, lets it recover a claim that it has only heard of.
 func New(cfg *Config, saved *wire.Vote) *Instance {
-	if n := len(cfg.Ranks); n < 3 || n > maxDatacenters || !cfg.has(cfg.Self) {
+	if n := len(cfg.Ranks); n > quorum.MaxDatacenters || !cfg.has(cfg.Self) || cfg.Voters.Present.Len() > quorum.MaxSafeVoters {
 		panic(fmt.Sprintf("consensus: cannot be datacenter %d of %d", cfg.Self, n))
 	}
 	return &Instance{
@@ -41,15 +42,35 @@ func (in *Instance) Leading() bool { return in.owns(max(in.voted, in.promised)) 
 
 // Propose makes this datacenter's claim. It must know of no other: Claim must be nil.
 func (in *Instance) Propose(claim *wire.Binding) Output {
+	in.takeFirst(claim)
+	if !in.cfg.onFastPath() {
+		return in.Recover()
+	}
+	in.voted = in.cfg.ballot(firstRound)
+	return in.saveAndSend(Everyone, &wire.Consensus{Kind: wire.Consensus_CLAIM, Ballot: uint64(in.voted), Claim: claim})
+}
+
+// Offer is Propose for a datacenter that does not vote. It asks a voter to make the claim, and saves it as one that it has
+// heard of: the claim may be decided from now on, so its actor must stay stopped even after a restart.
+func (in *Instance) Offer(voter wire.DC, claim *wire.Binding) Output {
+	in.takeFirst(claim)
+	return in.saveAndSend(voter, &wire.Consensus{Kind: wire.Consensus_OFFER, Claim: claim})
+}
+
+func (in *Instance) takeFirst(claim *wire.Binding) {
 	if claim == nil || in.claim != nil {
 		panic("consensus: a proposal needs a claim, and must be the first known here")
 	}
-	if in.cfg.SkipsFastPath {
-		in.claim = claim
-		return in.Recover()
+	in.claim = claim
+}
+
+// DecideAlone ends the instance if this datacenter is the only voter, and knows a claim. Nobody can have decided anything
+// but the claim that it last accepted. It is a step of its own, so that a version is always still open after Propose.
+func (in *Instance) DecideAlone() Output {
+	if !in.cfg.Alone() {
+		return Output{}
 	}
-	in.claim, in.voted = claim, in.cfg.ballot(firstRound)
-	return in.saveAndSend(Everyone, &wire.Consensus{Kind: wire.Consensus_CLAIM, Ballot: uint64(in.voted), Claim: claim})
+	return Output{Decided: in.claim, Fast: true}
 }
 
 // Recover starts a ballot higher than any that this datacenter has promised.
@@ -70,6 +91,11 @@ func (in *Instance) Step(from wire.DC, m *wire.Consensus) Output {
 	}
 	b := ballot(m.Ballot)
 	switch m.Kind {
+	case wire.Consensus_OFFER:
+		if in.claim != nil { // whoever decides the version tells everyone
+			return Output{}
+		}
+		return in.Propose(m.Claim)
 	case wire.Consensus_CLAIM:
 		return in.onClaim(b, m.Claim)
 	case wire.Consensus_PREPARE:
@@ -84,7 +110,7 @@ func (in *Instance) Step(from wire.DC, m *wire.Consensus) Output {
 }
 
 func (in *Instance) onClaim(b ballot, claim *wire.Binding) Output {
-	if in.cfg.SkipsFastPath {
+	if !in.cfg.onFastPath() {
 		return in.onPrepare(b, claim)
 	}
 	if in.voted == noBallot && in.promised == noBallot {
@@ -127,7 +153,7 @@ func (in *Instance) onPromise(from wire.DC, b ballot, r record, lives []uint32) 
 		return Output{}
 	}
 	in.canvass.add(in.cfg.Self, in.record)
-	if in.promised == noBallot && int(in.canvass.votes[in.cfg.Self]) >= in.cfg.majority() {
+	if in.promised == noBallot && int(in.canvass.votes[in.cfg.Self]) >= in.cfg.Voters.Present.Majority() {
 		return Output{Decided: in.claim, Fast: true}
 	}
 	// One save both promises b, which ends the fast path, and fixes b's value.
@@ -144,7 +170,7 @@ func (in *Instance) onAcceptance(from wire.DC, b ballot, claim *wire.Binding) Ou
 	in.tally.add(from, b)
 	in.tally.add(b.owner(), b)
 	in.tally.add(in.cfg.Self, in.accepted)
-	if in.tally.ballot == b && in.tally.acceptors.size() >= in.cfg.majority() {
+	if in.tally.ballot == b && in.cfg.Voters.Quorum(in.tally.acceptors) {
 		out.Decided = claim
 	}
 	return out

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -27,7 +28,7 @@ var (
 		{150, 100, 150, 150, 0},
 	}
 	centrality = []int{4, 1, 3, 2, 0}
-	everywhere = set(0b11111)
+	everywhere = quorum.Set(0b11111)
 )
 
 func TestLoneClaimTakesOneRoundTripToAMajority(t *testing.T) {
@@ -98,7 +99,7 @@ type arrival struct {
 }
 
 // slowest runs a race on a network that costs only its round trips, and returns the longest wait of any caller.
-func slowest(t *testing.T, up set, starts []start) (longest float64) {
+func slowest(t *testing.T, up quorum.Set, starts []start) (longest float64) {
 	t.Helper()
 	var queue []arrival
 	for _, s := range starts {
@@ -106,7 +107,7 @@ func slowest(t *testing.T, up set, starts []start) (longest float64) {
 	}
 	var instances [5]*Instance
 	for dc := range instances {
-		instances[dc] = New(&Config{Self: wire.DC(dc), Ranks: centrality}, nil)
+		instances[dc] = New(&Config{Self: wire.DC(dc), Ranks: centrality, Voters: quorum.Voters{Present: quorum.First(len(centrality))}}, nil)
 	}
 	decidedAt := map[wire.DC]float64{}
 	for len(queue) > 0 {
@@ -152,18 +153,18 @@ func (a arrival) handle(in *Instance) Output {
 	return Output{Decided: a.decision}
 }
 
-func together(datacenters set) (starts []start) {
+func together(datacenters quorum.Set) (starts []start) {
 	for dc := range wire.DC(len(roundTrips)) {
-		if datacenters.has(dc) {
+		if datacenters.Has(dc) {
 			starts = append(starts, start{dc: dc})
 		}
 	}
 	return starts
 }
 
-func subsets(size int) (all []set) {
+func subsets(size int) (all []quorum.Set) {
 	for s := range everywhere + 1 {
-		if s.size() == size {
+		if s.Len() == size {
 			all = append(all, s)
 		}
 	}

@@ -30,7 +30,7 @@ type Message struct {
 // WantsAnswer reports whether a datacenter that has decided should answer m with the decision.
 func WantsAnswer(m *wire.Consensus) bool {
 	kind := m.GetKind()
-	return kind == wire.Consensus_CLAIM || kind == wire.Consensus_PREPARE || kind == wire.Consensus_ACCEPT
+	return kind == wire.Consensus_CLAIM || kind == wire.Consensus_PREPARE || kind == wire.Consensus_ACCEPT || kind == wire.Consensus_OFFER
 }
 
 // MayOpen reports whether m is worth an instance to a datacenter that has none.
@@ -40,6 +40,9 @@ func MayOpen(m *wire.Consensus) bool {
 
 // wellFormed reports whether a correct peer could have sent m.
 func (c *Config) wellFormed(from wire.DC, m *wire.Consensus) bool {
+	if m.GetKind() == wire.Consensus_OFFER {
+		return c.has(from) && from != c.Self && m.Claim != nil
+	}
 	b := ballot(m.GetBallot())
 	if !c.has(from) || from == c.Self || !c.has(b.owner()) || b.round() < firstRound || b.round() > lastRound {
 		return false

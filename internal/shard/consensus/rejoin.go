@@ -1,6 +1,9 @@
 package consensus
 
-import "berth.dev/berth/internal/wire"
+import (
+	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/wire"
+)
 
 // Rejoin returns the Vote with which a datacenter that may have lost data takes
 // part in a version again. It is given its own, if any, and those of all others
@@ -27,27 +30,23 @@ func Rejoin(cfg *Config, own *wire.Vote, others []*wire.Vote, forgot bool) *wire
 	return in.vote()
 }
 
-// SurveyQuorum is how many other datacenters must answer a survey, while they serve, for the asker to go on without the
-// rest. It is the fewest that share a member with every majority, even one that included the asker.
-func (c *Config) SurveyQuorum() int { return len(c.Ranks) - c.majority() + 1 }
-
 // heardEnough reports whether the canvass, with this datacenter added, must show any claim that
-// was decided. A majority that is sure does. So does everyone who is left, since too few lose data
+// was decided. A majority that is sure does. So do all the voters who are left, since too few lose data
 // to erase a decision; that is how five datacenters go on after losing power together.
 func (in *Instance) heardEnough() bool {
-	all, sure := in.canvass.members.with(in.cfg.Self), in.canvass.sure()
+	all, sure := in.canvass.members.With(in.cfg.Self), in.canvass.sure()
 	if !in.unsure {
-		sure = sure.with(in.cfg.Self)
+		sure = sure.With(in.cfg.Self)
 	}
-	return sure.size() >= in.cfg.majority() || (all|in.cfg.lost()).size() == len(in.cfg.Ranks)
+	return in.cfg.Voters.Quorum(sure) || in.cfg.Voters.All()&^all&^in.cfg.lost() == 0
 }
 
 // sure returns the members who remember all that they did.
-func (c *canvass) sure() set { return c.members &^ c.unsure }
+func (c *canvass) sure() quorum.Set { return c.members &^ c.unsure }
 
-func (c *Config) lost() (lost set) {
+func (c *Config) lost() (lost quorum.Set) {
 	for _, dc := range c.Lost {
-		lost = lost.with(dc)
+		lost = lost.With(dc)
 	}
 	return lost
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -19,6 +20,27 @@ func TestEveryStateIsSafe(t *testing.T) {
 		scope{datacenters: 5, proposers: []wire.DC{0, 4}, recoveries: 1, recoverers: []wire.DC{2}, dropSpent: true},
 		scope{datacenters: 6, proposers: []wire.DC{0, 5}, dropSpent: true},
 	)
+}
+
+func TestEveryStateIsSafeWithFewerVoters(t *testing.T) {
+	for name, s := range map[string]scope{
+		"two that both vote":          {datacenters: 2, proposers: []wire.DC{0, 1}, recoveries: 2},
+		"a ballot against a claim":    {datacenters: 4, nonVoters: quorum.Of(3), proposers: []wire.DC{0, 3}, dropSpent: true},
+		"a ballot against two claims": {datacenters: 4, nonVoters: quorum.Of(0), proposers: []wire.DC{0, 1, 3}, dropSpent: true},
+		"an offer that is recovered": {
+			datacenters: 4, nonVoters: quorum.Of(3), proposers: []wire.DC{0, 3}, offersTo: []wire.DC{2}, recoveries: 1, dropSpent: true,
+		},
+		"two offers": {datacenters: 5, nonVoters: quorum.Of(3, 4), proposers: []wire.DC{3, 4}, offersTo: []wire.DC{0, 2}, dropSpent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, err := explore(s)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("%d states", len(e.seen))
+		})
+	}
 }
 
 func TestEveryStateIsSafeSoak(t *testing.T) {
@@ -67,7 +89,7 @@ func (e *explorer) check(w world, next []*options) error {
 		if s.forgotten != nil {
 			forgotten = append(forgotten, s.forgotten)
 		}
-		if s.survey == nil && s.decided == nil && (s.in.Claim() == nil || s.saved.GetClaim() == nil) {
+		if !e.nonVoters.Has(wire.DC(dc)) && s.survey == nil && s.decided == nil && (s.in.Claim() == nil || s.saved.GetClaim() == nil) {
 			unaware++
 		}
 	}
@@ -79,7 +101,7 @@ func (e *explorer) check(w world, next []*options) error {
 	case len(decisions) == 0:
 	case !e.proposed(w, decisions[0]):
 		return fmt.Errorf("validity: %s is decided but was never proposed", decisions[0].Id)
-	case unaware > e.datacenters/2:
+	case unaware > (e.datacenters-e.nonVoters.Len())/2:
 		return errors.New("visibility: a majority knows nothing of a decided version")
 	}
 	return e.checkFinish(w, forgotten)

@@ -8,16 +8,20 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
 // Datacenters are a, b, c and so on, in rising rank. The claim of a is A, and its ballot in round 2 is 2a.
 var names = []string{"a", "b", "c", "d", "e", "f"}
 
+// maxDatacenters is the most that any test here has.
+const maxDatacenters = 6
+
 func configs(datacenters int) (all []*Config) {
 	ranks := []int{0, 1, 2, 3, 4, 5}[:datacenters]
 	for dc := range wire.DC(datacenters) {
-		all = append(all, &Config{Self: dc, Ranks: ranks})
+		all = append(all, &Config{Self: dc, Ranks: ranks, Voters: quorum.Voters{Present: quorum.First(datacenters)}})
 	}
 	return all
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -70,13 +71,13 @@ func (d *Directory) saveDeclaration(dc wire.DC, firstLife uint32) *wire.Error {
 		d.t.Note("declared a loss")
 		d.learnLoss(dc, firstLife)
 	}
-	saved := 1 // the answer waits for this shard's own commit
+	saved := quorum.Of(d.t.DC()) // the answer waits for this shard's own commit
 	for _, p := range d.peers {
 		if p.dc != dc && d.reportedLately(p) && p.report.FirstLives[dc] >= firstLife {
-			saved++
+			saved = saved.With(p.dc)
 		}
 	}
-	if saved < d.t.Cluster.Majority() {
+	if !d.consensus.Voters.Quorum(saved) {
 		return &wire.Error{Code: wire.CodeUnavailable, Detail: "a majority has yet to save the declaration", Maybe: true}
 	}
 	return nil
@@ -105,8 +106,12 @@ func (d *Directory) reportsOfSilence(dc wire.DC) ([]*wire.LossReport, *wire.Erro
 			reports = append(reports, p.report)
 		}
 	}
-	if 1+len(reports) < d.t.Cluster.Majority() {
-		return nil, d.noMajority(1 + len(reports))
+	if reporting := quorum.Set(inReach).With(d.t.DC()); !d.consensus.Voters.Quorum(reporting) {
+		err := d.noMajority(reporting)
+		if voters := d.consensus.Voters.All(); voters.Len() == 2 && voters.Has(dc) {
+			err.Detail += ". One of two voters cannot be declared lost: start new nodes under its nodes' names, on empty disks"
+		}
+		return nil, err
 	}
 	return reports, nil
 }

@@ -8,6 +8,7 @@
 //   - binding.go reads and writes the local copy. A lead.Cache and filter.go spare the store most of those reads.
 //   - query.go answers questions, from the local copy where that is fresh enough. read.go asks a majority where it is not.
 //   - version.go runs the consensus on the next version, and finishes one that hangs. undecided.go bounds how many are in flight.
+//     offer.go has a voter make the claims of a datacenter that has no vote.
 //   - peer.go is what is known of each other datacenter.
 //   - feed.go spreads decisions, and catches up on those that were missed.
 //   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
@@ -89,7 +90,7 @@ func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
 	d.undecided.byNamespace = map[string]int{}
 	d.cache = lead.NewCache(t.CacheBytes)
-	d.consensus.Self = t.DC()
+	d.consensus.Self, d.consensus.Voters = t.DC(), t.Cluster.FoundingVoters()
 	for i, datacenter := range t.Cluster.Datacenters {
 		d.consensus.Ranks = append(d.consensus.Ranks, datacenter.Rank)
 		if dc := wire.DC(i); dc != t.DC() {
@@ -116,6 +117,7 @@ func Open(t *lead.Term) *Directory {
 // serve begins to vote and to answer, with the versions that were in flight.
 func (d *Directory) serve(inFlight []*wire.Vote) {
 	d.updateFastPath()
+	d.finishFounding() // a lone datacenter has nobody to wait for
 	for _, vote := range inFlight {
 		d.resume(vote)
 		d.t.FlushIfFull()

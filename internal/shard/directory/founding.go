@@ -78,13 +78,8 @@ func (d *Directory) finishFounding() {
 	if d.founded() {
 		return
 	}
-	confirmed := 0
-	for _, p := range d.peers {
-		if p.confirmedFounding {
-			confirmed++
-		}
-	}
-	if confirmed >= d.consensus.SurveyQuorum() || len(d.unconfirmed()) == 0 {
+	confirmed := d.peersThat(func(p *peer) bool { return p.confirmedFounding })
+	if d.vouchedBy(confirmed) || len(d.unconfirmed()) == 0 {
 		d.t.Progress.Founded = true
 		d.t.SaveProgress()
 	}

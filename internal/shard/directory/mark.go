@@ -82,7 +82,7 @@ func (d *Directory) checkMarks() {
 // known reports whether every lease that lacks a mark has lapsed or has had it acknowledged, and a majority has answered
 // since it was made.
 func (d *Directory) known(m *mark) bool {
-	if d.t.Now < d.t.Inherited(leaseLength) {
+	if len(d.peers) > 0 && d.t.Now < d.t.Inherited(leaseLength) {
 		return false
 	}
 	for _, w := range m.waits {
@@ -90,13 +90,8 @@ func (d *Directory) known(m *mark) bool {
 			return false
 		}
 	}
-	listening := 1
-	for _, p := range d.peers {
-		if p.granted.acked >= m.seq {
-			listening++
-		}
-	}
-	return listening >= d.t.Cluster.Majority()
+	listening := d.peersThat(func(p *peer) bool { return p.granted.acked >= m.seq })
+	return d.consensus.Voters.Quorum(listening.With(d.t.DC()))
 }
 
 // saveMarks keeps another home's marks on disk before they are acknowledged. A home proposes a change only after a majority

@@ -1,10 +1,12 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -63,19 +65,23 @@ func (d *Directory) Define(claim *wire.Binding, expires time.Duration, done func
 	d.Resolve(q)
 }
 
-// Staleness returns how long ago this shard last had all the records that a majority of the datacenters had.
+// Staleness returns how long ago this shard last had all the records that a majority of the voters had.
 //
 // It costs no message. Every datacenter puts every record in its feed, and a freshness lease is taken only with all of that feed.
 // A lease runs from when its grantor was last sure that it led, so a deposed leader cannot hide what its successor has saved.
 func (d *Directory) Staleness() time.Duration {
-	ages := []time.Duration{0}
-	for _, p := range d.peers {
-		age := wire.DenialLease
-		if d.t.Now < p.held.until { // a leader that was deposed long ago grants leases of no length, which say nothing
-			age = d.t.Now + leaseLength - p.held.until
+	age := func(p *peer) time.Duration {
+		if d.t.Now >= p.held.until { // a leader that was deposed long ago grants leases of no length, which say nothing
+			return wire.DenialLease
 		}
-		ages = append(ages, age)
+		return d.t.Now + leaseLength - p.held.until
 	}
-	slices.Sort(ages)
-	return ages[d.t.Cluster.Majority()-1]
+	var staleness time.Duration
+	fresh := quorum.Of(d.t.DC())
+	for _, p := range slices.SortedFunc(slices.Values(d.peers), func(a, b *peer) int { return cmp.Compare(age(a), age(b)) }) {
+		if !d.consensus.Voters.Quorum(fresh) {
+			staleness, fresh = age(p), fresh.With(p.dc)
+		}
+	}
+	return staleness
 }

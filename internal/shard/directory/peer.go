@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -64,7 +65,11 @@ func (d *Directory) peer(dc wire.DC) *peer {
 // Hears reports whether another datacenter has been heard of late. One that has had no time to speak yet counts as heard.
 func (d *Directory) Hears(dc wire.DC) bool {
 	p := d.peer(dc)
-	return p != nil && !d.lost(p) && !p.unsurveyed() && d.t.Now-max(p.heardAt, d.listeningSince) < silence
+	return p != nil && d.hears(p)
+}
+
+func (d *Directory) hears(p *peer) bool {
+	return !d.lost(p) && !p.unsurveyed() && d.t.Now-max(p.heardAt, d.listeningSince) < silence
 }
 
 // Unsurveyed returns a datacenter that has yet to answer this shard's last rejoin, and has not been declared lost.
@@ -82,30 +87,36 @@ func (d *Directory) NeedMajority() *wire.Error {
 	if !d.Serving() {
 		return wire.Errorf(wire.CodeNoMajority, "%s serves only its own actors until it has rejoined the other datacenters", d.name(d.t.DC()))
 	}
-	heard := 1
-	for _, p := range d.peers {
-		if d.Hears(p.dc) {
-			heard++
-		}
-	}
-	if heard >= d.t.Cluster.Majority() {
+	heard := d.peersThat(d.hears).With(d.t.DC())
+	if d.consensus.Voters.Quorum(heard) {
 		return nil
 	}
 	return d.noMajority(heard)
 }
 
-func (d *Directory) noMajority(heard int) *wire.Error {
-	return wire.Errorf(wire.CodeNoMajority, "%s reaches %d of %d datacenters, itself included",
-		d.name(d.t.DC()), heard, len(d.peers)+1)
+func (d *Directory) noMajority(heard quorum.Set) *wire.Error {
+	return wire.Errorf(wire.CodeNoMajority, "%s reaches %s", d.name(d.t.DC()), d.t.Cluster.Tally(d.consensus.Voters, heard, "itself"))
+}
+
+func (d *Directory) peersThat(match func(*peer) bool) (s quorum.Set) {
+	for _, p := range d.peers {
+		if match(p) {
+			s = s.With(p.dc)
+		}
+	}
+	return s
 }
 
 func (d *Directory) name(dc wire.DC) string { return d.t.Cluster.Datacenters[dc].Name }
 
 // broadcast sends to every other datacenter, once everything written so far is durable.
 // It leaves out those that have yet to be surveyed, so as not to overwrite what they remember of the last life.
-func (d *Directory) broadcast(m wire.Message) {
+func (d *Directory) broadcast(m wire.Message) { d.sendTo(d.t.Cluster.Everyone(), m) }
+
+// sendTo is broadcast to only some datacenters.
+func (d *Directory) sendTo(some quorum.Set, m wire.Message) {
 	for _, p := range d.peers {
-		if !p.unsurveyed() {
+		if some.Has(p.dc) && !p.unsurveyed() {
 			d.t.Send(p.addr(), m)
 		}
 	}

@@ -3,6 +3,7 @@ package directory
 import (
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -20,13 +21,12 @@ func trustsItsData(progress *wire.Progress, dc wire.DC) bool {
 
 // surveyedEnough reports whether everyone has answered, or a quorum that shows no loss.
 func (d *Directory) surveyedEnough() bool {
-	serving := 0
-	for _, p := range d.peers {
-		if !d.lost(p) && p.answeredServing() {
-			serving++
-		}
-	}
-	return len(d.unanswered()) == 0 || !d.lostData() && serving >= d.consensus.SurveyQuorum()
+	serving := d.peersThat(func(p *peer) bool { return !d.lost(p) && p.answeredServing() })
+	return len(d.unanswered()) == 0 || !d.lostData() && d.vouchedBy(serving)
+}
+
+func (d *Directory) vouchedBy(others quorum.Set) bool {
+	return d.consensus.Voters.VouchFor(d.t.DC(), others)
 }
 
 // onPeerServing hears, during a rejoin, from a peer that serves. If that answered the survey while it was itself rejoining,
@@ -47,17 +47,17 @@ func (d *Directory) CutOff() bool {
 	if d.ServingAsHome() || d.surveyedEnough() || d.vouchHolds() {
 		return false
 	}
-	silent, mayCount := 0, 0
+	silent, mayCount := 0, quorum.Set(0)
 	for _, p := range d.peers {
 		switch {
 		case d.lost(p):
 		case !p.answered() && d.t.Now-p.answeredAt >= silence && d.t.Now-d.listeningSince >= firstAnswer:
 			silent++
 		case !p.answered() || p.answeredServing():
-			mayCount++
+			mayCount = mayCount.With(p.dc)
 		}
 	}
-	return silent > 0 && (d.lostData() || mayCount < d.consensus.SurveyQuorum())
+	return silent > 0 && (d.lostData() || !d.vouchedBy(mayCount))
 }
 
 // actorsInDoubt returns the keys of this home's actors whose destroy or move it may have proposed, to a silent datacenter

@@ -1,10 +1,9 @@
 package directory
 
 import (
-	"math/bits"
-
 	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -13,7 +12,7 @@ import (
 // then waits for that version, and whatever the local copy holds from there on is current.
 type read struct {
 	query    *Query
-	answered uint // a bit for each datacenter
+	answered quorum.Set
 	expiry   timer.Timer
 }
 
@@ -69,8 +68,8 @@ func (d *Directory) count(from wire.DC, m *wire.ReadResult) {
 		q.atLeast = max(q.atLeast, m.Claim.Version)
 		d.hearOf(m.Claim)
 	}
-	r.answered |= 1 << from
-	if bits.OnesCount(r.answered) >= d.t.Cluster.Majority() {
+	r.answered = r.answered.With(from)
+	if d.consensus.Voters.Quorum(r.answered) {
 		delete(d.reads, m.Seq)
 		d.t.Timers.Stop(&r.expiry)
 		q.verified = true

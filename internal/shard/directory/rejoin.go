@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/event"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/consensus"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -141,18 +142,24 @@ func (d *Directory) unanswered() (names []string) {
 	return names
 }
 
-func (d *Directory) obstacle() error {
-	witnesses := int(min(1, d.own().Beat))
-	for _, p := range d.peers {
-		if !d.lost(p) && d.isWitness(p) {
-			witnesses++
-		}
+// enoughWitnesses reports whether the voters that are not empty must know of every decision between them.
+func (d *Directory) enoughWitnesses() bool {
+	witnesses := d.peersThat(func(p *peer) bool { return !d.lost(p) && d.isWitness(p) })
+	if d.own().Beat > 0 {
+		witnesses = witnesses.With(d.t.DC())
 	}
+	lost := d.peersThat(d.lost)
+	return d.consensus.Voters.Each(func(voters quorum.Set) bool {
+		// Every decision is with a majority. With an even number of voters, half of them share a member with each.
+		return (witnesses & voters).Len() >= min(voters.Blocking(), voters.Majority()-(lost&voters).Len())
+	})
+}
+
+func (d *Directory) obstacle() error {
 	switch {
 	case !d.surveyedEnough():
 		return fmt.Errorf("waits to hear from %s", strings.Join(d.unanswered(), ", "))
-	// Every decision is with a majority. With an even number of datacenters, half of them share a member with each.
-	case witnesses < min(d.consensus.SurveyQuorum(), d.t.Cluster.Majority()-len(d.consensus.Lost)):
+	case !d.enoughWitnesses():
 		return errNoWitnesses
 	case d.leasesMayHold():
 		return errors.New("waits for the leases of its last life to lapse")

@@ -65,7 +65,7 @@ func (d *Directory) resume(vote *wire.Vote) {
 	v.instance = consensus.New(&d.consensus, vote) // it is open already if the shard has served as a home while it rejoined
 	if vote.Intended {
 		v.instance = consensus.New(&d.consensus, nil)
-		d.carryOut(v, v.instance.Propose(vote.Claim))
+		d.begin(v, vote.Claim)
 	} else if v.instance.Leading() { // the answers may have gone to that leader, and the others are leaving it to us
 		d.t.Timers.Set(&v.hung, d.t.Now)
 	}
@@ -136,7 +136,7 @@ func (d *Directory) ProposeMove(claim *wire.Binding) {
 	d.carryOut(v, consensus.Output{Save: &wire.Vote{Claim: claim, Intended: true}})
 	d.t.Then(func() {
 		if d.open[claim.Key] == v && v.instance.Claim() == nil {
-			d.carryOut(v, v.instance.Propose(claim))
+			d.begin(v, claim)
 		}
 	})
 }
@@ -160,7 +160,7 @@ func (d *Directory) propose(record *wire.Record, claim *wire.Binding, waiting []
 	}
 	v := d.openVersion(claim.Key, record, nil)
 	v.waiting = waiting
-	d.carryOut(v, v.instance.Propose(claim))
+	d.begin(v, claim)
 }
 
 // onConsensus gives a message to its version's instance, which it opens if need be. A message about a version that is
@@ -198,16 +198,22 @@ func (d *Directory) carryOut(v *version, out consensus.Output) {
 		d.t.Put(lead.Votes, v.key, out.Save)
 		d.t.Hurry()
 		v.saved = true
+		if d.consensus.Alone() {
+			d.t.Timers.Set(&v.hung, d.t.Now) // no answer will come, so recover decides it, in this batch
+		}
 	}
 	for _, m := range out.Send {
 		m.Body.Key, m.Body.Version = v.key, v.number()
 		if consensus.MayOpen(m.Body) {
 			m.Body.Previous = v.record.Binding
 		}
-		if m.To == consensus.Everyone {
-			d.broadcast(m.Body)
-		} else {
+		switch {
+		case m.To != consensus.Everyone:
 			d.t.Send(wire.LeaderAddr(m.To), m.Body)
+		case m.Body.Kind == wire.Consensus_CLAIM: // so that most creates cost the other datacenters only the decision
+			d.sendTo(d.consensus.Voters.All(), m.Body)
+		default:
+			d.broadcast(m.Body)
 		}
 	}
 	if out.Decided != nil {
@@ -223,7 +229,8 @@ func (d *Directory) carryOut(v *version, out consensus.Output) {
 
 // watch gives a version some time to be decided before this datacenter steps in.
 func (d *Directory) watch(v *version) {
-	outranking := len(d.peers) - d.consensus.Ranks[d.t.DC()]
+	ranks := d.consensus.Ranks
+	outranking := (d.peersThat(func(p *peer) bool { return ranks[p.dc] > ranks[d.t.DC()] }) & d.consensus.Voters.All()).Len()
 	wait := hungAfter + time.Duration(outranking)*stagger
 	if v.attempts > 0 {
 		wait += time.Duration(d.t.Random() % uint64(min(maxBackoff, time.Duration(v.attempts)*2*stagger)))
@@ -242,6 +249,10 @@ func (d *Directory) recover(v *version) {
 		}
 		v.waiting = nil
 		d.watch(v)
+		return
+	}
+	if d.consensus.Alone() {
+		d.carryOut(v, v.instance.DecideAlone())
 		return
 	}
 	d.t.Note(event.RecoveredVersion)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAReplicatedWritesFloorHasATripToTheNearestDatacenter(t *testing.T) {
-	floors := newFloors(Facts{RoundTrips: roundTrips}, check.NewHistory(check.Run{}))
+	floors := newFloors(Facts{RoundTrips: roundTrips, Workload: fiveDCs}, check.NewHistory(check.Run{}))
 	op := &check.Op{Kind: check.Call, Origin: 0, Home: 2, Flags: check.Write | check.WantsReplicated}
 	if got, want := floors.of(0, op), (75+40)*ms; got != want {
 		t.Errorf("got %v, want %v", got, want)

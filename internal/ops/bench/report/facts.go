@@ -21,23 +21,25 @@ const (
 const MaxExamples = 10
 
 // RoundTrips are the times between datacenters, with no fault.
-type RoundTrips [workload.DCs][workload.DCs]time.Duration
+type RoundTrips [workload.MaxDCs][workload.MaxDCs]time.Duration
 
 // Facts are what generators know of a run besides its record.
 type Facts struct {
-	Run        string             `json:"run"` // every key starts with it
-	Started    time.Time          `json:"started"`
-	File       string             `json:"file"`
-	Scale      float64            `json:"scale"`
-	Protocol   string             `json:"protocol"`
-	Generators int                `json:"generators"`
-	Nodes      int                `json:"nodes"`
-	Hosts      int                `json:"hosts"`
-	RoundTrips RoundTrips         `json:"round_trips_ns"`
-	Workload   *workload.Workload `json:"workload"` // scaled
-	Plan       workload.Plan      `json:"plan"`
-	Setup      Setup              `json:"setup"`
-	Usage      map[string]Usage   `json:"usage"`
+	Run        string     `json:"run"` // every key starts with it
+	Started    time.Time  `json:"started"`
+	File       string     `json:"file"`
+	Scale      float64    `json:"scale"`
+	Protocol   string     `json:"protocol"`
+	Generators int        `json:"generators"`
+	Nodes      int        `json:"nodes"`
+	Hosts      int        `json:"hosts"`
+	RoundTrips RoundTrips `json:"round_trips_ns"`
+	// NonVoters are the datacenters that have no vote.
+	NonVoters []workload.DC      `json:"non_voters,omitempty"`
+	Workload  *workload.Workload `json:"workload"` // scaled
+	Plan      workload.Plan      `json:"plan"`
+	Setup     Setup              `json:"setup"`
+	Usage     map[string]Usage   `json:"usage"`
 	// ProxyLateness is what the delay proxy added to a crossing in the timed phases. It is part of the waits.
 	ProxyLateness *Percentiles `json:"proxy_lateness_ms,omitempty"`
 	CopyLags      CopyLags     `json:"copied_within_s,omitempty"`

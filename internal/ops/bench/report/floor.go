@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,19 +12,31 @@ import (
 // floors says what light cost each operation, going by what really happened to it.
 // journal/bench.md gives the rules and their reasons.
 type floors struct {
-	trips  RoundTrips
-	create [workload.DCs]time.Duration
+	trips          RoundTrips
+	create, lookup [workload.MaxDCs]time.Duration
 	// standby is each home's round trip to the nearest other datacenter, whichever it really copies to.
-	standby [workload.DCs]time.Duration
+	standby [workload.MaxDCs]time.Duration
 	// born has every actor that was created after time 0, and when a caller was first told of it.
 	born map[check.ID]time.Duration
 }
 
 func newFloors(facts Facts, history *check.History) *floors {
 	f := &floors{trips: facts.RoundTrips, born: births(facts.Plan, history)}
-	for dc, trips := range facts.RoundTrips {
-		slices.Sort(trips[:])
-		f.create[dc], f.standby[dc] = trips[workload.DCs/2], trips[1] // the first is to itself
+	var voters []workload.DC
+	for dc := range workload.DC(facts.Workload.DCs()) {
+		if !slices.Contains(facts.NonVoters, dc) {
+			voters = append(voters, dc)
+		}
+	}
+	var nearest [workload.MaxDCs]workload.DC // a voter is its own
+	for dc, trips := range f.trips {
+		slices.SortFunc(voters, func(a, b workload.DC) int { return cmp.Or(cmp.Compare(trips[a], trips[b]), cmp.Compare(a, b)) })
+		nearest[dc], f.lookup[dc] = voters[0], trips[voters[len(voters)/2]]
+		slices.Sort(trips[:facts.Workload.DCs()])
+		f.standby[dc] = trips[1] // the first is to itself
+	}
+	for dc, voter := range nearest {
+		f.create[dc] = f.trips[dc][voter] + f.lookup[voter]
 	}
 	return f
 }
@@ -60,7 +73,7 @@ func births(plan workload.Plan, history *check.History) map[check.ID]time.Durati
 // of is the floor of an operation that was answered.
 func (f *floors) of(due time.Duration, op *check.Op) time.Duration {
 	if op.Kind == check.LookupAuth {
-		return f.create[op.Origin]
+		return f.lookup[op.Origin]
 	}
 	if op.Code != check.OK {
 		return 0

@@ -95,7 +95,7 @@ type Second struct {
 	WaitMS      Percentiles `json:"wait_ms"`
 	OverFloorMS Percentiles `json:"over_floor_ms"`
 	// Origins has the same second for each origin, in the order of the datacenters.
-	Origins [workload.DCs]OriginSecond `json:"origins"`
+	Origins []OriginSecond `json:"origins"`
 
 	// These are as of the end of the second.
 	DiskBytes    int64             `json:"disk_bytes"`     // of all nodes' folders

@@ -21,6 +21,8 @@ var roundTrips = RoundTrips{
 	{150 * ms, 100 * ms, 150 * ms, 150 * ms, 0},
 }
 
+var fiveDCs = &workload.Workload{Phases: []workload.Phase{{Weights: make([]float64, 5)}}}
+
 func TestFloors(t *testing.T) {
 	const old, destroyed, fresh = 1, 2, 100 // keys
 	cases := []struct {
@@ -46,7 +48,7 @@ func TestFloors(t *testing.T) {
 	for _, c := range cases {
 		history.Add(c.op)
 	}
-	floors := newFloors(Facts{RoundTrips: roundTrips, Plan: workload.Plan{Population: fresh}}, history)
+	floors := newFloors(Facts{RoundTrips: roundTrips, Workload: fiveDCs, Plan: workload.Plan{Population: fresh}}, history)
 	for _, c := range cases {
 		if got := floors.of(c.op.Sent, &c.op); got != c.floor {
 			t.Errorf("%s: got %v, want %v", c.what, got, c.floor)
@@ -83,7 +85,7 @@ func pretend(t *testing.T, spoil func(workload.Op, *check.Op) bool) (Facts, *che
 	history := check.NewHistory(check.Run{Datacenters: []string{"a", "b", "c", "d", "e"}, NodesPerDC: 3})
 	plan, err := w.Plan(func(op workload.Op) {
 		record := check.Op{Number: op.Number, Kind: check.GetOrCreate, Key: check.Key(op.Key), ID: check.ID(op.Key + 1),
-			Origin: check.DC(op.Origin), Home: check.DC(op.Key.FirstHome()), Sent: op.Due + ms/2, Answered: op.Due + ms}
+			Origin: check.DC(op.Origin), Home: check.DC(op.Key.FirstHome(5)), Sent: op.Due + ms/2, Answered: op.Due + ms}
 		if op.Verb == workload.Call {
 			record.Kind, record.Generation = check.Call, 1
 			record.Answered += roundTrips[record.Origin][record.Home]
@@ -96,7 +98,7 @@ func pretend(t *testing.T, spoil func(workload.Op, *check.Op) bool) (Facts, *che
 		t.Fatal(err)
 	}
 	for key := range workload.Key(plan.Touched) {
-		history.AddActor(check.Actor{ID: check.ID(key + 1), Key: check.Key(key), Home: check.DC(key.FirstHome())})
+		history.AddActor(check.Actor{ID: check.ID(key + 1), Key: check.Key(key), Home: check.DC(key.FirstHome(5))})
 	}
 	usage := map[string]Usage{RoleNode: {CPUS: 0.07}, RoleHost: {CPUS: 0.035}, RoleGenerator: {CPUS: 9}}
 	return Facts{Workload: w, Plan: plan, RoundTrips: roundTrips, Usage: usage}, history

@@ -74,7 +74,7 @@ func (r *Report) measureSpace(history *check.History) {
 	var bindings, state int64
 	for i, change := range r.liveChanges(history) {
 		bindings, state = bindings+change.bindings, state+change.stateBytes
-		r.Space.BindingBytes, r.Space.StateBytes = bindings*bindingSize*replicas*workload.DCs, state*stateReplicas
+		r.Space.BindingBytes, r.Space.StateBytes = bindings*bindingSize*replicas*int64(r.Workload.DCs()), state*stateReplicas
 		r.Space.LiveBytes = r.Space.BindingBytes + r.Space.StateBytes
 		r.Timeline[i].LiveBytes = r.Space.LiveBytes
 	}
@@ -85,7 +85,7 @@ func (r *Report) measureSpace(history *check.History) {
 			r.Space.PeakDebtBytes = max(r.Space.PeakDebtBytes, sample.DebtBytes)
 		}
 	}
-	r.noteUnmeasuredFolders(history.Run.NodesPerDC * workload.DCs)
+	r.noteUnmeasuredFolders(history.Run.NodesPerDC * r.Workload.DCs())
 	r.Samples = nil
 	r.SpaceAmplification = float64(r.Space.PeakDiskBytes) / float64(max(1, r.Space.LiveBytes))
 	timed := r.Timeline[r.Workload.PhaseStart(1)/time.Second:]

@@ -19,7 +19,7 @@ func TestSpaceAmplificationIsThePeakOverWhatIsLiveAtTheEnd(t *testing.T) {
 	history.Add(check.Op{Kind: check.Call, Key: fresh, ID: 4, Count: 1})
 	history.Add(check.Op{Kind: check.GetOrCreate, Key: unwritten, ID: 5})
 	r := &Report{Timeline: make([]Second, 2), Facts: Facts{
-		Workload: &workload.Workload{StateBytes: workload.Sizes{1000, 1000}, Phases: []workload.Phase{{DurationS: 1}}},
+		Workload: &workload.Workload{StateBytes: workload.Sizes{1000, 1000}, Phases: []workload.Phase{{Weights: make([]float64, 5), DurationS: 1}}},
 		Plan:     workload.Plan{Population: 10, Touched: 2, NewKeys: 2},
 		Samples: map[string]Series{
 			"a": {RoleNode, []Sample{{DiskBytes: 20000}, {DiskBytes: 1}}},
@@ -44,7 +44,7 @@ func oneKeyReport(stateBytes int, ops ...check.Op) *Report {
 		history.Add(op)
 	}
 	r := &Report{Timeline: make([]Second, 2), Facts: Facts{
-		Workload: &workload.Workload{StateBytes: workload.Sizes{stateBytes, stateBytes}, Phases: []workload.Phase{{DurationS: 1}}},
+		Workload: &workload.Workload{StateBytes: workload.Sizes{stateBytes, stateBytes}, Phases: []workload.Phase{{Weights: make([]float64, 5), DurationS: 1}}},
 		Plan:     workload.Plan{NewKeys: 1},
 	}}
 	r.measureSpace(history)
@@ -56,7 +56,7 @@ func TestAKeyCountsOnceEvenIfItsDestroyWentUnanswered(t *testing.T) {
 		check.Op{Kind: check.Call, ID: 1, Count: 1},
 		check.Op{Kind: check.Destroy, ID: 1, Code: check.Timeout, Answered: 2 * ms},
 		check.Op{Kind: check.Call, ID: 2, Count: 1, Answered: 3 * ms})
-	if r.Space.StateBytes != 1000 || r.Space.BindingBytes != 40*workload.DCs {
+	if r.Space.StateBytes != 1000 || r.Space.BindingBytes != 40*5 {
 		t.Errorf("got %+v", r.Space)
 	}
 }
@@ -83,7 +83,7 @@ func TestEachMinuteHasTheMostThatOneProcessHeldInIt(t *testing.T) {
 		host.Set(second, Sample{RSSBytes: 4 * left})
 	}
 	r := &Report{Timeline: make([]Second, warmUp+120), Minutes: make([]Minute, 2), Facts: Facts{
-		Workload: &workload.Workload{Phases: []workload.Phase{{DurationS: warmUp}, {DurationS: 120}}},
+		Workload: &workload.Workload{Phases: []workload.Phase{{Weights: make([]float64, 5), DurationS: warmUp}, {DurationS: 120}}},
 		Samples:  map[string]Series{"a": node, "b": node, "host": host},
 	}}
 	r.measureSpace(check.NewHistory(check.Run{}))

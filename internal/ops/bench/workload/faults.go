@@ -32,7 +32,7 @@ func (f *Fault) validate(w *Workload) error {
 	if f.AtS < 0 || f.End() > w.End() {
 		return fmt.Errorf("it runs from %v s to %v s: want it within the phases, which end at %v", f.AtS, f.AtS+f.ForS, w.End())
 	}
-	if err := errors.Join(f.ForS.validate("for_s"), validateIn(f.In), f.validateAmount()); err != nil {
+	if err := errors.Join(f.ForS.validate("for_s"), w.validateIn(f.In), f.validateAmount()); err != nil {
 		return err
 	}
 	onMachines := !f.OnLinks() && f.Do != Lose && f.Do != Backup
@@ -96,15 +96,15 @@ func (f *Fault) validateAmount() error {
 func (w *Workload) validateHealth() error {
 	for i, f := range w.Faults {
 		if !w.hasHealthyMajority(f.Start()) {
-			return fmt.Errorf("faults[%d]: at %v s, no three datacenters are healthy and fully linked", i, f.AtS)
+			return fmt.Errorf("faults[%d]: at %v s, no %d datacenters are healthy and fully linked", i, f.AtS, w.DCs()/2+1)
 		}
 	}
 	return nil
 }
 
 func (w *Workload) hasHealthyMajority(t time.Duration) bool {
-	for set := range uint(1 << DCs) {
-		if bits.OnesCount(set) == DCs/2+1 && !slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.harms(set, t) }) {
+	for set := range uint(1 << w.DCs()) {
+		if bits.OnesCount(set) == w.DCs()/2+1 && !slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.harms(set, t) }) {
 			return true
 		}
 	}

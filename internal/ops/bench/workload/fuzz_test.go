@@ -23,7 +23,7 @@ func FuzzParse(f *testing.F) {
 		}
 		var last Op
 		for op := range w.Schedule() {
-			if op.Due < last.Due || op.Due > w.End() || op.Origin >= DCs || op.RequestBytes < 0 {
+			if op.Due < last.Due || op.Due > w.End() || int(op.Origin) >= w.DCs() || op.RequestBytes < 0 {
 				t.Fatalf("%+v follows %+v", op, last)
 			}
 			if last = op; op.Number == 200 {

@@ -10,8 +10,8 @@ import (
 // the cold ones in the order in which they are drawn, then the new ones.
 type Key uint32
 
-// FirstHome is where setup creates a key of the population.
-func (k Key) FirstHome() DC { return DC(k % DCs) }
+// FirstHome is where setup creates a key of the population, in a run with so many datacenters.
+func (k Key) FirstHome(dcs int) DC { return DC(k % Key(dcs)) }
 
 // AppendName appends the name by which the cluster knows the key. Names sort in an order
 // that has nothing to do with their numbers, so keys drawn in turn are not neighbours on disk.
@@ -32,8 +32,8 @@ const raceWindow = 500 * time.Millisecond
 
 // keyspace is where the keys are meant to be. It never hears what really happened.
 type keyspace struct {
-	slots    [DCs][]Key
-	nextCold [DCs]Key
+	slots    [][]Key
+	nextCold []Key
 	nextNew  Key
 	moved    map[Key]DC
 
@@ -50,11 +50,12 @@ type event struct {
 
 func newKeyspace(w *Workload) *keyspace {
 	k := &keyspace{nextNew: Key(w.Population), moved: map[Key]DC{}, latest: map[Key]event{}}
-	for dc := range DC(DCs) {
+	k.slots, k.nextCold = make([][]Key, w.DCs()), make([]Key, w.DCs())
+	for dc := range w.DCs() {
 		k.nextCold[dc] = Key(w.Awake) + Key(dc)
-		k.slots[dc] = make([]Key, w.Awake/DCs)
+		k.slots[dc] = make([]Key, w.Awake/w.DCs())
 		for rank := range k.slots[dc] {
-			k.slots[dc][rank] = Key(rank*DCs) + Key(dc)
+			k.slots[dc][rank] = Key(rank*w.DCs()) + Key(dc)
 		}
 	}
 	return k
@@ -67,8 +68,9 @@ func (k *keyspace) fresh() Key {
 
 // cold never repeats itself, since a key that was drawn may be awake.
 func (k *keyspace) cold(dc DC) Key {
-	k.nextCold[dc] += DCs
-	return k.nextCold[dc] - DCs
+	key := k.nextCold[dc]
+	k.nextCold[dc] += Key(len(k.nextCold))
+	return key
 }
 
 func (k *keyspace) anySlot(r *rand.Rand, dc DC) *Key { return &k.slots[dc][r.IntN(len(k.slots[dc]))] }

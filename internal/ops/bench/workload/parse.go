@@ -67,7 +67,7 @@ func Parse(data []byte) (*Workload, error) {
 			return nil, fmt.Errorf("faults[%d]: %w", i, err)
 		}
 		if f.OnLinks() && len(f.To) == 0 {
-			f.To = others(f.In)
+			f.To = w.others(f.In)
 		}
 	}
 	return w, w.validateHealth()
@@ -101,12 +101,16 @@ func (w *Workload) validate(phases int) error {
 		within("replicated_share", w.ReplicatedShare, 1))
 }
 
-func (p *Phase) validate(*Workload) error {
+func (p *Phase) validate(w *Workload) error {
 	if p.Name == "" {
 		return errors.New("it has no name")
 	}
-	if len(p.Weights) != DCs || slices.Min(p.Weights) < 0 || slices.Max(p.Weights) == 0 {
-		return fmt.Errorf("weights are %v: want %d, none negative and not all 0", p.Weights, DCs)
+	dcs := min(max(len(p.Weights), 1), MaxDCs)
+	if len(w.Phases) > 0 {
+		dcs = w.DCs()
+	}
+	if len(p.Weights) != dcs || slices.Min(p.Weights) < 0 || slices.Max(p.Weights) == 0 {
+		return fmt.Errorf("weights are %v: want %d, none negative and not all 0", p.Weights, dcs)
 	}
 	for verb := range Verbs {
 		if sum := p.NewShare[verb] + p.ColdShare[verb] + p.RaceShare[verb]; sum > 1+1e-9 {
@@ -137,19 +141,19 @@ func (s *Storm) validate(w *Workload) error {
 	case s.AtS < 0 || (s.AtS+s.ForS).Duration() > w.End():
 		return fmt.Errorf("it runs from %v s to %v s: want it within the phases, which end at %v", s.AtS, s.AtS+s.ForS, w.End())
 	}
-	return errors.Join(s.ForS.validate("for_s"), validateIn(s.In), s.Rates.validate("rates", maxRate))
+	return errors.Join(s.ForS.validate("for_s"), w.validateIn(s.In), s.Rates.validate("rates", maxRate))
 }
 
-func validateIn(in []DC) error {
-	if len(in) == 0 || len(others(in)) != DCs-len(in) {
-		return fmt.Errorf("in is %v: want one or more datacenters, each once", in)
+func (w *Workload) validateIn(in []DC) error {
+	if len(in) == 0 || len(w.others(in)) != w.DCs()-len(in) {
+		return fmt.Errorf("in is %v: want one or more of the %d datacenters that have weights, each once", in, w.DCs())
 	}
 	return nil
 }
 
-func others(in []DC) []DC {
+func (w *Workload) others(in []DC) []DC {
 	var rest []DC
-	for dc := range DC(DCs) {
+	for dc := range DC(w.DCs()) {
 		if !slices.Contains(in, dc) {
 			rest = append(rest, dc)
 		}

@@ -73,7 +73,8 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 		{`"move": 20`, `"moove": 20`, `phases[0]: unknown operation "moove"`},
 		{`"move": 20`, `"move": -1`, "rates.move is -1"},
 		{`"duration_s": 8`, `"duration_s": 0`, "phases[1]: duration_s is 0"},
-		{`[4, 2, 1, 1, 0]`, `[1, 1]`, "weights are [1 1]"},
+		{`[4, 2, 1, 1, 0]`, `[1, 1, 1, 1, 1, 1, 1, 1, 1, 1]`, "want 9"},
+		{`[4, 2, 1, 1, 0]`, `[1, 1]`, "want one or more of the 2 datacenters"},
 		{`"locality": 0.85`, `"locality": 85`, "locality is 85"},
 		{`{"get_or_create": 0.2}`, `{"get_or_create": 1}`, "add up to 1.1"},
 		{`"key": "cold"`, `"key": "race"`, "storms[0]: key must be"},
@@ -83,7 +84,7 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 		{`"cut"`, `"kill"`, `on is ""`},
 		{`"cut"`, `"latency"`, "needs an amount"},
 		{cut, `"do": "rollback", "on": "server", "amount": 9, "in": ["eu-west"]`, "age of the copy"},
-		{cut, `"do": "lose", "in": ["us-east", "us-west", "eu-west"]`, "no three datacenters"},
+		{cut, `"do": "lose", "in": ["us-east", "us-west", "eu-west"]`, "no 3 datacenters"},
 	} {
 		_, err := Parse([]byte(strings.Replace(sample, c.from, c.to, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {

@@ -14,8 +14,8 @@ type Plan struct {
 	// Of the population, the run touches no key from this one on.
 	Touched int `json:"touched"`
 	// ColdEnds is the same limit for each home. Datacenters with less traffic draw fewer cold keys.
-	ColdEnds [DCs]Key `json:"cold_ends"`
-	NewKeys  int      `json:"new_keys"`
+	ColdEnds []Key `json:"cold_ends"`
+	NewKeys  int   `json:"new_keys"`
 }
 
 // Plan walks the schedule of a scaled workload, and shows each operation to visit.
@@ -32,10 +32,10 @@ func (w *Workload) Plan(visit func(Op)) (Plan, error) {
 		return Plan{}, fmt.Errorf("the run needs more than %d keys", math.MaxInt32)
 	}
 	for dc, next := range s.keys.nextCold {
-		last := int(next) - DCs
+		last := int(next) - w.DCs()
 		if last >= w.Population {
 			return Plan{}, fmt.Errorf("the run draws %d cold keys in %s, which has only %d",
-				(int(next)-w.Awake)/DCs, DC(dc), (w.Population-w.Awake)/DCs)
+				(int(next)-w.Awake)/w.DCs(), DC(dc), (w.Population-w.Awake)/w.DCs())
 		}
 		plan.Touched = max(plan.Touched, last+1)
 	}
@@ -44,7 +44,7 @@ func (w *Workload) Plan(visit func(Op)) (Plan, error) {
 }
 
 // Touches reports whether a key of the population starts in a slot, or is drawn as a cold key.
-func (p *Plan) Touches(key Key) bool { return key < p.ColdEnds[key.FirstHome()] }
+func (p *Plan) Touches(key Key) bool { return key < p.ColdEnds[key.FirstHome(len(p.ColdEnds))] }
 
 // Keys is the number of keys that the run may touch.
 func (p *Plan) Keys() int { return p.Touched + p.NewKeys }

@@ -68,7 +68,7 @@ func (s *schedule) each(yield func(Op) bool) {
 func (s *schedule) enter(phase int) {
 	p := &s.w.Phases[phase]
 	if s.phase == nil || s.phase.Skew != p.Skew {
-		s.ranks = newZipf(s.w.Awake/DCs, p.Skew)
+		s.ranks = newZipf(s.w.Awake/s.w.DCs(), p.Skew)
 	}
 	s.phase, s.origins, s.payload = p, newWeighted(p.Weights), p.PayloadBytes.distribution()
 	s.steady = newArrivals(s.r, s.w.PhaseStart(phase), p.DurationS, p.Rates)
@@ -153,13 +153,17 @@ func (s *schedule) follow(op *Op, foundIn DC) {
 
 // another draws any datacenter but one, by weight, or evenly if the others have none.
 func (s *schedule) another(not DC) DC {
-	weights := [DCs]float64(s.phase.Weights)
+	var weights [MaxDCs]float64
+	dcs := copy(weights[:], s.phase.Weights)
+	if dcs == 1 {
+		return not
+	}
 	weights[not] = 0
 	var total float64
 	for _, weight := range weights {
 		total += weight
 	}
-	chosen, chance := (not+1+DC(s.r.IntN(DCs-1)))%DCs, s.r.Float64()*total
+	chosen, chance := (not+1+DC(s.r.IntN(dcs-1)))%DC(dcs), s.r.Float64()*total
 	for dc, weight := range weights {
 		if weight > 0 && chance >= 0 {
 			chosen, chance = DC(dc), chance-weight

@@ -54,7 +54,7 @@ func TestCountsAreExactAndTimesInOrder(t *testing.T) {
 		}
 		crowds[op.Key]++
 		if op.Due < 1900*time.Millisecond || op.Due > 2100*time.Millisecond || op.Origin != 1 && op.Origin != 2 ||
-			op.Key.FirstHome() != 1 || int(op.Key) < w.Awake {
+			op.Key.FirstHome(5) != 1 || int(op.Key) < w.Awake {
 			t.Fatalf("the storm has %+v", op)
 		}
 	}
@@ -80,7 +80,7 @@ func TestSharesAreAsAsked(t *testing.T) {
 	near(t, "writes", share(ops, is(Call), func(op Op) bool { return op.Write }), 0.3, 0.01)
 	near(t, "from us-east", share(ops, is(Call), func(op Op) bool { return op.Origin == 0 }), 0.5, 0.01)
 	near(t, "from ap-northeast", share(ops, is(Call), func(op Op) bool { return op.Origin == 4 }), 0, 0)
-	near(t, "local", share(ops, on(ColdKey), func(op Op) bool { return op.Key.FirstHome() == op.Origin }), 0.85, 0.01)
+	near(t, "local", share(ops, on(ColdKey), func(op Op) bool { return op.Key.FirstHome(5) == op.Origin }), 0.85, 0.01)
 	near(t, "due in the first 4 s", share(ops, is(Call), func(op Op) bool { return op.Due < 4*time.Second }), 0.4, 0.01)
 	near(t, "under the median", share(ops, is(Call), func(op Op) bool { return op.RequestBytes <= 200 }), 0.5, 0.01)
 	near(t, "over the p99", share(ops, is(Call), func(op Op) bool { return op.ReplyBytes > 4096 }), 0.01, 0.002)

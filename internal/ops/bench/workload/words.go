@@ -11,10 +11,10 @@ import (
 // DC is a datacenter's place in the order that every workload uses.
 type DC uint8
 
-// DCs is the number of datacenters.
-const DCs = 5
+// MaxDCs is the most datacenters that a workload may have.
+const MaxDCs = 9
 
-var dcNames = []string{"us-east", "us-west", "eu-west", "eu-central", "ap-northeast"}
+var dcNames = []string{"us-east", "us-west", "eu-west", "eu-central", "ap-northeast", "us-central", "eu-north", "ap-southeast", "ap-south"}
 
 // FindDC finds a datacenter by name.
 func FindDC(name string) (DC, bool) {

@@ -108,14 +108,17 @@ func (f Fault) String() string {
 	return s
 }
 
+// DCs is how many datacenters the workload has, which is how many weights each phase has.
+func (w *Workload) DCs() int { return len(w.Phases[0].Weights) }
+
 // Scaled returns the workload at a multiple of its size.
 func (w *Workload) Scaled(scale float64) (*Workload, error) {
 	if !(scale > 0) || float64(w.Population)*scale > maxPopulation {
 		return nil, fmt.Errorf("scale %v: want more than 0, and a population of at most %d", scale, maxPopulation)
 	}
-	fifths := func(n int) int { return DCs * roundUp(float64(n)*scale/DCs) }
+	evenly := func(n int) int { return w.DCs() * roundUp(float64(n)*scale/float64(w.DCs())) }
 	s := *w
-	s.Population, s.Awake = fifths(w.Population), fifths(w.Awake)
+	s.Population, s.Awake = evenly(w.Population), evenly(w.Awake)
 	s.Phases, s.Storms = slices.Clone(w.Phases), slices.Clone(w.Storms)
 	for i := range s.Phases {
 		for verb := range Verbs {

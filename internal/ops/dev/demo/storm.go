@@ -50,11 +50,13 @@ func (t *Traffic) Storm(ctx context.Context) (Outcome, error) {
 	}
 	defer t.storming.Unlock()
 
-	o := Outcome{Key: "storm-" + strings.ToLower(rand.Text()[:8]), Actors: []Actor{}, Crowds: make([]Crowd, stormDCs)}
+	dcs := t.manifest().Datacenters()
+	dcs = dcs[:min(len(dcs), stormDCs)]
+	o := Outcome{Key: "storm-" + strings.ToLower(rand.Text()[:8]), Actors: []Actor{}, Crowds: make([]Crowd, len(dcs))}
 	var dialing, running sync.WaitGroup
-	dialing.Add(stormDCs)
+	dialing.Add(len(dcs))
 	begin := sync.OnceValue(func() time.Time { dialing.Wait(); return time.Now() })
-	for i, dc := range t.manifest().Datacenters()[:stormDCs] {
+	for i, dc := range dcs {
 		crowd := &o.Crowds[i]
 		crowd.DC = dc
 		running.Go(func() {
