@@ -67,7 +67,7 @@ func (g *Gateway) sendEarly(r *request, candidate *wire.Binding) {
 	if r.early == nil {
 		r.early = new(earlyCopies)
 	}
-	sent := attempt{seq: m.Seq, to: node, via: view.Via(node), acts: true, wasEarly: true, id: candidate.Id, way: w, sent: g.now}
+	sent := attempt{seq: r.lastSeq, to: node, via: view.Via(node), acts: true, wasEarly: true, id: candidate.Id, way: w, sent: g.now}
 	r.early.copies = append(r.early.copies, earlyCopy{attempt: sent, view: view})
 }
 

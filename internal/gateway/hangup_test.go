@@ -7,15 +7,25 @@ import (
 )
 
 func TestACallIsRepeatedOnlyWhileItsCallerIsThere(t *testing.T) {
-	s, gone := newStage(t), false
-	s.g.SubmitFor(s.now, call(), func() bool { return gone }, func(r *wire.Reply) { s.replies = append(s.replies, r) })
+	s := newStage(t)
+	client := &stageClient{stage: s}
+	s.g.Serve(s.now, call(), client)
 	s.leaderAnswers(runs(x, host1, 1))
 	takeSent[*wire.Request](s, host1)
 	s.wait(wire.HostTimeout)
 	s.leaderAnswers(runs(x, host1, 1))
 	takeSent[*wire.Request](s, host1)
 
-	gone = true
+	client.gone = true
 	s.wait(wire.HostTimeout)
 	s.callerGets(outcome{code: wire.CodeTimeout, id: x, maybe: true})
 }
+
+type stageClient struct {
+	*stage
+	gone bool
+}
+
+func (c *stageClient) Send(_ wire.Shard, r *wire.Reply) { c.replies = append(c.replies, r.CloneVT()) }
+
+func (c *stageClient) Gone() bool { return c.gone }

@@ -121,6 +121,7 @@ func (g *Gateway) place(r *request) bool {
 		g.seat(l, r, placed)
 	default:
 		g.next(r)
+		r.waited = true
 		r.standing, r.lastErr, l.waiting = waiting, errStillInLine, append(l.waiting, r)
 		g.use(r.tenant, usage{inLine: 1, load: -r.cost})
 		g.timers.Set(&r.timer, r.deadline)
@@ -180,7 +181,7 @@ func (g *Gateway) leaveLine(r *request) {
 		g.use(r.tenant, usage{inLine: -1, load: r.cost})
 	}
 	if was == waiting || was == unadmitted {
-		r.Request, r.done = nil, nil // it stays in its queue until its turn, and its body is no longer counted
+		r.Request, r.origin, r.reply = nil, origin{}, nil // it stays in its queue until its turn, and its body is no longer counted
 	}
 	if was < placed {
 		return

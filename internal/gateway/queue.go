@@ -135,6 +135,7 @@ func (g *Gateway) enter(r *request) {
 		g.queueing = append(g.queueing, r.tenant)
 	}
 	r.standing = unadmitted
+	r.waited = true
 	q.requests, q.cost = append(q.requests, r), q.cost+r.cost
 	g.timers.Set(&r.timer, r.admitBy())
 }

@@ -82,7 +82,7 @@ func (g *Gateway) findRoom(r *request, host wire.Addr) bool {
 		r.roomHost = host
 		g.takeRoom(r)
 		if r.room == noRoom {
-			r.room, g.awaitingRoom = awaitsRoom, append(g.awaitingRoom, r)
+			r.room, r.waited, g.awaitingRoom = awaitsRoom, true, append(g.awaitingRoom, r)
 		}
 	}
 	if r.room != awaitsRoom {

@@ -25,7 +25,7 @@ func (g *Gateway) newSockets() *sockets.Sockets {
 	return sockets.New(sockets.Config{
 		Cluster: g.Cluster, Self: g.Self, Random: g.Random, Note: g.Note, FirstChannel: g.lastNumber,
 		Now:    func() time.Duration { return g.now },
-		Call:   func(m *wire.Request, done func(*wire.Reply)) { g.start(g.now, m, nil, done) },
+		Call:   func(m *wire.Request, done func(*wire.Reply)) { g.start(g.now, m, nil, origin{done: done}) },
 		Leader: func(dc wire.DC) wire.Addr { return g.View().Leader(dc, g.Shard) },
 		Send:   func(dc wire.DC, m *wire.Follow) { g.transmit(wire.LeaderAddr(dc), m) },
 	})

@@ -9,6 +9,7 @@ import (
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/wiretest"
 )
 
 const (
@@ -46,7 +47,7 @@ func newStage(t testing.TB) *stage {
 	s.mesh.Lead(0, 1)
 	s.g = New(Config{
 		Cluster: c, Self: self, View: s.mesh.View, Random: rand.NewPCG(1, 0).Uint64,
-		Transmit:  func(f wire.Frame) bool { s.sent = append(s.sent, f); return true },
+		Transmit:  func(f wire.Frame) bool { s.sent = append(s.sent, wiretest.Keep(f)); return true },
 		Connected: func(wire.Addr) bool { return true },
 		Note:      func(event.Name) {},
 	})

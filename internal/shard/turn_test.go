@@ -68,6 +68,7 @@ func (w *slowWakes) fromGateway(f wire.Frame) bool {
 	case *wire.Ask:
 		w.inbox = append(w.inbox, queuedAsk{f, w.now})
 	case *wire.Request:
+		m = m.CloneVT()
 		w.after(tick, func() {
 			// The first frame retires the route, as when the actor goes to sleep.
 			w.gateway.Receive(w.now, wire.Frame{From: f.From, Body: &wire.Answer{Binding: &wire.Binding{Key: m.Key}}})

@@ -15,6 +15,7 @@ import (
 	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/wiretest"
 )
 
 const (
@@ -111,6 +112,7 @@ func (w *world) later(event func()) {
 }
 
 func (w *world) transmit(f wire.Frame) bool {
+	f = wiretest.Keep(f)
 	size := f.Body.SizeVT()
 	if w.bytes += size; size > wire.MaxFrame && !f.From.IsHost() {
 		w.Fatalf("a %T is too long to send", f.Body)

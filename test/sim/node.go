@@ -118,9 +118,16 @@ func (n *node) onClientFrame(from *process, f wire.Frame) {
 	case m.Stream:
 		g.Stream(n.clock(), m, gateway.Caller{ID: clientID, Send: func(p *wire.Part) { tell(p) }}, func(r *wire.Reply) { tell(r) })
 	default:
-		g.Submit(n.clock(), m, func(r *wire.Reply) { tell(r) })
+		g.Serve(n.clock(), m, gatewayClient(tell))
 	}
 }
+
+// gatewayClient implements gateway.Client.
+type gatewayClient func(wire.Message)
+
+func (tell gatewayClient) Send(_ wire.Shard, r *wire.Reply) { tell(r) }
+
+func (gatewayClient) Gone() bool { return false }
 
 func (n *node) onHostFrame(host wire.Addr, f wire.Frame) {
 	f.From = host

@@ -157,3 +157,14 @@ func (d *Dice) afford(bytes int) int {
 	d.room -= bytes
 	return bytes
 }
+
+// Keep returns a frame that outlasts its sending. Gateways and hosts reuse the messages of calls.
+func Keep(f wire.Frame) wire.Frame {
+	switch m := f.Body.(type) {
+	case *wire.Request:
+		f.Body = m.CloneVT()
+	case *wire.Reply:
+		f.Body = m.CloneVT()
+	}
+	return f
+}
