@@ -29,7 +29,12 @@ func newHarnessed(world harness.World, kinds any) (harness.Host, error) {
 	return harness.Host{Kinds: s.cfg.Kinds, Do: h.do}, nil
 }
 
-func (h *harnessed) Send(f wire.Frame) { h.world.Send(f) }
+func (h *harnessed) Send(f wire.Frame) {
+	if reply, ok := f.Body.(*wire.Reply); ok {
+		f.Body = reply.CloneVT() // the shard uses it again
+	}
+	h.world.Send(f)
+}
 
 func (h *harnessed) Heartbeat() {}
 

@@ -72,7 +72,7 @@ func (h *homeCounterHost) Send(f wire.Frame) {
 		f.Body = save.CloneVT()
 	}
 	if reply, ok := f.Body.(*wire.Reply); ok {
-		h.s.replies[reply.Seq] = reply
+		h.s.replies[reply.Seq] = reply.CloneVT()
 	} else if l := h.s.leaders[f.To]; l != nil && f.To != h.cutOff {
 		h.s.after(tick, func() { l.Receive(h.s.now, f) })
 	}

@@ -89,7 +89,7 @@ func (h *blindHost) Send(f wire.Frame) {
 		f.Body = save.CloneVT()
 	}
 	if reply, ok := f.Body.(*wire.Reply); ok {
-		h.s.replies[reply.Seq] = reply
+		h.s.replies[reply.Seq] = reply.CloneVT()
 	} else if l := h.s.listening; f.To == l.t.Self && f.To != h.cutOff {
 		h.s.after(tick, func() { l.Receive(h.s.now, f) })
 	}

@@ -131,6 +131,9 @@ func (h *homeRunHost) Send(f wire.Frame) {
 	if save, ok := f.Body.(*wire.Save); ok {
 		f.Body = save.CloneVT()
 	}
+	if reply, ok := f.Body.(*wire.Reply); ok {
+		f.Body = reply.CloneVT()
+	}
 	s.carry(h, f.To, func() {
 		if reply, ok := f.Body.(*wire.Reply); ok {
 			s.got(reply.Seq, reply)

@@ -312,9 +312,7 @@ func (s *Shard) onTimer(a *actor) {
 
 func (s *Shard) engage(a *actor) *work {
 	if a.work == nil {
-		if a.work, s.spare = s.spare, nil; a.work == nil {
-			a.work = new(work)
-		}
+		a.work = s.spare.takeWork()
 		*a.work = work{place: len(s.busy)}
 		s.busy = append(s.busy, a)
 	}
@@ -328,5 +326,6 @@ func (s *Shard) disengage(a *actor) {
 	s.busy[last].work.place = a.work.place
 	s.busy[a.work.place] = s.busy[last]
 	s.busy[last] = nil
-	s.busy, s.spare, a.work = s.busy[:last], a.work, nil
+	s.spare.keepWork(a.work)
+	s.busy, a.work = s.busy[:last], nil
 }

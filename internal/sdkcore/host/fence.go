@@ -19,9 +19,11 @@ import (
 // A fence is saved as a brief receipt with no reply, under a key of its own. So it is small enough to be allowed on a
 // full disk, leaves the call's idempotency key unused, and never gives an old read to a later request.
 
+const fencePrefix = "!"
+
 // fenceKey keeps the fingerprint in the part that is looked up, so that a fence stops no other call under the key.
 func fenceKey(idempotencyKey string) string {
-	return "!" + strings.ReplaceAll(idempotencyKey, "\x00", "!")
+	return fencePrefix + strings.ReplaceAll(idempotencyKey, "\x00", "!")
 }
 
 // fence returns the number that an attempt at a call must name, or 0 if it need name none.
@@ -42,7 +44,7 @@ func (r *receipts) fence(idempotencyKey string, now time.Duration) uint64 {
 
 // savedFence returns the number of a call's latest fence on disk, which is one more than the age at which it was saved, or 0.
 func (r *receipts) savedFence(idempotencyKey string, now time.Duration) uint64 {
-	if r.count() == 0 {
+	if r == nil || now-r.born >= r.fencedUntil {
 		return 0
 	}
 	found, ok := r.find(fenceKey(idempotencyKey), now)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"container/heap"
 	"crypto/sha256"
 	"slices"
@@ -43,6 +44,8 @@ type receipts struct {
 	many  *manyReceipts         // nil if those are all, and few
 	spent []spentSlot           // slots that have expired, and are still on disk
 	next  uint64                // higher than any slot's number
+
+	fencedUntil time.Duration // the age at which its last saved fence expires. Most actors have none to look for.
 
 	memory *memoryFences // nil unless room has been short, or state was lost
 }
@@ -155,6 +158,9 @@ func (r *receipts) addSlot(sl slot) {
 		r.many.count, *live = r.many.count+n, nil
 	}
 	sl.each(func(key, _ []byte) {
+		if bytes.HasPrefix(key, []byte(fencePrefix)) {
+			r.fencedUntil = max(r.fencedUntil, use.expires)
+		}
 		added := receipt{digestOf(string(key)), use, sl.size()}
 		if *live = append(*live, added); r.many != nil {
 			r.many.enter(added)

@@ -99,7 +99,7 @@ func (s *story) Send(f wire.Frame) {
 		s.trial = m
 		s.note("%s", describeTrial(m))
 	case *wire.Reply:
-		s.reply = m
+		s.reply = m.CloneVT()
 		s.note("#%d %s%s%s", m.Seq, resultOf(m.Body, m.Error), map[bool]string{true: "opened"}[m.Opened], to)
 	case *wire.Part:
 		s.note("#%d %v %d %s%s", m.Seq, m.Kind, m.Index, resultOf(m.Body, m.Error), to)

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 	"sort"
@@ -11,55 +13,83 @@ const (
 	maxPage = 128
 	// A page this small has no room to spare, since most actors have few keys and seldom add one.
 	snugPage = 16
+	// Few calls write more keys than this.
+	usualWrites = 3
 )
 
 // table is an ordered map. A small one is a sorted slice; a large one is cut into
 // pages, so that an insertion moves little. The zero table is empty.
 type table struct {
-	pages [][]entry // in order, and none empty
+	first []entry   // the first page, which is here so that a small table costs one cache miss less
+	rest  [][]entry // in order. No page is empty, unless the table is.
 }
 
 type entry struct {
+	head  uint64 // see headOf
 	key   string
 	value []byte // never changed in place, so it may be shared
 }
 
-// seek finds where key is or would go. The table must not be empty.
+const headBytes = 8
+
+// headOf returns a key's first bytes as a number that sorts as they do. A search then seldom reads the keys, each of which would be a cache miss.
+func headOf(key string) uint64 {
+	var head [headBytes]byte
+	copy(head[:], key)
+	return binary.BigEndian.Uint64(head[:])
+}
+
+func (e *entry) compare(head uint64, key string) int {
+	switch {
+	case e.head != head:
+		return cmp.Compare(e.head, head)
+	case min(len(e.key), len(key)) <= headBytes: // the shorter is the start of the longer
+		return cmp.Compare(len(e.key), len(key))
+	}
+	return strings.Compare(e.key, key)
+}
+
+func (t *table) page(number int) *[]entry {
+	if number == 0 {
+		return &t.first
+	}
+	return &t.rest[number-1]
+}
+
+// seek finds where key is or would go.
 func (t *table) seek(key string) (page, i int, found bool) {
-	page = sort.Search(len(t.pages)-1, func(p int) bool { return t.pages[p][len(t.pages[p])-1].key >= key })
-	i, found = slices.BinarySearchFunc(t.pages[page], key, func(e entry, key string) int {
-		return strings.Compare(e.key, key)
+	head := headOf(key)
+	page = sort.Search(len(t.rest), func(p int) bool {
+		entries := *t.page(p)
+		return entries[len(entries)-1].compare(head, key) >= 0
 	})
+	entries := *t.page(page)
+	i, found = sort.Find(len(entries), func(i int) int { return -entries[i].compare(head, key) })
 	return page, i, found
 }
 
-func (t *table) empty() bool { return len(t.pages) == 0 }
+func (t *table) empty() bool { return len(t.first) == 0 }
 
 // ceiling returns the first entry at or after key.
 func (t *table) ceiling(key string) (entry, bool) {
-	if !t.empty() {
-		if page, i, _ := t.seek(key); i < len(t.pages[page]) {
-			return t.pages[page][i], true
-		}
+	page, i, _ := t.seek(key)
+	if entries := *t.page(page); i < len(entries) {
+		return entries[i], true
 	}
 	return entry{}, false
 }
 
 func (t *table) get(key string) ([]byte, bool) {
-	if e, ok := t.ceiling(key); ok && e.key == key {
-		return e.value, true
+	if page, i, found := t.seek(key); found {
+		return (*t.page(page))[i].value, true
 	}
 	return nil, false
 }
 
 // put sets a key's value, and returns the one that it replaces.
 func (t *table) put(key string, value []byte) (old []byte, replaced bool) {
-	if t.empty() {
-		t.pages = [][]entry{{{key, value}}}
-		return nil, false
-	}
 	page, i, found := t.seek(key)
-	entries := t.pages[page]
+	entries := *t.page(page)
 	if found {
 		old, entries[i].value = entries[i].value, value
 		return old, true
@@ -67,32 +97,44 @@ func (t *table) put(key string, value []byte) (old []byte, replaced bool) {
 	if len(entries) == cap(entries) && len(entries) < snugPage {
 		entries = append(make([]entry, 0, len(entries)+1), entries...)
 	}
-	entries = slices.Insert(entries, i, entry{key, value})
+	entries = slices.Insert(entries, i, entry{headOf(key), key, value})
 	if half := len(entries) / 2; len(entries) > maxPage {
-		t.pages = slices.Insert(t.pages, page+1, slices.Clone(entries[half:]))
+		t.rest = slices.Insert(t.rest, page, slices.Clone(entries[half:]))
 		entries = slices.Clone(entries[:half])
 	}
-	t.pages[page] = entries
+	*t.page(page) = entries
 	return nil, false
 }
 
-func (t *table) delete(key string) {
-	if t.empty() {
-		return
+// expect gives an empty table room for so many entries, or for a page of them. It would otherwise be copied for each.
+func (t *table) expect(entries int) {
+	if t.first == nil {
+		t.first = make([]entry, 0, min(entries, maxPage))
 	}
+}
+
+func (t *table) delete(key string) {
 	page, i, found := t.seek(key)
 	if !found {
 		return
 	}
-	if t.pages[page] = slices.Delete(t.pages[page], i, i+1); len(t.pages[page]) == 0 {
-		t.pages = slices.Delete(t.pages, page, page+1)
+	entries := t.page(page)
+	switch *entries = slices.Delete(*entries, i, i+1); {
+	case len(*entries) > 0:
+	case page > 0:
+		t.rest = slices.Delete(t.rest, page-1, page)
+	case len(t.rest) > 0:
+		t.first = t.rest[0]
+		t.rest = slices.Delete(t.rest, 0, 1)
+	default:
+		*t = table{}
 	}
 }
 
 func (t *table) all() iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		for _, page := range t.pages {
-			for _, e := range page {
+		for page := 0; page <= len(t.rest); page++ {
+			for _, e := range *t.page(page) {
 				if !yield(e.key, e.value) {
 					return
 				}
@@ -111,6 +153,7 @@ type writes struct {
 }
 
 func (w *writes) set(key string, value []byte) {
+	w.expect(usualWrites)
 	old, replaced := w.put(key, value)
 	w.size += len(value) - len(old)
 	if !replaced {
