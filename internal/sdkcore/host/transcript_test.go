@@ -84,6 +84,7 @@ type player struct {
 	call            *Call      // the last that has run
 	said            []string
 	instance        *Instance // that the program has got
+	taskPlayer
 }
 
 func newPlayer() *player {
@@ -150,9 +151,11 @@ func (p *player) step(w []string) {
 		}
 	case "wake":
 		p.generation++
-		m := &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: p.generation}
+		m := &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: p.generation, Accepted: true}
 		for _, key := range slices.Sorted(maps.Keys(p.disk)) {
-			m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: p.disk[key]})
+			if key[0] != wire.OutputPrefix {
+				m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: p.disk[key]})
+			}
 		}
 		p.hear(m)
 	case "saved":
@@ -221,7 +224,9 @@ func (p *player) handle(w []string) {
 	case "fail":
 		p.shard.Finish(p.now, p.call, nil, wire.Errorf(wire.CodeActorError, "no"))
 	default:
-		panic("a transcript has the unknown step " + w[0])
+		if !p.playTask(w) {
+			panic("a transcript has the unknown step " + w[0])
+		}
 	}
 }
 
@@ -267,6 +272,9 @@ func (p *player) Send(f wire.Frame) {
 		}
 	case *wire.Ephemeral:
 		p.say("Ephemeral %s", showPosts(m.Posts))
+	case *wire.Request:
+		p.asked = m.Seq
+		p.say("Request")
 	case *wire.Reply:
 		p.say("Reply %d: %s %s %s", m.Seq, showBytes(m.Body), m.Error.GetCode(), map[bool]string{true: "maybe"}[m.Error.GetMaybe()])
 	default:

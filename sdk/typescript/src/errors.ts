@@ -23,6 +23,10 @@ export type ErrorCode =
   | "state_lost"
   | "call_cycle"
   | "parts_lost"
+  | "not_upgraded"
+  // The task whose output was read has ended so.
+  | "task_failed"
+  | "task_cancelled"
   // It may succeed if repeated.
   | "stale_actor"
   | "unavailable"

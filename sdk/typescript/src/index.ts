@@ -15,4 +15,5 @@ export {
 export { BadRequest, BerthError, type ErrorCode } from "./errors.js";
 export type { Log, ServeOptions } from "./host/options.js";
 export { serve } from "./host/serve.js";
+export * from "./tasks.js";
 export type { TokenSource } from "./token.js";

@@ -18,6 +18,7 @@ import { compile } from "../src/host/kind.js";
 import { actor } from "../src/index.js";
 import { type Message, toNanoseconds } from "../src/wire/frame.js";
 import * as wire from "../src/wire/messages.js";
+import { TaskPlayer } from "./transcript-tasks.js";
 
 const FOLDER = new URL("../../../../test/transcripts/", import.meta.url);
 /** Starts the ID of every connection. */
@@ -41,6 +42,7 @@ class Player implements Host {
   readonly #disk = new Map<Bytes, Uint8Array>();
   #time = 3_600_000;
   readonly #shard = new Shard(this, 0);
+  readonly #tasks = new TaskPlayer();
   #generation = 0n;
   #seq = 0n;
   #save = create(wire.SaveSchema);
@@ -72,6 +74,7 @@ class Player implements Host {
   heartbeat(): void {}
 
   send(_node: number, _shard: number, m: Message): void {
+    if (m.$typeName === "berth.v1.Request") this.#tasks.asked = m.seq;
     if (m.$typeName === "berth.v1.Save") {
       this.#save = m;
       this.#say(`Save ${m.seq}: ${m.entries.map(showEntry).sort().join(" ")} ${showPosts(m.outbox?.posts ?? [])}`);
@@ -107,8 +110,11 @@ class Player implements Host {
         return;
       case "wake": {
         this.#generation++;
-        const entries = [...this.#disk.keys()].sort().map((key) => ({ key: toArray(key), value: this.#disk.get(key) }));
-        return this.#hear(create(wire.StateSchema, { ...this.#named, session: 1n, entries }));
+        const entries = [...this.#disk.keys()]
+          .filter((key) => key[0] !== "x")
+          .sort()
+          .map((key) => ({ key: toArray(key), value: this.#disk.get(key) }));
+        return this.#hear(create(wire.StateSchema, { ...this.#named, session: 1n, entries, accepted: true }));
       }
       case "saved":
         this.#commit();
@@ -150,7 +156,8 @@ class Player implements Host {
   }
 
   /** Takes a step of the program's. */
-  #handle([verb, a = "", b = ""]: string[]): unknown {
+  #handle(words: string[]): unknown {
+    const [verb, a = "", b = ""] = words;
     const turn = this.#turn;
     switch (verb) {
       case "put":
@@ -191,7 +198,19 @@ class Player implements Host {
       case "fail":
         return this.#finish(new Failure("actor_error", "no"));
       default:
-        throw new Error(`a transcript has the unknown step ${verb}`);
+        return this.#tasks.play(
+          {
+            kind: this.#kind,
+            disk: this.#disk,
+            turn,
+            save: this.#save,
+            time: this.#time,
+            hear: (m) => this.#hear(m),
+            request: (r) => this.#request(r),
+            say: (line) => this.#say(line),
+          },
+          words,
+        );
     }
   }
 

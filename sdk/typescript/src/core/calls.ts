@@ -11,6 +11,7 @@ import { Queue } from "./queue.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
 import type { Transaction } from "./submit.js";
+import { TASK_METHOD } from "./task-calls.js";
 
 const MAX_ATTEMPTS = 32; // a slow call from another actor has up to 22 with no fault
 const MAX_CHAIN = 16;
@@ -67,7 +68,8 @@ export class Calls {
       this.#answer(attempt, KEY_IN_USE, false);
       return;
     }
-    const waitedFor = request.method !== SOCKET_METHOD; // no handler waits for the report of a lost send
+    // No handler waits for the report of a lost send, or for a word about a task.
+    const waitedFor = request.method !== SOCKET_METHOD && request.method !== TASK_METHOD;
     const cycle = waitedFor && (request.chain.length > MAX_CHAIN || request.chain.includes(this.#actor.id));
     const refusal = cycle
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)

@@ -2,7 +2,15 @@
 // That must cost only its own actor, and not each host in turn that the actor is given to.
 
 import { fromBinary } from "@bufbuild/protobuf";
-import { AlarmSchema, ConnectionSchema, type Entry, OutboxSchema } from "../wire/messages.js";
+import {
+  AlarmSchema,
+  ConnectionSchema,
+  type Entry,
+  OutboxSchema,
+  StepRecordSchema,
+  TaskEventSchema,
+  TaskRecordSchema,
+} from "../wire/messages.js";
 import { view } from "./bytes.js";
 import { decodeSlotKeys, type SlotKeys } from "./slots.js";
 
@@ -37,6 +45,13 @@ function read(entry: Entry): unknown {
       return fromBinary(OutboxSchema, entry.value);
     case "r":
       return decodeSlotKeys(entry);
+    case "t":
+      return fromBinary(TaskRecordSchema, entry.value);
+    case "v": {
+      const sort = String.fromCharCode(entry.key[21] ?? 0); // after the task's ID
+      if (sort === "s") return fromBinary(StepRecordSchema, entry.value);
+      return sort === "e" && fromBinary(TaskEventSchema, entry.value);
+    }
     default:
       return undefined;
   }

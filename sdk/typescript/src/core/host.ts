@@ -13,6 +13,8 @@ import type { Message } from "../wire/frame.js";
 import type { Pacer } from "./pacer.js";
 import type { Pauses } from "./pauses.js";
 import type { Allowance } from "./receipts.js";
+import type { TaskView } from "./task.js";
+import type { TaskRun } from "./task-step.js";
 import type { Trials } from "./trials.js";
 import type { Turn } from "./turn.js";
 
@@ -57,6 +59,7 @@ export interface Kind {
   readonly boundSockets: boolean;
   /** It lets out nothing before its state is in a second datacenter. */
   readonly replicated: boolean;
+  readonly tasks: KindTasks;
   /** Runs the turn's handler. It never rejects. */
   run(turn: Turn): Promise<Outcome>;
   /** Hears of each handler that runs out of time. */
@@ -65,6 +68,17 @@ export interface Kind {
   hung(key: string, handlers: number): void;
   /** Hears of a refusal that has ended an instance. */
   instanceFailed(key: string, failure: Failure): void;
+}
+
+export interface KindTasks {
+  readonly names: ReadonlySet<string>;
+  readonly tries: number;
+  /** How long one is kept after its end. */
+  readonly keep: number;
+  /** The hook for that end, which takes its kind's context. */
+  readonly onEnd: ((c: never, task: TaskView) => unknown) | undefined;
+  /** Has a task's function run later, and its end reported to `run.finish`. */
+  run(run: TaskRun): void;
 }
 
 export class Failure {

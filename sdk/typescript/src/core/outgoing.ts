@@ -12,8 +12,11 @@ const REPEAT_AFTER = 3000;
 const MARGIN = 50;
 const MAX_PER_TURN = 1024;
 
+/** A turn, or what stands in for one in a task. */
+type Asker = Pick<Turn, "actor" | "deadline" | "over" | "returned" | "heldUp" | "maySpeak">;
+
 interface Pending {
-  readonly turn: Turn;
+  readonly turn: Asker;
   readonly request: Request;
   readonly deadline: number;
   readonly resolve: (reply: Reply) => void;
@@ -27,7 +30,7 @@ interface Pending {
 export class Outgoing {
   readonly #shard: Shard;
   readonly #bySeq = new Map<bigint, Pending>();
-  readonly #byTurn = new Map<Turn, Set<Pending>>();
+  readonly #byTurn = new Map<Asker, Set<Pending>>();
   #lastSeq = 0n;
 
   constructor(shard: Shard) {
@@ -39,7 +42,7 @@ export class Outgoing {
   }
 
   /** Resolves with the reply, or with an error once the time is up or the turn is over. */
-  ask(turn: Turn, request: Request, timeout: number): Promise<Reply> {
+  ask(turn: Asker, request: Request, timeout: number): Promise<Reply> {
     return new Promise((resolve) => {
       const deadline = Math.min(turn.deadline, this.#shard.host.now() + Math.min(timeout, MAX_TIMEOUT));
       const pending = { turn, request, deadline, resolve, askedIn: this.#shard.term, sends: 0, sentIn: 0n, againAt: 0 };
@@ -55,11 +58,11 @@ export class Outgoing {
   }
 
   /** Sends those of a turn's requests that are new or overdue, if they may leave. */
-  pump(turn: Turn): void {
+  pump(turn: Asker): void {
     for (const pending of this.#byTurn.get(turn) ?? []) this.#send(pending);
   }
 
-  abandon(turn: Turn): void {
+  abandon(turn: Asker): void {
     for (const pending of this.#byTurn.get(turn) ?? []) this.#fail(pending, "aborted", "the handler's turn is over");
   }
 

@@ -92,6 +92,20 @@ export class Quotas {
     return quota !== undefined && (quota.disk !== undefined || quota.receiptsFull);
   }
 
+  /** Takes room for a task's write that is part of no turn, or returns the quota that refuses it. */
+  grow({ key, storage, shard }: Actor, bytes: number): Failure | undefined {
+    const known = this.#byNamespace.get(key.slice(0, key.indexOf("/")));
+    if (!known) return undefined;
+    const [{ quota }, growth] = [known, bytes + ENTRY_CHARGE];
+    const { disk } = quota;
+    if (disk && (disk.noWrites || disk.noGrowth || shard.host.now() < known.pausedUntil))
+      return new Failure("disk_full", disk.detail);
+    if (storage.stateBytes + growth > quota.actorBytes) return exceeded(quota, "actor_bytes", quota.actorBytes);
+    if (growth > known.room) return exceeded(quota, "state_bytes", quota.stateBytes);
+    known.room -= growth;
+    return undefined;
+  }
+
   /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
   charge(turn: Turn, replyBytes: number): Failure | undefined {
     const { key, storage } = turn.actor;

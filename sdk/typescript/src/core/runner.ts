@@ -18,11 +18,13 @@ import {
 import { asHandler, failHost } from "./origin.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
+import { answerTaskCall, TASK_METHOD } from "./task-calls.js";
 import { type Task, Turn } from "./turn.js";
 
 const SLEEP_LIMIT = 1000;
 const DESTROY_LIMIT = 2000;
 
+const RESTORE: Task = { job: { type: "hook", name: "$restore" } };
 const RETURNED = new Failure("", "the handler has returned");
 const LOST = "the actor's home lost its state";
 const GARBLED = "the actor's receipts, alarms or connections were saved in a form that its host cannot read";
@@ -54,6 +56,11 @@ export class Runner {
 
   get idle(): boolean {
     return !this.#turn && !this.#farewell;
+  }
+
+  /** Whether the running handler has looked at its actor's tasks. */
+  get looksAtTasks(): boolean {
+    return this.#turn?.tasks !== undefined;
   }
 
   /** Starts or settles what is next, and reports whether it should be asked again. */
@@ -120,7 +127,7 @@ export class Runner {
     }
 
     // The earliest alarm may be one whose setting is never saved, and its hook acts outside Berth.
-    if (call.ring && storage.latest > storage.saved) return false;
+    if (call.ring && (storage.tasks?.turnsIn ?? storage.latest) > storage.saved) return false;
     const task = this.#taskFor(call, kind);
     if (!("job" in task)) {
       calls.queued.shift();
@@ -161,8 +168,10 @@ export class Runner {
     if (storage.lost && !kind.hooks.has("$restore"))
       return new Failure("state_lost", LOST + (storage.stateAsOf === undefined ? NOT_AFRESH : UNACCEPTED));
     if (transaction) return transaction.answer?.() ?? transaction.task;
-    if (ring?.tellsOfLoss) return storage.lost ? { job: { type: "hook", name: "$restore" } } : NO_REPLY;
-    if (ring) return alarmTask(storage.entries, ring, shard.host) ?? NO_REPLY;
+    if (ring?.tellsOfLoss) return storage.lost ? RESTORE : NO_REPLY;
+    if (ring)
+      return alarmTask(storage.entries, ring, shard.host) ?? (storage.tasks && storage.lost ? RESTORE : NO_REPLY);
+    if (request.method === TASK_METHOD) return storage.lost ? RESTORE : answerTaskCall(this.#actor, request.body);
     if (request.method === SOCKET_METHOD) return socketTask(this.#actor, request.body);
     return { job: { type: "method", name: request.method, body: request.body } };
   }
@@ -260,7 +269,7 @@ export class Runner {
     storage.receipts?.expire(shard.host.now());
     const replyBytes = returned instanceof Failure ? 0 : returned.length;
     if (overrun) this.#actor.kind?.overran(turn, overrun);
-    const fault = overrun ?? turn.failure ?? this.#judge(turn, returned);
+    const fault = overrun ?? turn.failure ?? this.#judge(turn, returned) ?? task.record?.(turn, returned as Uint8Array);
     task.conclude?.(turn, !fault);
     const failure = fault ?? shard.quotas.charge(turn, replyBytes);
     let outcome = failure ?? task.reply ?? returned;
@@ -280,6 +289,7 @@ export class Runner {
     turn.draft = draft; // a handler that runs on goes on from its own writes
     if (call) calls.hold(call, outcome);
     else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, turn);
+    if (storage.tasks) storage.tasks.turnsIn = storage.latest;
   }
 
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {

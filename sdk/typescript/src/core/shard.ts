@@ -21,6 +21,7 @@ import type { Progress } from "./question.js";
 import { Quotas } from "./quota.js";
 import { Runaways } from "./runaways.js";
 import type { Stream } from "./stream.js";
+import { ShardTasks } from "./tasks.js";
 import { Timers } from "./timers.js";
 
 /** A generation that is over is remembered for longer than a late State for it can be on its way. */
@@ -48,6 +49,7 @@ export class Shard {
   readonly outgoing = new Outgoing(this);
   readonly runaways = new Runaways(this);
   readonly lossReports = new LossReports(this);
+  readonly tasks = new ShardTasks(this);
   readonly timers: Timers;
   /** What its actors' sockets share: the last term whose leader takes ephemeral messages, and the memory of large ones. */
   readonly sockets = { ephemeralTerm: 0n, largeBytes: 0 };
@@ -143,6 +145,7 @@ export class Shard {
   /** Enforces deadlines, repeats unanswered questions and puts idle actors to sleep. */
   tick(): void {
     if (!this.leased) this.#lapsedTicks++;
+    this.tasks.tick();
     for (const actor of [...this.busy]) actor.expire();
     this.runaways.dropState();
     this.#drain?.stopDue();
@@ -253,6 +256,7 @@ export class Shard {
     if (m.duration <= 0n) return;
     const lapsed = !this.leased;
     this.#lapsedTicks = 0;
+    this.tasks.allowed ||= m.clusterVersion >= 2;
     this.#leasedUntil = Math.max(this.#leasedUntil, toMilliseconds(m.askedAt + m.duration));
     if (lapsed) this.#advanceAll();
   }

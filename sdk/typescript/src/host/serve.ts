@@ -161,6 +161,7 @@ class Server implements Host {
     const hung = this.#shards.flatMap((shard) => [...shard.runaways.hung].reverse());
     return create(HeartbeatSchema, {
       hungActors: BigInt(hung.length),
+      failingTaskKeys: this.#shards.flatMap((shard) => shard.tasks.failing).slice(0, MAX_HUNG_KEYS),
       hungKeys: hung.slice(0, MAX_HUNG_KEYS),
       askedAt: toNanoseconds(now()),
       load: BigInt(this.#awake),
@@ -187,6 +188,13 @@ class Server implements Host {
       return [...methods, ...marks].map((method) => `${name}/${method}`);
     });
     const { version, lease } = this.#settings;
-    return { ...this.#beat(), name: this.name, methods, hostVersion: version, lease: toNanoseconds(lease) };
+    return {
+      ...this.#beat(),
+      name: this.name,
+      methods,
+      hostVersion: version,
+      lease: toNanoseconds(lease),
+      knowsTasks: true,
+    };
   }
 }

@@ -2,9 +2,8 @@
 // One actor's timer could so stop every actor of the host.
 
 import { inspect } from "node:util";
-import { currentOrigin } from "../core/origin.js";
+import { currentOrigin, type Origin } from "../core/origin.js";
 import { StateFreed } from "../core/table.js";
-import type { Turn } from "../core/turn.js";
 import type { Log } from "./options.js";
 
 let log: Log | undefined;
@@ -61,7 +60,7 @@ function onUncaught(error: unknown, origin: NodeJS.UncaughtExceptionOrigin): voi
   }
 }
 
-function logAgainst(turn: Turn, error: unknown): void {
+function logAgainst(turn: Origin, error: unknown): void {
   const count = ++turn.uncaughtErrors;
   if (!worthLogging(count)) return;
   log?.error(`berth: ${turn.actor.key}: uncaught error ${count} in code that a handler started: ${inspect(error)}`);

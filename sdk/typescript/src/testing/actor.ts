@@ -3,17 +3,20 @@ import { setTimeout } from "node:timers/promises";
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import type { Alarm, Message, SocketClose } from "../context.js";
 import { listAlarms } from "../core/alarms.js";
-import { type Bytes, fromArray, toText, view } from "../core/bytes.js";
+import { type Bytes, fromArray, toArray, toText, view } from "../core/bytes.js";
 import { MAX_BODY } from "../core/host.js";
 import { MAX_MESSAGE, PARTY_LENGTH, pieceOf, pieces } from "../core/large.js";
 import { CONNECTION, SOCKET_METHOD } from "../core/sockets.js";
 import { OLDER, USER } from "../core/storage.js";
 import { Table } from "../core/table.js";
+import { outputKey, RESULT, TASK, TASK_VALUE } from "../core/task.js";
 import type { ActorDefinition, StateOf } from "../definition.js";
 import { BerthError } from "../errors.js";
 import { toAlarm } from "../host/alarms.js";
+import { decodeStored } from "../host/codecs.js";
 import { parseState } from "../host/context.js";
 import { encodeMessage } from "../host/sockets.js";
+import { toTaskInfo } from "../host/tasks.js";
 import { stringifyStored } from "../storable.js";
 import {
   type CallEncoded,
@@ -26,6 +29,7 @@ import {
   type Streams,
   streamStubs,
 } from "../stubs.js";
+import type { TaskInfo } from "../tasks.js";
 import * as wire from "../wire/messages.js";
 import type { ActorRecord, Home } from "./home.js";
 
@@ -81,6 +85,28 @@ export class TestActor<D extends ActorDefinition> {
     const entries = new Table<Bytes>();
     for (const [key, value] of this.#record?.entries ?? []) entries.set(key, value);
     return listAlarms(entries).map(toAlarm);
+  }
+
+  /** One of its tasks, as that is saved. */
+  task(id: string): TaskInfo | undefined {
+    const record = this.#saved(TASK + id);
+    const result = this.#saved(TASK_VALUE + id + RESULT) ?? new Uint8Array();
+    return record && toTaskInfo({ error: undefined, ...fromBinary(wire.TaskRecordSchema, record), id, result });
+  }
+
+  /** The events that a task has emitted so far, less those that a reader would have been told to discard. */
+  output(id: string): unknown[] {
+    const kept: wire.OutputEvent[] = [];
+    for (let number = 0n; ; number++) {
+      const batch = this.#saved(outputKey(id, number));
+      if (!batch) return kept.map(({ data }) => decodeStored(data));
+      for (const event of fromBinary(wire.OutputSchema, batch).events) {
+        if (event.discard === 0) kept.push(event);
+        for (let at = kept.length - 1, left = event.discard; left > 0; at--) {
+          if (kept[at]?.step === event.step) left -= kept.splice(at, 1).length;
+        }
+      }
+    }
   }
 
   get awake(): boolean {
@@ -168,6 +194,11 @@ export class TestActor<D extends ActorDefinition> {
 
   get #record(): ActorRecord | undefined {
     return this.#home.records.get(this.#key);
+  }
+
+  #saved(key: string): Uint8Array | undefined {
+    const value = this.#record?.entries.get(key as Bytes);
+    return value === undefined ? undefined : toArray(value);
   }
 
   async #stop(record: ActorRecord, destroying: boolean): Promise<void> {

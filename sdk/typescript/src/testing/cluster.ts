@@ -11,6 +11,9 @@ import { Home } from "./home.js";
 /** How often a stream's reader is heard from. */
 const FLOW_EVERY = 1000;
 
+/** How long, really, `advance` waits for a step that does nothing. */
+const STEP_PATIENCE = 1000;
+
 export interface TestClusterOptions {
   /** What `c.now()` says at first. If left out, the real time. */
   readonly now?: number | Date;
@@ -30,6 +33,8 @@ export class TestCluster {
   readonly #home: Home;
   /** How many of the test's own calls and streams are under way. */
   readonly #own = { count: 0 };
+  /** No step has blocked in this `advance`. */
+  #patient = true;
 
   constructor(actors: readonly ActorDefinition[], { now = Date.now(), log = console }: TestClusterOptions = {}) {
     this.#home = new Home(compile(actors, log), Math.floor(Number(now)));
@@ -46,13 +51,16 @@ export class TestCluster {
   /**
    * Lets time pass: alarms run, idle actors sleep, and handlers overrun their deadlines. It waits for
    * the hooks that this starts, unless one of the test's own calls is under way.
+   * Tasks run until they wait or end. If a step blocks for a second of real time, the clock goes on without waiting for any.
    */
   async advance(milliseconds: number): Promise<void> {
     const home = this.#home;
     const end = home.elapsed + milliseconds;
     let lastEvent = home.elapsed;
     await home.delivered();
+    this.#patient = true;
     for (;;) {
+      await this.#runTasks();
       if (await this.#ringAlarms()) lastEvent = home.elapsed;
       if (home.elapsed >= end) return;
       // The longer nothing has happened, the longer the stride, so that a month takes no time.
@@ -79,8 +87,22 @@ export class TestCluster {
       for (const record of due)
         home.tell(create(RingSchema, { ...home.wake(record), now: BigInt(Math.floor(this.now())) }));
       if (due.length > 0) await this.#settle();
+      await this.#runTasks();
       if (due.length === 0 || home.saves === saves) return rounds > 0;
       if (rounds === 10_000) throw new Error("alarms keep setting alarms that are already due");
+    }
+  }
+
+  /** Lets every task run until it waits or has ended. */
+  async #runTasks(): Promise<void> {
+    const home = this.#home;
+    const { tasks, busy } = home.shard;
+    const atWork = () =>
+      [...tasks.running].some(({ run }) => !run?.onlyWaits) ||
+      (this.#own.count === 0 && [...busy].some(({ storage }) => storage.tasks));
+    for (let saves = -1, giveUpAt = 0; this.#patient && atWork(); await setImmediate()) {
+      if (home.saves !== saves) [saves, giveUpAt] = [home.saves, performance.now() + STEP_PATIENCE];
+      this.#patient = performance.now() < giveUpAt;
     }
   }
 

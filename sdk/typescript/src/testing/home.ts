@@ -7,6 +7,7 @@ import { type Bytes, fromArray, toArray } from "../core/bytes.js";
 import type { Host, Kind } from "../core/host.js";
 import { Pacer } from "../core/pacer.js";
 import { Shard } from "../core/shard.js";
+import { OUTPUT } from "../core/task.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
 import * as wire from "../wire/messages.js";
 
@@ -58,7 +59,13 @@ export class Home implements Host {
     this.#start = start;
     this.shard = new Shard(this, 0);
     this.tell(
-      create(wire.LeaseSchema, { term: TERM, session: 1n, duration: toNanoseconds(FOREVER), takesEphemeral: true }),
+      create(wire.LeaseSchema, {
+        term: TERM,
+        session: 1n,
+        duration: toNanoseconds(FOREVER),
+        takesEphemeral: true,
+        clusterVersion: 2,
+      }),
     );
   }
 
@@ -100,7 +107,10 @@ export class Home implements Host {
     const { key, id, lost, restored } = record;
     if (!record.awake) {
       record.awake = true;
-      const entries = Array.from(record.entries, ([key, value]) => ({ key: toArray(key), value: toArray(value) }));
+      const entries = [...record.entries]
+        .filter(([key]) => key[0] !== OUTPUT)
+        .sort(([a], [b]) => (a < b ? -1 : 1))
+        .map(([key, value]) => ({ key: toArray(key), value: toArray(value) }));
       const generation = ++record.generation;
       const loss = { lost, restored, accepted: restored };
       this.tell(create(wire.StateSchema, { term: TERM, session: 1n, key, id, generation, entries, ...loss }));
@@ -143,6 +153,7 @@ export class Home implements Host {
     for (;;) {
       if (request.id && this.records.get(request.key)?.id !== request.id)
         return refuse("stale_actor", "it was destroyed");
+      if (request.noCreate && !this.records.has(request.key)) return refuse("not_found", "the key has no actor");
       const record = this.getOrCreate(request.key);
       if (request.op === wire.Op.GET_OR_CREATE) return create(wire.ReplySchema, { id: record.id });
       const reply = await new Promise<wire.Reply>((resolve) => {

@@ -1,0 +1,415 @@
+// A run of a task's function, and its steps.
+//
+// A run stays in memory while its steps wait. Once it has done nothing else for a while, its record says when the first wait ends,
+// and it no longer needs a host. The actor may then sleep, which ends the run. Whatever ends the wait starts another.
+
+import { createHash } from "node:crypto";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { isWellFormed } from "../input.js";
+import * as wire from "../wire/messages.js";
+import type { Actor } from "./actor.js";
+import { type Bytes, fromText } from "./bytes.js";
+import { Failure, NO_REPLY, type Outcome, tooLarge } from "./host.js";
+import { asHost, type Origin } from "./origin.js";
+import {
+  type ActorTask,
+  backOff,
+  earliest,
+  eventSize,
+  INPUT,
+  isFinal,
+  isPassing,
+  KEPT_FAILING,
+  NEVER,
+  STEP,
+  toError,
+} from "./task.js";
+import { callTask, outcomeOf, TaskCalls } from "./task-calls.js";
+import { taskWritesOf } from "./task-turn.js";
+import type { Tasks } from "./tasks.js";
+import type { Job, Turn } from "./turn.js";
+
+const MAX_STEPS = 10_000;
+const MAX_STEPS_AT_ONCE = 256;
+const MAX_NAME = 128;
+/**
+ * How long a run must have only waited. Until then its code may be on its way from one step to the next,
+ * and a crash would leave that step undone until the wait had ended.
+ */
+const IDLE_AFTER = 500;
+/** Bounds the wait after a question about another task has gone unanswered. */
+const ASK_AGAIN_WITHIN = 10_000;
+
+export const NAME_RULE = `name is 1 to ${MAX_NAME} bytes of UTF-8, on one line`;
+const runOver = () => new Failure("aborted", "the task's run is over");
+
+/** Whether a step or an event may have a name. A line break would end its field in a server-sent event. */
+export const isStepName = (name: unknown): name is string =>
+  typeof name === "string" && /^[^\r\n]+$/.test(name) && isWellFormed(name) && Buffer.byteLength(name) <= MAX_NAME;
+
+/** With none of run, transaction, event and task, a step sleeps. Its functions must not call back into the core. */
+export interface StepSpec {
+  /** How a later run finds its outcome. */
+  readonly name: string;
+  /** Starts a try, whose end is reported to `Try.finish`. */
+  readonly run?: (attempt: Try) => void;
+  /** Is run in the actor's turn, and its writes are saved with the step's outcome. */
+  readonly transaction?: Pick<Extract<Job, { type: "transaction" }>, "handler" | "encode">;
+  readonly event?: string;
+  readonly task?: Pick<wire.TaskRef, "key" | "id">;
+  /** How long it sleeps or waits, from when it was first begun. Without it, a wait has no end. */
+  readonly wait?: number | undefined;
+  /** Is called with its outcome once that is saved, unless the run ends first. */
+  readonly done: (outcome: Outcome) => void;
+}
+
+export class TaskRun implements Origin {
+  readonly actor: Actor;
+  /** Those that are not done. */
+  readonly steps = new Set<Step>();
+  /** Nothing that it does can take effect any more. */
+  over = false;
+  uncaughtErrors = 0;
+  activeAt: number;
+  /** Of the steps that it has begun. */
+  readonly #names = new Set<string>();
+
+  constructor(readonly task: ActorTask) {
+    this.actor = task.all.actor;
+    this.activeAt = this.actor.shard.host.now();
+  }
+
+  get input(): Uint8Array {
+    return this.task.value(INPUT) ?? NO_REPLY;
+  }
+
+  /** When the first of its waits ends. */
+  get due(): bigint {
+    let due = NEVER;
+    for (const { wakeAt } of this.steps) due = earliest(due, wakeAt ?? NEVER);
+    return due;
+  }
+
+  get onlyWaits(): boolean {
+    return this.steps.size > 0 && [...this.steps].every(({ wakeAt }) => wakeAt !== undefined);
+  }
+
+  /** Begins a step, or gives it the outcome that an earlier run has saved. */
+  step(spec: StepSpec): void {
+    this.deliver(() => {
+      const refusal = this.#refuse(spec.name);
+      if (refusal) return this.task.finishRun(refusal);
+      this.#names.add(spec.name);
+      this.activate();
+      new Step(this, spec).begin();
+    });
+  }
+
+  /** Takes what the task's function returned. */
+  finish(outcome: Outcome): void {
+    this.deliver(() => this.task.finishRun(outcome));
+  }
+
+  /** Takes an event from the program, unless the run is over. */
+  deliver(event: () => void): void {
+    if (this.over) return;
+    asHost(() => {
+      event();
+      this.actor.advance();
+      this.actor.shard.host.trials?.advance();
+    });
+  }
+
+  unlessOver(next: () => void): () => void {
+    return () => this.over || next();
+  }
+
+  /** Has the task need a host again. */
+  activate(): void {
+    this.activeAt = this.actor.shard.host.now();
+    if (this.task.record.due === 0n) return;
+    Object.assign(this.task.record, { due: 0n, tries: 1 });
+    this.task.change();
+  }
+
+  ring(): void {
+    const { record, all } = this.task;
+    for (const step of this.steps) if ((step.wakeAt ?? NEVER) <= all.rungAt) step.wake();
+    if (record.due !== 0n || !this.onlyWaits || this.actor.shard.host.now() < this.activeAt + IDLE_AFTER) return;
+    Object.assign(record, { due: this.due, tries: 0 });
+    this.task.change();
+  }
+
+  end(): void {
+    this.over = true;
+    for (const step of this.steps) step.calls?.end();
+    this.steps.clear();
+  }
+
+  #refuse(name: string): Failure | undefined {
+    if (!isStepName(name)) return new Failure("bad_request", `a step's ${NAME_RULE}`);
+    if (this.#names.has(name))
+      return new Failure("bad_request", `two steps are named "${name}": in a loop, put a number in the name`);
+    if (this.#names.size === MAX_STEPS)
+      return new Failure("too_large", `a task has at most ${MAX_STEPS} steps: have its last transaction start another`);
+    return tooLarge("a task's steps under way", this.steps.size + 1, MAX_STEPS_AT_ONCE);
+  }
+}
+
+/** One execution of a step's function. */
+export class Try {
+  /** The first of its events that was refused. */
+  #refusal: Failure | undefined;
+
+  constructor(
+    private readonly step: Step,
+    readonly calls: TaskCalls,
+    readonly failures: number,
+  ) {}
+
+  /**
+   * Adds an event to the task's output. It calls `done` once that is in the backlog or is refused, unless the run ends first.
+   * A refusal also fails the try.
+   */
+  emit(data: Uint8Array, done: (refusal: Failure | undefined) => void): void {
+    if (this.calls.over) done(runOver());
+    else
+      this.step.run.deliver(() =>
+        this.#queue(create(wire.OutputEventSchema, { step: this.step.spec.name, data }), done),
+      );
+  }
+
+  /** Takes what the step's function returned. */
+  finish(outcome: Outcome): void {
+    const { step } = this;
+    const { task, actor } = step.run;
+    step.run.deliver(() => {
+      this.calls.end();
+      step.whenRoom(() => {
+        const value = this.#refusal ?? outcome; // its output would have a gap
+        if (value instanceof Failure) return step.fail(value);
+        const refusal = task.checkValue("a step's result", value) ?? actor.shard.quotas.grow(actor, value.length);
+        return refusal ? step.fail(refusal) : step.finish(value);
+      });
+    });
+  }
+
+  #queue(event: wire.OutputEvent, done: (refusal: Failure | undefined) => void): void {
+    const { run } = this.step;
+    const { task, actor } = run;
+    const refusal = this.#refusal ?? task.checkOutput(event);
+    if (refusal) {
+      this.#refusal = refusal;
+      done(refusal);
+      return;
+    }
+    task.outputBytes += eventSize(event);
+    task.all.whenRoom(() => {
+      task.outputBytes -= eventSize(event);
+      if (run.over) return;
+      this.#refusal ??= actor.shard.quotas.grow(actor, event.data.length);
+      if (!this.#refusal) {
+        task.emit(event);
+        const retry = task.record.retries.find(({ step }) => step === event.step);
+        if (retry) retry.discard++;
+        else task.record.retries.push(create(wire.OutputEventSchema, { step: event.step, discard: 1 }));
+      }
+      done(this.#refusal);
+    });
+  }
+}
+
+export class Step {
+  /** Set while it waits. */
+  wakeAt: bigint | undefined;
+  calls: TaskCalls | undefined;
+
+  readonly #task: ActorTask;
+  readonly #tasks: Tasks;
+  readonly #entry: Bytes;
+  #saved = create(wire.StepRecordSchema);
+  /** While it was asking after its task. */
+  #nudged = false;
+
+  constructor(
+    readonly run: TaskRun,
+    readonly spec: StepSpec,
+  ) {
+    this.#task = run.task;
+    this.#tasks = run.task.all;
+    this.#entry = (STEP + fromText(spec.name)) as Bytes;
+  }
+
+  begin(): void {
+    const saved = this.#task.value(this.#entry);
+    if (saved) this.#saved = fromBinary(wire.StepRecordSchema, saved);
+    if (this.#saved.done) {
+      this.#deliver();
+      return;
+    }
+    this.run.steps.add(this);
+    this.whenRoom(() => {
+      if (!saved && !this.#executes) {
+        this.#saved.since = this.#tasks.after(0);
+        if (this.spec.wait !== undefined) this.#saved.due = this.#tasks.after(this.spec.wait);
+        this.#put();
+      }
+      this.#proceed();
+    });
+  }
+
+  whenRoom(write: () => void): void {
+    this.#tasks.whenRoom(this.run.unlessOver(write));
+  }
+
+  wake(): void {
+    if (this.wakeAt === undefined) return;
+    this.wakeAt = undefined;
+    this.run.activate();
+    this.whenRoom(() => this.#proceed());
+  }
+
+  nudge(): void {
+    this.#nudged = true;
+    this.wake();
+  }
+
+  /**
+   * Has it tried again later. Its last failure is saved as its outcome, so that a task which catches that and goes on
+   * takes the same path in every run.
+   */
+  fail(failure: Failure): void {
+    const failures = ++this.#saved.failures;
+    if (failures >= KEPT_FAILING) this.#task.noteFailing(true);
+    if (isFinal(failure) || (failures >= this.#task.maxTries && !isPassing(failure))) {
+      this.finish(new Failure("step_failed", failure.detail));
+      return;
+    }
+    const detail = `try ${failures} of the step "${this.spec.name}" failed: ${failure.detail}`;
+    this.#saved.due = this.#tasks.after(backOff(failures));
+    this.#task.record.error = toError({ code: failure.code, detail });
+    this.#task.change();
+    this.#put();
+    this.#wait(this.#saved.due);
+  }
+
+  finish(outcome: Outcome): void {
+    this.#record(outcome);
+    this.#tasks.onceSaved(this.run.unlessOver(() => this.#deliver()));
+  }
+
+  get #executes(): boolean {
+    return Boolean(this.spec.run || this.spec.transaction);
+  }
+
+  /** Takes it as far as it can go now. The backlog has room. */
+  #proceed(): void {
+    if (this.spec.task) {
+      this.#askAfter(this.spec.task);
+    } else if (!this.#executes) {
+      const payload = this.#task.takeEvent(this.spec.event);
+      if (payload) this.finish(payload);
+      else this.#waitOn(NEVER);
+    } else if (this.#saved.due > this.#tasks.rungAt) {
+      this.#wait(this.#saved.due);
+    } else {
+      // Readers must discard what its last try emitted, since the next need not emit the same.
+      const retry = this.#takeRetry();
+      if (retry) this.#task.emit(retry);
+      this.#tasks.onceSaved(this.run.unlessOver(() => this.#execute()));
+    }
+  }
+
+  #takeRetry(): wire.OutputEvent | undefined {
+    const { retries } = this.#task.record;
+    const at = retries.findIndex(({ step }) => step === this.spec.name);
+    return at < 0 ? undefined : retries.splice(at, 1)[0];
+  }
+
+  #execute(): void {
+    const { run, spec } = this;
+    const key = createHash("sha256").update(`${this.#task.record.key}/${spec.name}`).digest("hex").slice(0, 32);
+    if (!spec.transaction) {
+      this.calls = new TaskCalls(this.#tasks, key);
+      spec.run?.(new Try(this, this.calls, this.#saved.failures));
+      return;
+    }
+    // A later run may have begun the same step, or the task has been cancelled.
+    const refuse = () => (run.over ? runOver() : undefined);
+    // The result is one of the transaction's own writes, so that both are saved or neither is.
+    const record = (turn: Turn, value: Uint8Array) => {
+      taskWritesOf(turn).add(
+        value.length,
+        run.unlessOver(() => this.#record(value)),
+      );
+      return refuse() ?? this.#task.checkValue("a step's result", value);
+    };
+    run.actor.calls.admitTransaction({
+      task: { job: { type: "transaction", name: `the step "${spec.name}"`, key, ...spec.transaction }, record },
+      answer: refuse,
+      done: (outcome) => {
+        if (outcome instanceof Failure) this.whenRoom(() => this.fail(outcome));
+        else if (!run.over) this.#deliver();
+      },
+    });
+  }
+
+  #put(): void {
+    this.#task.put(this.#entry, toBinary(wire.StepRecordSchema, this.#saved));
+  }
+
+  #record(outcome: Outcome): void {
+    const { record } = this.#task;
+    const failed = outcome instanceof Failure;
+    if (!failed && Math.max(this.#saved.failures, record.tries) >= KEPT_FAILING) this.#task.noteFailing(false);
+    this.#saved = create(wire.StepRecordSchema, {
+      done: true,
+      ...(failed ? { error: toError(outcome) } : { value: outcome }),
+    });
+    this.#put();
+    this.#takeRetry();
+    Object.assign(record, { tries: 1, error: undefined });
+    this.#task.change();
+  }
+
+  #deliver(): void {
+    const { error, value } = this.#saved;
+    this.run.steps.delete(this);
+    this.run.activeAt = this.run.actor.shard.host.now();
+    this.spec.done(error ? new Failure(error.code, error.detail) : value);
+  }
+
+  #wait(until: bigint): void {
+    this.wakeAt = until;
+    this.run.actor.storage.touch(0);
+  }
+
+  /** Has it look again at some time, unless its own time is up. */
+  #waitOn(again: bigint): void {
+    const deadline = this.#saved.due || NEVER;
+    if (deadline > this.#tasks.rungAt) this.#wait(earliest(again, deadline));
+    else this.finish(this.spec.event || this.spec.task ? new Failure("timeout", "the wait ran out of time") : NO_REPLY);
+  }
+
+  /**
+   * Asks another task's actor for its outcome, and to say when it has one. That word may be lost, or the actor
+   * destroyed, so it also asks again, each time that its wait has doubled.
+   */
+  #askAfter(other: Pick<wire.TaskRef, "key" | "id">): void {
+    const tasks = this.#tasks;
+    const answered = (reply: wire.Reply) => {
+      const outcome = outcomeOf(reply);
+      const again = Math.min(Math.max(Number(tasks.after(0) - this.#saved.since), 1000), 600_000);
+      if (outcome instanceof Failure) this.finish(outcome);
+      else if (outcome instanceof Uint8Array)
+        this.finish(this.#task.checkValue("the other task's result", outcome) ?? outcome);
+      else if (this.#nudged)
+        this.#askAfter(other); // the word has overtaken this answer
+      else this.#waitOn(tasks.after(outcome ? again : Math.min(again, ASK_AGAIN_WITHIN)));
+    };
+    this.#nudged = false;
+    this.calls = callTask(tasks, other, { key: tasks.actor.key, id: this.#task.id }, (reply) =>
+      this.whenRoom(() => answered(reply)),
+    );
+  }
+}

@@ -1,0 +1,422 @@
+// One task: its record and values, its runs' starts and ends, and its output.
+
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import * as wire from "../wire/messages.js";
+import { type Bytes, fromArray, toArray } from "./bytes.js";
+import { Failure, MAX_BODY, NO_REPLY, type Outcome, tooLarge } from "./host.js";
+import { ENTRY_CHARGE } from "./slots.js";
+import { callTask } from "./task-calls.js";
+import { type Step, TaskRun } from "./task-step.js";
+import { taskWritesOf } from "./task-turn.js";
+import type { Tasks } from "./tasks.js";
+
+/** These start the keys of tasks' entries: see docs/host-protocol.md. */
+export const [TASK, TASK_VALUE, OUTPUT] = ["t", "v", "x"];
+/** These start the names of a task's values. */
+export const [EVENT, INPUT, RESULT, STEP] = ["e", "i", "r", "s"] as [Bytes, Bytes, Bytes, Bytes];
+export const ID_LENGTH = 20;
+export const NEVER = 2n ** 63n - 1n;
+/** A task has kept failing after so many tries. */
+export const KEPT_FAILING = 3;
+
+const MAX_TASK_BYTES = 16 << 20;
+const MAX_OUTPUT_EVENT = 256 << 10;
+const MAX_OUTPUT = 64 << 20;
+/** More than an event adds to its batch beside its step's name and its data. */
+const EVENT_OVERHEAD = 16;
+/** The least that a record counts for, so that an actor which may not grow can still count its tries. */
+const LEAST_RECORD = 512;
+/** How long a host puts off a task whose name it does not know. */
+const UNKNOWN_TASK_WAIT = 10_000;
+/** Bounds the tasks that are told of one task's end. Any others find out when they next ask. */
+const MAX_WAITERS = 16;
+const MAX_WAITER_BYTES = 2048;
+
+export const earliest = (a: bigint, b: bigint): bigint => (a < b ? a : b);
+export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.max(failures - 1, 0), 600_000);
+/** Whether another try would be of no use. */
+export const isFinal = ({ code }: Failure): boolean => code === "bad_request" || code === "too_large";
+/** Whether a failure is Berth's own, and will pass. Nothing is given up for such a one. */
+export const isPassing = ({ code }: Failure): boolean => ["disk_full", "overloaded", "timeout"].includes(code);
+export const toError = ({ code, detail }: Failure): wire.Error => create(wire.ErrorSchema, { code, detail });
+export const checkValue = (what: string, value: Uint8Array): Failure | undefined =>
+  tooLarge(`the bytes of ${what}`, value.length, MAX_BODY - 1024);
+export const eventSize = ({ step, data }: wire.OutputEvent): number => step.length + data.length + EVENT_OVERHEAD;
+
+function numbered(prefix: string, number: bigint): Bytes {
+  const bytes = Buffer.allocUnsafe(8);
+  bytes.writeBigUInt64BE(number);
+  return (prefix + fromArray(bytes)) as Bytes;
+}
+
+export const outputKey = (id: string, batch: bigint): Bytes => numbered(OUTPUT + id, batch);
+
+/** A task, as a handler sees it. */
+export interface TaskView {
+  readonly id: string;
+  readonly name: string;
+  readonly status: wire.TaskRecord_Status;
+  readonly result: Uint8Array;
+  readonly error: Failure | undefined;
+}
+
+export class ActorTask {
+  /** Its input, result, steps and events, under what follows the ID in their keys. */
+  readonly values = new Map<Bytes, Bytes>();
+  /** Those that it has been sent, and no step has taken. */
+  readonly events: { readonly entry: Bytes; readonly name: string }[] = [];
+  run: TaskRun | undefined;
+  /** Of the events that are in no Save yet. */
+  outputBytes = 0;
+
+  #valueBytes = 0;
+  /** That the actor is charged. */
+  #recordBytes = 0;
+  #output: wire.OutputEvent[] = [];
+  /** It waits for a handler before it completes or fails. */
+  #ending = false;
+  #tellingWaiters = false;
+  #hooking = false;
+
+  constructor(
+    readonly all: Tasks,
+    readonly id: string,
+    readonly record: wire.TaskRecord,
+  ) {}
+
+  static load(all: Tasks, id: string, saved: Uint8Array): ActorTask {
+    const task = new ActorTask(all, id, fromBinary(wire.TaskRecordSchema, saved));
+    task.#chargeRecord(saved);
+    all.actor.storage.stateBytes += Number(task.record.outputBytes); // which is never loaded
+    return task;
+  }
+
+  get ended(): boolean {
+    return this.record.status !== wire.TaskRecord_Status.RUNNING;
+  }
+
+  get needsHost(): boolean {
+    return this.record.due === 0n || (this.ended && (this.record.waiters.length > 0 || this.#hasLeftovers));
+  }
+
+  get view(): TaskView {
+    const { name, status, error } = this.record;
+    return { id: this.id, name, status, error, result: this.value(RESULT) ?? NO_REPLY };
+  }
+
+  get maxTries(): number {
+    return this.all.actor.kind?.tasks.tries ?? 0;
+  }
+
+  value(name: Bytes): Uint8Array | undefined {
+    const value = this.values.get(name);
+    return value === undefined ? undefined : toArray(value);
+  }
+
+  loadValue(name: Bytes, value: Uint8Array): void {
+    this.#set(name, fromArray(value));
+    if (name[0] === EVENT && name.length === 9)
+      this.events.push({ entry: name, name: fromBinary(wire.TaskEventSchema, value).name });
+  }
+
+  /** Sets one of its values, or deletes it. */
+  put(name: Bytes, value: Uint8Array | null): void {
+    const bytes = value && fromArray(value);
+    this.#set(name, bytes);
+    this.all.actor.storage.writeThrough((TASK_VALUE + this.id + name) as Bytes, bytes);
+  }
+
+  /** For a value that is added to its others. */
+  checkValue(what: string, value: Uint8Array): Failure | undefined {
+    const total = this.#valueBytes + value.length;
+    return tooLarge("the bytes of a task's results and events", total, MAX_TASK_BYTES) ?? checkValue(what, value);
+  }
+
+  /** Has its record saved. */
+  change(): void {
+    if (this.all.changed.has(this)) return;
+    this.all.changed.add(this);
+    this.all.actor.storage.touch(this.#recordBytes);
+  }
+
+  noteFailing(failing: boolean): void {
+    this.all.actor.shard.tasks.noteFailing(this.all.actor.key, failing);
+  }
+
+  /** Begins a run. Its try is saved first, so a task that kills its hosts kills only so many. */
+  start(): void {
+    const { all, record } = this;
+    const { kind, shard } = all.actor;
+    this.change();
+    record.due = 0n;
+    if (!all.serving || !kind) return;
+    if (!kind.tasks.names.has(record.name)) {
+      record.due = all.after(UNKNOWN_TASK_WAIT); // a host of another deploy may know it
+      record.error = toError(new Failure("unknown_method", `${kind.name} has no task "${record.name}"`));
+      this.noteFailing(true);
+      return;
+    }
+    const run = new TaskRun(this);
+    record.tries++;
+    this.run = run;
+    shard.tasks.running.add(this);
+    all.onceSaved(run.unlessOver(() => kind.tasks.run(run)));
+  }
+
+  ring(): void {
+    const { due } = this.record;
+    if (this.ended) this.windUp();
+    else if (this.run) this.run.ring();
+    else if (this.#ending) return;
+    else if (due === 0n) this.#resume();
+    else if (due <= this.all.rungAt) this.start();
+  }
+
+  /** Ends its run, if it has one. */
+  abort(): void {
+    const { run } = this;
+    this.run = undefined;
+    this.all.actor.shard.tasks.running.delete(this);
+    run?.end();
+  }
+
+  /** Ends its run through no fault of that, and so at the cost of no try. */
+  interrupt(): void {
+    if (this.run && this.record.due === 0n) {
+      this.record.tries--;
+      this.change();
+    }
+    this.abort();
+  }
+
+  /** Takes what its function returned. A failure costs a try, or ends the task if it is final. */
+  finishRun(returned: Outcome): void {
+    const { all, record } = this;
+    const outcome = returned instanceof Failure ? returned : (this.#checkResult(returned) ?? returned);
+    this.abort();
+    if (outcome instanceof Failure && record.tries >= KEPT_FAILING) this.noteFailing(true);
+    if (!(outcome instanceof Failure)) {
+      this.#endLater(outcome);
+    } else if (isFinal(outcome) || (record.tries >= this.maxTries && !isPassing(outcome))) {
+      this.#endLater(new Failure("task_failed", outcome.detail));
+    } else {
+      record.due = all.after(backOff(record.tries));
+      record.error = toError(outcome);
+      this.change();
+    }
+  }
+
+  end(status: wire.TaskRecord_Status, failure?: Failure): void {
+    this.abort();
+    this.change();
+    this.markEnded(status, failure);
+    this.windUp();
+  }
+
+  markEnded(status: wire.TaskRecord_Status, failure: Failure | undefined): void {
+    const [error, hookOwed] = [failure && toError(failure), Boolean(this.all.actor.kind?.tasks.onEnd)];
+    Object.assign(this.record, { status, error, hookOwed, endedAt: this.all.after(0), due: 0n, tries: 0, retries: [] });
+    this.all.changed.add(this);
+  }
+
+  /** Tells its waiters that it has ended, and runs the hook for that. A hook that fails is put off as an alarm is. */
+  windUp(): void {
+    const { all, record } = this;
+    if (!all.serving) return;
+    this.#tellWaiters();
+    if (!record.hookOwed || this.#hooking || record.due > all.rungAt) return;
+    const told = () => {
+      Object.assign(record, { hookOwed: false, due: 0n, tries: 0 });
+      this.change();
+    };
+    const onEnd = all.actor.kind?.tasks.onEnd;
+    this.#hooking = onEnd !== undefined;
+    if (!onEnd) {
+      told(); // a deploy has removed it
+      return;
+    }
+    const done = (outcome: Outcome) => {
+      this.#hooking = false;
+      if (!(outcome instanceof Failure) || all.halted) return;
+      record.due = all.after(backOff(++record.tries));
+      this.change();
+      if (record.tries >= KEPT_FAILING) this.noteFailing(true);
+    };
+    const handler = (c: never) => onEnd(c, this.view);
+    const job = { type: "transaction", name: "onTaskEnd", key: `${record.key}/`, handler } as const;
+    all.onceSaved(() =>
+      all.actor.calls.admitTransaction({ task: { job, record: (turn) => taskWritesOf(turn).add(0, told) }, done }),
+    );
+  }
+
+  deliverEvent(name: string, payload: Uint8Array): void {
+    const last = this.events.at(-1);
+    const entry = numbered(EVENT, last ? toArray(last.entry).readBigUInt64BE(1) + 1n : 0n);
+    this.events.push({ entry, name });
+    this.put(entry, toBinary(wire.TaskEventSchema, create(wire.TaskEventSchema, { name, payload })));
+    this.nudge((step) => step.spec.event === name);
+  }
+
+  /** Removes the oldest event of a name, and returns its payload. */
+  takeEvent(name: string | undefined): Uint8Array | undefined {
+    const event = this.events.find((other) => other.name === name);
+    if (!event) return undefined;
+    const { payload } = fromBinary(wire.TaskEventSchema, this.value(event.entry) ?? NO_REPLY);
+    this.events.splice(this.events.indexOf(event), 1);
+    this.put(event.entry, null);
+    return payload;
+  }
+
+  /** Has some of its waits look again. If it backs off, or is about to be resumed, they look when it next runs. */
+  nudge(concerns: (step: Step) => boolean): void {
+    for (const step of this.run?.steps ?? []) if (concerns(step)) step.nudge();
+    if (!this.run && this.record.tries === 0 && !this.ended && !this.#ending) this.start();
+  }
+
+  addWaiter(waiter: wire.TaskRef): void {
+    const { waiters } = this.record;
+    if (waiters.length >= MAX_WAITERS || Buffer.byteLength(waiter.key + waiter.id) > MAX_WAITER_BYTES) return;
+    if (waiters.some(({ key, id }) => key === waiter.key && id === waiter.id)) return;
+    waiters.push(waiter);
+    this.change();
+  }
+
+  checkOutput(event: wire.OutputEvent): Failure | undefined {
+    const total = Number(this.record.outputBytes) + this.outputBytes + eventSize(event);
+    return (
+      tooLarge("the bytes of an event of output", event.data.length, MAX_OUTPUT_EVENT) ??
+      tooLarge("the bytes of a task's output", total, MAX_OUTPUT)
+    );
+  }
+
+  emit(event: wire.OutputEvent): void {
+    this.#output.push(event);
+    this.outputBytes += eventSize(event);
+    this.change();
+    this.all.actor.storage.touch(eventSize(event));
+  }
+
+  /** Adds its record to a Save, with one batch of all that it has emitted since the last. */
+  save(entries: wire.Entry[]): void {
+    const { actor } = this.all;
+    if (this.#output.length > 0) {
+      const events = this.#output;
+      const key = toArray(outputKey(this.id, this.record.batches++));
+      const value = toBinary(wire.OutputSchema, create(wire.OutputSchema, { generation: actor.generation, events }));
+      const bytes = key.length - 1 + value.length + ENTRY_CHARGE;
+      for (const event of events) this.outputBytes -= eventSize(event);
+      this.#output = [];
+      this.record.outputBytes += BigInt(bytes);
+      actor.storage.stateBytes += bytes;
+      entries.push(create(wire.EntrySchema, { key, value }));
+    }
+    const value = toBinary(wire.TaskRecordSchema, this.record);
+    this.#chargeRecord(value);
+    entries.push(create(wire.EntrySchema, { key: toArray((TASK + this.id) as Bytes), value }));
+  }
+
+  /** Deletes one value that it no longer needs, having ended, and reports whether there was one. */
+  deleteLeftover(): boolean {
+    for (const name of this.values.keys()) {
+      if (name === RESULT) continue;
+      this.put(name, null);
+      return true;
+    }
+    return false;
+  }
+
+  /** Starts the time for which it is kept, and reports whether it did, if nothing else is left to do. */
+  close(): boolean {
+    const { record, all } = this;
+    record.closed = !record.hookOwed && record.waiters.length === 0 && !this.#hasLeftovers;
+    if (!record.closed) return false;
+    record.due = all.after(all.actor.kind?.tasks.keep ?? 0);
+    this.events.length = 0;
+    this.change();
+    return true;
+  }
+
+  /** Deletes its last batch of output, and reports whether there was one. */
+  deleteBatch(): boolean {
+    if (this.record.batches === 0n) return false;
+    this.record.expired = true;
+    this.all.actor.storage.writeThrough(outputKey(this.id, --this.record.batches), null);
+    this.change();
+    return true;
+  }
+
+  erase(): void {
+    const { storage } = this.all.actor;
+    storage.writeThrough((TASK + this.id) as Bytes, null);
+    this.put(RESULT, null);
+    storage.stateBytes -= this.#recordBytes + Number(this.record.outputBytes);
+  }
+
+  get #hasLeftovers(): boolean {
+    return this.values.size > (this.values.has(RESULT) ? 1 : 0);
+  }
+
+  #set(name: Bytes, value: Bytes | null): void {
+    const old = this.values.get(name);
+    const size = (bytes?: Bytes | null) =>
+      typeof bytes === "string" ? ID_LENGTH + name.length + bytes.length + ENTRY_CHARGE : 0;
+    this.#valueBytes += (value?.length ?? 0) - (old?.length ?? 0);
+    this.all.actor.storage.stateBytes += size(value) - size(old);
+    if (value === null) this.values.delete(name);
+    else this.values.set(name, value);
+  }
+
+  #chargeRecord({ length }: Uint8Array): void {
+    const bytes = ID_LENGTH + Math.max(length, LEAST_RECORD) + ENTRY_CHARGE;
+    this.all.actor.storage.stateBytes += bytes - this.#recordBytes;
+    this.#recordBytes = bytes;
+  }
+
+  #checkResult(result: Uint8Array): Failure | undefined {
+    const { actor } = this.all;
+    const grows = result.length > this.#valueBytes; // or else it takes the place of more
+    return checkValue("a task's result", result) ?? (grows ? actor.shard.quotas.grow(actor, result.length) : undefined);
+  }
+
+  /** Is for a task that an earlier generation was running. */
+  #resume(): void {
+    const { tries } = this.record;
+    if (tries >= this.maxTries) {
+      this.noteFailing(true);
+      this.#endLater(new Failure("task_failed", `the task's host was lost in the last of its ${tries} tries`));
+    } else if (tries >= KEPT_FAILING) {
+      // If another task killed their hosts, the two must not start together again.
+      const share = ((this.id.charCodeAt(tries % ID_LENGTH) % 16) + 1) / 16;
+      this.record.due = this.all.after(backOff(tries) * share);
+      this.change();
+    } else {
+      this.start();
+    }
+  }
+
+  /** Has it complete or fail, unless a handler cancels it first. */
+  #endLater(outcome: Outcome): void {
+    this.#ending = true;
+    this.all.betweenTurns(() => {
+      if (this.ended) return;
+      if (outcome instanceof Failure) return this.end(wire.TaskRecord_Status.FAILED, outcome);
+      this.put(RESULT, outcome);
+      this.end(wire.TaskRecord_Status.COMPLETED);
+    });
+  }
+
+  /** Forgets each waiter once it has been told, or could not be. Until then a crash has the next generation tell it. */
+  #tellWaiters(): void {
+    const { all, record } = this;
+    if (this.#tellingWaiters || record.waiters.length === 0) return;
+    this.#tellingWaiters = true;
+    all.onceSaved(() => {
+      for (const waiter of record.waiters) {
+        callTask(all, waiter, undefined, () => {
+          record.waiters = record.waiters.filter((other) => other !== waiter);
+          this.change();
+        });
+      }
+    });
+  }
+}

@@ -1,0 +1,305 @@
+// A task is a function that runs outside its actor's turn, and is run again from its start until it ends. Its steps' results are
+// saved, so a later run skips those that have finished. A task that needs a host is always due within a second, and the home rings
+// for it as for an alarm. If the host is dead, that Ring wakes the actor elsewhere.
+//
+// Only a task's transactions take a turn. All else goes straight into the backlog, so a slow handler holds up no output.
+//
+// This file loads and saves an actor's tasks. task.ts starts and ends one, task-step.ts runs its steps, and task-turn.ts has what
+// handlers do with them. See journal/tasks.md.
+
+import { create } from "@bufbuild/protobuf";
+import * as wire from "../wire/messages.js";
+import type { Actor } from "./actor.js";
+import { listAlarms } from "./alarms.js";
+import { type Bytes, fromArray } from "./bytes.js";
+import { Failure } from "./host.js";
+import { Queue } from "./queue.js";
+import type { Shard } from "./shard.js";
+import { ActorTask, earliest, ID_LENGTH, NEVER, TASK, TASK_VALUE } from "./task.js";
+import type { TaskCalls } from "./task-calls.js";
+
+/** How far ahead a task that needs a host is due. A home takes up to 1.6 s more to give up on a dead host. */
+const PULSE = 1000n;
+/** Bounds the entries that one Save deletes for tasks that have ended. */
+const SWEEP_PER_SAVE = 1000;
+const MAX_ENDED_TASKS = 1024;
+/** How long after the end of its lease a host takes its tasks to run elsewhere. Nobody may be able to tell it so. */
+const LEASE_GONE = 3150;
+/** The status names an actor whose task has kept failing for longer than any back-off. */
+const FAILING_FOR = 660_000;
+const MAX_FAILING = 5;
+
+const WENT_BACK = new Failure("state_lost", "the actor went back to an older state while the task was unfinished");
+
+/** What a shard keeps for all its actors' tasks. */
+export class ShardTasks {
+  /** Every node knows tasks. */
+  allowed = false;
+  /** Those that have a run. */
+  readonly running = new Set<ActorTask>();
+  /** The home's wall clock, as of the last Ring. */
+  clock: { readonly term: bigint; readonly read: bigint; readonly at: number } | undefined;
+  readonly #failing = new Map<string, number>();
+
+  constructor(private readonly shard: Shard) {}
+
+  /** The latest few actors with a task that has kept failing. */
+  get failing(): string[] {
+    return [...this.#failing].filter(([, until]) => this.shard.host.now() < until).map(([key]) => key);
+  }
+
+  noteFailing(key: string, failing: boolean): void {
+    this.#failing.delete(key);
+    if (failing) this.#failing.set(key, this.shard.host.now() + FAILING_FOR);
+    if (this.#failing.size > MAX_FAILING) this.#failing.delete(this.#failing.keys().next().value as string);
+  }
+
+  /** Stops the tasks of a host that is cut off, which would otherwise go on working, and paying, for nothing. */
+  tick(): void {
+    if (this.running.size === 0 || this.shard.leaseLeft > -LEASE_GONE) return;
+    for (const task of this.running) {
+      task.interrupt();
+      this.shard.busy.add(task.all.actor);
+    }
+  }
+}
+
+export function tasksOf(actor: Actor): Tasks {
+  actor.storage.tasks ??= new Tasks(actor);
+  return actor.storage.tasks;
+}
+
+/** Takes the entries of a page that are tasks'. Records sort before values. */
+export function loadTasks(actor: Actor, page: wire.State): void {
+  for (const entry of page.entries) {
+    const key = fromArray(entry.key);
+    const id = key.slice(1, 1 + ID_LENGTH);
+    if (id.length < ID_LENGTH) continue;
+    if (key[0] === TASK) tasksOf(actor).add(ActorTask.load(tasksOf(actor), id, entry.value));
+    if (key[0] === TASK_VALUE)
+      tasksOf(actor)
+        .byId.get(id)
+        ?.loadValue(key.slice(1 + ID_LENGTH) as Bytes, entry.value);
+  }
+  if (page.next.length === 0) actor.storage.tasks?.loaded(page);
+}
+
+/** All that one generation knows of its actor's tasks. */
+export class Tasks {
+  readonly byId = new Map<string, ActorTask>();
+  /** In the order of their starts. */
+  open: ActorTask[] = [];
+  /** Those whose records go in the next Save. */
+  readonly changed = new Set<ActorTask>();
+  /** Those that have calls to other actors under way. */
+  readonly callers = new Set<TaskCalls>();
+  /** The Save that holds all that a handler has written. */
+  turnsIn: number;
+  /** The latest time that both the home's clock and the host's have reached. */
+  rungAt = 0n;
+  /** The generation is ending. */
+  halted = false;
+
+  /** In the order of their expiry. */
+  readonly #closed: ActorTask[] = [];
+  #forSave = new Queue<{ save: number; next: () => void }>();
+  #forRoom = new Queue<() => void>();
+  #forTurn = new Queue<() => void>();
+  #swept = 0;
+  /** By the home's clock. */
+  #pulseAt = 0n;
+  #alarmDue = NEVER;
+  #savedDue = 0n;
+
+  constructor(readonly actor: Actor) {
+    this.turnsIn = actor.storage.latest;
+    if (actor.phase !== "loading") this.#noteAlarms();
+  }
+
+  get serving(): boolean {
+    const { phase, storage } = this.actor;
+    return phase === "serving" && !this.halted && !storage.lost && !storage.garbled;
+  }
+
+  /** Whether they need no ticks. */
+  get quiet(): boolean {
+    return !this.#forSave.first && !this.#forRoom.first && !this.#forTurn.first && this.callers.size === 0;
+  }
+
+  /** Whether the actor's sleep would interrupt a task that is at work. */
+  get keepAwake(): boolean {
+    return this.serving && this.open.some((task) => task.needsHost);
+  }
+
+  add(task: ActorTask): void {
+    this.byId.set(task.id, task);
+    (task.record.closed ? this.#closed : this.open).push(task);
+  }
+
+  /**
+   * Older state may lack steps that have finished, or a cancel, so its tasks must not go on.
+   * A replicated kind has let out nothing that its newest copy lacks.
+   */
+  loaded(lastPage: wire.State): void {
+    this.open.sort((a, b) => Number(a.record.startedAt - b.record.startedAt));
+    this.#closed.sort((a, b) => Number(a.record.due - b.record.due));
+    this.#noteAlarms();
+    if (this.actor.storage.stateAsOf === undefined || (this.actor.kind?.replicated && lastPage.newestCopy)) return;
+    // This starts no Save, since an actor that has saved anything can no longer be restored.
+    for (const task of this.open) if (!task.ended) task.markEnded(wire.TaskRecord_Status.FAILED, WENT_BACK);
+  }
+
+  /** Is called once the actor may go on from older state. It saves the ends that `loaded` has marked. */
+  settleLoss(): void {
+    for (const task of this.open) if (task.ended) task.windUp();
+  }
+
+  /** The time on the host's wall clock once so many milliseconds have passed. */
+  after(milliseconds: number): bigint {
+    return earliest(BigInt(Math.max(Math.ceil(this.actor.shard.host.wall() + milliseconds), 1)), NEVER);
+  }
+
+  /** Calls `next` once every write so far is saved, under a lease. It is to tasks what `release` is to calls. */
+  onceSaved(next: () => void): void {
+    this.#forSave.push({ save: this.actor.storage.latest, next });
+  }
+
+  /** Calls `write`, in order, once the backlog has room. That bounds a Save, however many steps finish at once. */
+  whenRoom(write: () => void): void {
+    this.#forRoom.push(write);
+  }
+
+  /**
+   * Also waits for a running handler that has looked at the tasks.
+   * Otherwise that handler could be told that it has cancelled a task, which then completes.
+   */
+  betweenTurns(write: () => void): void {
+    this.#forTurn.push(write);
+  }
+
+  /** Does all that the tasks can do now, and reports whether that was anything. */
+  advance(lookedAt: boolean): boolean {
+    const swept = this.#swept;
+    let progressed = false;
+    for (const calls of this.callers) this.actor.shard.outgoing.pump(calls);
+    for (let next = this.#next(lookedAt); next; next = this.#next(lookedAt)) {
+      next();
+      progressed = true;
+    }
+    if (this.actor.storage.hasRoomForTasks && this.serving) progressed = this.#sweep() || progressed;
+    return progressed || this.#swept > swept;
+  }
+
+  /**
+   * Does whatever is due, and reports whether the Ring has no other purpose.
+   * This takes no turn, or the home would take a host with a slow handler for dead.
+   */
+  ring({ now }: wire.Ring): boolean {
+    const { shard, storage } = this.actor;
+    if (!this.serving) return false;
+    if (shard.leased) {
+      this.rungAt = earliest(now, BigInt(Math.floor(shard.host.wall())));
+      for (const task of this.open) {
+        task.ring();
+        if (task.needsHost && this.#pulseAt <= now) storage.touch(0);
+      }
+    }
+    const only = this.#alarmDue > now;
+    if (only && this.#savedDue === 0n) storage.touch(0); // whatever the last generation was due for, this one may not be
+    return only;
+  }
+
+  /** Hears that the generation has started to stop in good order. */
+  stop(): void {
+    this.halted = true;
+    for (const task of this.open) task.interrupt();
+    this.drop();
+  }
+
+  /** Ends all that is under way, and writes nothing. */
+  drop(): void {
+    this.halted = true;
+    for (const task of this.open) task.abort();
+    for (const calls of this.callers) calls.end();
+    [this.#forSave, this.#forRoom, this.#forTurn] = [new Queue(), new Queue(), new Queue()];
+  }
+
+  /** Adds the changed records to a Save, and with them when the earliest task or alarm is due. */
+  save({ entries }: wire.Save, alarmsChanged: boolean): void {
+    for (const task of this.changed) if (this.byId.get(task.id) === task) task.save(entries);
+    this.changed.clear();
+    this.#swept = 0;
+    if (alarmsChanged) this.#noteAlarms();
+    const due = this.#due();
+    if (due === this.#savedDue) return;
+    this.#savedDue = due;
+    const [key, value] = [Buffer.from("d"), Buffer.alloc(8)];
+    value.writeBigUInt64BE(due);
+    entries.push(create(wire.EntrySchema, due === NEVER ? { key, deleted: true } : { key, value }));
+  }
+
+  #next(lookedAt: boolean): (() => void) | undefined {
+    const { storage, shard } = this.actor;
+    const waiter = this.#forSave.first;
+    if (waiter && waiter.save <= storage.saved && shard.leased) return this.#forSave.shift()?.next;
+    if (!storage.hasRoomForTasks) return undefined;
+    return this.#forRoom.shift() ?? (lookedAt ? undefined : this.#forTurn.shift());
+  }
+
+  /** The next Save then names the due time anew, which ends the home's Ring. */
+  #noteAlarms(): void {
+    const [first] = listAlarms(this.actor.storage.entries);
+    this.#alarmDue = first ? first.saved.due || 1n : NEVER;
+    this.#savedDue = 0n;
+  }
+
+  #due(): bigint {
+    let due = earliest(this.#alarmDue, this.#closed[0]?.record.due ?? NEVER);
+    for (const task of this.open) {
+      if (task.needsHost) due = earliest(earliest(due, this.#nextPulse()), task.run?.due ?? NEVER);
+      due = earliest(due, task.record.due || NEVER);
+    }
+    return due;
+  }
+
+  /**
+   * Moves the pulse on if it is half over, so that an actor which saves often is never rung.
+   * It goes by the home's clock. By its own, a host whose clock is ahead would delay its tasks' next runs by as much.
+   */
+  #nextPulse(): bigint {
+    const { tasks, term, host } = this.actor.shard;
+    if (tasks.clock?.term !== term) {
+      this.#pulseAt = 1n; // long ago, so the home rings at once, and says what time it has
+      return this.#pulseAt;
+    }
+    const now = tasks.clock.read + BigInt(Math.floor(host.now() - tasks.clock.at));
+    if (this.halted) this.#pulseAt = earliest(this.#pulseAt, now);
+    else if (this.#pulseAt < now + PULSE / 2n || this.#pulseAt > now + 2n * PULSE) this.#pulseAt = now + PULSE;
+    return this.#pulseAt || 1n;
+  }
+
+  /**
+   * Deletes some of what ended tasks no longer need, and reports whether it has closed any.
+   * It deletes key by key, since each erased range slows the whole store.
+   */
+  #sweep(): boolean {
+    let closed = false;
+    for (const task of this.open) {
+      if (!task.ended) continue;
+      while (this.#swept < SWEEP_PER_SAVE && task.deleteLeftover()) this.#swept++;
+      if (!task.close()) continue;
+      this.#closed.push(task);
+      closed = true;
+    }
+    if (closed) this.open = this.open.filter((task) => !task.record.closed);
+    for (let task = this.#closed[0]; task && this.#swept < SWEEP_PER_SAVE; task = this.#closed[0]) {
+      if (!task.record.expired && task.record.due > this.rungAt && this.#closed.length <= MAX_ENDED_TASKS) break;
+      this.#swept++;
+      if (task.deleteBatch()) continue;
+      task.erase();
+      this.byId.delete(task.id);
+      this.#closed.shift();
+    }
+    return closed;
+  }
+}
