@@ -9,11 +9,11 @@ A tldraw board of 3,000 shapes could not be opened, because its first message wa
 | Raise the limit | A 32 MiB frame is past the store's largest batch, and stalls leases and votes behind it. |
 | Save the pieces as posts before the handler's writes | It outlives a host. But the actor's later calls wait for all of it, and each opening of a board is written to three disks. |
 | Save a header with the writes, and the pieces as later posts | Calls go on. But a party's other sockets still wait behind the pieces in its window, and a few openings pass the 64 MiB that an outbox keeps, which closes them all. |
-| Save only the header, and let the gateway fetch the pieces by calls | Chosen. It touches no disk, and calls already have routing, retries and admission. Leaders did not change at all. |
+| Save only the header, and let the gateway fetch the pieces by calls | Chosen. It touches no disk, and calls already have routing, retries and admission. |
 
 The price is that a socket closes with 1012 if the generation ends during the second or so of the fetch. That keeps P8. An upload has no such limit, since the gateway holds the message until it is handled, and sends the pieces again.
 
-The header also has a close's code. A gateway of 0.1.0 sees only that, so it closes the socket and does not skip the message. An upload ends with a new kind of event, which an old host refuses, where a new field would have given it an empty message.
+The header also has a close's code. A node of 0.1.0 sees only that, so it closes the socket and does not skip the message. I had expected an old leader to pass the size on, but a node drops the unknown fields of a host's frames. An upload ends with a new kind of event, which an old host refuses, where a new field would have given it an empty message.
 
 ## Memory
 

@@ -36,7 +36,11 @@ func TestOldNodesSkipNoOrdinaryMessageAmongEphemeralAndLargeOnes(t *testing.T) {
 			allHear("reply", onOld)
 			onNew.hearsInOrder("reply", "cursor")
 			onNew.say(large)
-			allHear(large, onNew)
+			if upgraded == usWest {
+				allHear(large, onNew)
+			} else {
+				onNew.closes(websocket.StatusServiceRestart)
+			}
 			onOld.closes(websocket.StatusServiceRestart)
 			_ = onNew.conn.CloseNow()
 		}

@@ -64,6 +64,7 @@ type work struct {
 	running   *Call
 	ring      *Call // the one, in any of these, that is for an alarm
 	recalling calls
+	early     earlyMessages
 	recalls   map[uint64]struct{} // the slots that have been asked for
 	recallAt  time.Duration       // when to ask for them again
 	held      calls
@@ -95,7 +96,7 @@ type work struct {
 }
 
 func (w *work) quiet() bool {
-	return w.queued.head == nil && w.running == nil && w.recalling.head == nil && w.held.head == nil && w.saving == nil
+	return w.queued.head == nil && w.running == nil && w.recalling.head == nil && w.early.head == nil && w.held.head == nil && w.saving == nil
 }
 
 // meet returns the actor of a generation that the home has spoken of, or nil if it cannot run here.
@@ -218,6 +219,7 @@ func (s *Shard) stop(a *actor) {
 		w.uncopied = nil
 	}
 	a.phase = stopping
+	w.early.resumeOverdue(w, never)
 	a.tasks.stop()
 	s.turnAway(&w.recalling)
 	s.turnAway(&w.queued)
@@ -253,6 +255,7 @@ func (s *Shard) evict(a *actor) {
 				s.hold(c, nil, nil)
 			}
 		}
+		w.early.resumeOverdue(w, never)
 		s.turnAway(&w.held)
 		s.turnAway(&w.recalling)
 		s.turnAway(&w.queued)

@@ -119,6 +119,7 @@ func (c *Call) noteHandled() {
 	if event.GetKind() != wire.SocketEvent_MESSAGE {
 		return
 	}
+	c.actor.work.early.resumeAfter(c.actor.work, event)
 	own, entry := c.actor.sockets, c.savedEntry(event.Connection)
 	if c.wrote() || entry.BoundTo == 0 && (c.socket.ephemeralBytes == 0 || event.Oldest == 0) {
 		entry.Received = event.Number

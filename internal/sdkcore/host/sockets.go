@@ -37,6 +37,7 @@ type shardSockets struct {
 // advance must come before the actor's next Save is made, and before its next handler starts.
 func (own *sockets) advance(s *Shard, a *actor) {
 	if own != nil && a.phase < stopped {
+		a.work.early.resumeOverdue(a.work, s.now)
 		own.retireInstance(s, a)
 		own.ephemeral.release(s, a)
 	}
@@ -110,7 +111,8 @@ func (s *Shard) answerEvent(c *Call) bool {
 		return false
 	}
 	reply, runs, err := s.prepareEvent(c)
-	if !runs {
+	waits := err.GetCode() == wire.CodeOutOfOrder && a.work.early.setAside(a.work, s.now)
+	if !runs && !waits {
 		s.hold(a.work.queued.pop(), reply, err)
 		s.flush(a)
 	}

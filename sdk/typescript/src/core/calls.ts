@@ -168,6 +168,7 @@ export class Calls {
   /** Fails the calls whose time is up, and asks again for receipts that are overdue. */
   expire(): void {
     const now = this.#now();
+    this.#actor.sockets?.early.resumeOverdue(now);
     const keep = (call: Call) => {
       if (now < call.expires) return true;
       // One that wrote stays until it is saved, for a later attempt to join.
@@ -192,6 +193,7 @@ export class Calls {
 
   /** Fails the calls that have not started, because the generation is ending. */
   turnAwayWaiting(): void {
+    this.#actor.sockets?.early.resumeOverdue(Number.POSITIVE_INFINITY);
     this.#turnAway(this.#recalling);
     this.#turnAway(this.queued);
   }

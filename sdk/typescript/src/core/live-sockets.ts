@@ -1,4 +1,5 @@
 import type { Actor } from "./actor.js";
+import { EarlyMessages } from "./early.js";
 import { EphemeralQueue } from "./ephemeral.js";
 import { Instance } from "./instance.js";
 import { LargeMessages } from "./large.js";
@@ -11,6 +12,7 @@ export class LiveSockets {
   readonly unsaved = new Map<string, bigint>();
   readonly ephemeral = new EphemeralQueue();
   readonly large: LargeMessages;
+  readonly early: EarlyMessages;
   /** How many instances have ended. */
   instances = 0;
 
@@ -19,6 +21,7 @@ export class LiveSockets {
 
   constructor(actor: Actor) {
     this.#actor = actor;
+    this.early = new EarlyMessages(actor.calls.queued);
     this.large = new LargeMessages(actor.shard);
   }
 

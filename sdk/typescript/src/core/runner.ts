@@ -3,6 +3,7 @@ import { alarmTask } from "./alarms.js";
 import { MADE_UNDER_ALIAS, madeUnderAlias } from "./aliases.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
+import { OutOfTurn } from "./early.js";
 import {
   Failure,
   Fenced,
@@ -129,6 +130,8 @@ export class Runner {
     // The earliest alarm may be one whose setting is never saved, and its hook acts outside Berth.
     if (call.ring && (storage.tasks?.turnsIn ?? storage.latest) > storage.saved) return false;
     const task = this.#taskFor(call, kind);
+    const waits = task instanceof OutOfTurn && this.#actor.withSockets().early.setAside(call, task, now);
+    if (waits) return true;
     if (!("job" in task)) {
       calls.queued.shift();
       calls.hold(call, task);

@@ -5,6 +5,7 @@ import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/p
 import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
+import { OutOfTurn } from "./early.js";
 import { Failure, MAX_BODY, MAX_TIMEOUT, NO_REPLY, type Outcome } from "./host.js";
 import { MAX_LARGE_SENDS, MAX_MESSAGE, PARTY_LENGTH } from "./large.js";
 import type { Recipients } from "./loss-reports.js";
@@ -28,7 +29,6 @@ const CLOSE_LOST = 1012;
 const LATE_REASON = "actor_error: a message was lost, because the actor sent it after its handler had returned";
 const OLD_NODE_REASON = "too_large: this node must be upgraded to pass on a message of over 1 MiB";
 const INHERITED_REASON = "unavailable: the actor has restarted, and its sockets end with it";
-const OUT_OF_TURN = new Failure("out_of_order", "an earlier message is missing");
 
 const keyOf = (id: string) => (CONNECTION + id) as Bytes;
 const decode = (value: Bytes) => fromBinary(wire.ConnectionSchema, toArray(value));
@@ -141,7 +141,7 @@ export function socketTask(actor: Actor, body: Uint8Array): Task | Outcome {
     case wire.SocketEvent_Kind.MESSAGE:
     case wire.SocketEvent_Kind.UPLOAD:
     case wire.SocketEvent_Kind.UPLOADED:
-      return known ? messageTask(actor, event, known) : OUT_OF_TURN;
+      return known ? messageTask(actor, event, known) : new OutOfTurn(event);
     case wire.SocketEvent_Kind.DOWNLOAD:
     case wire.SocketEvent_Kind.DOWNLOADED:
       return actor.withSockets().large.download(event);
@@ -160,7 +160,7 @@ export function socketTask(actor: Actor, body: Uint8Array): Task | Outcome {
 /** Deals with a message, or a piece of one. */
 function messageTask(actor: Actor, told: wire.SocketEvent, known: wire.Connection): Task | Outcome {
   const { kind, connection: id, number, oldest } = told;
-  const { unsaved, large } = actor.withSockets();
+  const { unsaved, large, early } = actor.withSockets();
   // An earlier generation may have handled some without saving that, and then only their gateway knows.
   const received = [known.received, unsaved.get(id) ?? 0n, oldest - 1n].reduce((a, b) => (a > b ? a : b));
   if (received >= number) return NO_REPLY;
@@ -169,7 +169,7 @@ function messageTask(actor: Actor, told: wire.SocketEvent, known: wire.Connectio
     const skipped = { code: "out_of_order", detail: "the connection has been closed" };
     return toBinary(wire.ErrorSchema, create(wire.ErrorSchema, skipped));
   }
-  if (received !== number - 1n) return OUT_OF_TURN;
+  if (received !== number - 1n) return new OutOfTurn(told);
   if (kind === wire.SocketEvent_Kind.UPLOAD) return large.upload(told);
   const event = kind === wire.SocketEvent_Kind.UPLOADED ? large.assemble(told) : told;
   if (!event) return new Failure("out_of_order", "a piece of the message is missing");
@@ -177,7 +177,9 @@ function messageTask(actor: Actor, told: wire.SocketEvent, known: wire.Connectio
     job: { type: "socket", event, attachment: known.attachment },
     conclude(turn, succeeded) {
       large.drop(id);
-      if (succeeded) noteHandled(turn, event, known);
+      if (!succeeded) return;
+      noteHandled(turn, event, known);
+      early.resumeAfter(event);
     },
     recover: (turn, failure) => failConnection(turn, id, { ...known, received }, failure),
   };
