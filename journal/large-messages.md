@@ -22,3 +22,5 @@ A WebSocket does not say how long a message will be. Reserving 32 MiB for each w
 So they reserve bit by bit, and one reader in each namespace may go on without room, until its message is handled. A host keeps 256 MiB for each shard. Past that it closes the newest message's recipients with 1013, so that the oldest finish.
 
 On the busy test machine, with the cluster on three cores, 32 MiB went up and came down again in 1.5 to 2.7 s, and had reached a socket in eu-west 1.1 s later.
+
+The code in the header caused one bug, which the simulator found. A generation that ends reports its unsaved closes for late sends, and knew those by that code. So a header that was never saved closed healthy sockets, seconds later.

@@ -67,6 +67,7 @@ func hostNumber(name string) (number uint16) {
 
 func (h *host) onFrame(from *process, f wire.Frame) {
 	f.From = from.addr
+	h.w.instances.noteFrame(f.Body)
 	if m, ok := f.Body.(*wire.State); ok && m.Accepted {
 		h.w.noteAccepted(m)
 	}

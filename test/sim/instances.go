@@ -20,15 +20,23 @@ const (
 type instances struct {
 	libraries map[*hosting.Instance]*library
 	queued    []*queued
+	newest    map[string]uint64 // by ID: the highest generation that a host has been given
 }
 
 func (w *world) planInstances() {
-	w.instances = &instances{libraries: map[*hosting.Instance]*library{}}
+	w.instances = &instances{libraries: map[*hosting.Instance]*library{}, newest: map[string]uint64{}}
+}
+
+func (all *instances) noteFrame(body wire.Message) {
+	if m, ok := body.(*wire.State); ok && all != nil {
+		all.newest[m.Id] = max(all.newest[m.Id], m.Generation)
+	}
 }
 
 type library struct {
 	host     *host
 	instance *hosting.Instance
+	named    *wire.Request // has its ID and generation
 	queued   []*queued
 }
 
@@ -53,7 +61,7 @@ func (h *host) libraryOf(c *hosting.Call) *library {
 	}
 	l := all.libraries[c.Instance()]
 	if l == nil {
-		l = &library{host: h, instance: c.Instance()}
+		l = &library{host: h, instance: c.Instance(), named: c.Request}
 		all.libraries[l.instance] = l
 		l.tickLater(3)
 	}
@@ -163,5 +171,5 @@ func (v *visitor) orphaned() bool {
 		return false
 	}
 	l := v.library()
-	return l.instance.Ended() || l.host.state == dead
+	return l.instance.Ended() || l.host.state == dead || v.node.w.instances.newest[l.named.Id] > l.named.Generation
 }

@@ -296,7 +296,8 @@ export function closeReported({ id, shard, storage }: Actor): void {
 export function reportUnsavedCloses(actor: Actor): void {
   for (const post of actor.storage.unsavedPosts) {
     // The next generation closes inherited sockets by itself, and a report would close its new ones too.
-    if (post.code === CLOSE_LOST && post.reason !== INHERITED_REASON) actor.shard.lossReports.add(actor, post);
+    if (post.code === CLOSE_LOST && !post.size && post.reason !== INHERITED_REASON)
+      actor.shard.lossReports.add(actor, post);
   }
 }
 
