@@ -3,9 +3,8 @@
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { fromBinary, fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
+import { fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
 import xxhash from "xxhash-wasm";
-import { encodeRequest } from "../src/framed/codec.js";
 import { Plan, replyWith, type Step } from "../src/framed/plan.js";
 import { ReplySchema, RequestSchema } from "../src/wire/messages.js";
 
@@ -37,7 +36,7 @@ test("the plan decides as the Go client's does", () => {
     const plan = new Plan({ ...wanted, pin: wanted.id, trace: wanted.trace }, 0, timeout, () => 0);
     for (const [i, attempt] of attempts.entries()) {
       const where = `attempt ${i} of case ${number}: ${JSON.stringify({ intent, timeout, attempts })}`;
-      const sent = fromBinary(RequestSchema, encodeRequest(plan.next(attempt.sentAt)));
+      const sent = plan.next(attempt.sentAt);
       deepEqual(toJson(RequestSchema, sent), attempt.request, where);
       const step = end(plan, attempt);
       if (typeof step === "number") {

@@ -1,33 +1,78 @@
-import { deepEqual, equal } from "node:assert/strict";
+// The generated codec must agree with the library, on every field that the schema has.
+
+import { deepEqual, throws } from "node:assert/strict";
 import { test } from "node:test";
-import { create, toBinary } from "@bufbuild/protobuf";
-import { decodePlainReply } from "../src/framed/codec.js";
-import { ReplySchema } from "../src/wire/messages.js";
+import { create, type DescField, type DescMessage, ScalarType, toBinary } from "@bufbuild/protobuf";
+import { Reader } from "../src/wire/fields.js";
+import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
+import { codecs } from "../src/wire/generated/codec.js";
+import * as wire from "../src/wire/messages.js";
 
-// Requests are compared with the library's in e2e/plan.test.ts, for every attempt that a plan can make.
+const BEFORE_BODY = 19;
 
-const encoded = (reply: Parameters<typeof create<typeof ReplySchema>>[1]) =>
-  Buffer.from(toBinary(ReplySchema, create(ReplySchema, reply)));
+let seed = 1;
+function pick<T>(...choices: T[]): T {
+  seed = (seed * 48271) % 0x7fffffff;
+  return choices[seed % choices.length] as T;
+}
 
-test("a plain reply is decoded as the library would", () => {
-  const body = Buffer.alloc(300, "x");
-  const reply = {
-    seq: 1n << 40n,
-    id: "a",
-    home: "zürich",
-    generation: 7n,
-    host: "h",
-    body,
-    settledMs: 4e9,
-    heldUs: 128,
-  };
-  for (const each of [{}, reply, { savingUs: 1 }]) {
-    deepEqual(decodePlainReply(encoded(each)), create(ReplySchema, each));
+function draw(field: DescField): unknown {
+  if (field.message) return drawMessage(field.message);
+  if (field.enum) return pick(...field.enum.values).number;
+  switch (field.scalar) {
+    case ScalarType.BOOL:
+      return pick(false, true);
+    case ScalarType.STRING:
+      return pick("", "a\0b", "zürich", "😀\uFFFD", "x".repeat(64), "x".repeat(128));
+    case ScalarType.BYTES:
+      return Buffer.alloc(pick(1, 1, 120, 127, 128, 16_380, 40_000), seed % 251);
+    case ScalarType.UINT32:
+      return pick(0, 1, 128, 2 ** 28, 2 ** 31, 2 ** 32 - 1);
+    case ScalarType.INT64:
+      return pick(0n, -1n, 1n << 35n, -(1n << 63n), (1n << 63n) - 1n);
+    default:
+      return pick(0n, 127n, 1n << 31n, 1n << 32n, (1n << 53n) + 1n, (1n << 64n) - 1n);
+  }
+}
+
+function drawMessage(schema: DescMessage): Message {
+  const some = schema.fields.filter(() => pick(false, true, true));
+  const values = some.map((field) => [
+    field.localName,
+    field.fieldKind === "list" ? [draw(field), draw(field)] : draw(field),
+  ]);
+  return create(schema, Object.fromEntries(values)) as Message;
+}
+
+test("messages are encoded as the library would, read back, and stay whole while later ones are written", () => {
+  const encoder = new Encoder();
+  const sent = Array.from({ length: 1000 }, () => {
+    const schema = pick<DescMessage>(
+      wire.RequestSchema,
+      wire.ReplySchema,
+      wire.SaveSchema,
+      wire.SavedSchema,
+      wire.StateSchema,
+    );
+    const message = drawMessage(schema);
+    encoder.add(200, message);
+    return { schema, message, bytes: encoder.take() };
+  });
+  for (const { schema, message, bytes } of sent) {
+    deepEqual(bytes.subarray(BEFORE_BODY), Buffer.from(toBinary(schema, message)));
+    deepEqual([...new Decoder().frames(bytes)], [{ shard: 200, message }]);
   }
 });
 
-test("any other reply is left to the library", () => {
-  equal(decodePlainReply(encoded({ seq: 1n, error: { code: "timeout" } })), undefined);
-  equal(decodePlainReply(encoded({ generation: (1n << 60n) + 1n })), undefined);
-  equal(decodePlainReply(encoded({ id: "truncated" }).subarray(0, 5)), undefined);
+const readReply = (hex: string) =>
+  codecs["berth.v1.Reply"].read(new Reader(Buffer.from(`${hex}000000`, "hex"), 0, hex.length / 2));
+
+test("unknown fields are passed over", () => {
+  deepEqual(readReply("f87f8001f97f0000000000000000fa7f0100fd7f000000000807"), create(wire.ReplySchema, { seq: 7n }));
+});
+
+test("a message that is cut short or malformed is refused", () => {
+  for (const hex of ["08", "0880", "1a0261", "12020a0161", "1a01ff", `08${"80".repeat(10)}00`, "0b"]) {
+    throws(() => readReply(hex), RangeError, hex);
+  }
 });

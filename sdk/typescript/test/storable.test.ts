@@ -41,9 +41,9 @@ test("a dictionary with no prototype does not come back with one", async (t) => 
 });
 
 test("an integer that another language saved is refused, and not rounded", () => {
-  throws(() => parseState('{"id":1152921504606846977}', undefined), RangeError);
+  throws(() => parseState('{"id":1152921504606846977}', { initialState: undefined }), RangeError);
   const exact = { text: '"1152921504606846977', own: 2 ** 60, fraction: 0.12345678901234568, safe: -(2 ** 53) };
-  deepEqual(parseState(JSON.stringify(exact), undefined), exact);
+  deepEqual(parseState(JSON.stringify(exact), { initialState: undefined }), exact);
 });
 
 test("an array with named properties is refused", () => {
@@ -58,7 +58,7 @@ test("a dictionary whose prototype is an empty dictionary is refused too", () =>
 
 test("a long text with many escapes can be read beside a long number", () => {
   const state = { text: "\n".repeat(1_000_000), at: 1_700_000_000_000_000 };
-  deepEqual(parseState(JSON.stringify(state), undefined), state);
+  deepEqual(parseState(JSON.stringify(state), { initialState: undefined }), state);
 });
 
 test("the whole state cannot be undefined if its initial value would come back", async () => {

@@ -1,5 +1,6 @@
 import { create } from "@bufbuild/protobuf";
-import { ErrorSchema, type Reply, ReplySchema, type Request, type Ring } from "../wire/messages.js";
+import { newReply } from "../wire/generated/codec.js";
+import { ErrorSchema, type Reply, type Request, type Ring } from "../wire/messages.js";
 import type { Generation } from "./actor.js";
 import { type Bytes, fromText } from "./bytes.js";
 import { Failure, type Host, microseconds, NO_REPLY, type Outcome } from "./host.js";
@@ -75,7 +76,7 @@ export class Call {
 }
 
 export function answer(host: Host, from: Generation, to: Attempt, outcome: Outcome, maybe = false): Reply {
-  const reply = create(ReplySchema);
+  const reply = newReply();
   reply.seq = to.seq;
   reply.id = from.id;
   reply.generation = from.generation;

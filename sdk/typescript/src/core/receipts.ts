@@ -7,6 +7,7 @@ import type { Call } from "./call.js";
 import { Queue } from "./queue.js";
 import {
   fenceKey,
+  isFenceKey,
   type Receipt,
   type ReceiptClass,
   type SavedSlot,
@@ -58,6 +59,8 @@ export class Receipts {
   /** By class: the run that the next slot joins, unless it expires before the last did. */
   readonly #open: ({ run: Queue<LiveSlot>; until: number } | undefined)[] = [undefined, undefined];
   /** No slot expires before this age. */
+  /** The age at which its last saved fence expires. Most actors have none to look for. */
+  #fencedUntil = Number.NEGATIVE_INFINITY;
   #firstExpiry = Number.POSITIVE_INFINITY;
   /** Slots that have expired, and are still on disk. */
   readonly #spent: Pick<LiveSlot, "number" | "bytes">[] = [];
@@ -114,6 +117,7 @@ export class Receipts {
 
   /** Returns the number of a call's latest fence, or 0. */
   fence(idempotencyKey: Bytes, now: number): bigint {
+    if (now >= this.#born + this.#fencedUntil) return 0n;
     const slot = this.find(fenceKey(idempotencyKey), now);
     return slot ? slot.savedAt + 1n : 0n;
   }
@@ -194,6 +198,7 @@ export class Receipts {
     this.#allowance.left -= keys.length;
     this.#taken += keys.length;
     for (const key of keys) {
+      if (isFenceKey(key)) this.#fencedUntil = Math.max(this.#fencedUntil, until);
       // An expired receipt and a live one may share a key.
       const other = this.#byKey.get(key);
       if (!other || other.until <= until) this.#byKey.set(key, slot);

@@ -24,6 +24,8 @@ export function withoutFingerprint(idempotencyKey: Bytes): Bytes {
 /** A call's fence is saved as a receipt with no reply, under this key. It stops no other call under the call's key. */
 export const fenceKey = (idempotencyKey: Bytes): Bytes => `!${idempotencyKey.replaceAll("\0", "!")}` as Bytes;
 
+export const isFenceKey = (key: Bytes): boolean => key[0] === "!";
+
 export interface Receipt {
   readonly idempotencyKey: Bytes;
   readonly reply: Uint8Array;

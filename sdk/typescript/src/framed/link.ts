@@ -8,7 +8,6 @@ import { keyScope } from "../token.js";
 import { Decoder, Encoder, MAX_FRAME, type Message, OLDEST_PROTOCOL, PROTOCOL, toNanoseconds } from "../wire/frame.js";
 import { Hello_Role, HelloSchema, type Reply, type Status, type Welcome } from "../wire/messages.js";
 import { Pings } from "../wire/pings.js";
-import { decodePlainReply, encodeRequest } from "./codec.js";
 
 const GREET_TIMEOUT = 2500;
 /** Three missed pings, after which a node is taken to be frozen. */
@@ -39,7 +38,7 @@ export class Link {
 
   readonly #socket: WebSocket;
   readonly #listener: LinkListener;
-  readonly #decoder = new Decoder(decodePlainReply);
+  readonly #decoder = new Decoder();
   readonly #encoder = new Encoder();
   readonly #pings = new Pings(now());
   /** What lies beneath the WebSocket, and how much had been read from it at the last tick. */
@@ -92,7 +91,7 @@ export class Link {
   /** Queues a frame, to leave with all others of this turn of the event loop. If it returns false, the frame never will. */
   send(shard: number, message: Message): boolean {
     if (this.closed || this.#socket.bufferedAmount + this.#encoder.size >= MAX_UNSENT) return false;
-    this.#encoder.add(shard, message, message.$typeName === "berth.v1.Request" ? encodeRequest(message) : undefined);
+    this.#encoder.add(shard, message);
     if (!this.#flushDue) setImmediate(this.#flush);
     this.#flushDue = true;
     return true;

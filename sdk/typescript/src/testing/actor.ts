@@ -77,7 +77,9 @@ export class TestActor<D extends ActorDefinition> {
   /** What is saved of its typed state. */
   get state(): StateOf<D> {
     const saved = this.#record?.entries.get(USER as Bytes);
-    return parseState(saved === undefined ? this.#initialState : toText(saved), this.#initialState) as StateOf<D>;
+    return parseState(saved === undefined ? this.#initialState : toText(saved), {
+      initialState: this.#initialState,
+    }) as StateOf<D>;
   }
 
   /** Its saved alarms, in the order in which they will run. */

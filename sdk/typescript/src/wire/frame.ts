@@ -1,6 +1,8 @@
 // Frames, as docs/host-protocol.md lays them out.
 
 import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import { Reader, Writer } from "./fields.js";
+import { codecs } from "./generated/codec.js";
 import * as wire from "./messages.js";
 
 /** The newest and the oldest that this SDK speaks. */
@@ -43,8 +45,25 @@ const kinds = {
   170: wire.TrialSchema,
 } as const;
 
-const schemas: Readonly<Record<number, DescMessage>> = kinds;
-const numbers = new Map(Object.entries(schemas).map(([kind, schema]) => [schema.typeName, Number(kind)]));
+interface Codec {
+  write(to: Writer, message: Message): void;
+  read(from: Reader): Message;
+}
+
+/** A call's messages have generated code. The others go to the library. */
+function codecOf(schema: DescMessage): Codec {
+  return (
+    (codecs as Record<string, Codec>)[schema.typeName] ?? {
+      write: (to, message) => to.raw(toBinary(schema, message)),
+      read: (from) => fromBinary(schema, from.rest()) as Message,
+    }
+  );
+}
+
+const byNumber = new Map(Object.entries(kinds).map(([kind, schema]) => [Number(kind), codecOf(schema)]));
+const byName = new Map(
+  Object.entries(kinds).map(([kind, schema]) => [schema.typeName, { kind: Number(kind), ...codecOf(schema) }]),
+);
 
 export type Message = MessageShape<(typeof kinds)[keyof typeof kinds]>;
 
@@ -55,34 +74,27 @@ export interface Frame {
 
 /** Encodes frames one after another, so that those sent together share a system call. */
 export class Encoder {
-  #frames: { kind: number; shard: number; body: Uint8Array }[] = [];
-  #size = 0;
+  readonly #out = new Writer();
 
   get size(): number {
-    return this.#size;
+    return this.#out.size;
   }
 
-  /** The body is the message's encoding, if the caller has that already. */
-  add(shard: number, message: Message, encoded?: Uint8Array): void {
-    const kind = numbers.get(message.$typeName) as number;
-    const body = encoded ?? toBinary(schemas[kind] as DescMessage, message);
-    this.#frames.push({ kind, shard, body });
-    this.#size += LENGTH_SIZE + HEADER_SIZE + body.length;
+  add(shard: number, message: Message): void {
+    const { kind, write } = byName.get(message.$typeName) as Codec & { kind: number };
+    const start = this.#out.zeros(LENGTH_SIZE + HEADER_SIZE);
+    try {
+      write(this.#out, message);
+    } catch (error) {
+      this.#out.truncate(start); // half a frame would garble all that follow
+      throw error;
+    }
+    this.#out.setUint32(start, this.size - start - LENGTH_SIZE);
+    this.#out.setUint32(start + LENGTH_SIZE, kind * 2 ** 24 + shard * 2 ** 16);
   }
 
   take(): Buffer {
-    const bytes = Buffer.allocUnsafe(this.#size).fill(0);
-    let at = 0;
-    for (const { kind, shard, body } of this.#frames) {
-      at = bytes.writeUInt32BE(HEADER_SIZE + body.length, at);
-      bytes[at] = kind;
-      bytes[at + 1] = shard;
-      bytes.set(body, at + HEADER_SIZE);
-      at += HEADER_SIZE + body.length;
-    }
-    this.#frames = [];
-    this.#size = 0;
-    return bytes;
+    return this.#out.take();
   }
 }
 
@@ -91,12 +103,6 @@ export class Decoder {
   #chunks: Buffer[] = [];
   #size = 0;
   #wanted = LENGTH_SIZE;
-  readonly #decodeReply: ((body: Buffer) => wire.Reply | undefined) | undefined;
-
-  /** It may be given a shortcut for some replies. */
-  constructor(decodeReply?: (body: Buffer) => wire.Reply | undefined) {
-    this.#decodeReply = decodeReply;
-  }
 
   *frames(chunk: Buffer): Generator<Frame> {
     this.#chunks.push(chunk);
@@ -109,12 +115,11 @@ export class Decoder {
       this.#wanted = LENGTH_SIZE + (bytes.length - at < LENGTH_SIZE ? 0 : lengthAt(bytes, at));
       if (bytes.length - at < this.#wanted) break;
       // A newer node may say things that this host has no use for.
-      const schema = schemas[bytes.readUInt8(at + LENGTH_SIZE)];
+      const codec = byNumber.get(bytes.readUInt8(at + LENGTH_SIZE));
       const shard = bytes.readUInt8(at + LENGTH_SIZE + 1);
-      const body = bytes.subarray(at + LENGTH_SIZE + HEADER_SIZE, at + this.#wanted);
+      const body = new Reader(bytes, at + LENGTH_SIZE + HEADER_SIZE, at + this.#wanted);
       at += this.#wanted;
-      const reply = schema === wire.ReplySchema ? this.#decodeReply?.(body) : undefined;
-      if (schema) yield { shard, message: reply ?? (fromBinary(schema, body) as Message) };
+      if (codec) yield { shard, message: codec.read(body) };
     }
     this.#size = bytes.length - at;
     this.#chunks = this.#size > 0 ? [bytes.subarray(at)] : [];
