@@ -253,6 +253,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		204, 6342, 18691704983694, 20890728237947, // the simulator was wrong
 		35185372969084,                         // it took a host's report of a lost send for a handler's call
 		1007310552, 1007310579, 17593193356450, // a burst of posts closed sockets
+		864695527501646358, 864695527501646747, // reordered messages crawled
+		21991232555561,                                 // a large message's post was taken for a late send's close
 		35184372088856, 35184372089120, 35188667056253, // a shard was handed back in the middle of its rejoin
 		35184372089161, 35184372089201, 35184372088985, // a voter that had missed seconds vouched for two old disks
 		52776558134903,                     // a takeover committed a move that had been given up
