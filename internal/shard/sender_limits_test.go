@@ -214,3 +214,22 @@ func TestANearerStandbyTakesOverWhileThatIsCheap(t *testing.T) {
 	s.run(time.Minute)
 	s.wantStandby(2)
 }
+
+// A frame leaves only once its beat has committed. If it were made when the caller asks, that would be a second commit.
+func TestAnAwaitedSaveLeavesWithItsOwnCommit(t *testing.T) {
+	s := newSenderStage(t)
+	w := s.newSaver("k")
+	s.put(w, entry("u", "1"))
+	s.run(time.Second - s.now%(250*time.Millisecond) + 100*time.Millisecond)
+	s.sentSince()
+	s.say(w.host, &wire.Save{
+		Term: s.leaders[0].t.Number(), Key: w.state.Key, Id: w.state.Id, Generation: w.state.Generation, Seq: 2,
+		Entries: []*wire.Entry{entry("u", "2")}, Awaited: true,
+	})
+	for s.leaders[0].states.StoredLast(w.state.Id).Seq != 2 {
+		s.run(tick)
+	}
+	if deltas, _ := s.sentSince(); len(deltas) != 1 {
+		t.Fatalf("when it has committed, the home has sent %v", deltas)
+	}
+}

@@ -473,6 +473,7 @@ type DeltasAck struct {
 	// The holder is short of disk space, whether or not this frame needed any.
 	NoRoom bool `protobuf:"varint,3,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// As in the frame that it answers.
+	Awaited       bool   `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -525,6 +526,13 @@ func (x *DeltasAck) GetRefusals() []*DeltaRefusal {
 func (x *DeltasAck) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
+	}
+	return false
+}
+
+func (x *DeltasAck) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
 	}
 	return false
 }
@@ -633,6 +641,8 @@ type CopyRecord struct {
 	MayHaveReceipts bool `protobuf:"varint,17,opt,name=may_have_receipts,json=mayHaveReceipts,proto3" json:"may_have_receipts,omitempty"`
 	// The holder's age in milliseconds by which every receipt that the copy lacks will have expired, or 0 if it lacks none.
 	UsableAt uint64 `protobuf:"varint,18,opt,name=usable_at,json=usableAt,proto3" json:"usable_at,omitempty"`
+	// The small entries of the last delta, as a batch of puts in the order of their keys. They count in place of any in the table.
+	Inlined []byte `protobuf:"bytes,19,opt,name=inlined,proto3" json:"inlined,omitempty"`
 	// What it adds to the shard's count of the bytes in its copies.
 	CountedBytes  int64 `protobuf:"varint,40,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -793,6 +803,13 @@ func (x *CopyRecord) GetUsableAt() uint64 {
 		return x.UsableAt
 	}
 	return 0
+}
+
+func (x *CopyRecord) GetInlined() []byte {
+	if x != nil {
+		return x.Inlined
+	}
+	return nil
 }
 
 func (x *CopyRecord) GetCountedBytes() int64 {
@@ -1987,11 +2004,12 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"CopyTraits\x12!\n" +
 	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\x12\x1f\n" +
 	"\vstate_bytes\x18\x02 \x01(\x03R\n" +
-	"stateBytes\"\x8e\x01\n" +
+	"stateBytes\"\xa8\x01\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
 	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12\x17\n" +
-	"\ano_room\x18\x03 \x01(\bR\x06noRoom\x12 \n" +
+	"\ano_room\x18\x03 \x01(\bR\x06noRoom\x12\x18\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\xec\x01\n" +
 	"\fDeltaRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x125\n" +
@@ -2004,7 +2022,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\xe6\x04\n" +
+	"\rPAGES_MISSING\x10\x05\"\x80\x05\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -2026,7 +2044,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\tlast_copy\x18\x0f \x01(\x04R\blastCopy\x123\n" +
 	"\tset_aside\x18\x10 \x03(\v2\x16.berth.v1.CopySetAsideR\bsetAside\x12*\n" +
 	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\x12\x1b\n" +
-	"\tusable_at\x18\x12 \x01(\x04R\busableAt\x12#\n" +
+	"\tusable_at\x18\x12 \x01(\x04R\busableAt\x12\x18\n" +
+	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
 	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\"\xc1\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +

@@ -141,6 +141,7 @@ func (m *DeltasAck) CloneVT() *DeltasAck {
 	r := new(DeltasAck)
 	r.Beat = m.Beat
 	r.NoRoom = m.NoRoom
+	r.Awaited = m.Awaited
 	r.Datacenters = m.Datacenters
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]*DeltaRefusal, len(rhs))
@@ -208,6 +209,11 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SetAside = tmpContainer
+	}
+	if rhs := m.Inlined; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Inlined = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1004,6 +1010,16 @@ func (m *DeltasAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.NoRoom {
 		i--
 		if m.NoRoom {
@@ -1123,6 +1139,15 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.Inlined) > 0 {
+		i -= len(m.Inlined)
+		copy(dAtA[i:], m.Inlined)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Inlined)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.UsableAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsableAt))
@@ -2468,6 +2493,9 @@ func (m *DeltasAck) SizeVT() (n int) {
 	if m.NoRoom {
 		n += 2
 	}
+	if m.Awaited {
+		n += 2
+	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
@@ -2561,6 +2589,10 @@ func (m *CopyRecord) SizeVT() (n int) {
 	}
 	if m.UsableAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsableAt))
+	}
+	l = len(m.Inlined)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CountedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedBytes))
@@ -3980,6 +4012,26 @@ func (m *DeltasAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoRoom = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
@@ -4598,6 +4650,40 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inlined", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Inlined = append(m.Inlined[:0], dAtA[iNdEx:postIndex]...)
+			if m.Inlined == nil {
+				m.Inlined = []byte{}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CountedBytes", wireType)

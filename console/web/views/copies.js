@@ -9,8 +9,8 @@ import { action, card, skeleton } from "./parts.js";
 
 /** As in the status, which warns of a longer one. */
 const WORRYING_LAG_SECONDS = 10;
-/** Writes are sent twice a second, so a home that keeps writing never shows less. Nothing is overdue at this lag. */
-const USUAL_LAG_SECONDS = 0.6;
+/** A write waits up to a quarter of a second to be sent, and then for its answer. Nothing is overdue at this lag. */
+const USUAL_LAG_SECONDS = 0.5;
 
 /** The datacenter whose destruction has yet to be confirmed. */
 let doomed = null;

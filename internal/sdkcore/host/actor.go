@@ -96,7 +96,8 @@ type work struct {
 }
 
 func (w *work) quiet() bool {
-	return w.queued.head == nil && w.running == nil && w.recalling.head == nil && w.early.head == nil && w.held.head == nil && w.saving == nil
+	return w.queued.head == nil && w.running == nil && w.recalling.head == nil && w.early.head == nil && w.held.head == nil &&
+		w.saving == nil && len(w.uncopied.saves) == 0
 }
 
 // meet returns the actor of a generation that the home has spoken of, or nil if it cannot run here.
@@ -185,8 +186,8 @@ func (s *Shard) ask(a *actor) {
 		return
 	}
 	switch {
-	case w.uncopied != nil:
-		s.send(s.leader, &wire.AwaitCopy{Key: a.key, Id: a.id, Generation: a.generation, LastSave: w.uncopied.GetLastSave()})
+	case w.uncopied.any() && w.saving == nil:
+		s.askForCopy(a)
 	case a.phase == loading && s.leased():
 		s.send(s.leader, &wire.Load{Session: s.session, Key: a.key, Id: a.id, Generation: a.generation, From: w.load.from, LastSave: a.lastSave})
 	case w.saving != nil:
@@ -216,7 +217,7 @@ func (s *Shard) stop(a *actor) {
 	}
 	w := s.engage(a)
 	if a.phase == loading {
-		w.uncopied = nil
+		w.uncopied.page = nil
 	}
 	a.phase = stopping
 	w.early.resumeOverdue(w, never)

@@ -28,11 +28,11 @@ type question struct {
 
 func (a *actor) bulkyQuestion() question {
 	switch w := a.work; {
-	case w.uncopied != nil:
+	case w.uncopied.page != nil:
 	case a.phase == loading && len(w.load.from) > 0:
 		return question{bytes: wire.PageBytes}
 	case w.saving != nil && w.savingBytes >= minBulk:
-		return question{a.saved, w.savingBytes}
+		return question{w.saving.Seq - 1, w.savingBytes}
 	}
 	return question{}
 }

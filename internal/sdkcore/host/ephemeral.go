@@ -62,11 +62,8 @@ func (c *Call) commitEphemeral() {
 	if own == nil || len(own.ephemeral) == 0 || a.work.unsaved || a.sockets.ephemeral.bytes >= maxEphemeralWaiting {
 		return
 	}
-	batch := ephemeralBatch{own.ephemeral, own.ephemeralBytes, a.saved}
-	if a.work.saving != nil {
-		batch.after++
-	}
-	if c.wrote() || !a.work.backlog.empty() {
+	batch := ephemeralBatch{own.ephemeral, own.ephemeralBytes, a.latestSave()}
+	if c.wrote() && a.work.backlog.empty() { // its own writes begin the next
 		batch.after++
 	}
 	for _, post := range batch.posts {

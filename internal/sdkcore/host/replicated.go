@@ -2,38 +2,70 @@ package host
 
 import (
 	"bytes"
+	"slices"
 
 	"berth.dev/berth/internal/wire"
 )
 
-// An actor of a replicated kind takes neither its state nor the acknowledgement of a Save until the home has confirmed
-// that a second datacenter has that state. All that an actor lets out waits for those two already, so nothing else need know.
-// The Save itself has been answered, so it holds no room at the leader and none in the bulk window. See journal/replicated-calls.md.
+// An actor of a replicated kind neither takes its state nor counts a Save as saved until the home has confirmed that a second
+// datacenter has that state. All that an actor lets out waits for those two already, so nothing else need know.
+// The Save itself has been answered, so it holds no room at the leader and none in the bulk window, and the next may follow it.
+// See journal/replicated-calls.md.
 
-// uncopied is the last page of a State, or a Saved.
-type uncopied interface{ GetLastSave() []byte }
+// maxUncopiedSaves allows for a commit every 2 ms and a standby that is 250 ms away.
+const maxUncopiedSaves = 128
 
-// awaitCopy sets a message aside. The actor's open question is then whether its state has been copied.
-func (s *Shard) awaitCopy(a *actor, m uncopied) {
+// uncopied is what waits for a second datacenter.
+type uncopied struct {
+	page  *wire.State // the last, or nil
+	saves [][]byte    // the names of the Saves after actor.saved that have committed, in order
+}
+
+func (u *uncopied) any() bool { return u.page != nil || len(u.saves) > 0 }
+
+// askForCopy names the latest state, whose copy stands for all before it.
+func (s *Shard) askForCopy(a *actor) {
+	u := &a.work.uncopied
+	name := u.page.GetLastSave()
+	if len(u.saves) > 0 {
+		name = u.saves[len(u.saves)-1]
+	}
+	s.send(s.leader, &wire.AwaitCopy{Key: a.key, Id: a.id, Generation: a.generation, LastSave: name})
+}
+
+// awaitCopyOfState sets the last page aside. The actor's open question is then whether its state has been copied.
+func (s *Shard) awaitCopyOfState(a *actor, m *wire.State) {
 	w := a.work
-	if w.uncopied == nil {
+	if w.uncopied.page == nil {
 		w.askAt = 0
 	}
-	w.uncopied = m
+	w.uncopied.page = m
+}
+
+// awaitCopyOfSave follows a Save's commit. If the next Save is to be the open question, this one's copy is asked about only once.
+func (s *Shard) awaitCopyOfSave(a *actor, m *wire.Saved) {
+	w := a.work
+	w.uncopied.saves, w.askAt = append(w.uncopied.saves, m.LastSave), 0
+	if s.flush(a); w.saving != nil {
+		s.askForCopy(a)
+	}
 }
 
 func (s *Shard) onCopyConfirmed(m *wire.CopyConfirmed) {
 	a := s.find(m.Id, m.Generation)
-	if a == nil || a.work.uncopied == nil || !bytes.Equal(a.work.uncopied.GetLastSave(), m.LastSave) {
+	if a == nil {
 		return
 	}
-	waited := a.work.uncopied
-	a.work.uncopied, a.work.askAt = nil, 0
-	switch waited := waited.(type) {
-	case *wire.State:
-		s.onState(waited, true)
-	case *wire.Saved:
-		s.onSaved(waited, true)
+	w, u := a.work, &a.work.uncopied
+	if page := u.page; page != nil && bytes.Equal(page.LastSave, m.LastSave) {
+		u.page, w.askAt = nil, 0
+		s.onState(page, true)
+		return
+	}
+	copied := 1 + slices.IndexFunc(u.saves, func(name []byte) bool { return bytes.Equal(name, m.LastSave) })
+	if copied > 0 {
+		a.saved, u.saves = a.saved+uint64(copied), slices.Delete(u.saves, 0, copied)
+		s.advance(a)
 	}
 }
 

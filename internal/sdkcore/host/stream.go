@@ -83,7 +83,7 @@ func (s *Shard) mayAct(a *actor) bool {
 	if a.tasks != nil { // which may never stop writing
 		return s.leased() && a.saved >= a.tasks.turnsIn
 	}
-	return s.leased() && a.work.saving == nil && a.work.backlog.empty()
+	return s.leased() && a.saved == a.latestSave()
 }
 
 // pour sends what a running handler has emitted, if it may.

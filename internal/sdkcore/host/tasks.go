@@ -96,6 +96,7 @@ func (s *Shard) tasksOf(a *actor) *tasks {
 func (a *actor) latestSave() uint64 {
 	latest := a.saved
 	if w := a.work; w != nil {
+		latest += uint64(len(w.uncopied.saves))
 		if w.saving != nil {
 			latest++
 		}

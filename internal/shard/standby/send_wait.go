@@ -126,7 +126,7 @@ func (o *outbound) attach(w *waiter) {
 
 // awaited reports whether a caller waits for the actor.
 func (a *queued) awaited() bool {
-	return slices.ContainsFunc(a.waiters, func(w *waiter) bool { return w.done != nil && w.afterBeat == 0 })
+	return a.expected || slices.ContainsFunc(a.waiters, func(w *waiter) bool { return w.done != nil && w.afterBeat == 0 })
 }
 
 // divert also sends a waiter's actor by the detour, if the standby takes nothing.

@@ -138,6 +138,7 @@ export class Calls {
       !storage.onceLost &&
       !storage.receipts?.find(call.idempotencyKey, this.#now());
     call.awaits = storage.latest;
+    if (call.request.replicated) storage.awaitedUpTo = Math.max(storage.awaitedUpTo, call.awaits);
     if (call.awaits > storage.saved) call.savingSince = this.#now();
     this.#heldBytes += call.reply.length;
     this.#held.push(call);

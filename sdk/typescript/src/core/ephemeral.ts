@@ -20,7 +20,7 @@ export class EphemeralQueue {
   commit({ actor: { storage }, posts: { ephemeral }, wrote }: Turn): void {
     if (!ephemeral?.list.length || storage.unsaved || this.#bytes >= MAX_EPHEMERAL_WAITING) return;
     for (const post of ephemeral.list) post.number += storage.numbering.next;
-    const after = wrote ? storage.saved + (storage.inFlight ? 2 : 1) : storage.latest;
+    const after = wrote ? storage.next : storage.latest;
     this.#waiting.push({ posts: ephemeral.list, bytes: ephemeral.bytes, after });
     this.#bytes += ephemeral.bytes;
   }
