@@ -70,8 +70,8 @@ func (t *Task[S]) Sleep(name string, d time.Duration) error {
 // WaitForEvent is a step that takes the oldest event of some name that a handler has sent to this task, and returns its JSON payload.
 // It waits until there is one, or fails with [ErrWaitTimeout]. A timeout of 0 is none. Meanwhile the actor may sleep.
 func WaitForEvent[T, S any](t *Task[S], name, event string, timeout time.Duration) (value T, _ error) {
-	if !host.ValidStepName(event) {
-		return value, Terminal(fmt.Errorf("an event's name is 1 to %d bytes of UTF-8, on one line", host.MaxStepName))
+	if !wire.ValidStepName(event) {
+		return value, Terminal(fmt.Errorf("an event's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName))
 	}
 	return await[T](t, &host.Step{Name: name, Event: event, Wait: orNoTimeout(timeout)})
 }
@@ -165,7 +165,7 @@ func (s *StepContext) Call(name, key, method string, body []byte) ([]byte, error
 
 // CallFromStep is [StepContext.Call] with in and the reply as JSON:
 //
-//	helper, err := actor.CallFromStep[actor.TaskRef](s, "researcher", topic, "start", question)
+//	child, err := actor.CallFromStep[actor.TaskRef](s, "researcher", topic, "start", question)
 func CallFromStep[Out any](s *StepContext, name, key, method string, in any) (Out, error) {
 	return callJSON[Out](method, in, func(body []byte) ([]byte, error) { return s.Call(name, key, method, body) })
 }

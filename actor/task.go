@@ -110,6 +110,7 @@ func (s Spec[S]) compileTasks(p *program) error {
 		p.kind.Methods = append(p.kind.Methods, wire.TaskMethod)
 	}
 	p.kind.Tasks, p.kind.TaskTries, p.kind.KeepTasks = slices.Sorted(maps.Keys(s.Tasks)), s.TaskTries, s.KeepTasks
+	p.kind.ResumesAfterLoss = s.ResumeTasksAfterLoss
 	p.runTask = func(ctx context.Context, sh *shard, run *host.TaskRun) ([]byte, error) {
 		return s.Tasks[run.Name](&Task[S]{ctx, sh, run}, bytes.Clone(run.Input))
 	}

@@ -48,6 +48,10 @@ var (
 	ErrActorTimeout = &Error{Code: wire.CodeActorTimeout}
 	ErrStateLost    = &Error{Code: wire.CodeStateLost}
 
+	// The task whose output was read has given up, or was cancelled.
+	ErrTaskFailed    = &Error{Code: wire.CodeTaskFailed}
+	ErrTaskCancelled = &Error{Code: wire.CodeTaskCancelled}
+
 	// A stream was cut off. Its parts so far were in order, and a new call starts from the first.
 	ErrStreamBroken = &Error{Code: wire.CodeStreamBroken}
 	// A call that was to stream had already succeeded. Its result is beside the error, but its parts are not kept.

@@ -234,6 +234,36 @@ paths:
                   ticket: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/namespaces/{namespace}/actors/{name}/{key}/output/{task}:
+    get:
+      operationId: output
+      summary: Read a task's output
+      description: |
+        Sends what a task has emitted and goes on to emit, as server-sent events, until it has ended. It wakes nothing, and leaving cancels nothing.
+        Every reader gets the same events in the same order. See [the guide](tasks.md#output).
+
+        | Event | Data |
+        |---|---|
+        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. |
+        | `retry` | `{"step", "discard"}`: that step runs again, and its last `discard` events are void. |
+        | `reset` | All events so far are void, because the actor has lost state. The output starts again. |
+        | `result`, or `result-base64` | What the task returned. It is the last. |
+        | `problem` | A Problem, and the last. If it is retryable, ask again from the last `id`. |
+      parameters:
+        - $ref: "#/components/parameters/namespace"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/key"
+        - {name: task, in: path, required: true, schema: {type: string}, description: "The task's ID, which only a handler can give out."}
+        - {name: Last-Event-ID, in: header, schema: {type: string}, description: The `id` of the last event that the reader has.}
+        - {name: after, in: query, schema: {type: string}, description: "The same, if there is no such header."}
+        - {name: berth-token, in: query, schema: {type: string}, description: "The token, for an `EventSource`, which can send no header."}
+      responses:
+        "200":
+          description: The events. A comment comes every second or two while there are none.
+          content:
+            text/event-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/namespaces/{namespace}/actors/{name}/{key}/reschedule:
     post:
       operationId: reschedule
@@ -828,11 +858,13 @@ components:
         | 409 | `not_upgraded` | no | It needs `berth upgrade finish`; or that needs every node to run the new release. |
         | 409 | `still_heard` | no | The datacenter is not lost: someone still hears it. |
         | 409 | `parts_lost` | no | A call that was to stream had already succeeded. Repeat it without streaming for its result. |
+        | 409 | `task_cancelled` | no | The task whose output was read has been cancelled. |
         | 410 | `state_lost` | no | The actor's home lost its state. |
         | 413 | `too_large` | no | Something exceeds its limit. |
         | 422 | `actor_error` | no | The actor returned an error, given in `detail`. The call saved nothing. |
         | 429 | `overloaded` | yes | Berth has more work than it can do. Send less, and repeat only a small share. |
         | 500 | `actor_panic` | no | The handler panicked, and only its host's log says how. The call saved nothing. |
+        | 500 | `task_failed` | no | The task whose output was read has given up, for the reason in `detail`. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
         | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. Or the actor is quarantined for a while, because it may be killing its hosts. |
         | 503 | `no_majority` | yes | This needs a majority of the voting datacenters, and it cannot be reached. |
@@ -941,6 +973,21 @@ components:
         state_lost: {type: boolean, description: "Its home lost its state, and no hook has restored it yet."}
         state_as_of: {type: string, format: date-time, description: "The state is an older one, from a backup or a disk that went back, and complete only up to this time. Its hook for lost state has yet to be told."}
         state: {$ref: "#/components/schemas/Value", description: "The typed state. Only on the first page, and only if it has been saved."}
+        tasks:
+          description: Its unfinished tasks, and then the latest 20 others. Only on the first page.
+          type: array
+          items:
+            type: object
+            required: [id, name, status, started_at, output_bytes]
+            properties:
+              id: {type: string}
+              name: {type: string}
+              status: {type: string, description: "`running`, `completed`, `failed` or `cancelled`."}
+              started_at: {type: string, format: date-time}
+              waiting: {type: boolean, description: "It sleeps, waits or backs off, and needs no host meanwhile."}
+              waits_until: {type: string, format: date-time}
+              output_bytes: {type: integer}
+              error: {type: string, description: "Why it ended, or else its last error since a step finished."}
         entries:
           description: What handlers have put under keys of their own, in the byte order of those.
           type: array

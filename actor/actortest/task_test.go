@@ -142,11 +142,11 @@ func TestATaskWaitsForOtherActorsTasks(t *testing.T) {
 		var all sync.WaitGroup
 		for i, key := range []string{"a", "b", "gone"} {
 			all.Go(func() {
-				helper, _ := actor.Step(t, "start "+key, func(s *actor.StepContext) (actor.TaskRef, error) {
+				child, _ := actor.Step(t, "start "+key, func(s *actor.StepContext) (actor.TaskRef, error) {
 					return actor.CallFromStep[actor.TaskRef](s, "worker", key, "start", key)
 				})
 				var err error
-				found[i], err = actor.WaitForTask[string](t, "join "+key, helper, 0)
+				found[i], err = actor.WaitForTask[string](t, "join "+key, child, 0)
 				if failed, ok := errors.AsType[*actor.StepError](err); ok {
 					found[i] = failed.Code
 				}

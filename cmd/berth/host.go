@@ -17,6 +17,7 @@ import (
 	"berth.dev/berth/actor"
 	"berth.dev/berth/examples/counter"
 	"berth.dev/berth/examples/reminder"
+	"berth.dev/berth/examples/ticker"
 	"berth.dev/berth/examples/whiteboard"
 	"berth.dev/berth/internal/base/memory"
 	"berth.dev/berth/internal/node/telemetry"
@@ -62,7 +63,7 @@ func (c *hostCmd) Run(ctx context.Context) error {
 			config.Name = fmt.Sprintf("%s-%d", c.Name, n+1)
 		}
 		hosts.Go(func() error {
-			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), reminder.Kind(), whiteboard.Kind(), testactor.Kind(), testactor.Board())
+			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), reminder.Kind(), ticker.Kind(), whiteboard.Kind(), testactor.Kind(), testactor.Board())
 		})
 	}
 	return hosts.Wait()

@@ -52,9 +52,9 @@ func (n *node) countSockets() (count int) {
 	return count
 }
 
-// serveWeb gives the Go client its WebSockets, on the port and under the TLS that it uses for all else.
+// serveWeb gives the Go client its WebSockets and tasks' output, on the port and under the TLS that it uses for all else.
 func (n *node) serveWeb(ctx context.Context) {
-	server := httpapi.NewServer(httpapi.SocketHandler(n))
+	server := httpapi.NewServer(httpapi.GoClientHandler(n))
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	_ = server.Serve(httpapi.Guard(n.web, nil, n.tenants)) // it ends only by being closed
 }

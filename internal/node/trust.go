@@ -48,7 +48,7 @@ func (n *node) recheckLink(other wire.Addr, conn *transport.Conn) {
 // Whoever relays that is trusted with it, as every node is with the calls that it takes.
 func needsSeal(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Request, *wire.Reply, *wire.Part, *wire.Flow, *wire.Follow, *wire.Push, *wire.Sealed:
+	case *wire.Request, *wire.Reply, *wire.Part, *wire.Flow, *wire.Follow, *wire.Push, *wire.Tail, *wire.Tailed, *wire.Sealed:
 		return false
 	}
 	return true

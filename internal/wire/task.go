@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"strings"
+	"unicode/utf8"
 )
 
 // TaskMethod is the method by which hosts tell each other of tasks that wait for other tasks. See TaskCall.
@@ -43,6 +44,38 @@ func OutputKey(id string, batch uint64) string {
 
 // Ended reports whether the task has completed, failed or been cancelled.
 func (m *TaskRecord) Ended() bool { return m.Status != TaskRecord_RUNNING }
+
+// Failure returns why a task has ended without completing. A host may have saved anything, and readers act on the code.
+func (m *TaskRecord) Failure() *Error {
+	err := &Error{Code: CodeTaskFailed, Detail: m.Error.GetDetail()}
+	if code := m.Error.GetCode(); code == CodeTaskCancelled || code == CodeStateLost {
+		err.Code = code
+	}
+	return err
+}
+
+// OutputGeneration returns the generation of an encoded Output without decoding its events, or 0.
+func OutputGeneration(batch []byte) uint64 {
+	const tag = 1 << 3
+	if len(batch) == 0 || batch[0] != tag {
+		return 0
+	}
+	generation, _ := binary.Uvarint(batch[1:])
+	return generation
+}
+
+// More reports whether further frames may follow this one unasked.
+func (m *Tailed) More() bool {
+	return m.Error == nil && m.Outcome == nil && !m.Paused && m.LostGeneration == 0
+}
+
+// MaxStepName is in bytes, and bounds an event's name too.
+const MaxStepName = 128
+
+// ValidStepName reports whether a step or an event may have a name. A line break would end its field in a server-sent event.
+func ValidStepName(name string) bool {
+	return name != "" && len(name) <= MaxStepName && utf8.ValidString(name) && !strings.ContainsAny(name, "\r\n")
+}
 
 // Word is the status as users see it.
 func (s TaskRecord_Status) Word() string { return strings.ToLower(s.String()) }

@@ -556,7 +556,7 @@ func (x *TaskOutcome) GetError() *Error {
 // Output is one batch: what a task has emitted between two Saves.
 type Output struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// That saved it. After a loss of state, this tells a batch from a lost one with the same number.
+	// That saved it. After a loss of state, this tells a batch from a lost one with the same number. It must be encoded first.
 	Generation    uint64         `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Events        []*OutputEvent `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -781,8 +781,10 @@ type Tailed struct {
 	Paused bool `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The state lacks the batch that the reader has seen, whose generation is this.
 	LostGeneration uint64 `protobuf:"varint,7,opt,name=lost_generation,json=lostGeneration,proto3" json:"lost_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The generation of the batch before the first, if the reader has all of that.
+	Follows       uint64 `protobuf:"varint,8,opt,name=follows,proto3" json:"follows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tailed) Reset() {
@@ -860,6 +862,13 @@ func (x *Tailed) GetPaused() bool {
 func (x *Tailed) GetLostGeneration() uint64 {
 	if x != nil {
 		return x.LostGeneration
+	}
+	return 0
+}
+
+func (x *Tailed) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
 	}
 	return 0
 }
@@ -985,7 +994,7 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\x04R\x04from\x12\x1d\n" +
 	"\n" +
 	"seen_batch\x18\x06 \x01(\x04R\tseenBatch\x12'\n" +
-	"\x0fseen_generation\x18\a \x01(\x04R\x0eseenGeneration\"\xe1\x01\n" +
+	"\x0fseen_generation\x18\a \x01(\x04R\x0eseenGeneration\"\xfb\x01\n" +
 	"\x06Tailed\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x12\n" +
@@ -993,7 +1002,8 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\abatches\x18\x04 \x03(\fR\abatches\x12/\n" +
 	"\aoutcome\x18\x05 \x01(\v2\x15.berth.v1.TaskOutcomeR\aoutcome\x12\x16\n" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12'\n" +
-	"\x0flost_generation\x18\a \x01(\x04R\x0elostGeneration\"M\n" +
+	"\x0flost_generation\x18\a \x01(\x04R\x0elostGeneration\x12\x18\n" +
+	"\afollows\x18\b \x01(\x04R\afollows\"M\n" +
 	"\rInspectedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x06record\x18\x02 \x01(\v2\x14.berth.v1.TaskRecordR\x06recordB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"

@@ -250,6 +250,7 @@ func (m *Tailed) CloneVT() *Tailed {
 	r.Outcome = m.Outcome.CloneVT()
 	r.Paused = m.Paused
 	r.LostGeneration = m.LostGeneration
+	r.Follows = m.Follows
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -919,6 +920,11 @@ func (m *Tailed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Follows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Follows))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LostGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostGeneration))
 		i--
@@ -1300,6 +1306,9 @@ func (m *Tailed) SizeVT() (n int) {
 	}
 	if m.LostGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostGeneration))
+	}
+	if m.Follows != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Follows))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3094,6 +3103,25 @@ func (m *Tailed) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			m.Follows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Follows |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -56,6 +56,7 @@ var whoMayUseARoute = map[string]string{
 	"PUT " + actorRoute:                                        callers,
 	"GET " + actorRoute + "/connect":                           callers,
 	"GET /v1/namespaces/{namespace}/connect/{name}/{key...}":   callers,
+	"GET " + actorRoute + "/output/{task}":                     callers,
 	"POST " + actorRoute + "/ticket":                           callers,
 	"DELETE " + actorRoute:                                     changers,
 	"POST " + actorRoute + "/reschedule":                       changers,

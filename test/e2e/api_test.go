@@ -132,6 +132,25 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		a.expect(c.status, node, c.line, c.body, c.headers...)
 	}
 
+	// Tasks that have completed, been cancelled, and wait.
+	var task actor.TaskRef
+	ticker := listing + "/ticker/k"
+	w.must(json.Unmarshal(a.expect(200, node, "POST "+ticker+"/call/start", `{"ticks": 2}`), &task))
+	if events := string(a.expect(200, node, "GET "+ticker+"/output/"+task.ID, "")); !strings.HasSuffix(events, "\n\nevent: result\ndata: 2\n\n") {
+		t.Errorf("the output is %q", events)
+	}
+	if events := string(a.expect(200, node, "GET "+ticker+"/output/"+task.ID, "", "Last-Event-ID", "999-0-1")); !strings.HasPrefix(events, "id: 0-0-0\nevent: reset\n") {
+		t.Errorf("after an event that was lost, the output is %q", events)
+	}
+	a.expect(400, node, "GET "+ticker+"/output/"+task.ID+"?after=yesterday", "")
+	a.expect(404, node, "GET "+ticker+"/output/"+dead[1], "")
+	a.expect(200, node, "POST "+ticker+"/call/start", `{"ticks": 2, "every_ms": 3600000}`)
+	a.expect(200, node, "POST "+ticker+"/call/cancel", "")
+	a.expect(200, node, "POST "+ticker+"/call/start", `{"ticks": 2, "every_ms": 3600000}`)
+	w.until("the task waits", func() bool {
+		return strings.Contains(string(a.expect(200, node, "GET "+inspection+"ticker/k", "")), "waits_until")
+	})
+
 	// A first try that comes after its repeat has only read.
 	read := "POST " + listing + "/counter/k/call/get"
 	pinned := []string{"Idempotency-Key", "read", "Berth-Actor-Id", fetch("GET", node+listing+"/counter/k?consistent=true", "").ID}

@@ -1,4 +1,4 @@
-// Package admin lets one node look at the whole cluster: it lists actors, inspects one, and gathers the status.
+// Package admin lets one node look at the whole cluster: it lists actors, inspects one, reads tasks' output, and gathers the status.
 // It also defines namespaces, and keeps the node told of them; adds and removes nodes; and passes on an operator's vouch,
 // and the questions of backups and restores.
 //
@@ -60,6 +60,7 @@ type Admin struct {
 	lastSeq atomic.Uint64
 	asked   sync.Map // seq → chan wire.Message
 	polls   chan wire.Frame
+	outputs outputInboxes
 
 	mu      sync.Mutex
 	waiting map[string]int // by namespace
@@ -82,7 +83,7 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Amended, *wire.Canvass:
+		*wire.Tailed, *wire.Amended, *wire.Canvass:
 		return true
 	}
 	return false
@@ -90,7 +91,9 @@ func Takes(m wire.Message) bool {
 
 // Receive handles a frame that Takes. It never blocks.
 func (a *Admin) Receive(f wire.Frame) {
-	if _, ok := f.Body.(*wire.Poll); ok {
+	if m, ok := f.Body.(*wire.Tailed); ok {
+		a.outputs.receive(m)
+	} else if _, ok := f.Body.(*wire.Poll); ok {
 		offer(a.polls, f)
 	} else if v, ok := f.Body.(*wire.Vouch); ok {
 		a.onVouch(f, v)

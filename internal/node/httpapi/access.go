@@ -46,7 +46,7 @@ func (h *handler) check(r *http.Request, route *route, t target) (*auth.Pass, *w
 	if t.namespace != "" && !wire.ValidName(t.namespace) {
 		return nil, badRequest("a namespace is 1 to %d letters, digits, '-', '_' or '.'", wire.MaxName)
 	}
-	token, err := tokenOf(r, route.upgrades)
+	token, err := tokenOf(r, route.upgrades || route.tokenInQuery)
 	if err != nil {
 		return nil, err
 	}

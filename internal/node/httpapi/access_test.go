@@ -17,6 +17,7 @@ import (
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // door is a server that wants tokens, and gives each namespace one connection.
@@ -183,6 +184,10 @@ func TestWhatAnAdminDoesIsLogged(t *testing.T) {
 	if strings.Contains(log, "private") || strings.Count(log, "\n") != 3 {
 		t.Errorf("the log has too much:\n%s", log)
 	}
+}
+
+func (*door) ReadOutput(context.Context, string, string, stream.Position, func([]stream.Event)) ([]byte, *wire.Error) {
+	return nil, nil
 }
 
 func (*door) Inspect(context.Context, *wire.Inspect) *wire.Inspected {

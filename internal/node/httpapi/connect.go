@@ -35,9 +35,9 @@ type Socket interface {
 	Close(code uint32, reason string)
 }
 
-// SocketHandler serves only the routes that open WebSockets.
-func SocketHandler(c Connector) http.Handler {
-	return &handler{connector: c, gate: c.Gate(), routes: withTwins(slices.Clone(socketRoutes))}
+// GoClientHandler serves only the routes for which the Go client uses HTTP: WebSockets, and tasks' output.
+func GoClientHandler(b Backend) http.Handler {
+	return &handler{backend: b, connector: b, gate: b.Gate(), routes: withTwins(append(slices.Clone(socketRoutes), outputRoute))}
 }
 
 // serveSocket asks the actor first, so that a refusal can be an HTTP error.

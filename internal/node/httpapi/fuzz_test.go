@@ -15,6 +15,7 @@ import (
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 	"berth.dev/berth/internal/wire/wiretest"
 )
 
@@ -89,6 +90,12 @@ func (b *hostileBackend) Connect(m *wire.Request, _ string, client sockets.Clien
 func (b *hostileBackend) List(_ context.Context, m *wire.List) *wire.Listed {
 	b.keys = append(b.keys, m.Prefix)
 	return wiretest.Spoil(b.Dice, new(wire.Listed))
+}
+
+func (b *hostileBackend) ReadOutput(_ context.Context, key, _ string, _ stream.Position, show func([]stream.Event)) ([]byte, *wire.Error) {
+	b.keys = append(b.keys, key)
+	show([]stream.Event{{}, {OutputEvent: wiretest.Spoil(b.Dice, &wire.OutputEvent{Step: "talk"})}})
+	return nil, nil
 }
 
 func (b *hostileBackend) Inspect(_ context.Context, m *wire.Inspect) *wire.Inspected {

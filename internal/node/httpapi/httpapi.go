@@ -22,6 +22,7 @@ import (
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // Backend serves requests.
@@ -60,6 +61,9 @@ type Backend interface {
 	Cluster() *cluster.Cluster
 	// Define has a version of a namespace's record decided. See package admin.
 	Define(context.Context, *wire.Namespace) (unconfirmed []string, _ *wire.Error)
+
+	// ReadOutput shows a task's events until it has ended, and returns its result. See package admin.
+	ReadOutput(ctx context.Context, key, task string, after stream.Position, show func([]stream.Event)) ([]byte, *wire.Error)
 
 	// These three only look, and return within wire.MaxTimeout. See package admin.
 	List(context.Context, *wire.List) *wire.Listed

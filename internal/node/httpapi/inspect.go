@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"time"
 	"unicode/utf8"
@@ -22,8 +23,41 @@ type Inspection struct {
 	StateLost  bool      `json:"state_lost,omitempty"`
 	StateAsOf  time.Time `json:"state_as_of,omitzero"`
 	State      *Value    `json:"state,omitempty"`
+	Tasks      []Task    `json:"tasks,omitempty"`
 	Entries    []Entry   `json:"entries"`
 	Cursor     string    `json:"cursor,omitempty"`
+}
+
+// Task is one that is unfinished, or among the latest to have ended.
+type Task struct {
+	ID        string    `json:"id"`
+	Name      string    `json:"name"`
+	Status    string    `json:"status"`
+	StartedAt time.Time `json:"started_at"`
+	// Waiting is set while it needs no host, and WaitsUntil if that has an end.
+	Waiting     bool      `json:"waiting,omitempty"`
+	WaitsUntil  time.Time `json:"waits_until,omitzero"`
+	OutputBytes uint64    `json:"output_bytes"`
+	Error       string    `json:"error,omitempty"`
+}
+
+func taskOf(found *wire.InspectedTask) Task {
+	r := found.GetRecord()
+	t := Task{
+		ID: found.Id, Name: r.GetName(), Status: r.GetStatus().Word(), StartedAt: timeOf(r.GetStartedAt()),
+		OutputBytes: r.GetOutputBytes(), Error: r.GetError().GetDetail(),
+	}
+	if t.Waiting = r.GetDue() != 0 && !r.Ended(); t.Waiting && r.Due != wire.NeverDue {
+		t.WaitsUntil = timeOf(r.Due)
+	}
+	if r.GetHookOwed() && r.Tries > 0 {
+		t.Error = fmt.Sprintf("try %d of the hook for its end failed: see its host's log", r.Tries)
+	}
+	return t
+}
+
+func timeOf(millis uint64) time.Time {
+	return time.UnixMilli(int64(min(millis, lastMillisecond))).UTC()
 }
 
 // Entry is what a handler has put under a key.
@@ -68,7 +102,10 @@ func (h *handler) serveInspect(w http.ResponseWriter, r *http.Request, t target)
 		StateLost: found.StateLost, Entries: []Entry{}, Cursor: makeCursor(found.Id, found.Next),
 	}
 	if found.StateAsOf != 0 {
-		page.StateAsOf = time.UnixMilli(int64(min(found.StateAsOf, lastMillisecond))).UTC()
+		page.StateAsOf = timeOf(found.StateAsOf)
+	}
+	for _, task := range found.Tasks {
+		page.Tasks = append(page.Tasks, taskOf(task))
 	}
 	for _, e := range found.Entries {
 		switch {

@@ -11,6 +11,7 @@ import (
 
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 const (
@@ -29,6 +30,10 @@ type looks struct {
 func (l *looks) List(_ context.Context, m *wire.List) *wire.Listed {
 	l.asked = m
 	return l.listed
+}
+
+func (*looks) ReadOutput(context.Context, string, string, stream.Position, func([]stream.Event)) ([]byte, *wire.Error) {
+	return nil, nil
 }
 
 func (l *looks) Inspect(_ context.Context, m *wire.Inspect) *wire.Inspected {

@@ -21,7 +21,8 @@ type route struct {
 	serve    serveFunc
 	upgrades bool // to a WebSocket
 
-	keyInQuery bool // it is the twin of the route that its pattern shows
+	tokenInQuery bool // may be, since a browser can give the request no header
+	keyInQuery   bool // it is the twin of the route that its pattern shows
 }
 
 // A serveFunc runs only once the caller is known to have the route's right to the target.
@@ -29,8 +30,8 @@ type serveFunc func(*handler, http.ResponseWriter, *http.Request, target)
 
 // target is a path's parameters, decoded, and who asks.
 type target struct {
-	namespace, name, key, method string
-	pass                         *auth.Pass // nil on a public route
+	namespace, name, key, method, task string
+	pass                               *auth.Pass // nil on a public route
 }
 
 // joinedKey returns the key of the actor that a path names. A name with a slash in it would join into some other actor's key.
@@ -49,6 +50,11 @@ func on(pattern string, need auth.Right, serve serveFunc) route {
 
 func upgrading(r route) route {
 	r.upgrades = true
+	return r
+}
+
+func forEventSource(r route) route {
+	r.tokenInQuery = true
 	return r
 }
 
@@ -112,6 +118,8 @@ func (t *target) set(parameter, value string) {
 		t.name = value
 	case "key":
 		t.key = value
+	case "task":
+		t.task = value
 	case "method":
 		t.method = value
 	}

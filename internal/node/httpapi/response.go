@@ -42,6 +42,8 @@ var statuses = map[string]int{
 	wire.CodeActorTimeout:     http.StatusGatewayTimeout,
 	wire.CodeStateLost:        http.StatusGone,
 	wire.CodeStreamBroken:     http.StatusServiceUnavailable,
+	wire.CodeTaskFailed:       http.StatusInternalServerError,
+	wire.CodeTaskCancelled:    http.StatusConflict,
 	wire.CodePartsLost:        http.StatusConflict,
 	wire.CodeStaleActor:       http.StatusConflict,
 	wire.CodeConfirmActor:     http.StatusConflict,

@@ -18,6 +18,7 @@ const (
 var routes = slices.Concat([]route{
 	on("POST "+actorPath+"/call/{method}", auth.Call, submits(wire.Op_CALL)),
 	on("POST "+actorPath+"/ticket", auth.Call, submits(wire.Op_TICKET)),
+	outputRoute,
 	on("GET "+actorPath, auth.Call, submits(wire.Op_LOOKUP)),
 	on("PUT "+actorPath, auth.Call, submits(wire.Op_GET_OR_CREATE)),
 	on("DELETE "+actorPath, auth.Destroy, submits(wire.Op_DESTROY)),
@@ -51,6 +52,8 @@ var routes = slices.Concat([]route{
 	on("DELETE "+NodesPath+"/{name}", auth.Operate, (*handler).serveRemoveNode),
 	on(profilePattern, auth.Operate, (*handler).serveProfile),
 }, socketRoutes)
+
+var outputRoute = forEventSource(on("GET "+actorPath+"/output/{task}", auth.Call, (*handler).serveOutput))
 
 var socketRoutes = []route{
 	upgrading(on("GET "+actorPath+"/connect", auth.Call, (*handler).serveSocket)),

@@ -193,9 +193,11 @@ func (e *eventWriter) flush(alive bool) {
 }
 
 func (e *eventWriter) write(text []byte) {
-	if !e.begun {
+	if !e.begun && e.opening != nil {
 		setActorHeaders(e.w, e.opening)
 		setHeader(e.w, headerDurability, e.opening.Durability())
+	}
+	if !e.begun {
 		setHeader(e.w, "Content-Type", eventStream)
 		setHeader(e.w, "Cache-Control", "no-store, no-transform") // a proxy that compresses would hold parts back
 		setHeader(e.w, "X-Accel-Buffering", "no")

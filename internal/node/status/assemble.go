@@ -164,6 +164,7 @@ func (a *assembly) hosts(dc wire.DC) (hosts []Host) {
 		for _, h := range a.reports[node].GetHosts() {
 			host := Host{Name: h.Name, Version: h.HostVersion, DC: a.dcName(dc), Kinds: append([]string{}, h.Kinds...), Awake: h.Awake, Draining: h.Draining, Silent: h.Silent, Slow: h.Slow}
 			host.Full, host.hungActors, host.hungKeys = h.Full, h.HungActors, h.HungKeys
+			host.failingTaskKeys = h.FailingTaskKeys
 			if i, met := index[h.Host]; !met {
 				index[h.Host], hosts = len(hosts), append(hosts, host)
 			} else if hosts[i].Silent {

@@ -160,6 +160,7 @@ type Host struct {
 	Slow     bool     `json:"slow"`
 
 	// These are shown as a problem.
-	hungActors uint64
-	hungKeys   []string
+	hungActors      uint64
+	hungKeys        []string
+	failingTaskKeys []string
 }

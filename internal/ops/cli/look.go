@@ -134,6 +134,18 @@ func (s *Session) printInspection(a *httpapi.Inspection, first bool) error {
 	case first:
 		t.add("State", "none saved")
 	}
+	if len(a.Tasks) > 0 {
+		t = append(t, nil, []string{"TASK", "NAME", "STARTED", "STATUS", "LAST ERROR"})
+	}
+	for _, task := range a.Tasks {
+		if task.Waiting {
+			task.Status = "waiting"
+		}
+		if !task.WaitsUntil.IsZero() {
+			task.Status += " until " + task.WaitsUntil.Format(time.RFC3339)
+		}
+		t.add(task.ID, task.Name, task.StartedAt.Format(time.RFC3339), task.Status, task.Error)
+	}
 	if len(a.Entries) == 0 {
 		return t.print(s.Out)
 	}

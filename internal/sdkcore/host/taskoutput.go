@@ -18,11 +18,11 @@ const eventOverhead = 16
 
 func eventSize(e *wire.OutputEvent) int { return len(e.Step) + len(e.Data) + eventOverhead }
 
-func (t *task) checkOutput(e *wire.OutputEvent) *wire.Error {
+func (t *task) checkOutput(e *wire.OutputEvent, earlier int) *wire.Error {
 	switch {
 	case len(e.Data) > MaxOutputEvent:
 		return wire.Errorf(wire.CodeTooLarge, "an event of output has %d bytes, and the limit is %d", len(e.Data), MaxOutputEvent)
-	case int(t.OutputBytes)+t.outputBytes+eventSize(e) > MaxOutput:
+	case int(t.OutputBytes)+t.outputBytes+earlier+eventSize(e) > MaxOutput:
 		return wire.Errorf(wire.CodeTooLarge, "a task's output is at most %d bytes", MaxOutput)
 	}
 	return nil
@@ -39,7 +39,7 @@ func (s *Shard) EmitFromStep(now time.Duration, try *Try, data []byte, done func
 	s.inRun(now, st.run, func() {
 		k, t, e := st.run.k, st.run.task, &wire.OutputEvent{Step: st.Name, Data: data}
 		if try.err == nil {
-			try.err = t.checkOutput(e)
+			try.err = t.checkOutput(e, 0)
 		}
 		if try.err != nil {
 			done(try.err)

@@ -161,7 +161,7 @@ func (k *tasks) loaded(lastPage *wire.State) {
 	slices.SortStableFunc(k.open, func(x, y *task) int { return cmp.Compare(x.StartedAt, y.StartedAt) })
 	slices.SortStableFunc(k.closed, func(x, y *task) int { return cmp.Compare(x.Due, y.Due) })
 	k.noteAlarms()
-	if k.a.stateAsOf == 0 || k.a.kind.Replicated && lastPage.NewestCopy {
+	if k.a.stateAsOf == 0 || k.a.kind.ResumesAfterLoss || k.a.kind.Replicated && lastPage.NewestCopy {
 		return
 	}
 	for _, t := range k.open {

@@ -5,9 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -17,8 +15,6 @@ const (
 	// MaxSteps bounds those of one task, and MaxStepsAtOnce those that are not done.
 	MaxSteps       = 10_000
 	MaxStepsAtOnce = 256
-	// MaxStepName is in bytes, and bounds an event's name too.
-	MaxStepName = 128
 )
 
 // NoTimeout is the Wait of a step that waits for as long as it takes.
@@ -63,11 +59,6 @@ type Try struct {
 
 func (t *Try) active() bool { return t.step.try == t }
 
-// ValidStepName reports whether a step or an event may have a name. A line break would end its field in a server-sent event.
-func ValidStepName(name string) bool {
-	return name != "" && len(name) <= MaxStepName && utf8.ValidString(name) && !strings.ContainsAny(name, "\r\n")
-}
-
 func checkTaskValue(what string, value []byte) *wire.Error {
 	if len(value) > MaxTaskValue {
 		return wire.Errorf(wire.CodeTooLarge, "%s has %d bytes, and the limit is %d", what, len(value), MaxTaskValue)
@@ -75,9 +66,9 @@ func checkTaskValue(what string, value []byte) *wire.Error {
 	return nil
 }
 
-// checkValue is for one that is added to a task's.
-func (t *task) checkValue(what string, value []byte) *wire.Error {
-	if t.valueBytes+len(value) > MaxTaskBytes {
+// checkValue is for one that is added to a task's, after so many bytes of its handler's other changes.
+func (t *task) checkValue(what string, value []byte, earlier int) *wire.Error {
+	if t.valueBytes+earlier+len(value) > MaxTaskBytes {
 		return wire.Errorf(wire.CodeTooLarge, "a task's results and events are at most %d bytes in all", MaxTaskBytes)
 	}
 	return checkTaskValue(what, value)
@@ -109,8 +100,8 @@ func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 
 func (r *TaskRun) admit(st *Step) *wire.Error {
 	switch {
-	case !ValidStepName(st.Name):
-		return wire.Errorf(wire.CodeBadRequest, "a step's name is 1 to %d bytes of UTF-8, on one line", MaxStepName)
+	case !wire.ValidStepName(st.Name):
+		return wire.Errorf(wire.CodeBadRequest, "a step's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName)
 	case r.names[st.Name]:
 		return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", st.Name)
 	case len(r.names) == MaxSteps:
@@ -173,7 +164,7 @@ func (st *Step) recordInTurn(c *Call, value []byte) *wire.Error {
 		return errTurnOver()
 	}
 	c.taskWrites().add(len(value), st.run.unlessOver(func() { st.record(value, nil) }))
-	return st.run.task.checkValue("a step's result", value)
+	return st.run.task.checkValue("a step's result", value, 0)
 }
 
 // FinishTry takes what a step's function returned. The value must not be changed afterwards.
@@ -186,7 +177,7 @@ func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.E
 				err = try.err
 			}
 			if err == nil {
-				err = st.run.task.checkValue("a step's result", value)
+				err = st.run.task.checkValue("a step's result", value, 0)
 			}
 			if err == nil {
 				err = st.run.k.mayGrow(len(value))

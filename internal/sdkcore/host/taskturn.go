@@ -164,12 +164,12 @@ func (c *Call) SendEvent(id, name string, payload []byte) bool {
 		return false
 	}
 	c.tasks.events++
-	switch err := t.checkValue("an event", payload); {
+	switch err := t.checkValue("an event", payload, c.tasks.bytes); {
 	case c.err != nil:
 	case err != nil:
 		c.reject(err)
-	case !ValidStepName(name):
-		c.reject(wire.Errorf(wire.CodeBadRequest, "an event's name is 1 to %d bytes of UTF-8, on one line", MaxStepName))
+	case !wire.ValidStepName(name):
+		c.reject(wire.Errorf(wire.CodeBadRequest, "an event's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName))
 	case len(t.events)+c.tasks.events > MaxTaskEvents:
 		c.reject(wire.Errorf(wire.CodeTooLarge, "a task keeps at most %d events that it has not taken", MaxTaskEvents))
 	default:
@@ -186,7 +186,7 @@ func (c *Call) EmitTo(id string, data []byte) bool {
 		return false
 	}
 	e := &wire.OutputEvent{Data: data}
-	if err := t.checkOutput(e); err != nil {
+	if err := t.checkOutput(e, c.tasks.bytes); err != nil {
 		c.reject(err)
 	} else if c.err == nil {
 		c.tasks.add(eventSize(e), func() { c.actor.tasks.emit(t, e) })

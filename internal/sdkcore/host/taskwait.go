@@ -174,7 +174,7 @@ func (st *Step) askAfterTask() {
 			again := min(max(time.Duration(k.after(0)-min(st.saved.Since, k.after(0)))*time.Millisecond, firstBackOff), longestBackOff)
 			outcome := outcomeOf(reply)
 			if outcome.GetEnded() && outcome.Error == nil {
-				outcome.Error = r.task.checkValue("the other task's result", outcome.Result)
+				outcome.Error = r.task.checkValue("the other task's result", outcome.Result, 0)
 			}
 			switch {
 			case outcome.GetEnded() && outcome.Error != nil:

@@ -36,7 +36,7 @@ func (p *player) playTask(w []string) bool {
 	switch w[0] {
 	case "tasks":
 		p.kind.Tasks, p.kind.Methods = []string{"work"}, append(p.kind.Methods, wire.TaskMethod)
-		if w[1] == "hooked" {
+		if p.kind.ResumesAfterLoss = w[1] == "resuming"; w[1] == "hooked" {
 			p.kind.TaskEnds = func(TaskInfo) any { return true }
 		}
 		p.hear(&wire.Lease{Term: 1, Session: 1, AskedAt: int64(p.now), Duration: 1, ClusterVersion: wire.Version2})

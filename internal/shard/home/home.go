@@ -46,6 +46,9 @@ type Home struct {
 	// Replicated holds back what shows the state of a replicated kind.
 	Replicated *ReplicatedKinds
 
+	// Tails sends tasks' output to its readers.
+	Tails *Tails
+
 	// Keep is offered the state of an actor that has left, and reports whether it has taken it over. See standby.Holder.Keep.
 	Keep func(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool
 
@@ -154,6 +157,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
 	h.Replicated = newReplicatedKinds(h)
+	h.Tails = newTails(h)
 	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.Replicated.oncePublishable)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
@@ -206,7 +210,7 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 // Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness or a change.
 func (h *Home) Pending() int {
 	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings)
-	n += h.outboxes.Pending() + h.Recovery.Pending() + h.Replicated.pending()
+	n += h.outboxes.Pending() + h.Recovery.Pending() + h.Replicated.pending() + len(h.Tails.byName)
 	for _, s := range h.sessions {
 		n += len(s.witness.waiting)
 	}

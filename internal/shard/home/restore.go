@@ -172,6 +172,10 @@ func isWrite(e *wire.Entry) bool {
 	switch e.Key[0] {
 	case wire.AgeKey, wire.OlderKey[0], wire.ConnectionPrefix, wire.ChangedKey[0], wire.ReceiptPrefix:
 		return false
+	case wire.TaskPrefix, wire.DueKey[0]: // a host ends tasks by itself on older state. A new task or alarm has an entry besides
+		return false
+	case wire.TaskValuePrefix, wire.OutputPrefix:
+		return !e.Deleted
 	}
 	return true
 }

@@ -9,7 +9,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createSecureContext } from "node:tls";
 import { promisify } from "node:util";
-import { actor, serve } from "@berth/sdk";
+import { type ActorDefinition, actor, serve, type TaskRef } from "@berth/sdk";
 import { Client, type SocketOptions } from "@berth/sdk/client";
 import { create } from "@bufbuild/protobuf";
 import { Connection } from "../src/host/connection.js";
@@ -97,6 +97,41 @@ function listen(query = {}): [SocketOptions, () => Promise<unknown>] {
   };
   return [options, async () => (await heard.next()).value[0]];
 }
+
+test("a task's output is read from another datacenter, through a move, and from any event", async () => {
+  type Methods = {
+    start(c: never, plan: { ticks: number; every_ms: number }): TaskRef<number>;
+    cancel(c: never): void;
+  };
+  const ticker = (dc: string) =>
+    clientIn(dc).actor<ActorDefinition<"ticker", unknown, Methods>>("ticker", "a/key? with ü");
+  const task = await ticker("us-east").call.start({ ticks: 30, every_ms: 50 });
+  const output = ticker("eu-west").output(task);
+  const events = [];
+  for await (const event of output) if (events.push(event) === 3) await ticker("us-east").move("us-west");
+  deepEqual(
+    events.map((event) => event.type === "data" && event.data),
+    Array.from({ length: 30 }, (_, i) => i + 1),
+  );
+  equal(output.result, 30);
+  const rest = [];
+  for await (const event of ticker("us-east").output(task.id, { after: events[9]?.id })) rest.push(event);
+  deepEqual(rest, events.slice(10));
+
+  const endless = await ticker("us-east").call.start({ ticks: 2, every_ms: 3_600_000 });
+  const read = async (onEvent: () => unknown, signal?: AbortSignal) => {
+    for await (const _ of ticker("us-east").output(endless, { signal })) await onEvent();
+  };
+  const leaving = new AbortController();
+  await rejects(
+    read(() => leaving.abort(), leaving.signal),
+    { code: "aborted" },
+  );
+  await rejects(
+    read(() => ticker("eu-west").call.cancel()),
+    { code: "task_cancelled" },
+  );
+});
 
 test("an actor's life", async () => {
   const handle = east.actor<typeof notes>("notes", "a/key? with ü");

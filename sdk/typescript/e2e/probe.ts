@@ -5,6 +5,7 @@ import { readSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ActorDefinition, actor, BerthError, type Context, local, serve } from "@berth/sdk";
 import { live } from "./live.js";
+import { worker } from "./tasks.js";
 
 interface State {
   count: number;
@@ -300,5 +301,11 @@ const sharing = actor({
   },
 });
 
-const variants = { PROBE_LIVE: live, PROBE_NEWER: newer, PROBE_TRAILING: trailing, PROBE_SHARING: sharing };
+const variants = {
+  PROBE_TASKS: worker,
+  PROBE_LIVE: live,
+  PROBE_NEWER: newer,
+  PROBE_TRAILING: trailing,
+  PROBE_SHARING: sharing,
+};
 await serve([Object.entries(variants).find(([variable]) => process.env[variable])?.[1] ?? probe]);

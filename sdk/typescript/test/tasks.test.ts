@@ -99,10 +99,10 @@ test("a task waits for other actors' tasks", async () => {
   const { cluster, worker, a } = await started(async (t, input) => {
     if (input !== "top") return t.sleep("think", 3 * HOUR).then(() => input.toUpperCase());
     const found = ["a", "b", "gone"].map(async (key) => {
-      const helper = await t.step(`start ${key}`, (s) =>
+      const child = await t.step(`start ${key}`, (s) =>
         s.actor<ReturnType<typeof define>>("worker", key).call.start(key),
       );
-      return t.waitForTask(`join ${key}`, helper).catch((error) => error instanceof StepError && error.code);
+      return t.waitForTask(`join ${key}`, child).catch((error) => error instanceof StepError && error.code);
     });
     return (await Promise.all(found)).join(" ");
   });
@@ -179,8 +179,8 @@ test("the compiler infers tasks' inputs and results", async () => {
     methods: { go: (c) => c.tasks.start("delegate", "four") },
     tasks: {
       async delegate(t, text: string) {
-        const helper = await t.step("start", (s) => s.actor<typeof counter>("counter", "c").call.start(text));
-        const { letters } = await t.waitForTask("join", helper);
+        const child = await t.step("start", (s) => s.actor<typeof counter>("counter", "c").call.start(text));
+        const { letters } = await t.waitForTask("join", child);
         await t.transact("keep", (c) => {
           c.state.letters = letters;
         });

@@ -45,7 +45,12 @@ export class TaskPlayer {
           this.#run = run;
           say(`task ${run.task.id[0]} runs`);
         };
-        Object.assign(kind.tasks, { names: new Set(["work"]), run, onEnd: a === "hooked" ? () => {} : undefined });
+        Object.assign(kind.tasks, {
+          names: new Set(["work"]),
+          run,
+          resumeAfterLoss: a === "resuming",
+          onEnd: a === "hooked" ? () => {} : undefined,
+        });
         Object.assign(kind, { methods: new Set([...kind.methods, "$task"]) });
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, duration: 1n, clusterVersion: 2 }));
       }

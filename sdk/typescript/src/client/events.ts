@@ -13,6 +13,23 @@ export async function* readParts(
   actorId: string,
   signal: AbortSignal | undefined,
 ): AsyncGenerator<Uint8Array, Uint8Array> {
+  for await (const event of readEvents(response, signal)) {
+    if (event.name === "problem") throw Object.assign(problem(event.data, "an error"), { actorId, streamOpened: true });
+    if (event.name.startsWith("result")) return bytesOf(event);
+    yield bytesOf(event);
+  }
+  const doubt = { executed: "maybe", actorId, streamOpened: true } as const;
+  if (signal?.aborted) throw new BerthError("aborted", "the caller gave up", { ...doubt, cause: signal.reason });
+  throw new BerthError("stream_broken", "the stream ended before its result", doubt);
+}
+
+type ServerEvent = Readonly<Record<"name" | "data" | "id" | "step", string>>;
+
+export const bytesOf = ({ name, data }: ServerEvent): Uint8Array =>
+  name.endsWith("base64") ? fromBase64(data) : new TextEncoder().encode(data);
+
+/** Yields a response's events until it ends, falls silent or is aborted. However it ends, it hangs up. */
+export async function* readEvents(response: Answer, signal: AbortSignal | undefined): AsyncGenerator<ServerEvent> {
   const reader = response.body?.getReader();
   const hangUp = () => void reader?.cancel().catch(() => {});
   const read = async (): Promise<Uint8Array | undefined> => {
@@ -24,23 +41,17 @@ export async function* readParts(
   if (signal?.aborted) hangUp();
   signal?.addEventListener("abort", hangUp);
   try {
-    for await (const { name, data } of events(read)) {
+    for await (const event of events(read)) {
       if (signal?.aborted) break;
-      if (name === "problem") throw Object.assign(problem(data, "an error"), { actorId, streamOpened: true });
-      const bytes = name.endsWith("base64") ? fromBase64(data) : new TextEncoder().encode(data);
-      if (name.startsWith("result")) return bytes;
-      yield bytes;
+      yield event;
     }
-    const doubt = { executed: "maybe", actorId, streamOpened: true } as const;
-    if (signal?.aborted) throw new BerthError("aborted", "the caller gave up", { ...doubt, cause: signal.reason });
-    throw new BerthError("stream_broken", "the stream ended before its result", doubt);
   } finally {
     signal?.removeEventListener("abort", hangUp);
     hangUp();
   }
 }
 
-async function* events(read: () => Promise<Uint8Array | undefined>): AsyncGenerator<{ name: string; data: string }> {
+async function* events(read: () => Promise<Uint8Array | undefined>): AsyncGenerator<ServerEvent> {
   const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
   let unfinished = "";
   for (let chunk = await read(); chunk; chunk = await read()) {
@@ -51,7 +62,9 @@ async function* events(read: () => Promise<Uint8Array | undefined>): AsyncGenera
       const field = (start: string) =>
         lines.filter((line) => line.startsWith(start)).map((line) => line.slice(start.length));
       const data = field("data: ");
-      if (data.length > 0) yield { name: field("event: ")[0] ?? "", data: data.join("\n") };
+      const first = (start: string) => field(start)[0] ?? "";
+      if (data.length > 0)
+        yield { name: first("event: "), id: first("id: "), step: first("step: "), data: data.join("\n") };
     }
   }
 }

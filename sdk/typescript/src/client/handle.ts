@@ -7,14 +7,17 @@ import {
   encodedCaller,
   encodedStreamer,
   type Invocation,
+  type Stream,
   type StreamEncoded,
   type Streams,
   streamStubs,
 } from "../stubs.js";
+import type { TaskRef } from "../tasks.js";
 import { keyScope, SCOPE_CHANGED } from "../token.js";
 import { readParts } from "./events.js";
 import { type Answer, needWhole } from "./http.js";
 import type { Attempt, Nodes } from "./nodes.js";
+import { followOutput, type OutputEvent, type OutputOptions } from "./output.js";
 import { Socket, type SocketOptions } from "./socket.js";
 import { type Locator, locate, segment } from "./target.js";
 import type { Durability, Operation, Outcome, Transport } from "./transport.js";
@@ -111,6 +114,31 @@ export class ActorHandle<D> {
   /** The same for a method that streams. */
   get streamEncoded(): StreamEncoded<D, CallOptions> {
     return encodedStreamer<D, CallOptions>((sent, options) => this.#stream(sent, options));
+  }
+
+  /**
+   * Reads what one of its tasks emits, until that has ended: `for await (const event of handle.output(task)) …`.
+   * If the task has not completed, the loop throws `task_failed`, `task_cancelled` or `state_lost`. Leaving it cancels nothing.
+   * After a break it goes on from its last event, and gives up only after a minute with no connection.
+   */
+  output<Data = unknown, Result = unknown>(
+    task: TaskRef<Result> | string,
+    options: OutputOptions = {},
+  ): Stream<OutputEvent<Data>, Result> {
+    const id = typeof task === "string" ? task : task.id;
+    const { nodes, pursuer } = this.#shared;
+    const { signal } = options;
+    return followOutput((after) => {
+      if (!/^[0-9a-z]{20}$/.test(id)) throw new BerthError("bad_request", "that is not the ID of a task");
+      const request = {
+        method: "GET",
+        path: this.#target(`/output/${id}?after=${encodeURIComponent(after)}`),
+        streams: true,
+      } as const;
+      return pursuer.repeat(this.#limits({ signal }), (left) =>
+        nodes.send({ ...request, left: left(), signal }, async (response) => response),
+      );
+    }, options);
   }
 
   /** Opens a WebSocket that reconnects by itself. */

@@ -75,7 +75,9 @@ export interface KindTasks {
   readonly tries: number;
   /** How long one is kept after its end. */
   readonly keep: number;
-  /** The hook for that end, which takes its kind's context. */
+  /** They go on from older state. */
+  readonly resumeAfterLoss: boolean;
+  /** The hook for a task's end, which takes its kind's context. */
   readonly onEnd: ((c: never, task: TaskView) => unknown) | undefined;
   /** Has a task's function run later, and its end reported to `run.finish`. */
   run(run: TaskRun): void;

@@ -96,7 +96,7 @@ export class TaskWrites {
     if (!task) return false;
     if (!isStepName(name)) this.#turn.failure ??= new Failure("bad_request", `an event's ${NAME_RULE}`);
     this.#turn.limit("the events that a task has not taken", task.events.length + ++this.#events, MAX_EVENTS);
-    this.#write(task.checkValue("an event", payload), name.length + payload.length, () =>
+    this.#write(task.checkValue("an event", payload, this.bytes), name.length + payload.length, () =>
       task.deliverEvent(name, payload),
     );
     return true;
@@ -105,7 +105,7 @@ export class TaskWrites {
   emit(id: string, data: Uint8Array): boolean {
     const task = this.#unfinished(id);
     const event = create(wire.OutputEventSchema, { data });
-    if (task) this.#write(task.checkOutput(event), eventSize(event), () => task.emit(event));
+    if (task) this.#write(task.checkOutput(event, this.bytes), eventSize(event), () => task.emit(event));
     return task !== undefined;
   }
 

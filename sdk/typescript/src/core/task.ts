@@ -126,9 +126,9 @@ export class ActorTask {
     this.all.actor.storage.writeThrough((TASK_VALUE + this.id + name) as Bytes, bytes);
   }
 
-  /** For a value that is added to its others. */
-  checkValue(what: string, value: Uint8Array): Failure | undefined {
-    const total = this.#valueBytes + value.length;
+  /** For a value that is added to its others, after so many bytes of its handler's other changes. */
+  checkValue(what: string, value: Uint8Array, earlier = 0): Failure | undefined {
+    const total = this.#valueBytes + earlier + value.length;
     return tooLarge("the bytes of a task's results and events", total, MAX_TASK_BYTES) ?? checkValue(what, value);
   }
 
@@ -281,8 +281,8 @@ export class ActorTask {
     this.change();
   }
 
-  checkOutput(event: wire.OutputEvent): Failure | undefined {
-    const total = Number(this.record.outputBytes) + this.outputBytes + eventSize(event);
+  checkOutput(event: wire.OutputEvent, earlier = 0): Failure | undefined {
+    const total = Number(this.record.outputBytes) + this.outputBytes + earlier + eventSize(event);
     return (
       tooLarge("the bytes of an event of output", event.data.length, MAX_OUTPUT_EVENT) ??
       tooLarge("the bytes of a task's output", total, MAX_OUTPUT)

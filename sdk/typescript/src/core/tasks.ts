@@ -144,7 +144,9 @@ export class Tasks {
     this.open.sort((a, b) => Number(a.record.startedAt - b.record.startedAt));
     this.#closed.sort((a, b) => Number(a.record.due - b.record.due));
     this.#noteAlarms();
-    if (this.actor.storage.stateAsOf === undefined || (this.actor.kind?.replicated && lastPage.newestCopy)) return;
+    const { storage, kind } = this.actor;
+    if (storage.stateAsOf === undefined || kind?.tasks.resumeAfterLoss || (kind?.replicated && lastPage.newestCopy))
+      return;
     // This starts no Save, since an actor that has saved anything can no longer be restored.
     for (const task of this.open) if (!task.ended) task.markEnded(wire.TaskRecord_Status.FAILED, WENT_BACK);
   }

@@ -41,6 +41,7 @@ export function compileTasks(spec: ActorSpec<string, unknown, unknown, unknown>,
     names: new Set(Object.keys(tasks)),
     tries,
     keep,
+    resumeAfterLoss: spec.resumeTasksAfterLoss ?? false,
     onEnd: onTaskEnd && ((c, task) => onTaskEnd(c, toTaskInfo(task))),
     run(run) {
       const { name } = run.task.record;

@@ -1,0 +1,178 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"berth.dev/berth/internal/base/limiter"
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
+)
+
+const (
+	// maxUnread bounds the output that waits for a node's readers. Namespaces share it. A frame beyond it is dropped, and asked for again.
+	maxUnread = 64 << 20
+	// unreadOverhead is about what a frame takes beside its batches.
+	unreadOverhead = 256
+)
+
+// outputInboxes holds the frames that have come for each reader of a task's output.
+type outputInboxes struct {
+	mu     sync.Mutex
+	bySeq  map[uint64]*outputInbox
+	unread limiter.Shares
+}
+
+type outputInbox struct {
+	namespace string
+	arrived   chan struct{}
+	frames    []*wire.Tailed
+	waiting   int // the bytes of those
+	taken     int // and of the last that were taken, which a slow reader may still hold
+}
+
+func (b *outputInboxes) open(seq uint64, key string) (_ *outputInbox, closeIt func()) {
+	in := &outputInbox{namespace: wire.NamespaceOf(key), arrived: make(chan struct{}, 1)}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.bySeq == nil {
+		b.bySeq = map[uint64]*outputInbox{}
+	}
+	b.bySeq[seq] = in
+	return in, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		delete(b.bySeq, seq)
+		b.unread.Add(in.namespace, -in.waiting-in.taken)
+	}
+}
+
+func (b *outputInboxes) receive(m *wire.Tailed) {
+	bytes := m.SizeVT() + unreadOverhead
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if in := b.bySeq[m.Seq]; in != nil && b.unread.Admits(in.namespace, maxUnread) {
+		b.unread.Add(in.namespace, bytes)
+		in.frames, in.waiting = append(in.frames, m), in.waiting+bytes
+		offer(in.arrived, struct{}{})
+	}
+}
+
+func (b *outputInboxes) take(in *outputInbox) (frames []*wire.Tailed) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.unread.Add(in.namespace, -in.taken)
+	frames, in.frames, in.taken, in.waiting = in.frames, nil, in.waiting, 0
+	return frames
+}
+
+// ReadOutput gives show a task's events after a position, as they come, and returns the task's result or why there is none.
+// It calls show with no events whenever the home has only said that there are no more yet. It follows the actor if that moves,
+// and gives up once the home has been out of reach for as long as any request may take.
+func (a *Admin) ReadOutput(ctx context.Context, key, task string, after stream.Position, show func([]stream.Event)) ([]byte, *wire.Error) {
+	if err := a.NeedVersion(wire.Version2, "a task's output"); err != nil {
+		return nil, err
+	}
+	r := &outputReader{a: a, key: key, task: task, seq: a.lastSeq.Add(1), lookup: wire.Op_LOOKUP, output: stream.ResumeOutput(after), heardAt: time.Now()}
+	in, closeInbox := a.outputs.open(r.seq, key)
+	defer closeInbox()
+	r.again = time.NewTimer(maxWait)
+	defer r.again.Stop()
+	for r.ask(); r.failed == nil && r.output.Outcome == nil; {
+		select {
+		case <-ctx.Done():
+			return nil, wire.Errorf(wire.CodeStreamBroken, "the reader has left, or its node is stopping")
+		case <-r.again.C:
+			r.ask()
+		case <-in.arrived:
+			r.take(a.outputs.take(in), show)
+		}
+	}
+	if outcome := r.output.Outcome; outcome != nil {
+		return outcome.Result, outcome.Error
+	}
+	return nil, r.failed
+}
+
+// outputReader is one ReadOutput under way.
+type outputReader struct {
+	a         *Admin
+	key, task string
+	seq       uint64
+	output    *stream.Output
+	lookup    wire.Op
+	actor     *wire.Reply // nil if it must be looked up
+	again     *time.Timer
+	heardAt   time.Time
+	refusal   *wire.Error // the last since then
+	failed    *wire.Error
+}
+
+func (r *outputReader) ask() {
+	left := timeout - time.Since(r.heardAt)
+	if left <= 0 {
+		if r.failed = r.refusal; r.failed == nil || r.failed.Code == wire.CodeStaleRoute {
+			r.failed = wire.Errorf(wire.CodeUnavailable, "the actor's home cannot be reached")
+		}
+		return
+	}
+	if r.actor == nil && !r.find(left) {
+		return
+	}
+	cfg := r.a.cfg
+	home, _ := cfg.Cluster.DC(r.actor.Home)
+	m := r.output.Ask(&wire.Tail{Seq: r.seq, Key: r.key, Id: r.actor.Id, Task: r.task})
+	if cfg.Transmit(wire.Frame{From: cfg.Self, To: wire.LeaderAddr(home), Shard: wire.ShardOf(r.key, cfg.Cluster.Shards), Body: m}) {
+		r.again.Reset(maxWait)
+	} else {
+		r.again.Reset(backoff)
+	}
+}
+
+// find looks the actor up. The home checks what it is told, so the local copy will do at first. Only a majority can say that there is none.
+func (r *outputReader) find(left time.Duration) bool {
+	replies := make(chan *wire.Reply, 1)
+	r.a.cfg.Submit(&wire.Request{Op: r.lookup, Key: r.key, TimeoutMs: uint32(max(1, left.Milliseconds()))}, func(reply *wire.Reply) { replies <- reply })
+	reply, routine := <-replies, r.lookup == wire.Op_LOOKUP
+	switch r.lookup = wire.Op_LOOKUP_AUTHORITATIVE; {
+	case reply.Error == nil:
+		r.actor = reply
+	case routine && reply.Error.Code == wire.CodeNotFound:
+		return r.find(left)
+	default:
+		r.failed = reply.Error
+	}
+	return r.actor != nil
+}
+
+func (r *outputReader) take(frames []*wire.Tailed, show func([]stream.Event)) {
+	var events []stream.Event
+	heard := false
+	for _, m := range frames {
+		if m.Error == nil {
+			events, heard, r.refusal = append(events, r.output.Take(m)...), true, nil
+		} else {
+			r.refused(m.Error)
+		}
+	}
+	if heard {
+		show(events)
+		r.heardAt = time.Now() // only now, since the reader may be slow
+	}
+	if r.output.Stalled && r.output.Outcome == nil && r.failed == nil {
+		r.ask()
+	}
+}
+
+func (r *outputReader) refused(err *wire.Error) {
+	switch r.refusal = err; err.Code {
+	case wire.CodeNotFound:
+		r.failed = err
+	case wire.CodeStaleRoute:
+		r.actor = nil
+	case wire.CodeStateLost: // of a home that was declared lost, which says nothing of the task
+		r.actor, r.refusal = nil, nil
+	}
+	r.again.Reset(backoff)
+}

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"sync/atomic"
+
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
+)
+
+// serveOutput answers as any request does until the home has found the task, so that an early error has its status.
+func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) {
+	key, after, err := parseOutput(r, t)
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	var lapsed atomic.Pointer[wire.Error]
+	defer h.gate.Watch(t.pass, t.namespace, func(why *wire.Error) { lapsed.Store(why); cancel() }).Stop()
+
+	events := eventWriter{w: w, control: http.NewResponseController(w)}
+	result, err := h.backend.ReadOutput(ctx, key, t.task, after, func(news []stream.Event) {
+		// A node that has been frozen finds output from after a revocation that it has yet to hear of.
+		if h.gate.AwaitCurrent(ctx); ctx.Err() != nil {
+			return
+		}
+		for _, e := range news {
+			events.output(e)
+		}
+		if !events.begun {
+			events.write(comment)
+		}
+		if events.flush(true); events.err != nil || r.Method == http.MethodHead {
+			cancel()
+		}
+	})
+	if ctx.Err() != nil { // its last events may not have been sent
+		err = cmp.Or(lapsed.Load(), wire.Errorf(wire.CodeStreamBroken, "the reader has closed its connection"))
+	}
+	switch {
+	case err == nil:
+		events.data("result", result)
+	case events.begun:
+		events.data("problem", bytes.TrimSpace(marshal(problemOf(err))))
+	default:
+		refuse(w, err)
+	}
+}
+
+func parseOutput(r *http.Request, t target) (key string, after stream.Position, err *wire.Error) {
+	query := r.URL.Query()
+	for name := range query {
+		if name != "after" && name != tokenParameter {
+			return "", after, badRequest("this route has no parameter %.64q", name)
+		}
+	}
+	// A browser that connects again keeps its first URL, so the header is the later of the two.
+	after, ok := stream.ParsePosition(cmp.Or(r.Header.Get("Last-Event-Id"), query.Get("after")))
+	switch {
+	case !ok:
+		return "", after, badRequest("Last-Event-ID or after is not the ID of an event")
+	case !wire.ValidID(t.task):
+		return "", after, badRequest("%.64q is not the ID of a task", t.task)
+	}
+	key, err = t.joinedKey()
+	return key, after, err
+}
+
+// output writes one event of a task's.
+func (e *eventWriter) output(event stream.Event) {
+	if event.OutputEvent == nil {
+		e.write([]byte("id: " + stream.Start + "\n"))
+		e.data("reset", []byte("{}"))
+		return
+	}
+	fields := "id: " + event.Position.String() + "\n"
+	if wire.ValidStepName(event.Step) { // a host may have saved anything
+		fields += "step: " + event.Step + "\n"
+	}
+	if e.write([]byte(fields)); event.Discard > 0 {
+		e.data("retry", bytes.TrimSpace(marshal(map[string]any{"step": event.Step, "discard": event.Discard})))
+	} else {
+		e.data("", event.Data)
+	}
+}

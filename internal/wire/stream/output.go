@@ -1,0 +1,119 @@
+package stream
+
+import (
+	"fmt"
+	"slices"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// maxEarly bounds the frames that a reader keeps because they have overtaken another.
+const maxEarly = 256
+
+// Start is the ID of the place before the first event. The empty ID means the same.
+const Start = "0-0-0"
+
+// Position is an event's place in a task's output. The zero Position is before the first.
+type Position struct {
+	Generation, Batch uint64
+	Events            int // of its batch, up to and with itself
+}
+
+// String returns the event's ID.
+func (p Position) String() string {
+	return fmt.Sprintf("%d-%d-%d", p.Generation, p.Batch, p.Events)
+}
+
+// ParsePosition undoes String.
+func ParsePosition(id string) (p Position, ok bool) {
+	_, _ = fmt.Sscanf(id, "%d-%d-%d", &p.Generation, &p.Batch, &p.Events) // what does not read back is refused
+	return p, id == "" || id == Start || p.String() == id && p.Generation != 0 && p.Events >= 0
+}
+
+// Event is one of a task's output. If it has no OutputEvent, all earlier ones were lost with the actor's state, and the output starts again.
+type Event struct {
+	Position
+	*wire.OutputEvent
+}
+
+// Output is the reading end of a task's output. It makes one sequence of frames that may be lost, late or repeated.
+type Output struct {
+	seen  Position
+	next  uint64 // batch
+	early []*wire.Tailed
+
+	// Outcome is set once every event has been returned.
+	Outcome *wire.TaskOutcome
+	// Stalled means that nothing more comes before the next Ask.
+	Stalled bool
+}
+
+// ResumeOutput returns a reader of the events after a position.
+func ResumeOutput(after Position) *Output { return &Output{seen: after, next: after.Batch} }
+
+// Ask completes a question with how far the reader has got.
+func (o *Output) Ask(m *wire.Tail) *wire.Tail {
+	m.From, m.SeenBatch, m.SeenGeneration = o.next, o.seen.Batch, o.seen.Generation
+	o.early, o.Stalled = nil, false
+	return m
+}
+
+// Take returns the new events that a frame without an error has brought.
+func (o *Output) Take(m *wire.Tailed) (events []Event) {
+	if m.LostGeneration != 0 {
+		if m.LostGeneration != o.seen.Generation {
+			return nil
+		}
+		*o = Output{Stalled: true}
+		return []Event{{}}
+	}
+	if m.From <= o.next || len(o.early) < maxEarly {
+		o.early = append(o.early, m)
+	}
+	for o.Outcome == nil {
+		i := slices.IndexFunc(o.early, func(m *wire.Tailed) bool { return m.From <= o.next })
+		if i < 0 {
+			break
+		}
+		events = o.add(events, o.early[i])
+		o.early = slices.Delete(o.early, i, i+1)
+	}
+	return events
+}
+
+func (o *Output) add(events []Event, m *wire.Tailed) []Event {
+	known := o.next - m.From
+	if known > uint64(len(m.Batches)) || !o.continuedBy(m) {
+		return events
+	}
+	for _, saved := range m.Batches[known:] {
+		var batch wire.Output
+		if batch.UnmarshalVT(saved) != nil || batch.Generation == 0 || batch.Generation != wire.OutputGeneration(saved) {
+			o.Outcome = &wire.TaskOutcome{Error: wire.Errorf(wire.CodeActorError, "the task's output was saved in a form that cannot be read")}
+			return events
+		}
+		if o.seen.Generation == 0 || o.seen.Batch != o.next {
+			o.seen = Position{Generation: batch.Generation, Batch: o.next}
+		}
+		for o.next++; o.seen.Events < len(batch.Events); {
+			o.seen.Events++
+			events = append(events, Event{o.seen, batch.Events[o.seen.Events-1]})
+		}
+	}
+	// If a batch is missing for good, to ask again at once would never end.
+	o.Outcome, o.Stalled = m.Outcome, o.Stalled || m.Paused && len(m.Batches) > 0
+	return events
+}
+
+// continuedBy reports whether a frame is of the same history as the last batch that was seen. After a loss of state, the answer
+// to an earlier question may have other batches under the same numbers, and two answers of a model would be spliced.
+func (o *Output) continuedBy(m *wire.Tailed) bool {
+	switch at := o.seen.Batch; {
+	case o.seen.Generation == 0:
+		return true
+	case at < m.From:
+		return m.Follows == o.seen.Generation
+	default:
+		return at-m.From < uint64(len(m.Batches)) && wire.OutputGeneration(m.Batches[at-m.From]) == o.seen.Generation
+	}
+}
