@@ -179,12 +179,20 @@ func (s *Store) start(l lane, t task) {
 }
 
 func (s *Store) writeLog() {
+	if s.resting.Load() {
+		return
+	}
 	due := false
 	s.drive(func() { due = s.node.write() })
 	if due {
 		began := time.Now()
 		s.work(logLane)
-		s.node.Synced(time.Since(began))
+		took := time.Since(began)
+		s.node.Synced(took)
+		if rest := s.anticipator.rest(took); rest > 0 {
+			s.resting.Store(true)
+			time.AfterFunc(rest, func() { s.resting.Store(false); s.wake() })
+		}
 	}
 }
 
