@@ -258,10 +258,11 @@ func (r *replica) transmit(p *peer, m *pb.Message) {
 func (n *node) proposeWaiting() {
 	n.proposals.pace = n.intake()
 	first := n.turn
-	for i := range n.replicas {
-		shard := (first + i) % len(n.replicas)
-		if n.replicas[shard].proposeWaiting() {
-			n.turn = shard + 1
+	for _, wrapped := range [...]bool{false, true} {
+		for shard := range n.active.all {
+			if int(shard) < first == wrapped && n.replicas[shard].proposeWaiting() {
+				n.turn = int(shard) + 1
+			}
 		}
 	}
 }

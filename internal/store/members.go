@@ -98,7 +98,8 @@ func (r *replica) adopt(next raftlog.Members) {
 			change(pb.ConfChangeRemoveNode, node)
 		}
 	}
-	r.hard.Members, r.touched, r.node.regrouped = next, true, true
+	r.hard.Members, r.node.regrouped = next, true
+	r.touch()
 	r.seatPeers()
 	if !r.votes() {
 		r.depose()

@@ -276,6 +276,7 @@ func (r *replica) receiveOffer(p *peer, o offer) {
 		r.imports++
 		r.declinedFor = 0
 		r.incoming = &incoming{receipt: receipt{id: transferID{o.term, r.imports}}, from: p.addr}
+		r.node.active.add(r.shard)
 		r.node.assignSlots()
 	}
 }
