@@ -126,6 +126,7 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 	if n.log, err = raftlog.Open(n.disk, len(cfg.Replicas), lim.segmentBytes); err != nil {
 		return nil, err
 	}
+	n.blanks.segment = n.log.Newest()
 	data := state.Config{
 		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: cmp.Or(cfg.BufferBytes, lim.bufferBytes()), Log: cfg.Log, Fail: env.fail,
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,8 @@ type files struct {
 	segments []uint32   // on disk, in order
 	oldest   uint32     // those before it may be reused
 	taking   bool       // the first is being renamed or deleted
+
+	hasBlank atomic.Bool
 
 	file vfs.File // the last segment, once it has been written to
 	size int
@@ -72,6 +75,9 @@ func (f *files) begin(segment uint32) (err error) {
 	if spare, ok := f.takeFirst(func() bool { return f.spare(0) }); ok {
 		defer f.taken()
 		file, err = f.disk.FS.ReuseForWrite(spare, path, vfs.WriteCategoryUnspecified)
+	} else if f.hasBlank.Load() {
+		defer f.hasBlank.Store(false) // only once the new name is durable may the old one be used again
+		file, err = f.disk.FS.ReuseForWrite(f.blankPath(), path, vfs.WriteCategoryUnspecified)
 	} else {
 		file, err = f.disk.FS.Create(path, vfs.WriteCategoryUnspecified)
 	}

@@ -6,7 +6,7 @@
 // next is begun. So a crash can tear only the last, and a bad frame anywhere else is
 // corruption. Memory holds where each entry is, and the entries not yet applied.
 //
-// A Log belongs to one goroutine. Write.Run, Read.Run and RemoveSurplus wait for the disk, and may run on others.
+// A Log belongs to one goroutine. Write.Run, Read.Run, MakeBlank and RemoveSurplus wait for the disk, and may run on others.
 package raftlog
 
 import (

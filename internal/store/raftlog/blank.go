@@ -1,0 +1,43 @@
+package raftlog
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"berth.dev/berth/internal/store/disk"
+)
+
+// A sync that makes its file longer waits for the file system's journal, and takes several times as long as one that overwrites.
+// A shard's replicas all grow their logs at the same time, so no quorum hides that. A busy log therefore keeps one file of
+// zeros ready, for when it has no old segment to reuse. That file is in the folder which is emptied at each start.
+
+const (
+	blankName = "blank"
+	// blankStep is how much of it is synced at a time, so that the log's own syncs never wait behind much.
+	blankStep = 1 << 20
+)
+
+func (f *files) blankPath() string { return f.disk.Path(disk.Incoming, blankName) }
+
+// HasBlank reports whether a blank segment is ready.
+func (l *Log) HasBlank() bool { return l.files.hasBlank.Load() }
+
+// MakeBlank makes one, and there must be none. It waits for the disk, and may run on another goroutine, one call at a time.
+func (l *Log) MakeBlank() error {
+	f := &l.files
+	file, err := f.disk.FS.Create(f.blankPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, min(blankStep, f.segmentBytes))
+	for offset := 0; offset < f.segmentBytes && err == nil; offset += len(zeros) {
+		if _, err = file.WriteAt(zeros, int64(offset)); err == nil {
+			err = file.SyncData()
+		}
+	}
+	uncache(file, 0, f.segmentBytes)
+	err = errors.Join(err, file.Close())
+	f.hasBlank.Store(err == nil)
+	return err
+}
