@@ -121,33 +121,36 @@ func (n *node) snapshotFits(bytes int64) bool { return n.space.writeRoom() > byt
 // shardSpace returns the space of the fullest voter that a commit needs. It leaves out silent voters only if the others can commit
 // without them. A full disk takes no entries, so going by its space would turn a pause of another voter into refusals.
 func (r *replica) shardSpace() *wire.Space {
-	voters := r.hard.Members.Voting()
-	answers, late := r.recentAnswers(voters)
-	var silent []answer
-	for _, voter := range late {
-		switch a, ok := r.answers[voter]; {
-		case !ok:
-		case r.peer(voter).present():
-			answers = append(answers, a)
-		default:
-			silent = append(silent, a)
-		}
+	type voter struct {
+		addr    wire.Addr
+		space   diskSpace
+		present bool
 	}
-	taking := 0
-	for _, a := range answers {
-		if !a.blocked {
+	members := r.hard.Members
+	known, voting, taking := make([]voter, 0, len(members.Voters)), 0, 0
+	for _, addr := range members.Voters {
+		if addr == 0 || addr == members.Absent {
+			continue
+		}
+		voting++
+		a, recent := r.recentAnswer(addr)
+		if a.from == 0 { // it has never answered
+			continue
+		}
+		v := voter{addr, a.space, recent || r.peer(addr).present()}
+		if known = append(known, v); v.present && !a.blocked {
 			taking++
 		}
 	}
-	if taking <= len(voters)/2 {
-		answers = append(answers, silent...)
+	if taking > voting/2 {
+		known = slices.DeleteFunc(known, func(v voter) bool { return !v.present })
 	}
-	if len(answers) == 0 {
+	if len(known) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(answers, func(a, b answer) int { return cmp.Compare(b.space.growRoom(), a.space.growRoom()) })
-	needed := answers[min(len(voters)/2, len(answers)-1)]
-	return needed.space.describe(r.node.Name(needed.from))
+	slices.SortStableFunc(known, func(a, b voter) int { return cmp.Compare(b.space.growRoom(), a.space.growRoom()) })
+	needed := known[min(voting/2, len(known)-1)]
+	return needed.space.describe(r.node.Name(needed.addr))
 }
 
 // present reports whether a peer is there, although its last answer is to an old question. An answer waits behind entries, for

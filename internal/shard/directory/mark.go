@@ -97,11 +97,15 @@ func (d *Directory) known(m *mark) bool {
 // saveMarks keeps another home's marks on disk before they are acknowledged. A home proposes a change only after a majority
 // has acknowledged its mark, so if it forgets the proposal, any quorum that it surveys can tell it which actors are in doubt.
 func (d *Directory) saveMarks(from *peer, m *wire.Grant) {
-	var saved wire.Grant
-	d.t.Get(lead.PeerMarks, from.marksKey(), &saved)
+	if from.savedMarks == nil {
+		from.savedMarks = new(wire.Grant)
+		d.t.Get(lead.PeerMarks, from.marksKey(), from.savedMarks)
+	}
+	saved := from.savedMarks
 	newer := m.Term > saved.Term || m.Term == saved.Term && m.Seq > saved.Seq
 	if newer && (len(m.Marks) > 0 || len(saved.Marks) > 0) {
-		d.t.Put(lead.PeerMarks, from.marksKey(), &wire.Grant{Term: m.Term, Seq: m.Seq, Marks: m.Marks, LogHead: m.LogHead})
+		from.savedMarks = &wire.Grant{Term: m.Term, Seq: m.Seq, Marks: m.Marks, LogHead: m.LogHead}
+		d.t.Put(lead.PeerMarks, from.marksKey(), from.savedMarks)
 	}
 }
 

@@ -36,6 +36,8 @@ type peer struct {
 
 	trip shortestTrip
 
+	savedMarks *wire.Grant // its record in lead.PeerMarks, once that has been read
+
 	confirmedFounding bool // see founding.go
 
 	survey  *survey // of its bindings, if one is under way
