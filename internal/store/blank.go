@@ -20,6 +20,6 @@ func (b *blankMaker) tick(n *node) {
 	b.segment, b.ticks = n.log.Newest(), 0
 	if busy && !b.making && !n.log.HasBlank() && !n.space.short() {
 		b.making = true
-		n.start(replayLane, task{n.log.MakeBlank, func() { b.making = false }})
+		n.start(blankLane, task{n.log.MakeBlank, func() { b.making = false }})
 	}
 }

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,5 +40,8 @@ func (l *Log) MakeBlank() error {
 	uncache(file, 0, f.segmentBytes)
 	err = errors.Join(err, file.Close())
 	f.hasBlank.Store(err == nil)
+	if errors.Is(err, syscall.ENOSPC) { // the log can do without it
+		return f.disk.FS.Remove(f.blankPath())
+	}
 	return err
 }

@@ -188,3 +188,16 @@ func BenchmarkSync(b *testing.B) {
 		})
 	}
 }
+
+func TestABlankSegmentIsUsedWhenNoneCanBeReused(t *testing.T) {
+	l := newLog(t)
+	write(t, l, 1, 1, 4)
+	must(t, l.MakeBlank())
+	write(t, l, 2, 5, 5)
+	if _, err := l.disk.FS.Stat(l.files.blankPath()); err == nil || l.HasBlank() {
+		t.Fatal("the blank segment was not used")
+	}
+	l, err := reopen(t, l, Position{})
+	must(t, err)
+	wantEntries(t, l, 1, 1, 1, 1, 1, 2)
+}
