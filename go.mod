@@ -21,7 +21,7 @@ require (
 	github.com/prometheus/client_model v0.6.3
 	github.com/prometheus/procfs v0.22.0
 	github.com/willabides/kongplete v0.4.0
-	go.etcd.io/raft/v3 v3.6.0
+	go.etcd.io/raft/v3 v3.6.0 // 3.7 makes five times the allocations for a commit: see journal/cheaper-commits.md
 	go.opentelemetry.io/otel v1.48.0
 	go.opentelemetry.io/otel/exporters/otlp/otlptrace/otlptracegrpc v1.48.0
 	go.opentelemetry.io/otel/exporters/otlp/otlptrace/otlptracehttp v1.48.0
