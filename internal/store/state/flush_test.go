@@ -63,3 +63,16 @@ func TestPressureRisesWithLevelZero(t *testing.T) {
 		}
 	}
 }
+
+func TestBuffersGrowWhileWritesAreHeavy(t *testing.T) {
+	db := &DB{fs: new(pacedFS), bufferBytes: 256 << 20}
+	for _, step := range []struct{ perPeriod, want int64 }{{512 << 10, minFlushBytes}, {20 << 20, db.bufferBytes}, {0, minFlushBytes}} {
+		for range 120 {
+			db.fs.given.Add(step.perPeriod)
+			db.fs.endPeriod()
+		}
+		if got := db.FlushBytes(); got != step.want {
+			t.Errorf("at %d bytes a period the buffers may hold %d; want %d", step.perPeriod, got, step.want)
+		}
+	}
+}
