@@ -10,6 +10,7 @@ In a rolling deploy the two runs can also come in the other order. Giving calls 
 **The fix.** A named call carries *aliases*: the keys that it could have had with no ID. Its target refuses it if one of those has a receipt.
 If the named call writes first, the target saves a *mark* for each alias, and refuses a call that comes later under a marked key. That also stops an old host's attempt that a gateway was still retrying.
 The refusal is `idempotency_key_reused` with `"maybe"`, and says to treat the call as done. A client's call pays nothing, an actor's unnamed call one lookup, and a named write five more receipts with no reply.
+Those add 340 bytes to its Save and to its namespace's receipts: 442 in all with a two-byte reply, against 102 for an unnamed call.
 
 **What would not do.**
 

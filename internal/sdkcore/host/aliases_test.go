@@ -100,3 +100,13 @@ func TestANamedCallSaysWhatToUpgrade(t *testing.T) {
 		t.Errorf("a %v ended with %v", s.inner.Op, got)
 	}
 }
+
+// docs/operations/limits.md gives these figures.
+func TestWhatMarksAddToASave(t *testing.T) {
+	for ids, want := range map[string]int64{"-": 102, "A": 442} {
+		ledger := awakeStory(t)
+		if ledger.debit(callsOfRun(t, outerCall, ids)[0]); ledger.save.ReceiptBytes != want {
+			t.Errorf("the call %q leaves %d bytes of receipts; want %d", ids, ledger.save.ReceiptBytes, want)
+		}
+	}
+}
