@@ -114,7 +114,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 }
 
 func (w *world) inspectBackedUp(header *wire.BackupHeader, a *wire.ActorState, acknowledged uint32) {
-	if isAgent(a.Key) {
+	if isAgent(a.Key) || isWorker(a.Key) {
 		return // it has no echo of its count, and no record of what it has answered
 	}
 	entries := map[string][]byte{}
@@ -232,6 +232,11 @@ func (w *world) unchangedAgent(g *group, prefix string) bool {
 func (w *world) inspectRestoration(g *group, prefix string) {
 	id := prefix[:wire.IDLength]
 	keys := slices.Clone(w.keys)
+	if w.workers != nil {
+		for _, name := range w.workers.keys {
+			keys = append(keys, w.workerKey(name))
+		}
+	}
 	if w.agents != nil {
 		for _, name := range w.agents.keys {
 			keys = append(keys, &key{name: name})

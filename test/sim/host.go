@@ -44,6 +44,9 @@ func (w *world) startHost(dc *datacenter, index int) {
 	if w.agents != nil {
 		h.config.Kinds = append(h.config.Kinds, w.agentKind())
 	}
+	if w.workers != nil {
+		h.config.Kinds = append(h.config.Kinds, w.workerKind())
+	}
 	for shard := range wire.Shard(w.cluster.Shards) {
 		h.shards = append(h.shards, hosting.NewShard(&h.config, shard, h))
 	}
@@ -70,6 +73,9 @@ func (h *host) onFrame(from *process, f wire.Frame) {
 	h.w.instances.noteFrame(f.Body)
 	if m, ok := f.Body.(*wire.State); ok && m.Accepted {
 		h.w.noteAccepted(m)
+	}
+	if m, ok := f.Body.(*wire.Request); ok && m.Method == wire.TaskMethod {
+		h.w.workers.ids[m.Id] = true
 	}
 	h.shards[f.Shard].Receive(h.clock(), f)
 }
@@ -135,7 +141,7 @@ func (h *host) Heartbeat() { h.after(wakeTime, func() { h.beat(false, false) }) 
 
 // Send implements host.Driver.
 func (h *host) Send(f wire.Frame) {
-	ofAgent := h.inspectAgent(f.Body)
+	ofAgent := h.w.concernsWorker(f.Body) || h.inspectAgent(f.Body)
 	reply, isReply := f.Body.(*wire.Reply)
 	switch {
 	case ofAgent || !isReply || reply.Error != nil:
@@ -159,6 +165,10 @@ func (h *host) Run(c *hosting.Call) {
 	w, request := h.w, c.Request
 	w.inspectRun(h, request.Key, request.Id, request.Generation)
 	shard := h.shards[wire.ShardOf(request.Key, len(h.shards))]
+	if isWorker(request.Key) {
+		h.runWorker(c, shard)
+		return
+	}
 	if isAgent(request.Key) {
 		h.runAgent(c, shard)
 		return

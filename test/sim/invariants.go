@@ -69,7 +69,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 // inspectReceipts requires that no two actors save one call, and that its writes first commit while its generation is current.
 func (w *world) inspectReceipts(key, value []byte) {
 	id, own := string(key[:wire.IDLength]), key[wire.IDLength+len(lead.Number(0)):]
-	if len(own) == 0 || own[0] != wire.ReceiptPrefix {
+	if len(own) == 0 || own[0] != wire.ReceiptPrefix || w.workers != nil && w.workers.ids[id] { // see noteOnce
 		return
 	}
 	err := wire.EachReceipt(value, func(_, reply []byte) {
@@ -172,6 +172,8 @@ func (t *term) inspectFrame(f wire.Frame) {
 		g.grant(w.hosts[f.To], m)
 	case *wire.State:
 		t.inspectState(m)
+	case *wire.Tailed:
+		w.inspectTailed(g, m)
 	case *wire.Inspected:
 		w.inspectInspection(from, m)
 	case *wire.Reply:

@@ -172,6 +172,10 @@ func (n *node) deliver(f wire.Frame) {
 	if ask, ok := f.Body.(*wire.Ask); ok && ask.Op == wire.Op_INQUEST {
 		n.w.outcomeQueries[ask.IdempotencyKey] = true
 	}
+	if m, ok := f.Body.(*wire.Tailed); ok {
+		n.w.takeOutput(m)
+		return
+	}
 	if _, inspected := f.Body.(*wire.Inspected); inspected {
 		return // it was judged as it left
 	}

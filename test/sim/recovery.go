@@ -212,6 +212,9 @@ func (w *world) healAll() {
 	if w.plan.sockets {
 		w.settleSockets(alive)
 	}
+	if w.workers != nil {
+		w.dismissWorkers(alive)
+	}
 	if w.agents != nil {
 		w.dismissAgents(alive)
 	}

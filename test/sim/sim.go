@@ -96,6 +96,9 @@ func (w *world) play() (err error) {
 	if w.agents != nil {
 		w.offerQuests()
 	}
+	if w.workers != nil {
+		w.offerTasks()
+	}
 	w.scheduleFaults()
 	if w.plan.singleLinks {
 		w.scheduleAmbushes()

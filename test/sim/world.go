@@ -41,6 +41,7 @@ type world struct {
 	alarms    alarms
 	deploys   deploys
 	agents    *agents   // nil unless the seed has agentSeeds
+	workers   *workers  // nil unless it has taskSeeds
 	surge     *surge    // nil unless it has surgeSeeds
 	operator  *operator // nil unless it has restoreSeeds
 	admin     admin
@@ -93,7 +94,7 @@ type datacenter struct {
 }
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
-const features = unsavedSeeds | boundSeeds |
+const features = taskSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
 	shapeSeeds
@@ -121,6 +122,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
+	}
+	if seed&taskSeeds != 0 {
+		w.hireWorkers()
 	}
 	w.shortOfMemory, w.nodesShort = seed&memorySeeds != 0, seed&nodeMemorySeeds != 0
 	w.plan.largeReplies, w.plan.longKeys, w.plan.conditions = seed%3 == 2, seed%7 == 6, seed&conditionSeeds != 0

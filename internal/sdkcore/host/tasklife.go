@@ -316,7 +316,7 @@ func (s *Shard) ringTasks(a *actor, m *wire.Ring) (only bool) {
 		k.rungAt = min(m.Now, wire.Millis(s.cfg.Wall()))
 		for _, t := range k.open {
 			k.ring(t)
-			if t.needsHost() && k.pulseAt <= m.Now {
+			if t.needsHost() && k.pulseAt <= k.pulseClock() {
 				k.touch(0)
 			}
 		}

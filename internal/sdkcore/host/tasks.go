@@ -22,6 +22,9 @@ import (
 // pulse is how far ahead a task that needs a host is due. A home takes up to 1.6 s more to give up on a dead host.
 const pulse = time.Second
 
+// maxHomeLead is how far ahead of its own clock a host believes its home's.
+const maxHomeLead = 5 * time.Second
+
 // tasks is all that one generation knows of its actor's tasks. It is nil until the actor has any.
 type tasks struct {
 	s *Shard
@@ -279,20 +282,25 @@ func (t *task) needsHost() bool {
 }
 
 // nextPulse moves the pulse on if it is half over, so that an actor which saves often is never rung.
-// It goes by the home's clock. By its own, a host whose clock is ahead would delay its tasks' next runs by as much.
 func (k *tasks) nextPulse() uint64 {
-	clock := &k.s.tasks
-	if clock.rungIn != k.s.term {
+	if k.s.tasks.rungIn != k.s.term {
 		k.pulseAt = 1 // long ago, so the home rings at once, and says what time it has
 		return k.pulseAt
 	}
-	switch now := clock.homeRead + millis(k.s.now-clock.readAt); {
+	switch now := k.pulseClock(); {
 	case k.halted:
 		k.pulseAt = min(k.pulseAt, now)
 	case k.pulseAt < now+millis(pulse/2) || k.pulseAt > now+2*millis(pulse):
 		k.pulseAt = now + millis(pulse)
 	}
 	return max(k.pulseAt, 1)
+}
+
+// pulseClock reads the home's clock. By its own, a host whose clock is ahead would delay its tasks' next runs by as much.
+// But a home that is days ahead must not have that saved: once its clock was set right, it would not ring until then.
+func (k *tasks) pulseClock() uint64 {
+	clock := &k.s.tasks
+	return min(clock.homeRead+millis(k.s.now-clock.readAt), k.after(maxHomeLead))
 }
 
 func millis(d time.Duration) uint64 { return uint64(max(d, 0).Milliseconds()) }

@@ -42,6 +42,8 @@ func (p *player) playTask(w []string) bool {
 		p.hear(&wire.Lease{Term: 1, Session: 1, AskedAt: int64(p.now), Duration: 1, ClusterVersion: wire.Version2})
 	case "quota":
 		p.hear(&wire.Lease{Term: 1, Session: 1, Quotas: []*wire.Quota{{Namespace: "default", ActorBytes: int64(number(w[1])), Room: 1 << 30}}})
+	case "ring-ahead":
+		p.hear(&wire.Ring{Key: testKey, Id: testID, Generation: p.generation, Now: wire.Millis(p.wall()) + number(w[1])})
 	case "older":
 		p.disk[wire.OlderKey] = binary.BigEndian.AppendUint64(nil, 1)
 	case "show":

@@ -58,6 +58,10 @@ export class TaskPlayer {
         const quotas = [{ namespace: "default", actorBytes: BigInt(a), room: 1n << 30n }];
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));
       }
+      case "ring-ahead": {
+        const { key, id, generation } = stage.save;
+        return hear(create(wire.RingSchema, { key, id, generation, now: BigInt(stage.time) + BigInt(a) }));
+      }
       case "older":
         return disk.set("b" as Bytes, Uint8Array.of(0, 0, 0, 0, 0, 0, 0, 1));
       case "show":

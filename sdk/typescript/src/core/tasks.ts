@@ -20,6 +20,8 @@ import type { TaskCalls } from "./task-calls.js";
 
 /** How far ahead a task that needs a host is due. A home takes up to 1.6 s more to give up on a dead host. */
 const PULSE = 1000n;
+/** How far ahead of its own clock a host believes its home's. */
+const MAX_HOME_LEAD = 5000;
 /** Bounds the entries that one Save deletes for tasks that have ended. */
 const SWEEP_PER_SAVE = 1000;
 const MAX_ENDED_TASKS = 1024;
@@ -38,7 +40,7 @@ export class ShardTasks {
   /** Those that have a run. */
   readonly running = new Set<ActorTask>();
   /** The home's wall clock, as of the last Ring. */
-  clock: { readonly term: bigint; readonly read: bigint; readonly at: number } | undefined;
+  clock = { term: 0n, read: 0n, at: 0 };
   readonly #failing = new Map<string, number>();
 
   constructor(private readonly shard: Shard) {}
@@ -203,7 +205,7 @@ export class Tasks {
       this.rungAt = earliest(now, BigInt(Math.floor(shard.host.wall())));
       for (const task of this.open) {
         task.ring();
-        if (task.needsHost && this.#pulseAt <= now) storage.touch(0);
+        if (task.needsHost && this.#pulseAt <= this.#pulseClock) storage.touch(0);
       }
     }
     const only = this.#alarmDue > now;
@@ -265,16 +267,22 @@ export class Tasks {
   }
 
   /**
-   * Moves the pulse on if it is half over, so that an actor which saves often is never rung.
-   * It goes by the home's clock. By its own, a host whose clock is ahead would delay its tasks' next runs by as much.
+   * The home's clock. By its own, a host whose clock is ahead would delay its tasks' next runs by as much.
+   * But a home that is days ahead must not have that saved: once its clock was set right, it would not ring until then.
    */
+  get #pulseClock(): bigint {
+    const { tasks, host } = this.actor.shard;
+    return earliest(tasks.clock.read + BigInt(Math.floor(host.now() - tasks.clock.at)), this.after(MAX_HOME_LEAD));
+  }
+
+  /** Moves the pulse on if it is half over, so that an actor which saves often is never rung. */
   #nextPulse(): bigint {
-    const { tasks, term, host } = this.actor.shard;
-    if (tasks.clock?.term !== term) {
+    const { tasks, term } = this.actor.shard;
+    if (tasks.clock.term !== term) {
       this.#pulseAt = 1n; // long ago, so the home rings at once, and says what time it has
       return this.#pulseAt;
     }
-    const now = tasks.clock.read + BigInt(Math.floor(host.now() - tasks.clock.at));
+    const now = this.#pulseClock;
     if (this.halted) this.#pulseAt = earliest(this.#pulseAt, now);
     else if (this.#pulseAt < now + PULSE / 2n || this.#pulseAt > now + 2n * PULSE) this.#pulseAt = now + PULSE;
     return this.#pulseAt || 1n;

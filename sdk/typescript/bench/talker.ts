@@ -1,0 +1,25 @@
+// The twin of the kind in experiments/agents. A token is its number, and when it was emitted.
+
+import { setInterval } from "node:timers/promises";
+import { actor, serve } from "../src/index.js";
+
+const talker = actor({
+  name: process.argv[2] as string,
+  tasks: {
+    answer: (t) =>
+      t.step("talk", async ({ emit, signal }) => {
+        let n = 0;
+        for await (const _ of setInterval(20, undefined, { signal })) {
+          await emit([n++, Math.round((performance.timeOrigin + performance.now()) * 1000)]);
+        }
+      }),
+  },
+  methods: {
+    start: (c) => c.tasks.start("answer"),
+    get: (c) => c.tasks.list().length,
+    cancel: (c, id: string) => c.tasks.cancel(id),
+  },
+});
+
+process.stdin.on("end", () => process.exit()).resume(); // the benchmark has ended
+await serve([talker]);
