@@ -63,6 +63,9 @@ func (d *disk) copyRecord(key string) *wire.CopyRecord {
 // copyContents returns the entries of a record's copy, as they will be once any journal has been written over them.
 func (d *disk) copyContents(r *wire.CopyRecord) contents {
 	held := &disk{d.contents(states.Copy{ID: r.Id, Number: r.Copy})}
+	if kv.Batch(r.Inlined).Each(held.write) != nil {
+		panic("a copy's record has malformed entries")
+	}
 	if r.Transfer.GetApplying() {
 		for _, e := range d.contents(states.Copy{ID: r.Id, Number: r.Transfer.Copy}) {
 			held.write(map[byte]kv.Op{0: kv.Delete, 1: kv.Put}[e.value[0]], []byte(e.key), e.value[1:])

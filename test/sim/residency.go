@@ -133,6 +133,11 @@ func (g *group) inspectResidency() {
 	if entries := g.data.table(lead.States); len(entries) > 0 {
 		w.failf("outside the list: %s has %q", g.dc.name, entries[0].key)
 	}
+	for _, e := range g.data.table(lead.Copies) {
+		if len(g.data.copyRecord(e.key[1:]).Inlined) > 0 {
+			w.failf("outside the list: %s has entries in %q", g.dc.name, e.key)
+		}
+	}
 }
 
 // inspectHome is given each decision when it first commits.
@@ -162,7 +167,7 @@ func hasState(body wire.Message) bool {
 	case *wire.Deltas:
 		return slices.ContainsFunc(m.Deltas, func(d *wire.Delta) bool { return len(d.Entries) > 0 })
 	case *wire.FoundCopy:
-		return slices.ContainsFunc(m.Found, func(found *wire.Found) bool { return len(found.Entries) > 0 })
+		return slices.ContainsFunc(m.Found, func(found *wire.Found) bool { return len(found.Entries)+len(found.Record.GetInlined()) > 0 })
 	case *wire.FetchedCopy:
 		return len(m.Entries) > 0
 	}

@@ -74,3 +74,16 @@ func (c *Cache) Drop(key string) {
 	delete(c.fresh.spans, hash)
 	delete(c.old.spans, hash)
 }
+
+// Replace is Drop and Put, but writes over a record of the same length. So a key that is written often does not push the others out.
+// What Get has returned for the key must no longer be in use.
+func (c *Cache) Replace(key string, record []byte) {
+	hash := wire.HashKey(key)
+	if old := c.fresh.get(hash, key); old != nil && len(old) == len(record) {
+		copy(old, record)
+		delete(c.old.spans, hash) // or it would show again once another key took this hash
+		return
+	}
+	c.Drop(key)
+	c.Put(key, record)
+}

@@ -60,6 +60,7 @@ func (h *Holder) takePage(o offer, r *wire.CopyRecord) wire.DeltaRefusal_Reason 
 		h.advance(o, r, transfer.Due)
 	default:
 		transfer.Applying = true
+		h.records.spill(r, nil) // or they would hide what the journal writes
 		h.advance(o, r, transfer.Due)
 		h.journals.start(o.Key)
 	}

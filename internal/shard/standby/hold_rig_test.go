@@ -230,6 +230,13 @@ func (r *holderRig) stores(want int) {
 			got++
 		}
 	}
+	if record := r.records.get(heldKey); record != nil {
+		eachInlined(record, func(key, _ []byte) {
+			if _, also := r.states.StoredValue(copyOf(record), string(key)); !also {
+				got++
+			}
+		})
+	}
 	if got != want {
 		r.Fatalf("the disk has %d entries of the actor, want %d", got, want)
 	}
