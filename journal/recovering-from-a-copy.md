@@ -66,3 +66,6 @@ The call of 19 s was not explained, and did not recur at 40,000.
 
 Two loose ends were listed here, and both proved to give wrong answers: [an old watermark](bugs/old-watermark-starts-actors-empty.md), and [a late loss in an earlier home](bugs/adoption-forgets-late-losses.md). Both are fixed.
 `TestARecoveryThatIsInterruptedNeverRunsPartOfACopy` then lost the holder, cut it off, and turned the standby off and on in the middle of a fetch, after each kind of loss, and found nothing.
+
+A leader that was elected in the middle of a recovery found the actors that had been adopted only in its pass over all bindings, at an idle pass's pace of 1,000 a second. With a million keys one could have had a single copy, and no alarms, for a quarter of an hour.
+That first pass now runs at full speed (`TestANewLeaderSoonFindsAnAdoptedActorThatNobodyCalls`).

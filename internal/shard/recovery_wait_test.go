@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -83,5 +85,28 @@ func TestACallThatCannotOutlastARecoveryIsToldWhyAtOnce(t *testing.T) {
 			t.Fatalf("hopeless=%v, and the error is %v", hopeless, err)
 		}
 		s.run(22*time.Second - prologue)
+	}
+}
+
+// At an idle pass's pace, the new leader would need 5 s to read as far as its binding.
+func TestANewLeaderSoonFindsAnAdoptedActorThatNobodyCalls(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	adopter := s.standbyOf(0)
+	s.destroyDatacenter(0, prologue)
+	s.run(time.Second)
+	l := s.leaders[adopter]
+	for i := range 5000 {
+		key := fmt.Sprint(kind, "a", i)
+		l.t.Put(lead.Bindings, key, &wire.Record{Binding: &wire.Binding{Version: 1, Id: fmt.Sprintf("%020d", i), Home: 4}})
+	}
+	s.drops = func(f wire.Frame) bool {
+		_, found := f.Body.(*wire.FoundCopy)
+		return found
+	}
+	s.run(receiptsExpire)
+	s.leadOn(t, adopter, s.copyDisk(adopter).data, false)
+	s.drops = nil
+	if s.run(3 * time.Second); s.leaders[adopter].home.Recovery.Awaits(s.latest()) {
+		t.Fatal("not recovered")
 	}
 }

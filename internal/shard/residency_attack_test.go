@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 const inDE wire.Within = 0b11000
@@ -62,11 +61,10 @@ func TestAListIsNotMetDuringAMoveThatBeganWithoutIt(t *testing.T) {
 	}
 }
 
-// The pages are lost as they are when only a datacenter outside the list can relay them.
+// The frames that name the list are lost, as they are when only a datacenter outside the list can relay them.
 func TestAnActorThatCannotMoveIntoAListGoesOnServing(t *testing.T) {
-	knownbug.Expect(t, "moving-in-stops-actors")
 	s := newCopiedStage(t, 1)
-	s.drops = isPage
+	s.drops = func(f wire.Frame) bool { return isPage(f) || f.Within() != 0 }
 	s.listAll(inDE)
 	s.run(10 * time.Second) // for the first attempt to fail
 	for range 100 {
@@ -74,6 +72,10 @@ func TestAnActorThatCannotMoveIntoAListGoesOnServing(t *testing.T) {
 			t.Fatalf("stopped: %v", err)
 		}
 		s.run(100 * time.Millisecond)
+	}
+	s.drops = nil
+	if s.run(10 * time.Second); s.latest().Home == 0 {
+		t.Fatal("it does not move in once it can")
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *senderStage) wantMet(outside wire.DC) {
 			s.Fatalf("not met: %c reports {%v}", names[dc], s.leaders[dc].Residency())
 		}
 	}
-	if n := s.records(outside, lead.States); n > 0 {
+	if n := s.entries(outside); n > 0 {
 		s.Fatalf("outside the list: %c has %d entries", names[outside], n)
 	}
 }
@@ -77,8 +77,8 @@ func TestADatacenterOutsideRefusesStateFromAHomeThatHasYetToHear(t *testing.T) {
 	s.list(inAC, 5, 1)
 	s.create(savedKey, []*wire.Entry{entry("u", "1")})
 	s.run(time.Second)
-	if err := s.moveTo(1); s.records(1, lead.States) > 0 || err.GetCode() != wire.CodeUnknownHome {
-		t.Fatalf("outside the list: b has %d entries, and a move there gets %v", s.records(1, lead.States), err)
+	if err := s.moveTo(1); s.entries(1) > 0 || err.GetCode() != wire.CodeUnknownHome {
+		t.Fatalf("outside the list: b has %d entries, and a move there gets %v", s.entries(1), err)
 	}
 }
 
@@ -96,7 +96,7 @@ func TestActorsAndCopiesMoveIntoANewList(t *testing.T) {
 		s.run(15 * time.Second)
 		s.wantMet(wire.DC(outside))
 		for dc := range wire.DC(len(s.leaders)) {
-			if within.Allows(dc) && s.records(dc, lead.States) == 0 {
+			if within.Allows(dc) && s.entries(dc) == 0 {
 				t.Errorf("not copied: %c has nothing", names[dc])
 			}
 		}

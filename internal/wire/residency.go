@@ -11,7 +11,7 @@ func (w Within) Allows(dc DC) bool { return w == 0 || w&(1<<dc) != 0 }
 // Len is 0 if there is no list.
 func (w Within) Len() int { return bits.OnesCount32(uint32(w)) }
 
-// Within returns the datacenters that may relay the frame. Only those that carry actors' state have a list.
+// Within returns the datacenters that may relay the frame. Only those that carry actors' state, or test the way for it, have a list.
 func (f Frame) Within() Within {
 	switch m := f.Body.(type) {
 	case *Copy:
@@ -20,6 +20,10 @@ func (f Frame) Within() Within {
 		return Within(m.Datacenters)
 	case *FetchedCopy:
 		return Within(m.Datacenters)
+	case *ListProbe:
+		if !m.Answered {
+			return Within(m.Datacenters)
+		}
 	case *Sealed:
 		return Within(m.Datacenters)
 	}

@@ -1964,6 +1964,60 @@ func (x *CopyVersion) GetRecoveredFrom() *Revision {
 	return nil
 }
 
+// ListProbe asks whether state can get to a datacenter by way of those in a list. Its receiver sends it back as answered.
+type ListProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Namespace. No other may relay the question.
+	Datacenters   uint32 `protobuf:"varint,1,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
+	Answered      bool   `protobuf:"varint,2,opt,name=answered,proto3" json:"answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProbe) Reset() {
+	*x = ListProbe{}
+	mi := &file_berth_v1_standby_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProbe) ProtoMessage() {}
+
+func (x *ListProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProbe.ProtoReflect.Descriptor instead.
+func (*ListProbe) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListProbe) GetDatacenters() uint32 {
+	if x != nil {
+		return x.Datacenters
+	}
+	return 0
+}
+
+func (x *ListProbe) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
 var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
@@ -2141,7 +2195,10 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12.\n" +
 	"\brevision\x18\x03 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x129\n" +
-	"\x0erecovered_from\x18\x05 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFromB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x0erecovered_from\x18\x05 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"I\n" +
+	"\tListProbe\x12 \n" +
+	"\vdatacenters\x18\x01 \x01(\rR\vdatacenters\x12\x1a\n" +
+	"\banswered\x18\x02 \x01(\bR\bansweredB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_standby_proto_rawDescOnce sync.Once
@@ -2156,7 +2213,7 @@ func file_berth_v1_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_berth_v1_standby_proto_goTypes = []any{
 	(DeltaRefusal_Reason)(0), // 0: berth.v1.DeltaRefusal.Reason
 	(*Deltas)(nil),           // 1: berth.v1.Deltas
@@ -2181,53 +2238,54 @@ var file_berth_v1_standby_proto_goTypes = []any{
 	(*SpareCopies)(nil),      // 20: berth.v1.SpareCopies
 	(*ReleaseCopies)(nil),    // 21: berth.v1.ReleaseCopies
 	(*CopyVersion)(nil),      // 22: berth.v1.CopyVersion
-	(*Watermark)(nil),        // 23: berth.v1.Watermark
-	(*Revision)(nil),         // 24: berth.v1.Revision
-	(*Entry)(nil),            // 25: berth.v1.Entry
-	(*Binding)(nil),          // 26: berth.v1.Binding
+	(*ListProbe)(nil),        // 23: berth.v1.ListProbe
+	(*Watermark)(nil),        // 24: berth.v1.Watermark
+	(*Revision)(nil),         // 25: berth.v1.Revision
+	(*Entry)(nil),            // 26: berth.v1.Entry
+	(*Binding)(nil),          // 27: berth.v1.Binding
 }
 var file_berth_v1_standby_proto_depIdxs = []int32{
 	2,  // 0: berth.v1.Deltas.settings:type_name -> berth.v1.SettingVersion
 	3,  // 1: berth.v1.Deltas.deltas:type_name -> berth.v1.Delta
-	23, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
-	24, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
-	24, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
-	25, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
-	26, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
+	24, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
+	25, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
+	25, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
+	26, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
+	27, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
-	24, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
+	25, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
 	6,  // 9: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
 	0,  // 10: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	24, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	24, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	25, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	25, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
 	4,  // 13: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
 	12, // 14: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
 	8,  // 15: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	24, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	25, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
 	4,  // 17: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
 	11, // 18: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
 	11, // 19: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
 	10, // 20: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
 	11, // 21: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
-	23, // 22: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	24, // 22: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
 	14, // 23: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	26, // 24: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	24, // 25: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	27, // 24: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	25, // 25: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
 	16, // 26: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
 	7,  // 27: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	25, // 28: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	26, // 28: berth.v1.Found.entries:type_name -> berth.v1.Entry
 	11, // 29: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
 	11, // 30: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
 	10, // 31: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
 	11, // 32: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
 	11, // 33: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
 	10, // 34: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
-	24, // 35: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	25, // 36: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	25, // 35: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	26, // 36: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
 	22, // 37: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
 	22, // 38: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	24, // 39: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	24, // 40: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	25, // 39: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	25, // 40: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
 	41, // [41:41] is the sub-list for method output_type
 	41, // [41:41] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
@@ -2251,7 +2309,7 @@ func file_berth_v1_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_standby_proto_rawDesc), len(file_berth_v1_standby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,7 +19,7 @@ import (
 const (
 	// Every shard of every survivor makes a pass, and most find nothing. So a page that the loss has not touched is followed by
 	// idleStep, or reading millions of them would delay the survivors' own actors. But no pass is slowed once an actor has been missed,
-	// or after a loss of this home's own.
+	// or after a loss of this home's own, or if the last leader may have left adopted actors unrecovered.
 	sweepStep, idleStep = 10 * time.Millisecond, 250 * time.Millisecond
 	// A step reads at most so many records of copies, or bindings.
 	sweepPage = 256
@@ -209,7 +209,7 @@ func (s *sweep) step() {
 		touched = s.readRecords()
 	}
 	wait := sweepStep
-	if !touched && s.next != "" && !s.again && !s.ownLoss {
+	if !touched && s.next != "" && !s.again && !s.inherited && !s.ownLoss {
 		wait = idleStep
 	}
 	if s.phase != resting || len(s.adopting) > 0 {

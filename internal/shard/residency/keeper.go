@@ -45,12 +45,13 @@ type Keeper struct {
 	durable  *wire.StandbySettings // the same, once that has committed
 	searches []*search             // one for each namespace whose list is not met, in turn
 	moving   map[string]time.Duration
+	probes   probes
 	step     timer.Timer
 }
 
 // Open takes up the searches that earlier leaders have not finished.
 func Open(t *lead.Term, dir *directory.Directory) *Keeper {
-	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}}
+	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}}
 	k.step.Fire = k.takeStep
 	for _, namespace := range t.Residencies() {
 		if r := t.Residency(namespace); !r.Met {
@@ -150,14 +151,21 @@ func (k *Keeper) OnBinding(old, next *wire.Binding) {
 }
 
 // move begins to move one of this home's actors inside, and tells failed what keeps it from that.
-func (k *Keeper) move(b *wire.Binding, within wire.Within, failed func(*wire.Error)) {
+// It reports false if it cannot tell yet, and must be called again.
+func (k *Keeper) move(b *wire.Binding, within wire.Within, failed func(*wire.Error)) bool {
 	if _, begun := k.moving[b.Key]; begun || k.dir.InFlight(b.Key) {
-		return
+		return true
 	}
 	target, err := k.dir.NearestHome(within, b.Key, "")
 	if err != nil {
 		failed(err)
-		return
+		return true
+	}
+	if open, pending := k.probes.check(k.t, path{target, within}); pending {
+		return false
+	} else if !open {
+		failed(wire.Errorf(wire.CodeUnavailable, "%s cannot be reached without a datacenter that is outside the list", k.t.Cluster.Datacenters[target].Name))
+		return true
 	}
 	k.t.Note("began to move an actor into its namespace's datacenters")
 	k.moving[b.Key] = k.t.Now
@@ -174,6 +182,7 @@ func (k *Keeper) move(b *wire.Binding, within wire.Within, failed func(*wire.Err
 			failed(err)
 		},
 	})
+	return true
 }
 
 // endArrival has an actor's home decide its next version, by a move to where it is. Until then the pages of a move that was
