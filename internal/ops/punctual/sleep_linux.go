@@ -66,3 +66,10 @@ func Sleep(d time.Duration) {
 		time.Sleep(d)
 	}
 }
+
+// Nap is Sleep for a fraction of a millisecond, in which the goroutine keeps its processor. That takes one system call, and
+// ends on time even while the thread that watches the runtime's poller is busy with another goroutine.
+func Nap(d time.Duration) {
+	spec := unix.NsecToTimespec(int64(d))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0) // a signal ends it early
+}

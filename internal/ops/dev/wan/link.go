@@ -65,6 +65,7 @@ func (l *Link) change(edit func(*condition)) {
 	}
 	l.current.Store(&next)
 	close(old.replaced)
+	rouseCouriers()
 }
 
 func (l *Link) delay(c *condition) time.Duration { return time.Duration(float64(l.base) * c.factor) }

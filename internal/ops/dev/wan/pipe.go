@@ -1,13 +1,8 @@
 package wan
 
 import (
-	"context"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"berth.dev/berth/internal/ops/punctual"
 )
 
 const (
@@ -17,15 +12,16 @@ const (
 	// segmentCost is charged to the window for each segment, so that tiny ones are bounded too.
 	segmentCost = 64
 	blockSize   = 64 << 10
-	// longestSleep bounds how late a pipe notices that its link has become faster.
-	longestSleep = 100 * time.Millisecond
+	// blocksPerTurn keeps a pipe that has much to move from making the others late.
+	blocksPerTurn = 4
+	// retryFull is how soon a write is tried again after the socket had no room.
+	retryFull = time.Millisecond
 )
 
-// socket is one end of a connection.
-type socket interface {
-	// read also says when the last of the bytes was sent, or some later time.
+// source is the sender's end of a connection.
+type source interface {
+	// read does not wait. It also says when the last of the bytes was sent, or some later time.
 	read(buf []byte) (n int, sent time.Time, err error)
-	write(data []byte) error
 }
 
 // block is memory that consecutive reads share, so that nothing is copied or allocated.
@@ -41,150 +37,132 @@ type segment struct {
 }
 
 // pipe is one direction of one connection: fill puts segments in, and drain lets them out when they are due.
+// Neither waits. Its courier's lock guards it.
 type pipe struct {
-	link  *Link
-	ended chan struct{} // closed once the sender has closed
+	link     *Link
+	from, to *socket
+	ended    chan struct{} // closed once the sender has closed
+	drained  chan struct{} // and once that has been passed on, or nothing more can be
 
-	held          atomic.Int64 // of the window
-	filled, freed bell
+	block *block
+	used  int // of the block
+	queue []segment
+	held  int // of the window
 
-	mu    sync.Mutex
-	queue []segment // that drain has not taken yet
+	connected time.Time // what was sent before counts as sent then
+	retryAt   time.Time
+	timed     bool // the lateness of the first segment has been counted
+
+	atEnd, done     bool // these follow ended and drained
+	watched, listed bool // by the courier
 }
 
 func newPipe(link *Link) *pipe {
-	return &pipe{link: link, ended: make(chan struct{}), filled: make(bell, 1), freed: make(bell, 1)}
+	return &pipe{link: link, ended: make(chan struct{}), drained: make(chan struct{})}
 }
 
-func (p *pipe) fill(ctx context.Context, from socket) {
-	b, used := blocks.Get().(*block), 0
-	for {
-		for p.held.Load() >= window {
-			if !wait(ctx, p.freed) {
-				return
-			}
+func (p *pipe) hasRoom() bool { return !p.atEnd && p.held < window }
+
+func (p *pipe) hasWork() bool { return len(p.queue) > 0 && p.to != nil && !p.done }
+
+// fill reports whether it has read anything.
+func (p *pipe) fill(from source) bool {
+	for turn := 0; turn < blocksPerTurn && p.hasRoom(); turn++ {
+		if p.block == nil {
+			p.block, p.used = blocks.Get().(*block), 0
 		}
-		n, sent, err := from.read(b[used:])
-		if n > 0 {
-			s := segment{data: b[used : used+n], sent: sent}
-			if used += n; used == blockSize {
-				s.last, b, used = b, blocks.Get().(*block), 0
-			}
-			p.push(s)
-		}
+		n, sent, err := from.read(p.block[p.used:])
 		if err != nil {
-			p.push(segment{sent: time.Now(), last: b})
+			p.push(segment{sent: time.Now(), last: p.block})
+			p.atEnd = true
 			close(p.ended)
-			return
+		}
+		if n == 0 {
+			return turn > 0
+		}
+		s := segment{data: p.block[p.used : p.used+n], sent: sent}
+		if p.used += n; p.used == blockSize {
+			s.last, p.block = p.block, nil
+		}
+		if p.push(s); s.last == nil {
+			break // the socket had no more
 		}
 	}
+	return true
 }
 
 func (p *pipe) push(s segment) {
-	p.held.Add(int64(len(s.data) + segmentCost))
-	p.mu.Lock()
+	p.held += len(s.data) + segmentCost
 	p.queue = append(p.queue, s)
-	p.mu.Unlock()
-	p.filled.ring()
 }
 
-// drain returns when it has passed on the end of the stream, or can pass on nothing more.
-// What was sent before the connection was made counts as sent then.
-func (p *pipe) drain(ctx context.Context, to *net.TCPConn, connected time.Time) {
-	defer func() { _ = to.CloseWrite() }()
-	out := newSocket(to)
-	var taken []segment
-	for wait(ctx, p.filled) {
-		p.mu.Lock()
-		taken, p.queue = p.queue, taken[:0]
-		p.mu.Unlock()
-		for i := 0; i < len(taken) && taken[i].sent.Before(connected); i++ {
-			taken[i].sent = connected
-		}
-		for rest := taken; len(rest) > 0; {
-			n := p.awaitDue(ctx, rest)
-			if n == 0 {
-				return
-			}
-			if deliver(out, rest[:n]) != nil || rest[n-1].data == nil {
-				return
-			}
-			p.free(rest[:n])
-			rest = rest[n:]
-		}
-	}
-}
-
-// deliver writes the segments of one block together, since each starts where the last ended.
-func deliver(to socket, segments []segment) error {
-	var run []byte
-	for i, s := range segments {
-		if run == nil {
-			run = s.data
-		} else {
-			run = run[:len(run)+len(s.data)]
-		}
-		if s.last != nil || i == len(segments)-1 {
-			if err := to.write(run); err != nil {
-				return err
-			}
-			run = nil
-		}
-	}
-	return nil
-}
-
-// awaitDue waits for the first segment to fall due, and returns how many have; 0 if ctx ended.
-func (p *pipe) awaitDue(ctx context.Context, segments []segment) int {
-	for ctx.Err() == nil {
+// drain passes on what is due, and returns when to call it again. That is the zero time if only a change can give it work.
+func (p *pipe) drain(now time.Time) time.Time {
+	for turn := 0; p.hasWork(); turn++ {
 		c := p.link.current.Load()
-		if c.cuts > 0 {
-			wait(ctx, c.replaced)
-			continue
+		due := p.due(c, p.queue[0])
+		switch {
+		case c.cuts > 0:
+			return time.Time{}
+		case due.After(now) || turn == blocksPerTurn:
+			return due
+		case p.retryAt.After(now):
+			return p.retryAt
+		case !p.timed:
+			p.timed = true
+			p.link.tally.add(time.Since(due))
 		}
-		now, n := time.Now(), 0
-		for n < len(segments) && !p.link.arrival(c, segments[n].sent).After(now) {
-			n++
-		}
-		due := p.link.arrival(c, segments[0].sent)
-		if n > 0 {
-			p.link.tally.add(now.Sub(due))
-			return n
-		}
-		punctual.Sleep(min(due.Sub(now), longestSleep))
+		p.deliver(c, now)
 	}
-	return 0
+	return time.Time{}
 }
 
-func (p *pipe) free(segments []segment) {
-	size := 0
-	for _, s := range segments {
-		size += len(s.data) + segmentCost
+func (p *pipe) due(c *condition, s segment) time.Time {
+	if s.sent.Before(p.connected) {
+		return p.link.arrival(c, p.connected)
+	}
+	return p.link.arrival(c, s.sent)
+}
+
+// deliver writes the segments of one block that are due together, since each starts where the last ended.
+func (p *pipe) deliver(c *condition, now time.Time) {
+	run := p.queue[0].data
+	if run == nil {
+		p.finish()
+		return
+	}
+	for i := 1; i < len(p.queue) && p.queue[i-1].last == nil && !p.due(c, p.queue[i]).After(now); i++ {
+		run = run[:len(run)+len(p.queue[i].data)]
+	}
+	n, err := p.to.write(run)
+	if err != nil {
+		p.finish()
+		return
+	}
+	if n < len(run) {
+		p.retryAt = now.Add(retryFull)
+	}
+	p.free(n)
+}
+
+// free drops so many bytes from the front of the queue.
+func (p *pipe) free(n int) {
+	for p.held -= n; n > 0; {
+		s := &p.queue[0]
+		if n < len(s.data) {
+			s.data = s.data[n:]
+			return
+		}
 		if s.last != nil {
 			blocks.Put(s.last)
 		}
-	}
-	clear(segments)
-	p.held.Add(-int64(size))
-	p.freed.ring()
-}
-
-// bell wakes one waiter, and remembers one ring if nobody is waiting.
-type bell chan struct{}
-
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
+		n, *s = n-len(s.data), segment{}
+		p.queue, p.held, p.timed = p.queue[1:], p.held-segmentCost, false
 	}
 }
 
-// wait reports whether the event came before ctx ended.
-func wait(ctx context.Context, event <-chan struct{}) bool {
-	select {
-	case <-event:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+func (p *pipe) finish() {
+	p.done = true
+	p.to.closeWrite()
+	close(p.drained)
 }

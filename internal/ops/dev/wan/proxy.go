@@ -13,6 +13,7 @@ import (
 func Serve(ctx context.Context, l net.Listener, target string, out, back *Link) {
 	var relays sync.WaitGroup
 	defer relays.Wait()
+	couriers() // before connections can have used up the descriptors
 	context.AfterFunc(ctx, func() { _ = l.Close() })
 	for {
 		near, err := l.Accept()
@@ -28,31 +29,42 @@ func Serve(ctx context.Context, l net.Listener, target string, out, back *Link) 
 }
 
 // relay carries one connection until both of its directions have ended.
-func relay(ctx context.Context, near *net.TCPConn, target string, out, back *Link) {
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = near.Close() })
-
-	there, home := newPipe(out), newPipe(back)
-	readers.Go(func() { there.fill(ctx, newSocket(near)) })
-	if !handshake(ctx, out, back, there.ended) {
-		return
-	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+func relay(ctx context.Context, accepted *net.TCPConn, target string, out, back *Link) {
+	c, there, home := nextCourier(), newPipe(out), newPipe(back)
+	var sockets []*socket
+	defer func() {
+		c.drop(there)
+		c.drop(home)
+		for _, s := range sockets {
+			s.close()
+		}
+	}()
+	near, err := newSocket(accepted)
 	if err != nil {
 		return
 	}
-	far := conn.(*net.TCPConn)
-	context.AfterFunc(ctx, func() { _ = far.Close() })
-	readers.Go(func() { home.fill(ctx, newSocket(far)) })
-
-	var writers sync.WaitGroup
-	connected := time.Now()
-	writers.Go(func() { there.drain(ctx, far, connected) })
-	home.drain(ctx, near, connected)
-	writers.Wait()
+	sockets = append(sockets, near)
+	c.connect(there, near, nil)
+	if !handshake(ctx, out, back, there.ended) {
+		return
+	}
+	dialled, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	if err != nil {
+		return
+	}
+	far, err := newSocket(dialled.(*net.TCPConn))
+	if err != nil {
+		return
+	}
+	sockets = append(sockets, far)
+	c.connect(there, near, far)
+	c.connect(home, far, near)
+	for _, p := range []*pipe{there, home} {
+		select {
+		case <-p.drained:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // handshake stands in for TCP's own, which the kernel has already completed: it takes one

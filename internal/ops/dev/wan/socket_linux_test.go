@@ -9,7 +9,9 @@ import (
 func TestBytesAreNeverStampedBeforeTheLastWasSent(t *testing.T) {
 	r := &rig{TB: t, front: listen(t)}
 	near := r.dial()
-	far := newSocket(r.own(r.front.Accept()).(*net.TCPConn))
+	far, err := newSocket(r.own(r.front.Accept()).(*net.TCPConn))
+	check(t, err)
+	defer far.close()
 	for range 1000 {
 		var sent [2]time.Time
 		for i := range sent {

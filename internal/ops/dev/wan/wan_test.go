@@ -2,7 +2,6 @@ package wan
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"io"
 	"net"
@@ -163,17 +162,12 @@ func TestStreamSurvivesAFlappingLink(t *testing.T) {
 }
 
 // flood fills every buffer, and gives up once it has given a window's worth.
-type flood struct {
-	given  int
-	enough context.CancelFunc
-}
+type flood struct{ given int }
 
 func (*flood) write([]byte) error { return nil }
 
 func (f *flood) read(b []byte) (int, time.Time, error) {
-	if f.given += len(b); f.given >= window-window/100 {
-		f.enough()
-	}
+	f.given += len(b)
 	if f.given > 2*window {
 		return 0, time.Now(), io.EOF
 	}
@@ -181,9 +175,10 @@ func (f *flood) read(b []byte) (int, time.Time, error) {
 }
 
 func TestPipeHoldsOneWindow(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	sender := &flood{enough: cancel}
-	newPipe(NewLink(0, NewTally())).fill(ctx, sender)
+	p, sender := newPipe(NewLink(0, NewTally())), new(flood)
+	for range 2 * window / blockSize {
+		p.fill(sender)
+	}
 	if sender.given > window+blockSize {
 		t.Fatalf("took %d bytes with nothing leaving", sender.given)
 	}
