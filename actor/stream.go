@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"berth.dev/berth/internal/base/loop"
 	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/sdkcore/payload"
 	"berth.dev/berth/internal/wire"
@@ -34,6 +35,7 @@ func (c *Context) Emit(part []byte) error {
 		if taken || err != nil {
 			return errorOf(&wire.Reply{Error: err})
 		}
+		loop.Waiting()
 		<-room
 	}
 }

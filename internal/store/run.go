@@ -205,6 +205,9 @@ func (s *Store) work(l lane) {
 			if err := t.run(); err != nil {
 				s.fail(err)
 			} else if t.done != nil {
+				if l == logLane && s.node.Finishing != nil {
+					s.node.Finishing()
+				}
 				s.post(input{call: t.done})
 			}
 		}

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -8,32 +9,43 @@ import (
 	"time"
 )
 
-// atEachPace runs a test on an idle loop, and on a busy one if this system has such a thing.
+// atEachPace runs a test on an idle loop and, if this system has such things, on a busy one with cores to spare and without.
 func atEachPace(t *testing.T, test func(t *testing.T)) {
 	t.Run("idle", test)
 	if runtime.GOOS != "linux" {
 		return
 	}
-	t.Run("busy", func(t *testing.T) {
-		var over atomic.Bool
-		var traffic sync.WaitGroup
-		defer traffic.Wait()
-		defer over.Store(true)
-		busy := make(chan struct{})
-		traffic.Go(func() {
-			announce, arrival := sync.OnceFunc(func() { close(busy) }), Task{Do: func() { Arrived(busyFrames) }}
-			for l := process(); !over.Load(); time.Sleep(time.Millisecond) {
-				arrival.Wake()
-				l.mu.Lock()
-				if l.pace != onEvents {
-					announce()
-				}
-				l.mu.Unlock()
-			}
+	for name, share := range map[string]float64{"busy": 0, "nearly short of cores": 0.76, "short of cores": 1} {
+		t.Run(name, func(t *testing.T) {
+			keepBusy(t, share)
+			test(t)
 		})
-		<-busy
-		test(t)
+	}
+}
+
+// keepBusy gives the loop traffic until the test ends, and has it believe that so much of its cores is in use.
+func keepBusy(t *testing.T, share float64) {
+	l := process()
+	l.pacer.load.sampling.Lock()
+	t.Cleanup(l.pacer.load.sampling.Unlock)
+	l.pacer.load.average.Store(math.Float64bits(share))
+
+	var traffic sync.WaitGroup
+	t.Cleanup(traffic.Wait)
+	busy := make(chan struct{})
+	traffic.Go(func() {
+		announce, arrival := sync.OnceFunc(func() { close(busy) }), Task{Do: func() { Arrived(busyFrames) }}
+		for ; t.Context().Err() == nil; time.Sleep(200 * time.Microsecond) {
+			arrival.Wake()
+			l.mu.Lock()
+			l.pacer.passes += passesForSpare
+			if (l.hasSpare || l.cores < coresForSpare) && l.pacer.interval() == intervalFor(share) {
+				announce()
+			}
+			l.mu.Unlock()
+		}
 	})
+	<-busy
 }
 
 func TestATaskMissesNoWakeAndNeverRunsBesideItself(t *testing.T) {
@@ -138,7 +150,7 @@ func TestEarlierStagesGoFirst(t *testing.T) {
 		l.enqueue(task)
 	}
 	for _, want := range []int{2, 4, 3, 1, 0} {
-		if got, _ := l.next(); got != tasks[want] {
+		if got, _ := l.next(noStage); got != tasks[want] {
 			t.Fatalf("got a task of stage %d in place of task %d", got.Stage, want)
 		}
 	}
@@ -148,7 +160,7 @@ func TestHandlersDoNotHoldUpSendsBeyondAPass(t *testing.T) {
 	l, send := &loop{helpAt: 1 << 62, free: 2}, &Task{Stage: Send} // its pass ended long ago
 	l.enqueue(&Task{Stage: Handle})
 	l.enqueue(send)
-	if got, _ := l.next(); got != send {
+	if got, _ := l.next(noStage); got != send {
 		t.Fatalf("got a task of stage %d", got.Stage)
 	}
 }

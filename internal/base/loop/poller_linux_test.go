@@ -2,9 +2,13 @@ package loop
 
 import (
 	"errors"
+	"math"
+	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,19 +65,70 @@ func TestEndlessWorkStarvesNothing(t *testing.T) {
 }
 
 // The poller here has no loop, and its timer is never set, so only the eager socket can end the wait.
-func TestAnEagerSocketWakesASleeperBetweenBeats(t *testing.T) {
-	for _, at := range []pace{onBeat, onBeatWithSpare} {
+func TestAnEagerSocketWakesASleeperInAnInterval(t *testing.T) {
+	for _, inKernel := range []bool{false, true} {
 		p := newPoller()
-		p.setPace(at)
+		p.moveSleepers(inKernel)
 		pair := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0))
 		must(0, p.watch(pair[0], new(Task), true))
 		for range 3 {
 			must(unix.Write(pair[1], []byte("x")))
-			p.wait(new(sleeper), at)
+			p.wait(new(sleeper), inKernel)
 			must(unix.Read(pair[0], make([]byte, 1)))
 		}
 		if err := errors.Join(unix.Close(pair[0]), unix.Close(pair[1])); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// Nothing but the packets wakes the loop here, so one that it misses is never read. Their rate takes it through every
+// pace and back, and each is answered by way of a handler and a sync that may block.
+func TestNoPacketIsMissedAsThePaceChanges(t *testing.T) {
+	l := process()
+	l.pacer.load.sampling.Lock()
+	defer l.pacer.load.sampling.Unlock()
+	pair := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))
+	must(0, unix.SetsockoptTimeval(pair[1], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Sec: 20}))
+	sometimesBlock := func() {
+		if rand.N(50) == 0 {
+			time.Sleep(rand.N(3 * timeout))
+		}
+	}
+	reply := &Task{Stage: Send, Do: func() { must(unix.Write(pair[0], []byte("x"))) }}
+	save := &Task{Stage: Sync, Do: func() { sometimesBlock(); Finishing(); reply.Wake() }}
+	handle := &Task{Stage: Handle, Do: func() { save.Wake(); sometimesBlock() }}
+	must(0, Watch(pair[0], &Task{Do: func() {
+		if n, _, _ := unix.Recvfrom(pair[0], make([]byte, 1), unix.MSG_DONTWAIT); n > 0 {
+			Arrived(busyFrames)
+			handle.Wake()
+		}
+	}}, false))
+	for _, phase := range []struct {
+		share float64
+		pause time.Duration
+	}{{0, 0}, {1, 0}, {1, window / 2}, {0.76, 0}, {0, window / 2}} {
+		l.pacer.load.average.Store(math.Float64bits(phase.share))
+		for began := time.Now(); time.Since(began) < 15*window; time.Sleep(phase.pause) {
+			must(unix.Write(pair[1], []byte("x")))
+			_, err := unix.Read(pair[1], make([]byte, 1))
+			for errors.Is(err, unix.EINTR) {
+				_, err = unix.Read(pair[1], make([]byte, 1))
+			}
+			if err != nil {
+				t.Fatalf("no answer at %+v: %v", phase, err)
+			}
+		}
+	}
+	Forget(pair[0])
+}
+
+func TestOnlyAllowedCoresCountAsIdle(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(1)
+	allowed.Set(2)
+	const stat = "cpu  9 9 9 9 9 9\ncpu0 9 9 9 9 9 9\ncpu1 9 1 9 20 300 9\ncpu2 9 0 9 4000 0 9\nintr 1 2 3 4 5 6\n"
+	if idle, cores := idleTime(strings.NewReader(stat), &allowed); idle != 4321*jiffy || cores != 2 {
+		t.Errorf("%d cores were idle for %v", cores, idle)
 	}
 }

@@ -4,20 +4,29 @@ package loop
 
 import "time"
 
-// poller watches no sockets on this system, where connections have goroutines of their own. So the loop is never busy.
-type poller struct{ woken chan struct{} }
+// poller watches no sockets on this system, where connections have goroutines of their own.
+type poller struct {
+	woken chan struct{}
+	timer *time.Timer
+}
 
 type sleeper struct{}
 
-func newPoller() *poller { return &poller{woken: make(chan struct{}, 1)} }
+func newPoller() *poller {
+	p := &poller{woken: make(chan struct{}, 1)}
+	p.timer = time.AfterFunc(0, p.rouse)
+	return p
+}
 
-func (p *poller) wakeIn(time.Duration) {
+func (p *poller) rouse() {
 	select {
 	case p.woken <- struct{}{}:
 	default:
 	}
 }
 
-func (p *poller) wait(*sleeper, pace) { <-p.woken }
-func (p *poller) setPace(pace)        {}
-func (p *poller) poll(*sleeper)       {}
+func (p *poller) wait(*sleeper, bool)    { <-p.woken }
+func (p *poller) wakeIn(d time.Duration) { p.timer.Reset(d) }
+func (p *poller) moveSleepers(bool)      {}
+func (p *poller) arm(bool)               {}
+func (p *poller) poll(*sleeper)          {}

@@ -17,6 +17,7 @@ const (
 	Sync
 
 	stages
+	noStage = stages
 )
 
 func (s Stage) mayBlock() bool { return s == Handle || s == Sync }

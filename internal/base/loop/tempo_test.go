@@ -4,7 +4,7 @@ import "testing"
 
 func TestTheBeatIsKeptOnlyWhereItSlowsNobody(t *testing.T) {
 	var tempo tempo
-	onBeat := false
+	batches := false
 	for _, traffic := range []struct { // one after another
 		name          string
 		with, without int64
@@ -21,10 +21,10 @@ func TestTheBeatIsKeptOnlyWhereItSlowsNobody(t *testing.T) {
 		right := 0
 		for range windows {
 			frames := traffic.without
-			if onBeat {
+			if batches {
 				frames = traffic.with
 			}
-			if onBeat = tempo.next(frames); onBeat == traffic.wantBeat {
+			if batches = tempo.next(frames); batches == traffic.wantBeat {
 				right++
 			}
 		}

@@ -1,0 +1,55 @@
+package loop
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// jiffy is the unit of /proc/stat.
+const jiffy = 10 * time.Millisecond
+
+func readUsage() (u usage) {
+	var own unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &own) // it cannot fail
+	u.own = time.Duration(own.Nano())
+
+	stat, err := os.Open("/proc/stat")
+	if err != nil {
+		return u
+	}
+	defer func() { _ = stat.Close() }()
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) == nil {
+		u.idle, u.cores = idleTime(stat, &allowed)
+	}
+	return u
+}
+
+// idleTime adds up some cores' lines of /proc/stat. Time given to niced processes counts as idle, since they yield it.
+func idleTime(stat io.Reader, allowed *unix.CPUSet) (idle time.Duration, cores int) {
+	const nice, asleep, waitingForDisk = 2, 4, 5
+	for lines := bufio.NewScanner(stat); lines.Scan(); {
+		fields := strings.Fields(lines.Text())
+		if len(fields) <= waitingForDisk || !strings.HasPrefix(fields[0], "cpu") {
+			break
+		}
+		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err != nil || !allowed.IsSet(core) {
+			continue
+		}
+		cores++
+		for _, column := range [...]int{nice, asleep, waitingForDisk} {
+			jiffies, _ := strconv.ParseInt(fields[column], 10, 64)
+			idle += time.Duration(jiffies) * jiffy
+		}
+	}
+	if idle == 0 { // some sandboxes show only zeros
+		return 0, 0
+	}
+	return idle, cores
+}

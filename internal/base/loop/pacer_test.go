@@ -1,0 +1,50 @@
+package loop
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// shareAfter gives a load some samples of a machine with eight cores, each with so many cores idle and so many used by the process.
+func shareAfter(l *load, samples int, idle, own float64, processors int) float64 {
+	for range samples {
+		u := l.last
+		u.at, u.cores = u.at+sampleEvery, 8
+		u.idle += time.Duration(idle * float64(sampleEvery))
+		u.own += time.Duration(own * float64(sampleEvery))
+		l.add(u, processors)
+	}
+	return math.Float64frombits(l.average.Load())
+}
+
+func TestTheIntervalFollowsTheShortageOfCores(t *testing.T) {
+	var l load
+	if got := intervalFor(shareAfter(&l, 20, 6, 1, 8)); got != 0 {
+		t.Errorf("with most cores idle it is %v", got)
+	}
+	if got := intervalFor(shareAfter(&l, 1, 0, 1, 8)); got != longestInterval {
+		t.Errorf("one sample after other processes have taken every core it is %v", got)
+	}
+	if got := intervalFor(shareAfter(&l, 20, 2, 1, 8)); got <= 0 || got >= longestInterval {
+		t.Errorf("with a few cores idle it is %v", got)
+	}
+	if got := intervalFor(shareAfter(&l, 1, 6, 2, 2)); got != longestInterval {
+		t.Errorf("with idle cores that a quota forbids it is %v", got)
+	}
+	if got := intervalFor(shareAfter(&l, 10, 7, 1, 8)); got != 0 {
+		t.Errorf("a second after the load has gone it is %v", got)
+	}
+}
+
+func TestAProcessWithFewFramesNeverWaits(t *testing.T) {
+	var p pacer
+	p.load.sampling.Lock()
+	p.load.average.Store(math.Float64bits(1))
+	for i, frames := range []int64{busyFrames / 2, 2 * busyFrames, busyFrames / 2} {
+		p.frames.Store(frames)
+		if p.endWindow(time.Duration(i) * window); (p.interval() > 0) != (frames > busyFrames) {
+			t.Errorf("after %d frames on a saturated machine the interval is %v", frames, p.interval())
+		}
+	}
+}
