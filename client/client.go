@@ -81,6 +81,7 @@ type Client struct {
 	large    largeCalls
 	stripes  [stripes]stripe
 	streams  streams
+	released sync.Pool // of requests
 
 	life    context.Context
 	end     context.CancelFunc

@@ -182,13 +182,14 @@ func (c *Client) followLeaders() {
 
 // send tries the healthy nodes in turn, from the given one on, and returns the link that took the frame. Slow nodes come last.
 // If a scope is given, only the links that have it will do.
-func (c *Client) send(f wire.Frame, from int, scope *bearer.KeyScope) *link {
+func (c *Client) send(f wire.Frame, from int, scope *bearer.KeyScope, batch *transport.Batch) *link {
 	nodes := c.nodes()
 	for i := range 2 * len(nodes) {
 		l, secondPass := nodes[(from+i)%len(nodes)].link.Load(), i >= len(nodes)
 		if !l.healthy() || l.avoided(f.Shard) != secondPass || scope != nil && l.conn.KeyScope() != *scope {
 			continue
 		}
+		batch.Hold(l.conn)
 		sent := l.conn.Send(f)
 		if sent {
 			return l

@@ -15,6 +15,7 @@ import (
 
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/sdkcore/attempt"
 	"berth.dev/berth/internal/sdkcore/throttle"
 	"berth.dev/berth/internal/wire"
@@ -33,17 +34,21 @@ type stripe struct {
 	mu      sync.Mutex
 	pending map[uint64]*request // by number
 	resting map[uint64]*request // between attempts, where no sweep need look at them: in a cut they are most
+	sweeps  int                 // how many are looking at its requests
 	scratch wire.Request        // the attempt being sent
+	batch   *transport.Batch    // of which that is a part, if any
 }
 
 // request is one request under way, from its first attempt until its result.
 type request struct {
-	client *Client
-	ctx    context.Context
-	done   func(Result, error)
-	number uint64
-	shard  wire.Shard
-	window *throttle.Window
+	client  *Client
+	ctx     context.Context
+	done    func(Result, error)
+	awaited bool
+	over    chan struct{} // tells the caller that awaits it
+	number  uint64
+	shard   wire.Shard
+	window  *throttle.Window
 
 	plan     attempt.Plan
 	attempts uint16
@@ -58,6 +63,8 @@ type request struct {
 	hasRoom bool
 	sendBy  time.Duration // when it is refused, if it is still waiting
 
+	hasRested, reusable bool // see isReusable
+
 	result *wire.Reply
 	cause  error // of giving up, if it was not Berth's doing
 }
@@ -66,15 +73,20 @@ func (c *Client) stripe(number uint64) *stripe { return &c.stripes[number%stripe
 
 func (r *request) seq() uint64 { return r.number<<attemptBits | uint64(r.attempts) }
 
-// start makes a request's first attempt.
+// start makes a request's first attempt. If done is nil the caller must await the request, and otherwise must not use it.
 func (c *Client) start(ctx context.Context, intent attempt.Intent, done func(Result, error)) *request {
-	r := &request{client: c, ctx: ctx, done: done, number: c.requests.Add(1), shard: wire.ShardOf(intent.Key, c.shards)}
+	r := c.newRequest()
+	r.ctx, r.done, r.awaited = ctx, done, done == nil
+	r.number, r.shard = c.requests.Add(1), wire.ShardOf(intent.Key, c.shards)
 	if intent.IdempotencyKey == "" && attempt.NeedsIdempotencyKey(intent.Op) {
 		var key [32]byte
 		intent.IdempotencyKey = string(strconv.AppendUint(append(key[:0], c.keyPrefix...), r.number, 36))
 	}
+	if r.awaited {
+		r.done = func(Result, error) {}
+	}
 	if trace.SpanContextFromContext(ctx).IsValid() {
-		intent.Trace, r.done = traced(ctx, intent, done)
+		intent.Trace, r.done = traced(ctx, intent, r.done)
 	}
 	now := clock.Now()
 	c.retries.Earn(now)
@@ -90,7 +102,11 @@ func (c *Client) start(ctx context.Context, intent attempt.Intent, done func(Res
 		s.pending[r.number] = r
 		mayGo := c.large.enter(r, now)
 		if mayGo {
+			if batcher, ok := ctx.(transport.Batcher); ok {
+				s.batch = batcher.Batch()
+			}
 			r.attempt(now)
+			s.batch = nil
 		}
 	})
 	return r
@@ -138,6 +154,7 @@ func (c *Client) receive(from *link, shard wire.Shard, reply *wire.Reply) {
 	}
 	r.answered(reply, now)
 	over := r.result != nil
+	r.reusable = over && r.isReusable(s)
 	s.mu.Unlock()
 	if !over {
 		return
@@ -158,6 +175,7 @@ func (c *Client) sweep(trouble bool) {
 		if requests = slices.AppendSeq(requests[:0], maps.Values(s.pending)); closed {
 			requests = slices.AppendSeq(requests, maps.Values(s.resting))
 		}
+		s.sweeps++
 		s.mu.Unlock()
 		for _, r := range requests {
 			if !trouble && !closed && now < r.plan.Deadline() && r.ctx.Err() == nil {
@@ -169,6 +187,9 @@ func (c *Client) sweep(trouble bool) {
 				}
 			})
 		}
+		s.mu.Lock()
+		s.sweeps--
+		s.mu.Unlock()
 	}
 }
 
@@ -176,6 +197,11 @@ func (c *Client) sweep(trouble bool) {
 func (r *request) report() {
 	r.client.large.leave(r)
 	r.done(outcome(r.result, r.cause))
+	if r.awaited {
+		r.over <- struct{}{}
+	} else {
+		r.release()
+	}
 }
 
 // The methods below need the stripe's lock.
@@ -201,7 +227,7 @@ func (r *request) attempt(now time.Duration) {
 	if r.plan.ReliesOnKey() {
 		scope = &r.keyScope // in any other, it would pass for a new request
 	}
-	r.link = r.client.send(wire.Frame{Shard: r.shard, Body: req}, first, scope)
+	r.link = r.client.send(wire.Frame{Shard: r.shard, Body: req}, first, scope, r.client.stripe(r.number).batch)
 	req.Body = nil
 	if r.link == nil {
 		r.unsent(now)
@@ -273,7 +299,7 @@ func (r *request) follow(step attempt.Step, now time.Duration) {
 func (r *request) rest(wait time.Duration) {
 	s := r.client.stripe(r.number)
 	delete(s.pending, r.number)
-	s.resting[r.number] = r
+	s.resting[r.number], r.hasRested = r, true
 	unwatch := context.AfterFunc(r.ctx, func() { r.update(func() { r.expire(clock.Now()) }) })
 	time.AfterFunc(wait, func() {
 		unwatch()

@@ -104,18 +104,18 @@ func (r Ref) Do(ctx context.Context, req Request) (Result, error) {
 		return Result{}, err
 	}
 	pending := r.client.await(ctx, intent)
+	defer pending.release()
 	return outcome(pending.result, pending.cause)
 }
 
 // await returns a request that is over, and that no other goroutine still reads.
 func (c *Client) await(ctx context.Context, intent attempt.Intent) *request {
-	over := make(chan struct{})
-	pending := c.start(ctx, intent, func(Result, error) { close(over) })
+	pending := c.start(ctx, intent, nil)
 	select {
-	case <-over:
+	case <-pending.over:
 	case <-ctx.Done():
 		pending.update(func() { pending.expire(clock.Now()) })
-		<-over // another goroutine may have ended it first, and be reporting a result that a Stream goes on to change
+		<-pending.over // another goroutine may have ended it first, and be reporting a result that a Stream goes on to change
 	}
 	return pending
 }

@@ -34,6 +34,18 @@ func (u *usage) wasteful(used, capacity int) bool {
 	return u.slack > maxWait
 }
 
+// poison overwrites bytes that nothing may use any more, so that whatever still does gets garbage at once, and not now and then
+// another caller's bytes. It costs a pass over every frame, so only builds with the race detector do it, as most tests are.
+// See journal/waking-on-packets.md.
+func poison(spent []byte) {
+	if poisons && len(spent) > 0 {
+		spent[0] = 0xdb
+		for n := 1; n < len(spent); n *= 2 {
+			copy(spent[n:], spent[:n])
+		}
+	}
+}
+
 // decoder cuts a stream of bytes into frames.
 type decoder struct {
 	buf   []byte
@@ -92,6 +104,7 @@ func (d *decoder) peek(limit int) (length int, frame []byte, _ error) {
 func (d *decoder) take(frame []byte, parse func([]byte) (wire.Frame, error)) (wire.Frame, error) {
 	d.start += wire.LengthSize + len(frame)
 	f, err := parse(frame)
+	poison(frame)
 	if err != nil {
 		return wire.Frame{}, fmt.Errorf("%w: %w", errProtocol, err)
 	}

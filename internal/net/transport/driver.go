@@ -2,7 +2,9 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"runtime"
+	"sync"
 
 	"berth.dev/berth/internal/base/clock"
 )
@@ -19,12 +21,20 @@ type driver interface {
 
 // plainDriver has two goroutines of its own. It works on any system and any net.Conn, at the price of more wake-ups.
 type plainDriver struct {
-	conn  *Conn
-	woken chan struct{}
+	conn   *Conn
+	socket io.ReadWriter
+	woken  chan struct{}
+
+	writing sync.Mutex // held by the goroutine that writes, or by flush
+	buf     []byte
+	used    usage
+	unsent  []byte // the end of buf
+	last    bool   // nothing will follow it
+	err     error
 }
 
 func newPlainDriver(c *Conn) driver {
-	d := &plainDriver{conn: c, woken: make(chan struct{}, 1)}
+	d := &plainDriver{conn: c, socket: withRawCalls(c.socket.Conn), woken: make(chan struct{}, 1)}
 	go d.write()
 	return d
 }
@@ -38,26 +48,58 @@ func (d *plainDriver) wake() {
 
 func (d *plainDriver) write() {
 	defer close(d.conn.written)
-	var (
-		buf  []byte
-		used usage
-	)
 	for range d.woken {
 		runtime.Gosched() // whoever is ready to run may have more to send
-		sealed, last, err := d.conn.seal(buf[:0], clock.Now())
-		if buf = sealed; used.wasteful(len(buf), cap(buf)) {
-			buf = nil
+		d.writing.Lock()
+		d.send(d.socket.Write) // what a flush has left
+		d.seal()
+		d.send(d.socket.Write)
+		if d.err != nil {
+			d.conn.abort(d.err)
 		}
-		if err == nil && len(sealed) > 0 {
-			_, err = d.conn.socket.Conn.Write(sealed)
+		if d.err != nil || d.last {
+			return // with the lock, so that nobody else writes
 		}
+		d.writing.Unlock()
+	}
+}
+
+// flush is wake, but writes on the caller's goroutine as much as it can without waiting.
+func (d *plainDriver) flush() {
+	socket, ok := d.socket.(interface{ writeNow([]byte) (int, error) })
+	if !ok || !d.writing.TryLock() {
+		d.wake()
+		return
+	}
+	defer d.writing.Unlock()
+	if len(d.unsent) == 0 {
+		d.seal()
+		d.send(socket.writeNow)
+	}
+	if len(d.unsent) > 0 || d.err != nil || d.last {
+		d.wake()
+	}
+}
+
+func (d *plainDriver) seal() {
+	if d.err != nil || d.last {
+		return
+	}
+	d.unsent, d.last, d.err = d.conn.seal(d.buf[:0], clock.Now())
+	if d.buf = d.unsent; d.used.wasteful(len(d.buf), cap(d.buf)) {
+		d.buf = nil
+	}
+}
+
+func (d *plainDriver) send(write func([]byte) (int, error)) {
+	if d.err != nil || len(d.unsent) == 0 {
+		return
+	}
+	var n int
+	n, d.err = write(d.unsent)
+	if d.unsent = d.unsent[n:]; len(d.unsent) == 0 {
+		d.unsent = nil
 		d.conn.recycle()
-		if err != nil {
-			d.conn.abort(err)
-		}
-		if err != nil || last {
-			return
-		}
 	}
 }
 
@@ -72,7 +114,7 @@ func (d *plainDriver) listen() {
 			if err = d.conn.settle(); err == nil {
 				_, err = d.conn.resume()
 			}
-		} else if n, err = d.conn.socket.Conn.Read(buf); n > 0 {
+		} else if n, err = d.socket.Read(buf); n > 0 {
 			_, err = d.conn.open(buf[:n])
 		}
 	}

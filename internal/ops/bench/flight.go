@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"berth.dev/berth/client"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/ops/bench/report"
 	"berth.dev/berth/internal/ops/bench/testactor"
 	"berth.dev/berth/internal/ops/bench/workload"
@@ -28,7 +29,14 @@ type flight struct {
 	request  client.Request
 	record   check.Op
 	lastNode atomic.Pointer[string] // the name of the node that its last failed attempt went to
+
+	batch  *transport.Batch
+	body   []byte                     // is kept when the flight is used again
+	landed func(client.Result, error) // and so is this, which ends an operation of the load
 }
+
+// Batch implements transport.Batcher.
+func (f *flight) Batch() *transport.Batch { return f.batch }
 
 // Deadline is all that callers need to give up in time. Done tells only of the end of the whole run.
 func (f *flight) Deadline() (time.Time, bool) { return f.g.localTime(f.deadline), true }
@@ -48,13 +56,19 @@ var verbs = [workload.Verbs]struct {
 }
 
 func (g *generator) newFlight(ctx context.Context, op workload.Op, pin string, deadline time.Duration) *flight {
-	f := &flight{
-		Context: ctx, g: g, due: op.Due, deadline: deadline, pin: pin,
-		request: client.Request{Op: verbs[op.Verb].op},
-		record: check.Op{
-			Number: op.Number, Kind: verbs[op.Verb].kind, Key: check.Key(op.Key),
-			Origin: check.DC(op.Origin), To: check.DC(op.To), Pin: check.IDOf(pin),
-		},
+	f := &flight{Context: ctx, g: g}
+	f.prepare(op, pin, deadline)
+	return f
+}
+
+// prepare leaves the context alone, since a client may still ask that about the flight's last operation.
+func (f *flight) prepare(op workload.Op, pin string, deadline time.Duration) {
+	g := f.g
+	f.due, f.deadline, f.pin, f.request = op.Due, deadline, pin, client.Request{Op: verbs[op.Verb].op}
+	f.lastNode.Store(nil)
+	f.record = check.Op{
+		Number: op.Number, Kind: verbs[op.Verb].kind, Key: check.Key(op.Key),
+		Origin: check.DC(op.Origin), To: check.DC(op.To), Pin: check.IDOf(pin),
 	}
 	if op.Verb == workload.Move {
 		f.request.Home = op.To.String()
@@ -68,19 +82,15 @@ func (g *generator) newFlight(ctx context.Context, op workload.Op, pin string, d
 				f.request.Replicated, f.record.Flags = true, check.Write|check.WantsReplicated
 			}
 		}
-		f.request.Body = body.Encode(op.RequestBytes)
+		f.body = body.EncodeIn(f.body, op.RequestBytes)
+		f.request.Body = f.body
 	}
-	return f
 }
 
-// start sends the operation, and calls done once its answer is in the record. Done must not block.
-func (f *flight) start(done func()) {
+// start sends the operation, and calls done with its answer. Done must not block.
+func (f *flight) start(done func(client.Result, error)) {
 	f.record.Sent = f.g.now()
-	f.g.callers[f.record.Origin].start(f, f.g.keyName(workload.Key(f.record.Key)), f.pin, f.request,
-		func(result client.Result, err error) {
-			f.land(result, err)
-			done()
-		})
+	f.g.callers[f.record.Origin].start(f, f.g.keyName(workload.Key(f.record.Key)), f.pin, f.request, done)
 }
 
 func (f *flight) land(result client.Result, err error) {

@@ -76,7 +76,7 @@ func BenchmarkGenerator(b *testing.B) {
 	b.ResetTimer()
 	for n := 0; n < b.N; {
 		for op := range g.w.Schedule() {
-			g.newFlight(b.Context(), op, "", time.Hour).start(func() {})
+			g.send(b.Context(), op, nil)
 			if n++; n == b.N {
 				break
 			}

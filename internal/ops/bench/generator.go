@@ -34,6 +34,8 @@ type generator struct {
 	history *check.History
 	gauges  gauges
 
+	spareFlights sync.Pool
+
 	mu    sync.Mutex
 	facts report.Facts
 }
@@ -100,6 +102,9 @@ func (g *generator) run(ctx context.Context) error {
 	}
 	if err := g.setUp(ctx); err != nil {
 		return fmt.Errorf("setup: %w", err)
+	}
+	if g.machine == nil {
+		g.history.Reserve(int(g.plan.Ops))
 	}
 	if err := g.fixZero(ctx); err != nil {
 		return err

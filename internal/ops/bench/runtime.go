@@ -40,12 +40,15 @@ func (g *generator) cores() int {
 	return max(1, int(math.Ceil(most)))
 }
 
+// senders is how many goroutines send the load, which is about half of the work. Each keeps a processor to itself.
+func (g *generator) senders() int { return min(len(g.Slice.Origins), g.cores()/2+1) }
+
 // tuneRuntime keeps the generator light and on time until ctx ends. Spare threads would
 // only wake each other, which cost as much as all of its work. journal/bench.md has the figures.
 func (g *generator) tuneRuntime(ctx context.Context) {
 	punctual.TakeShortTurns()
 	if os.Getenv("GOMAXPROCS") == "" && !g.HTTP {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), g.cores()+1)))
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), g.senders()+g.cores())))
 	}
 	defer debug.SetGCPercent(gcPercentAfterLoad)
 	runtime.GC() // what setup held is no longer live

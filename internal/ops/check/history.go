@@ -44,6 +44,18 @@ type bucket struct {
 // NewHistory starts an empty history.
 func NewHistory(run Run) *History { return &History{Run: run} }
 
+// Reserve makes room for about so many operations, and touches it, so that adding them takes no page faults.
+func (h *History) Reserve(ops int) {
+	for i := range h.buckets {
+		room := make([]Op, ops/buckets)
+		clear(room)
+		b := &h.buckets[i]
+		b.mu.Lock()
+		b.ops = append(b.ops, room[:0])
+		b.mu.Unlock()
+	}
+}
+
 // lock locks and returns a key's bucket.
 func (h *History) lock(k Key) *bucket {
 	b := &h.buckets[uint32(k)*0x9e3779b1>>24] // Fibonacci hashing: keys may be numbered in strides

@@ -46,13 +46,19 @@ var (
 )
 
 // Encode makes a body of so many bytes, or of as few as will hold the fields.
-func (r Request) Encode(size int) []byte {
-	b := make([]byte, 0, max(size, requestFields+checksumSize))
+func (r Request) Encode(size int) []byte { return r.EncodeIn(nil, size) }
+
+// EncodeIn is Encode in a buffer's memory, if that is large enough.
+func (r Request) EncodeIn(buf []byte, size int) []byte {
+	size = max(size, requestFields+checksumSize)
+	buf = slices.Grow(buf[:0], size)[:size]
+	b := buf[:0:size]
 	b = le.AppendUint64(b, r.Number)
 	b = le.AppendUint32(b, uint32(r.Sleep.Milliseconds()))
 	b = le.AppendUint32(b, uint32(r.StateBytes))
 	b = le.AppendUint32(b, uint32(r.ReplyBytes))
-	return seal(b, r.Number)
+	seal(b, r.Number)
+	return buf
 }
 
 func decodeRequest(b []byte) (Request, error) {
