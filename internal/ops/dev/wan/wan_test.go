@@ -164,8 +164,6 @@ func TestStreamSurvivesAFlappingLink(t *testing.T) {
 // flood fills every buffer, and gives up once it has given a window's worth.
 type flood struct{ given int }
 
-func (*flood) write([]byte) error { return nil }
-
 func (f *flood) read(b []byte) (int, time.Time, error) {
 	f.given += len(b)
 	if f.given > 2*window {
