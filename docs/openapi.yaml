@@ -617,6 +617,59 @@ paths:
           content:
             application/json: {schema: {type: object}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/datacenters:
+    post:
+      operationId: addDatacenter
+      summary: Add a datacenter
+      description: It needs every datacenter that is not lost, and can safely be repeated. See docs/operations/datacenters.md.
+      tags: [operator]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, nodes]
+              properties:
+                name: {type: string, description: One that no datacenter has ever had.}
+                nodes: {type: array, items: {type: object}, description: "One, or at least three, each as for adding a node."}
+      responses:
+        "200":
+          description: The `cluster` of the new nodes' files.
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/voters:
+    get:
+      operationId: voters
+      summary: Which datacenters vote, or are about to
+      tags: [operator]
+      responses:
+        "200":
+          description: How far the last change has come.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/VotersProgress"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: changeVoters
+      summary: Change which datacenters vote
+      description: It answers at once. Repeat it until every shard is done. See docs/operations/datacenters.md.
+      tags: [operator]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [voters]
+              properties:
+                voters: {type: array, items: {type: string}, description: Two to five names.}
+      responses:
+        "200":
+          description: How far the change has come.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/VotersProgress"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/nodes:
     get:
       operationId: nodes
@@ -892,6 +945,14 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
 
   schemas:
+    VotersProgress:
+      type: object
+      required: [voters, shards, shards_done]
+      properties:
+        voters: {type: array, items: {type: string}}
+        shards: {type: integer}
+        shards_done: {type: integer, description: Those of which every datacenter that is not lost knows that they have these voters alone.}
+        waiting_for: {type: array, items: {type: string}, description: The datacenters that the other shards wait for.}
     Namespace:
       type: object
       properties:
@@ -1055,6 +1116,7 @@ components:
                 enum: [ok, degraded, unreachable, lost]
                 description: Degraded if a problem is about it or it reaches no majority, unreachable if none of its nodes answered, and lost if an operator has declared that.
               voter: {type: boolean, description: "It counts toward the majority that a create, destroy or move needs."}
+              joining: {type: boolean, description: "It has been added, and some shard has yet to hear it serve."}
               rebalancing: {type: boolean, description: "Replicas or leaders are moving between its nodes, or are about to."}
               copied_until:
                 type: string

@@ -16,6 +16,8 @@ import (
 // An operator can vouch for what no node can know. Each of these commands does harm if they are wrong.
 
 type dcCmd struct {
+	Add         dcAddCmd       `cmd:"" help:"Add a datacenter to a cluster that is serving."`
+	Voters      dcVotersCmd    `cmd:"" help:"Change which datacenters vote."`
 	DeclareLost declareLostCmd `cmd:"" help:"Vouch that a datacenter is off for good, so that others take over its actors."`
 	Vouch       vouchCmd       `cmd:"" help:"Vouch that some nodes are off, or that no disk is an old copy, so that shards which wait can serve."`
 }

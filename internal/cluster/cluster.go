@@ -19,7 +19,7 @@ const (
 // DefaultShards gives each of a datacenter's nodes the same number to lead and to hold, however many nodes there are.
 func DefaultShards(nodes int) int { return nodes * min(shardsPerNode, maxShards/max(nodes, 1)) }
 
-// Cluster is the same on every node, but for addresses, and for news of added and removed nodes that is still on its way.
+// Cluster is the same on every node, but for addresses, and for news of nodes, datacenters and voters that is still on its way.
 // It is never changed in place: see Merge.
 type Cluster struct {
 	ID          string       `json:"id"` // keeps nodes and disks of different clusters apart
@@ -32,6 +32,8 @@ type Cluster struct {
 	// FoundedAtVersion is the version that the cluster began at, and is absent if that was 1. The version that it has reached
 	// since is in the nodes' folders. See wire.NewestVersion.
 	FoundedAtVersion uint32 `json:"founded_at_version,omitempty"`
+	// Voting is the last that has been heard of the first shard's voters, or nil if those have never changed.
+	Voting *wire.Voting `json:"voting,omitempty"`
 	// RebuildAfterS is how long a node may be silent before its replicas are rebuilt on others. 0 picks a default.
 	RebuildAfterS float64 `json:"rebuild_after_s,omitempty"`
 }
@@ -43,6 +45,8 @@ type Datacenter struct {
 	Rank int `json:"rank"`
 	// NonVoting is true of one that began with no vote. See Voters.
 	NonVoting bool `json:"non_voting,omitempty"`
+	// Added is false of those that the cluster was founded with.
+	Added bool `json:"added,omitempty"`
 	// Nodes lists all that it has ever had, since a node's place here is its identity.
 	Nodes []Node `json:"nodes"`
 }
@@ -182,5 +186,5 @@ func (c *Cluster) Validate() error {
 			}
 		}
 	}
-	return c.checkVoters(c.FoundingVoters().Present, quorum.MaxSafeVoters)
+	return checkVoters(c.FoundingVoters().Present, c.Founders())
 }

@@ -82,9 +82,14 @@ func (n Node) Enlisted() *wire.Enlisted {
 	}
 }
 
-// Roster lists the nodes, for others to Merge.
+// Roster lists the nodes, the added datacenters and the voters, for others to Merge.
 func (c *Cluster) Roster() *wire.Roster {
-	r := new(wire.Roster)
+	r := &wire.Roster{Voting: c.Voting}
+	for dc, d := range c.Datacenters {
+		if d.Added {
+			r.Added = append(r.Added, &wire.AddedDatacenter{Index: wire.DC(dc), Name: d.Name, Founders: uint32(d.Founders())})
+		}
+	}
 	for _, a := range c.everyone() {
 		e := c.Node(a).Enlisted()
 		e.Addr, r.Nodes = uint32(a), append(r.Nodes, e)
@@ -98,6 +103,9 @@ func (c *Cluster) Checksum() uint32 {
 	for _, a := range c.everyone() {
 		text = fmt.Append(text, a, c.Node(a).Standing)
 	}
+	if c.Voting != nil {
+		text = fmt.Append(text, "voters", c.Voting.Version)
+	}
 	return crc32.ChecksumIEEE(text)
 }
 
@@ -105,14 +113,19 @@ func (c *Cluster) Checksum() uint32 {
 // The addresses of nodes that c knows stay as they are, so that an operator's file has the last word on them.
 func (c *Cluster) Merge(r *wire.Roster) (*Cluster, error) {
 	merged := c.clone()
+	founders, err := merged.mergeDatacenters(r)
+	if err != nil {
+		return nil, err
+	}
 	for _, e := range r.GetNodes() {
 		a := wire.Addr(e.Addr)
-		if int(a.DC()) >= len(c.Datacenters) || e.Standing < 0 || int(e.Standing) >= len(standings) {
+		if int(a.DC()) >= len(merged.Datacenters) || e.Standing < 0 || int(e.Standing) >= len(standings) {
 			return nil, fmt.Errorf("a roster makes no sense of %.64q", e.Name)
 		}
 		d := &merged.Datacenters[a.DC()]
 		if a.Index() == len(d.Nodes) {
 			d.Nodes = append(d.Nodes, added(e))
+			d.Nodes[a.Index()].Added = a.Index() >= founders[a.DC()]
 		}
 		if !merged.Has(a) || merged.Node(a).Name != e.Name {
 			return nil, fmt.Errorf("a roster has %.64q where this node's has another, or none", e.Name)

@@ -30,8 +30,18 @@ func (c *Cluster) FoundingVoters() quorum.Voters {
 	return quorum.Voters{Present: c.Those(func(dc wire.DC) bool { return !c.Datacenters[dc].NonVoting })}
 }
 
-// Voters returns the datacenters that vote.
-func (c *Cluster) Voters() quorum.Voters { return c.FoundingVoters() }
+// Voters returns the datacenters that vote, as far as a node has heard. No shard counts by this, since each has its own record.
+func (c *Cluster) Voters() quorum.Voters {
+	if c.Voting == nil {
+		return c.FoundingVoters()
+	}
+	return VotersIn(c.Voting)
+}
+
+// VotersIn reads a shard's record.
+func VotersIn(record *wire.Voting) quorum.Voters {
+	return quorum.Voters{Present: quorum.Set(record.Voters), Next: quorum.Set(record.Next)}
+}
 
 // ChooseVoters checks an operator's list of voters.
 func (c *Cluster) ChooseVoters(names []string) (voters quorum.Set, _ error) {
@@ -45,14 +55,30 @@ func (c *Cluster) ChooseVoters(names []string) (voters quorum.Set, _ error) {
 		}
 		voters = voters.With(dc)
 	}
-	return voters, c.checkVoters(voters, quorum.MaxVoters)
+	return voters, c.CheckVoters(voters)
 }
 
-func (c *Cluster) checkVoters(voters quorum.Set, most int) error {
+// CheckVoters says why some datacenters may not become the voters, if they may not.
+func (c *Cluster) CheckVoters(voters quorum.Set) error {
 	switch n := voters.Len(); {
-	case n < 1 || n > most:
+	case voters&^c.Everyone() != 0:
+		return errors.New("a voter is none of the cluster's datacenters")
+	case n > quorum.MaxVoters:
+		return fmt.Errorf("%d voters: want at most %d", n, quorum.MaxVoters)
+	}
+	return checkVoters(voters, c.Everyone())
+}
+
+// Founders returns the datacenters that the cluster began with.
+func (c *Cluster) Founders() quorum.Set {
+	return c.Those(func(dc wire.DC) bool { return !c.Datacenters[dc].Added })
+}
+
+func checkVoters(voters, among quorum.Set) error {
+	switch n := voters.Len(); {
+	case n < 1 || n > quorum.MaxSafeVoters:
 		return fmt.Errorf("%d voters: want 1 to %d", n, quorum.MaxVoters)
-	case n == 1 && len(c.Datacenters) > 1:
+	case n == 1 && among.Len() > 1:
 		// It could decide a destroy alone and lose its disks. The others would then bring that actor back.
 		return errors.New("one voter is allowed only while there is one datacenter: name at least two")
 	}

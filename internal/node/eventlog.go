@@ -76,7 +76,7 @@ func (c *eventLogger) readiness() {
 }
 
 func (c *eventLogger) reach() {
-	for i, d := range c.cluster.Datacenters {
+	for i, d := range c.nodes().Datacenters {
 		dc := wire.DC(i)
 		cutOff := c.view.Load().CutOff(dc)
 		if cutOff && !c.cutOff[dc] {

@@ -78,6 +78,9 @@ func (n *node) amend(change func(*cluster.Cluster) (*cluster.Cluster, error)) er
 			n.log.Info("the cluster's nodes have changed", "peer", e.Name, "standing", e.Standing)
 		}
 	}
+	if len(c.Datacenters) > len(before.Datacenters) {
+		n.announceGrowth(c)
+	}
 	n.store.SetNodes(c.NodesOf(n.self.DC())) // first, or it could be told that it is in reach while it has the old list
 	n.setNodes(c)
 	n.tellMesh(func(m *mesh.Mesh) { m.Regroup(c) })

@@ -11,6 +11,7 @@ import (
 	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/release"
 	"berth.dev/berth/internal/cluster/balance"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/net/arrival"
 	"berth.dev/berth/internal/store"
@@ -126,7 +127,7 @@ func (s scraper) events(p page) {
 
 func (s scraper) shards(p page) {
 	var led, leaderless, waiting, inbox, undecided float64
-	lags, unleased := make([]float64, len(s.cluster.Datacenters)), make([]float64, len(s.cluster.Datacenters))
+	lags, unleased := make([]float64, quorum.MaxDatacenters), make([]float64, quorum.MaxDatacenters)
 	for _, l := range s.leaders {
 		leader := s.view.Load().Leader(s.self.DC(), l.shard)
 		led, leaderless, waiting = led+one(leader == s.self), leaderless+one(leader == 0), waiting+one(l.waiting.Load() != nil)
@@ -145,7 +146,7 @@ func (s scraper) shards(p page) {
 	p.metric("berth_directory_pending", "Versions, majority reads and marks that this node's leaders have under way.")(undecided)
 	lag := p.metric("berth_feed_lag_entries", "Decisions of another datacenter that this node's leaders know themselves to lack.", "home")
 	without := p.metric("berth_shards_unleased", "Shards that this node leads without another datacenter's freshness lease.", "home")
-	for dc, d := range s.cluster.Datacenters {
+	for dc, d := range s.nodes().Datacenters {
 		if wire.DC(dc) != s.self.DC() {
 			lag(lags[dc], d.Name)
 			without(unleased[dc], d.Name)
@@ -215,7 +216,7 @@ func (s scraper) network(p page) {
 	reachable := p.metric("berth_datacenter_reachable", "Whether this node has any way to another datacenter.", "to")
 	direct := p.metric("berth_datacenter_linked", "Whether it has one that does not go round by another node.", "to")
 	roundTrip := p.metric("berth_datacenter_round_trip_seconds", "The round trip of that link, while there is one.", "to")
-	for i, d := range s.cluster.Datacenters {
+	for i, d := range s.nodes().Datacenters {
 		if dc := wire.DC(i); dc != s.self.DC() {
 			trip, linked := trips[dc]
 			reachable(one(!s.view.Load().CutOff(dc)), d.Name)

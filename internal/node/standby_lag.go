@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func (h *lagHistogram) metric() prometheus.Metric {
 
 func (s scraper) standby(p page) {
 	var lag, queued, seeding, unseeded, full float64
-	sending := make([]float64, len(s.cluster.Datacenters))
+	sending := make([]float64, quorum.MaxDatacenters)
 	for _, l := range s.leaders {
 		stats := l.stats.Load()
 		if stats == nil || stats.Standby == nil {
@@ -64,7 +65,7 @@ func (s scraper) standby(p page) {
 	p.metric("berth_standby_unseeded_keys", "Keys that their seeding has yet to look at.")(unseeded)
 	p.metric("berth_standby_refused_shards", "Those shards whose standby refuses copies for lack of disk space.")(full)
 	shards := p.metric("berth_standby_shards", "Those shards that have another datacenter as their standby.", "to")
-	for dc, d := range s.cluster.Datacenters {
+	for dc, d := range s.nodes().Datacenters {
 		if wire.DC(dc) != s.self.DC() {
 			shards(sending[dc], d.Name)
 		}

@@ -8,9 +8,6 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Regroup tells the leader that nodes have been added or removed.
-func (l *Leader) Regroup(c *cluster.Cluster) { l.t.Roster = c }
-
 // onAmend puts a datacenter's changes of its nodes in one order, so that no two get the same address, and too many do not leave.
 // It needs no other datacenter.
 func (l *Leader) onAmend(from wire.Addr, m *wire.Amend) {

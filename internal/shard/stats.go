@@ -15,6 +15,8 @@ type Stats struct {
 	Standings []directory.Standing // by datacenter
 	Undecided int                  // versions in flight, reads and marks
 	// These are as in wire.LeaderReport.
+	Voting       *wire.Voting
+	Joining      uint32
 	CopiedUntil  []uint64
 	CopiedWithin []*wire.CopiedWithin
 	Residency    *wire.ResidencyReport
@@ -29,6 +31,7 @@ func (l *Leader) Stats() *Stats {
 		report.LagMs, report.Lost = uint64(lag.Milliseconds()), l.dir.Lost()
 	}
 	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
+	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if len(settings.EverListed()) == 0 {

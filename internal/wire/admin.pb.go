@@ -1095,7 +1095,10 @@ type LeaderReport struct {
 	// Not set if no namespace has a list of datacenters.
 	Residency *ResidencyReport `protobuf:"bytes,190,opt,name=residency,proto3" json:"residency,omitempty"`
 	// As copied_until, which is for the namespaces that have no list of datacenters, for those that have each list.
-	CopiedWithin  []*CopiedWithin `protobuf:"bytes,191,rep,name=copied_within,json=copiedWithin,proto3" json:"copied_within,omitempty"`
+	CopiedWithin []*CopiedWithin `protobuf:"bytes,191,rep,name=copied_within,json=copiedWithin,proto3" json:"copied_within,omitempty"`
+	Voting       *Voting         `protobuf:"bytes,210,opt,name=voting,proto3" json:"voting,omitempty"`
+	// A bit for each added datacenter that has never been heard to serve.
+	Joining       uint32 `protobuf:"varint,211,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1222,20 @@ func (x *LeaderReport) GetCopiedWithin() []*CopiedWithin {
 		return x.CopiedWithin
 	}
 	return nil
+}
+
+func (x *LeaderReport) GetVoting() *Voting {
+	if x != nil {
+		return x.Voting
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetJoining() uint32 {
+	if x != nil {
+		return x.Joining
+	}
+	return 0
 }
 
 // StandbyReport says how far a shard's standby is behind.
@@ -1946,7 +1963,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xe7\x03\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xad\x04\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1961,7 +1978,9 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\fcopied_until\x18\xb4\x01 \x03(\x04R\vcopiedUntil\x122\n" +
 	"\astandby\x18\xaf\x01 \x01(\v2\x17.berth.v1.StandbyReportR\astandby\x128\n" +
 	"\tresidency\x18\xbe\x01 \x01(\v2\x19.berth.v1.ResidencyReportR\tresidency\x12<\n" +
-	"\rcopied_within\x18\xbf\x01 \x03(\v2\x16.berth.v1.CopiedWithinR\fcopiedWithin\"\xa2\x02\n" +
+	"\rcopied_within\x18\xbf\x01 \x03(\v2\x16.berth.v1.CopiedWithinR\fcopiedWithin\x12)\n" +
+	"\x06voting\x18\xd2\x01 \x01(\v2\x10.berth.v1.VotingR\x06voting\x12\x19\n" +
+	"\ajoining\x18\xd3\x01 \x01(\rR\ajoining\"\xa2\x02\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -2062,7 +2081,8 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Versions)(nil),         // 25: berth.v1.Versions
 	(*Loss)(nil),             // 26: berth.v1.Loss
 	(*Suspect)(nil),          // 27: berth.v1.Suspect
-	(Op)(0),                  // 28: berth.v1.Op
+	(*Voting)(nil),           // 28: berth.v1.Voting
+	(Op)(0),                  // 29: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	21, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
@@ -2087,13 +2107,14 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	14, // 19: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
 	19, // 20: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
 	18, // 21: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
-	28, // 22: berth.v1.Tally.op:type_name -> berth.v1.Op
-	20, // 23: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	28, // 22: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
+	29, // 23: berth.v1.Tally.op:type_name -> berth.v1.Op
+	20, // 24: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }

@@ -77,7 +77,9 @@ type Binding struct {
 	// The earlier homes that had to rejoin while the actor was there. One of them may yet find that it lost writes then.
 	Stays []*Stay `protobuf:"bytes,45,rep,name=stays,proto3" json:"stays,omitempty"`
 	// Set by an adoption, and cleared by the next move. Read it with directory.Adoption, since an older release leaves it set.
-	Adoption      *Adoption `protobuf:"bytes,170,opt,name=adoption,proto3" json:"adoption,omitempty"`
+	Adoption *Adoption `protobuf:"bytes,170,opt,name=adoption,proto3" json:"adoption,omitempty"`
+	// Only under the keys that decide the cluster's datacenters, and a shard's voters.
+	Roster        *Roster `protobuf:"bytes,210,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *Binding) GetStays() []*Stay {
 func (x *Binding) GetAdoption() *Adoption {
 	if x != nil {
 		return x.Adoption
+	}
+	return nil
+}
+
+func (x *Binding) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
 	}
 	return nil
 }
@@ -527,7 +536,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xf4\x05\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\x9f\x06\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -558,7 +567,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
 	"\rsecond_copies\x18\xa0\x01 \x03(\x04R\fsecondCopies\x12$\n" +
 	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\x12/\n" +
-	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\"\xbc\x01\n" +
+	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\x12)\n" +
+	"\x06roster\x18\xd2\x01 \x01(\v2\x10.berth.v1.RosterR\x06roster\"\xbc\x01\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -607,17 +617,19 @@ var file_berth_v1_binding_proto_goTypes = []any{
 	(*Destroy)(nil),   // 2: berth.v1.Destroy
 	(*Stay)(nil),      // 3: berth.v1.Stay
 	(*Namespace)(nil), // 4: berth.v1.Namespace
+	(*Roster)(nil),    // 5: berth.v1.Roster
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
 	2, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
 	4, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
 	3, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
 	1, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -626,6 +638,7 @@ func file_berth_v1_binding_proto_init() {
 		return
 	}
 	file_berth_v1_namespace_proto_init()
+	file_berth_v1_roster_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

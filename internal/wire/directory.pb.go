@@ -458,7 +458,9 @@ type Surveyed struct {
 	// As in the Survey.
 	VotesFrom string `protobuf:"bytes,26,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
 	// The key with which the next page of votes starts. Empty on the last.
-	NextVote      string `protobuf:"bytes,27,opt,name=next_vote,json=nextVote,proto3" json:"next_vote,omitempty"`
+	NextVote string `protobuf:"bytes,27,opt,name=next_vote,json=nextVote,proto3" json:"next_vote,omitempty"`
+	// As in Renew, at the time of progress.
+	VotersKnown   uint64 `protobuf:"varint,210,opt,name=voters_known,json=votersKnown,proto3" json:"voters_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +600,13 @@ func (x *Surveyed) GetNextVote() string {
 	return ""
 }
 
+func (x *Surveyed) GetVotersKnown() uint64 {
+	if x != nil {
+		return x.VotersKnown
+	}
+	return 0
+}
+
 // Renew asks a home for a freshness lease, and acknowledges its marks.
 type Renew struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +632,12 @@ type Renew struct {
 	// See Seat. The home may trim its change log up to here.
 	SurveySince uint64 `protobuf:"varint,20,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
 	// As in Losses.
-	LateLosses    []*Loss `protobuf:"bytes,45,rep,name=late_losses,json=lateLosses,proto3" json:"late_losses,omitempty"`
+	LateLosses []*Loss `protobuf:"bytes,45,rep,name=late_losses,json=lateLosses,proto3" json:"late_losses,omitempty"`
+	// The version of the shard's Voting that the holder has, and the same if it has passed that version's barrier.
+	VotersKnown  uint64 `protobuf:"varint,210,opt,name=voters_known,json=votersKnown,proto3" json:"voters_known,omitempty"`
+	VotersPassed uint64 `protobuf:"varint,211,opt,name=voters_passed,json=votersPassed,proto3" json:"voters_passed,omitempty"`
+	// The holder's round trip to the nearest majority of the voters, in nanoseconds. Only a datacenter with no vote is told.
+	MajorityTrip  int64 `protobuf:"varint,212,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +761,27 @@ func (x *Renew) GetLateLosses() []*Loss {
 		return x.LateLosses
 	}
 	return nil
+}
+
+func (x *Renew) GetVotersKnown() uint64 {
+	if x != nil {
+		return x.VotersKnown
+	}
+	return 0
+}
+
+func (x *Renew) GetVotersPassed() uint64 {
+	if x != nil {
+		return x.VotersPassed
+	}
+	return 0
+}
+
+func (x *Renew) GetMajorityTrip() int64 {
+	if x != nil {
+		return x.MajorityTrip
+	}
+	return 0
 }
 
 // Newest is the highest version among a datacenter's hosts of one kind.
@@ -1296,7 +1331,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x14\n" +
 	"\x05paced\x18\x1b \x01(\bR\x05paced\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
-	"firstLives\"\xe9\x03\n" +
+	"firstLives\"\x8d\x04\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -1313,7 +1348,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x06marked\x18\x19 \x01(\v2\x0f.berth.v1.GrantR\x06marked\x12\x1d\n" +
 	"\n" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
-	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\"\xa2\x03\n" +
+	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
+	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\"\x92\x04\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1331,7 +1367,10 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x06newest\x18d \x03(\v2\x10.berth.v1.NewestR\x06newest\x12!\n" +
 	"\fsurvey_since\x18\x14 \x01(\x04R\vsurveySince\x12/\n" +
 	"\vlate_losses\x18- \x03(\v2\x0e.berth.v1.LossR\n" +
-	"lateLosses\"?\n" +
+	"lateLosses\x12\"\n" +
+	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12$\n" +
+	"\rvoters_passed\x18\xd3\x01 \x01(\x04R\fvotersPassed\x12$\n" +
+	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\"?\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\"\x99\x02\n" +

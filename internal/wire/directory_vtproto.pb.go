@@ -170,6 +170,7 @@ func (m *Surveyed) CloneVT() *Surveyed {
 	r.Marked = m.Marked.CloneVT()
 	r.VotesFrom = m.VotesFrom
 	r.NextVote = m.NextVote
+	r.VotersKnown = m.VotersKnown
 	if rhs := m.Bindings; rhs != nil {
 		tmpContainer := make([]*Binding, len(rhs))
 		for k, v := range rhs {
@@ -220,6 +221,9 @@ func (m *Renew) CloneVT() *Renew {
 	r.HasMethods = m.HasMethods
 	r.Beat = m.Beat
 	r.SurveySince = m.SurveySince
+	r.VotersKnown = m.VotersKnown
+	r.VotersPassed = m.VotersPassed
+	r.MajorityTrip = m.MajorityTrip
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -837,6 +841,13 @@ func (m *Surveyed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VotersKnown != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VotersKnown))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.NextVote) > 0 {
 		i -= len(m.NextVote)
 		copy(dAtA[i:], m.NextVote)
@@ -1009,6 +1020,27 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MajorityTrip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityTrip))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.VotersPassed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VotersPassed))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.VotersKnown != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VotersKnown))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Newest) > 0 {
 		for iNdEx := len(m.Newest) - 1; iNdEx >= 0; iNdEx-- {
@@ -1790,6 +1822,9 @@ func (m *Surveyed) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.VotersKnown != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersKnown))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1854,6 +1889,15 @@ func (m *Renew) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.VotersKnown != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersKnown))
+	}
+	if m.VotersPassed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersPassed))
+	}
+	if m.MajorityTrip != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MajorityTrip))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3383,6 +3427,25 @@ func (m *Surveyed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextVote = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersKnown", wireType)
+			}
+			m.VotersKnown = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersKnown |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3787,6 +3850,63 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersKnown", wireType)
+			}
+			m.VotersKnown = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersKnown |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersPassed", wireType)
+			}
+			m.VotersPassed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersPassed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityTrip", wireType)
+			}
+			m.MajorityTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

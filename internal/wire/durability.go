@@ -37,5 +37,5 @@ func NoStandbyInReach(home string) *Error {
 
 // NoSecondDatacenter is the error of what must be replicated, in a cluster that has only one datacenter.
 func NoSecondDatacenter() *Error {
-	return Errorf(CodeNotReplicated, "the cluster has only one datacenter, so no state can be copied to a second")
+	return Errorf(CodeNotReplicated, "the cluster has only one datacenter, so no state can be copied to a second: `berth dc add` adds one")
 }

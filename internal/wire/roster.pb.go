@@ -74,8 +74,11 @@ func (Enlisted_Standing) EnumDescriptor() ([]byte, []int) {
 
 // Roster lists nodes in the order of their addresses. It only grows, and a standing only rises, so any two can be merged.
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*Enlisted            `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*Enlisted            `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Added []*AddedDatacenter     `protobuf:"bytes,2,rep,name=added,proto3" json:"added,omitempty"`
+	// Of the first shard, if its voters have ever changed.
+	Voting        *Voting `protobuf:"bytes,3,opt,name=voting,proto3" json:"voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +116,20 @@ func (*Roster) Descriptor() ([]byte, []int) {
 func (x *Roster) GetNodes() []*Enlisted {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Roster) GetAdded() []*AddedDatacenter {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *Roster) GetVoting() *Voting {
+	if x != nil {
+		return x.Voting
 	}
 	return nil
 }
@@ -204,31 +221,31 @@ func (x *Enlisted) GetUrl() string {
 	return ""
 }
 
-// Amend asks the leader of a datacenter's first shard to add a node there, or to have one leave.
-type Amend struct {
+// AddedDatacenter is one that the cluster was not founded with. Its index is never given to another.
+type AddedDatacenter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	// Without an addr, which the leader picks.
-	Add           *Enlisted `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
-	Remove        string    `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// How many nodes it began with.
+	Founders      uint32 `protobuf:"varint,3,opt,name=founders,proto3" json:"founders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Amend) Reset() {
-	*x = Amend{}
+func (x *AddedDatacenter) Reset() {
+	*x = AddedDatacenter{}
 	mi := &file_berth_v1_roster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Amend) String() string {
+func (x *AddedDatacenter) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Amend) ProtoMessage() {}
+func (*AddedDatacenter) ProtoMessage() {}
 
-func (x *Amend) ProtoReflect() protoreflect.Message {
+func (x *AddedDatacenter) ProtoReflect() protoreflect.Message {
 	mi := &file_berth_v1_roster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -240,55 +257,58 @@ func (x *Amend) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Amend.ProtoReflect.Descriptor instead.
-func (*Amend) Descriptor() ([]byte, []int) {
+// Deprecated: Use AddedDatacenter.ProtoReflect.Descriptor instead.
+func (*AddedDatacenter) Descriptor() ([]byte, []int) {
 	return file_berth_v1_roster_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Amend) GetSeq() uint64 {
+func (x *AddedDatacenter) GetIndex() uint32 {
 	if x != nil {
-		return x.Seq
+		return x.Index
 	}
 	return 0
 }
 
-func (x *Amend) GetAdd() *Enlisted {
+func (x *AddedDatacenter) GetName() string {
 	if x != nil {
-		return x.Add
-	}
-	return nil
-}
-
-func (x *Amend) GetRemove() string {
-	if x != nil {
-		return x.Remove
+		return x.Name
 	}
 	return ""
 }
 
-type Amended struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+func (x *AddedDatacenter) GetFounders() uint32 {
+	if x != nil {
+		return x.Founders
+	}
+	return 0
+}
+
+// Voting is one version of a shard's record of its voters. Version 0 has those that the cluster was founded with.
+type Voting struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A bit for each datacenter.
+	Voters uint32 `protobuf:"varint,2,opt,name=voters,proto3" json:"voters,omitempty"`
+	// Set while the voters change. A quorum then needs a majority of these too.
+	Next          uint32 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Amended) Reset() {
-	*x = Amended{}
+func (x *Voting) Reset() {
+	*x = Voting{}
 	mi := &file_berth_v1_roster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Amended) String() string {
+func (x *Voting) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Amended) ProtoMessage() {}
+func (*Voting) ProtoMessage() {}
 
-func (x *Amended) ProtoReflect() protoreflect.Message {
+func (x *Voting) ProtoReflect() protoreflect.Message {
 	mi := &file_berth_v1_roster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -300,30 +320,30 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Amended.ProtoReflect.Descriptor instead.
-func (*Amended) Descriptor() ([]byte, []int) {
+// Deprecated: Use Voting.ProtoReflect.Descriptor instead.
+func (*Voting) Descriptor() ([]byte, []int) {
 	return file_berth_v1_roster_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Amended) GetSeq() uint64 {
+func (x *Voting) GetVersion() uint64 {
 	if x != nil {
-		return x.Seq
+		return x.Version
 	}
 	return 0
 }
 
-func (x *Amended) GetError() *Error {
+func (x *Voting) GetVoters() uint32 {
 	if x != nil {
-		return x.Error
+		return x.Voters
 	}
-	return nil
+	return 0
 }
 
-func (x *Amended) GetRoster() *Roster {
+func (x *Voting) GetNext() uint32 {
 	if x != nil {
-		return x.Roster
+		return x.Next
 	}
-	return nil
+	return 0
 }
 
 // Members is which nodes hold a shard in one datacenter, as of an entry of its log.
@@ -409,9 +429,11 @@ var File_berth_v1_roster_proto protoreflect.FileDescriptor
 
 const file_berth_v1_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/roster.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"2\n" +
+	"\x15berth/v1/roster.proto\x12\bberth.v1\"\x8d\x01\n" +
 	"\x06Roster\x12(\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x12.berth.v1.EnlistedR\x05nodes\"\xd1\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x12.berth.v1.EnlistedR\x05nodes\x12/\n" +
+	"\x05added\x18\x02 \x03(\v2\x19.berth.v1.AddedDatacenterR\x05added\x12(\n" +
+	"\x06voting\x18\x03 \x01(\v2\x10.berth.v1.VotingR\x06voting\"\xd1\x02\n" +
 	"\bEnlisted\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\rR\x04addr\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -427,14 +449,14 @@ const file_berth_v1_roster_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
 	"\aLEAVING\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\"W\n" +
-	"\x05Amend\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12$\n" +
-	"\x03add\x18\x02 \x01(\v2\x12.berth.v1.EnlistedR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\tR\x06remove\"l\n" +
-	"\aAmended\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
-	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12(\n" +
-	"\x06roster\x18\x03 \x01(\v2\x10.berth.v1.RosterR\x06roster\"}\n" +
+	"\x0fAddedDatacenter\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bfounders\x18\x03 \x01(\rR\bfounders\"N\n" +
+	"\x06Voting\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06voters\x18\x02 \x01(\rR\x06voters\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\"}\n" +
 	"\aMembers\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -457,27 +479,25 @@ func file_berth_v1_roster_proto_rawDescGZIP() []byte {
 var file_berth_v1_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_berth_v1_roster_proto_goTypes = []any{
-	(Enlisted_Standing)(0), // 0: berth.v1.Enlisted.Standing
-	(*Roster)(nil),         // 1: berth.v1.Roster
-	(*Enlisted)(nil),       // 2: berth.v1.Enlisted
-	(*Amend)(nil),          // 3: berth.v1.Amend
-	(*Amended)(nil),        // 4: berth.v1.Amended
-	(*Members)(nil),        // 5: berth.v1.Members
-	nil,                    // 6: berth.v1.Enlisted.AddressFromEntry
-	(*Error)(nil),          // 7: berth.v1.Error
+	(Enlisted_Standing)(0),  // 0: berth.v1.Enlisted.Standing
+	(*Roster)(nil),          // 1: berth.v1.Roster
+	(*Enlisted)(nil),        // 2: berth.v1.Enlisted
+	(*AddedDatacenter)(nil), // 3: berth.v1.AddedDatacenter
+	(*Voting)(nil),          // 4: berth.v1.Voting
+	(*Members)(nil),         // 5: berth.v1.Members
+	nil,                     // 6: berth.v1.Enlisted.AddressFromEntry
 }
 var file_berth_v1_roster_proto_depIdxs = []int32{
 	2, // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
-	0, // 1: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
-	6, // 2: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
-	2, // 3: berth.v1.Amend.add:type_name -> berth.v1.Enlisted
-	7, // 4: berth.v1.Amended.error:type_name -> berth.v1.Error
-	1, // 5: berth.v1.Amended.roster:type_name -> berth.v1.Roster
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 1: berth.v1.Roster.added:type_name -> berth.v1.AddedDatacenter
+	4, // 2: berth.v1.Roster.voting:type_name -> berth.v1.Voting
+	0, // 3: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
+	6, // 4: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_roster_proto_init() }
@@ -485,7 +505,6 @@ func file_berth_v1_roster_proto_init() {
 	if File_berth_v1_roster_proto != nil {
 		return
 	}
-	file_berth_v1_call_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

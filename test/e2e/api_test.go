@@ -95,6 +95,10 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{400, "POST /v1/admin/upgrade/finish", `{"force": true}`, nil},
 		{400, "POST /v1/admin/nodes", `{"name": "us-east-second", "address": "127.0.0.1:1"}`, nil},
 		{400, "DELETE /v1/admin/nodes/us-east-node-1", "", nil},
+		{400, "POST /v1/admin/datacenters", `{"name": "us-east", "nodes": []}`, nil},
+		{400, "POST /v1/admin/voters", `{"voters": ["us-east"]}`, nil},
+		{200, "GET /v1/admin/voters", "", nil},
+		{401, "GET /v1/admin/voters", "", []string{"Authorization", "Bearer nothing"}},
 		{101, "GET /v1/frames", "", upgrade},
 		{426, "GET /v1/frames", "", nil},
 		{200, "GET /v1/nodes", "", nil},
@@ -230,6 +234,18 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	w.isolate(usWest)
 	w.until("the status has a datacenter that is unconfirmed", func() bool {
 		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"unconfirmed"`)
+	})
+
+	w.must(w.Heal(w.ctx))
+	const change, voters = "POST /v1/admin/voters", `{"voters": ["us-east", "us-west", "eu-west"]}`
+	w.until("every datacenter is heard", func() bool {
+		_, text := a.try(node, change, voters)
+		return strings.Contains(string(text), `"waiting_for"`)
+	})
+	a.expect(200, node, change, voters)
+	a.expect(200, node, "POST /v1/admin/datacenters", `{"name": "moon", "nodes": [{"name": "moon-1", "address": "127.0.0.1:1"}]}`)
+	w.until("the status has a datacenter that is joining", func() bool {
+		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"joining"`)
 	})
 
 	// Only a datacenter of three nodes can grow.

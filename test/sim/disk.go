@@ -94,7 +94,7 @@ func (d *disk) progress() *wire.Progress {
 
 // seat returns what this disk knows of a datacenter, or nil.
 func (d *disk) seat(dc wire.DC) *wire.Seat {
-	if seats := d.progress().Seats; len(seats) > 0 {
+	if seats := d.progress().Seats; int(dc) < len(seats) {
 		return seats[dc]
 	}
 	return nil
@@ -102,8 +102,8 @@ func (d *disk) seat(dc wire.DC) *wire.Seat {
 
 // firstLife returns the first life of a datacenter that this disk does not know to be declared lost.
 func (d *disk) firstLife(dc wire.DC) uint32 {
-	if firstLives := d.progress().FirstLives; len(firstLives) > 0 {
-		return firstLives[dc]
+	if first := d.progress().FirstLives; int(dc) < len(first) {
+		return first[dc]
 	}
 	return 0
 }

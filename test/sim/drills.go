@@ -136,7 +136,7 @@ func (w *world) isolate(dc *datacenter) *fault {
 // isolateSome cuts off other datacenters, up to as many as a shard can rejoin without.
 func (w *world) isolateSome(spared *datacenter) {
 	others := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return dc == spared })
-	for _, i := range w.Perm(len(others))[:w.IntN(w.voters().Majority()-1)] {
+	for _, i := range w.Perm(len(others))[:w.IntN(w.voterSets()[0].Majority()-1)] {
 		w.isolate(others[i])
 	}
 }

@@ -58,6 +58,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectToken(v, b)
 		w.inspectBirth(v, b)
 		w.inspectHome(b)
+		w.inspectGrowth(g, v, b)
 	case !same(first, b):
 		w.failf("two decisions: %s commits {%v} after {%v}", dc.name, b, first)
 	}
@@ -230,7 +231,7 @@ func (g *group) inspectLife() {
 		}
 		unaware = unaware.With(dc.index)
 		mayBeSilent := g.data.seat(dc.index).GetUnsurveyed() != nil && g.data.progress().LossReportedIn != life
-		if !mayBeSilent || (unaware&g.w.voters()).Len() >= g.w.voters().Majority() {
+		if !mayBeSilent || g.voters().Quorum(unaware) {
 			g.w.failf("unknown life: %s serves in life %d, which %s has not met", g.dc.name, life, dc.name)
 		}
 	}

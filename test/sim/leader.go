@@ -97,6 +97,7 @@ func (l *leader) duringTerm(work func()) {
 
 func (l *leader) receive(now time.Duration, frames []wire.Frame) {
 	n := l.node
+	l.core.Regroup(n.cluster)
 	for _, f := range frames {
 		if n.pressure == memory.Exhausted && f.Payload() {
 			continue
@@ -118,7 +119,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 	l.notify(func(now time.Duration) {
 		n.logf("leads shard %d in term %d, suspect: %v", l.shard, elected, suspect)
 		l.core = shard.Lead(lead.Config{
-			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost, LostEpochEnd: t.lostEpochEnd, Epoch: t.epoch,
+			Cluster: n.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost, LostEpochEnd: t.lostEpochEnd, Epoch: t.epoch,
 			Incomplete: t.incomplete, Reader: t.reader, Random: n.w.Uint64, Wall: n.wall,
 			Propose: func(b kv.Batch) {
 				if len(b) > store.MaxBatch {

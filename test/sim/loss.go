@@ -13,15 +13,20 @@ import (
 
 // mayDamage reports whether a datacenter may lose data now, and if so counts it as damaged.
 func (w *world) mayDamage(victim *datacenter) bool {
-	damaged := quorum.Of(victim.index)
+	damaged := w.damaged().With(victim.index)
+	may := damaged.Len() <= w.plan.tolerance() && w.ofAllVoters(func(voters quorum.Set) bool { return (damaged & voters).Len() <= survivable(voters) })
+	victim.damaged = victim.damaged || may
+	return may
+}
+
+// damaged returns the datacenters that have lost data, and have yet to make up for that.
+func (w *world) damaged() (damaged quorum.Set) {
 	for _, dc := range w.datacenters {
 		if dc.damaged = dc.damaged && !dc.sound(); dc.damaged {
 			damaged = damaged.With(dc.index)
 		}
 	}
-	may := damaged.Len() <= w.plan.tolerance() && (damaged&w.voters()).Len() <= survivable(w.voters())
-	victim.damaged = victim.damaged || may
-	return may
+	return damaged
 }
 
 // sound reports whether a datacenter is a full voter on every version of every key.

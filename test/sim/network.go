@@ -57,12 +57,17 @@ type cable struct {
 
 func (w *world) layCables() {
 	for a := range w.datacenters {
-		for b := range a {
-			d := longestDelay/8 + w.upTo(longestDelay*7/8)
-			w.network.delay[a][b], w.network.delay[b][a] = d, d
-		}
+		w.layCablesOf(a)
 	}
 	w.network.noise, w.network.repeated = pick(w, 5, 15, 50), map[question]bool{}
+}
+
+// layCablesOf joins a datacenter to those before it.
+func (w *world) layCablesOf(a int) {
+	for b := range a {
+		d := longestDelay/8 + w.upTo(longestDelay*7/8)
+		w.network.delay[a][b], w.network.delay[b][a] = d, d
+	}
 }
 
 func (w *world) cable(from, to *process) *cable { return &w.network.cables[from.machine][to.machine] }

@@ -42,11 +42,12 @@ func (w *world) startNode(dc *datacenter, index int) {
 	if w.plan.standby.used && old != nil {
 		n.learnsAt = w.now + w.spread(8*time.Second)
 	}
-	n.mesh, n.tickedAt = mesh.New(w.cluster, n.addr, n.clock()), n.clock()
+	n.cluster = w.fileFor(dc)
+	n.mesh, n.tickedAt = mesh.New(n.cluster, n.addr, n.clock()), n.clock()
 	for shard := range wire.Shard(w.cluster.Shards) {
 		n.leaders = append(n.leaders, newLeader(n, shard))
 		n.gateways = append(n.gateways, gateway.New(gateway.Config{
-			Cluster: w.cluster, Self: n.addr, Shard: shard,
+			Cluster: n.cluster, Self: n.addr, Shard: shard,
 			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.noteEvent,
 			RunWait:   n.runWait,
 			Standby:   n.standbySettings,
@@ -105,6 +106,7 @@ func (n *node) onFrame(from *process, f wire.Frame) {
 	case from.addr.IsHost():
 		n.onHostFrame(from.addr, f)
 	default:
+		n.learnFrom(from.cluster)
 		f.Hops, f.Via = f.Hops+1, from.addr
 		n.transmit(f)
 	}
@@ -172,6 +174,10 @@ func (n *node) deliver(f wire.Frame) {
 	if ask, ok := f.Body.(*wire.Ask); ok && ask.Op == wire.Op_INQUEST {
 		n.w.outcomeQueries[ask.IdempotencyKey] = true
 	}
+	if roster, ok := f.Body.(*wire.Roster); ok {
+		n.after(1, func() { n.learn(roster) })
+		return
+	}
 	if m, ok := f.Body.(*wire.Tailed); ok {
 		n.w.takeOutput(m)
 		return
@@ -208,6 +214,7 @@ func (n *node) announce(status *wire.Status) {
 		w.after(w.delay(n.process, dc.nodes[0].process), func() {
 			for _, other := range dc.nodes {
 				if other != n && other.state == running && n.state != dead && w.cable(n.process, other.process).cuts == 0 && !w.suffers() {
+					other.learnFrom(n.cluster)
 					other.mesh.Heard(other.clock(), n.addr, status)
 					other.settleMesh()
 				}

@@ -44,6 +44,7 @@ type plan struct {
 	keepsDeadlines bool // frames carry them, as on a real connection
 	oneHome        bool // callers and faults keep to the first datacenter
 	conditions     bool // see conditionSeeds
+	grows          bool // see growthSeeds
 	afresh         bool // see afreshSeeds
 
 	standby standbyPlan // see standbySeeds
@@ -152,6 +153,9 @@ func (p plan) String() string {
 func (p plan) tolerance() int {
 	if p.hostsWitness {
 		return 1 // the old home is the only witness of a move's copy, so two rollbacks could hide each other
+	}
+	if p.grows && p.datacenters == 1 {
+		return 1 // once there is a second
 	}
 	return survivable(quorum.First(p.datacenters)&^p.nonVoters) + min(2, p.nonVoters.Len())
 }

@@ -5,6 +5,7 @@ import (
 
 	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -24,6 +25,8 @@ const (
 
 // process is one run of a program on a machine, from its start until it dies.
 type process struct {
+	cluster *cluster.Cluster // as a node knows it
+
 	w       *world
 	dc      *datacenter
 	name    string

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -29,8 +30,20 @@ func (w *world) planShape() {
 	}
 }
 
-// voters returns the datacenters that vote.
-func (w *world) voters() quorum.Set { return w.cluster.FoundingVoters().Present }
+// voterSets returns each set of voters that some shard may be using, the oldest first.
+func (w *world) voterSets() (sets []quorum.Set) {
+	for _, v := range w.history.Run.Voters {
+		if v.Until == check.Forever {
+			sets = append(sets, quorum.Set(v.Are))
+		}
+	}
+	return sets
+}
+
+// ofAllVoters reports whether something holds of each of those.
+func (w *world) ofAllVoters(holds func(voters quorum.Set) bool) bool {
+	return !slices.ContainsFunc(w.voterSets(), func(voters quorum.Set) bool { return !holds(voters) })
+}
 
 // survivable is how many of some voters may be without their data at once. Each of two has a vote for every decision.
 func survivable(voters quorum.Set) int {
@@ -42,14 +55,14 @@ func survivable(voters quorum.Set) int {
 
 // mayDeclare reports whether the other voters are enough to declare a datacenter lost. If not, it can only be replaced.
 func (w *world) mayDeclare(dc *datacenter) bool {
-	return w.voters().Len() > 2 || !w.voters().Has(dc.index)
+	return w.ofAllVoters(func(voters quorum.Set) bool { return voters.Len() > 2 || !voters.Has(dc.index) })
 }
 
 // bareMajority splits some datacenters into the first few that have a majority of the voters, and the rest.
 func (w *world) bareMajority(dcs []*datacenter) (majority, rest []*datacenter) {
 	var taken quorum.Set
 	for i, dc := range dcs {
-		if taken = taken.With(dc.index); (taken & w.voters()).Len() >= w.voters().Majority() {
+		if taken = taken.With(dc.index); w.ofAllVoters(func(voters quorum.Set) bool { return quorum.Voters{Present: voters}.Quorum(taken) }) {
 			return dcs[:i+1], dcs[i+1:]
 		}
 	}

@@ -23,6 +23,7 @@
 // or with replicatedKindSeeds too has every kind wait (replicated_kinds.go),
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
+// one with growthSeeds adds datacenters and changes the voters (growth.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim
@@ -105,6 +106,7 @@ func (w *world) play() (err error) {
 	}
 	w.troubleStandby()
 	w.troubleResidency()
+	w.grow()
 	w.offerAlarms()
 	w.operate()
 	w.watchHolds()

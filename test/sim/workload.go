@@ -223,7 +223,7 @@ func (w *world) perform(op *operation, done func(*wire.Reply)) {
 func (w *world) record(op *operation, reply *wire.Reply) {
 	code, flags := outcome(reply.Error)
 	op.Answered, op.ID, op.Code, op.Flags = w.now, check.IDOf(reply.Id), code, op.Flags|flags
-	if home, named := w.cluster.DC(op.intent.Home); named && reply.Error.GetCode() == wire.CodeUnknownHome && (w.datacenters[home].losses != nil || w.everOutside(home)) {
+	if home, named := w.cluster.DC(op.intent.Home); named && reply.Error.GetCode() == wire.CodeUnknownHome && (w.datacenters[home].losses != nil || w.datacenters[home].added || w.everOutside(home)) {
 		op.Code, op.Flags = check.Unavailable, op.Flags|check.HomeRefused // a right answer, for which the checker has no code
 	}
 	if w.inspectRefusal(op, reply.Error); op.quarantined && reply.Error.Retryable() && code != check.StaleActor {

@@ -48,6 +48,7 @@ type world struct {
 
 	standbySetting standbySetting
 	residency      residency
+	growth         growth
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	receiptsSaved  map[string]time.Duration // see noteReceipts
 	replicated     replicated
@@ -78,13 +79,15 @@ type world struct {
 
 // datacenter holds the latest process on each of its machines, running or not.
 type datacenter struct {
-	index  wire.DC
-	name   string
-	nodes  []*node
-	hosts  []*host
-	client *client
-	groups []*group    // by shard
-	space  *wire.Space // nil while its disks have room
+	index    wire.DC
+	name     string
+	servedAt time.Duration // when one that was added was seen to serve
+	added    bool          // to a cluster that was serving
+	nodes    []*node
+	hosts    []*host
+	client   *client
+	groups   []*group    // by shard
+	space    *wire.Space // nil while its disks have room
 
 	machines []*machine // of its nodes; nil unless they run the real store
 
@@ -97,7 +100,7 @@ type datacenter struct {
 const features = taskSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	shapeSeeds
+	shapeSeeds | growthSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -153,6 +156,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&shapeSeeds != 0 {
 		w.planShape()
 	}
+	if seed&growthSeeds != 0 {
+		w.planGrowth()
+	}
 	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 && w.plan.datacenters > 1 {
 		w.planReplicatedKinds()
 	}
@@ -184,23 +190,44 @@ func (w *world) found() {
 		dc := &datacenter{index: wire.DC(i), name: fmt.Sprint("dc", i)}
 		w.datacenters, run.Datacenters = append(w.datacenters, dc), append(run.Datacenters, dc.name)
 		w.cluster.Datacenters = append(w.cluster.Datacenters,
-			cluster.Datacenter{Name: dc.name, Rank: rank, NonVoting: p.nonVoters.Has(dc.index), Nodes: make([]cluster.Node, p.nodes)})
+			cluster.Datacenter{Name: dc.name, Rank: rank, NonVoting: p.nonVoters.Has(dc.index), Nodes: w.nameNodes(dc.name)})
 	}
-	run.Voters = []check.DCs{check.DCs(w.voters())}
+	run.Voters = check.Always(check.DCs(w.cluster.FoundingVoters().Present))
+	w.growth.files = []*cluster.Cluster{w.cluster}
 	w.history = check.NewHistory(run)
 	w.layCables()
 	for _, dc := range w.datacenters {
-		dc.nodes, dc.hosts = make([]*node, p.nodes), make([]*host, p.hosts)
-		if p.realStore {
-			w.installMachines(dc)
-		}
-		w.startAll(dc)
-		dc.client = w.newClient(dc)
-		for shard := len(dc.groups); shard < p.shards; shard++ {
-			dc.groups = append(dc.groups, w.newGroup(dc, wire.Shard(shard)))
-		}
+		w.build(dc)
 	}
 	w.drawKeys()
+}
+
+func (w *world) nameNodes(dc string) (nodes []cluster.Node) {
+	for i := range w.plan.nodes {
+		name := fmt.Sprint(dc, ".", i)
+		nodes = append(nodes, cluster.Node{Name: name, Address: name})
+	}
+	return nodes
+}
+
+// build gives a datacenter its machines, and starts them. Those of one that is added have empty disks.
+func (w *world) build(dc *datacenter) {
+	p := &w.plan
+	dc.nodes, dc.hosts = make([]*node, p.nodes), make([]*host, p.hosts)
+	if p.realStore {
+		w.installMachines(dc)
+	}
+	if dc.added {
+		dc.wipeMachines(w.now)
+	}
+	w.startAll(dc)
+	dc.client = w.newClient(dc)
+	for shard := len(dc.groups); shard < p.shards; shard++ {
+		dc.groups = append(dc.groups, w.newGroup(dc, wire.Shard(shard)))
+	}
+	for _, g := range dc.groups {
+		g.suspect = g.suspect || dc.added
+	}
 }
 
 // startAll starts whichever of a datacenter's nodes and hosts are not there.

@@ -70,8 +70,11 @@ func New(c *cluster.Cluster, self wire.Addr, now time.Duration) *Mesh {
 	return m
 }
 
-// Regroup says that nodes have been added or removed.
+// Regroup says that nodes have been added or removed, or datacenters added.
 func (m *Mesh) Regroup(c *cluster.Cluster) {
+	for len(m.reached) < len(c.Datacenters) {
+		m.reached = append(m.reached, m.reached[m.self.DC()]) // it gets as long as any to be heard
+	}
 	m.cluster, m.nodes, m.guesses, m.stale = c, c.Nodes(), make([][][]wire.Addr, len(c.Datacenters)), true
 	for dc := range wire.DC(len(c.Datacenters)) {
 		for shard := range c.Shards {

@@ -56,7 +56,9 @@ func (v *View) SlowNeighbours() []wire.Addr { return v.slowNeighbours }
 func (v *View) SlowReason() string { return v.slowReason }
 
 // CutOff reports whether there has been no way to a datacenter for some seconds.
-func (v *View) CutOff(dc wire.DC) bool { return v.datacenters[dc].cutOff }
+func (v *View) CutOff(dc wire.DC) bool {
+	return int(dc) < len(v.datacenters) && v.datacenters[dc].cutOff
+}
 
 // Leaderless reports whether a shard has had no leader in a datacenter for some seconds, which is far longer than an election takes.
 func (v *View) Leaderless(dc wire.DC, shard wire.Shard) bool {

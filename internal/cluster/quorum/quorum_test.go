@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -22,7 +23,7 @@ func TestQuorumsOverlap(t *testing.T) {
 	for present := Set(1); present < sets; present++ {
 		for next := range sets {
 			joint := Voters{present, next}
-			for _, other := range []Voters{joint, {Present: present}, {Present: next}} {
+			for _, other := range []Voters{joint, {Present: present}, {Present: cmp.Or(next, present)}} {
 				for pair := range sets * sets {
 					a, b := pair/sets, pair%sets
 					if joint.Quorum(a) && other.Quorum(b) && a&b == 0 {

@@ -182,3 +182,8 @@ func sorted[T any](m map[string]T) []T {
 	}
 	return values
 }
+
+// Grow takes up a cluster that has more datacenters.
+func (s *Sockets) Grow(c *cluster.Cluster) {
+	s.Cluster, s.channels = c, append(s.channels, make([]*channel, len(c.Datacenters)-len(s.channels))...)
+}

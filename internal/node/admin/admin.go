@@ -73,7 +73,7 @@ type Admin struct {
 
 // New returns an Admin, whose Run must be called.
 func New(cfg Config) *Admin {
-	a := &Admin{cfg: cfg, polls: make(chan wire.Frame, len(cfg.Cluster.Nodes())), listing: semaphore.NewWeighted(maxListing)}
+	a := &Admin{cfg: cfg, polls: make(chan wire.Frame, maxWaiting), listing: semaphore.NewWeighted(maxListing)}
 	a.waiting = map[string]int{}
 	a.lastSeq.Store(rand.Uint64()) // answers meant for this node's previous life must match nothing
 	return a
@@ -83,7 +83,7 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Tailed, *wire.Amended, *wire.Canvass:
+		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Canvass:
 		return true
 	}
 	return false
@@ -165,4 +165,4 @@ func (a *Admin) admit(key string) (leave func(), _ *wire.Error) {
 	}, nil
 }
 
-func (a *Admin) name(dc wire.DC) string { return a.cfg.Cluster.Datacenters[dc].Name }
+func (a *Admin) name(dc wire.DC) string { return a.cluster().Datacenters[dc].Name }

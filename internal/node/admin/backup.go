@@ -12,7 +12,7 @@ import (
 
 // Backup passes a question on to a shard's leader. It does not wait for a moved actor's home that is known to be out of reach.
 func (a *Admin) Backup(ctx context.Context, m *wire.Backup) (*wire.BackedUp, *wire.Error) {
-	dc, known := a.cfg.Cluster.DC(m.Datacenter)
+	dc, known := a.cluster().DC(m.Datacenter)
 	if known && len(m.Wanted) > 0 && a.cfg.View().CutOff(dc) {
 		return &wire.BackedUp{Error: wire.Errorf(wire.CodeUnavailable, "%s is cut off", m.Datacenter)}, nil
 	}
@@ -25,7 +25,7 @@ func (a *Admin) Backup(ctx context.Context, m *wire.Backup) (*wire.BackedUp, *wi
 
 // Restore passes a question on to a shard's leader. If that is known to be out of reach, no piece is worth repeating.
 func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *wire.Error) {
-	if dc, known := a.cfg.Cluster.DC(m.Datacenter); known && a.cfg.View().CutOff(dc) {
+	if dc, known := a.cluster().DC(m.Datacenter); known && a.cfg.View().CutOff(dc) {
 		err := wire.Errorf(wire.CodeUnknownHome, "its home, %s, cannot be reached; if that is lost, declare it so", m.Datacenter)
 		return &wire.Restored{Verdicts: slices.Repeat([]*wire.Verdict{{Error: err}}, len(m.Pieces))}, nil
 	}
@@ -46,7 +46,7 @@ type refusable interface {
 }
 
 func relay[A refusable](ctx context.Context, a *Admin, datacenter string, shard uint32, question func(seq uint64) wire.Message) (none A, _ *wire.Error) {
-	dc, known := a.cfg.Cluster.DC(cmp.Or(datacenter, a.name(a.cfg.Self.DC())))
+	dc, known := a.cluster().DC(cmp.Or(datacenter, a.name(a.cfg.Self.DC())))
 	if !known || int(shard) >= a.cfg.Cluster.Shards {
 		return none, wire.Errorf(wire.CodeBadRequest, "this cluster has no such datacenter or shard")
 	}
@@ -71,7 +71,7 @@ func askLeader[A refusable](ctx context.Context, a *Admin, dc wire.DC, shard wir
 // Hold has every shard decide on a hold, or on the release of that and of the losses so far: those of one datacenter, if only names it.
 // A release may also start their actors afresh. It returns once every datacenter that is not cut off knows.
 func (a *Admin) Hold(ctx context.Context, on, afresh bool, only string) *wire.Error {
-	dc, known := a.cfg.Cluster.DC(only)
+	dc, known := a.cluster().DC(only)
 	if only != "" && !known {
 		return wire.Errorf(wire.CodeBadRequest, "this cluster has no datacenter %.64q", only)
 	}
@@ -125,7 +125,7 @@ func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, m *wire.Hold, f
 // It goes on only while a datacenter seems to be there. One that is not learns by its feeds, or in rejoining.
 func (a *Admin) tellHold(ctx context.Context, shard wire.Shard, held *wire.Held) *wire.Error {
 	decided := cmp.Or(held.Decided, new(wire.Binding)) // with none to tell, a datacenter may still be alone in knowing of its loss
-	for dc := range wire.DC(len(a.cfg.Cluster.Datacenters)) {
+	for dc := range wire.DC(len(a.cluster().Datacenters)) {
 		for !a.cfg.View().CutOff(dc) {
 			try, cancel := context.WithTimeout(ctx, time.Second)
 			theirs, err := askLeader[*wire.Held](try, a, dc, shard, func(seq uint64) wire.Message { return &wire.Hold{Seq: seq, Decided: decided} })

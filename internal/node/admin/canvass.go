@@ -133,7 +133,7 @@ func (a *Admin) sumFor(node wire.Addr, returning bool) uint64 {
 func (a *Admin) keepComparing(ctx context.Context) {
 	for turn := 0; pause(ctx, compareEvery); turn++ {
 		view := a.cfg.View()
-		for dc := range wire.DC(len(a.cfg.Cluster.Datacenters)) {
+		for dc := range wire.DC(len(a.cluster().Datacenters)) {
 			inReach := slices.DeleteFunc(view.Cluster().NodesOf(dc), func(node wire.Addr) bool { return view.Via(node) == 0 })
 			if dc == a.cfg.Self.DC() || len(inReach) == 0 {
 				continue

@@ -47,7 +47,7 @@ func (a *Admin) inspectAfter(ctx context.Context, lookup wire.Op, m *wire.Inspec
 	a.cfg.Submit(&wire.Request{Op: lookup, Key: m.Key, TimeoutMs: uint32(max(1, time.Until(deadline).Milliseconds()))},
 		func(reply *wire.Reply) { replies <- reply })
 	actor := <-replies
-	home, _ := a.cfg.Cluster.DC(actor.Home)
+	home, _ := a.cluster().DC(actor.Home)
 	switch {
 	case m.Id != "" && actor.Id != m.Id && (actor.Error == nil || actor.Error.Code == wire.CodeNotFound):
 		return &wire.Inspected{Error: wire.Errorf(wire.CodeStaleActor, "%s is not the key's actor", m.Id)}

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -40,8 +41,8 @@ func newLeaders(shards, maxScan int, records []record) *leaders {
 		shard := wire.ShardOf(r.key, shards)
 		l.records[shard] = append(l.records[shard], r)
 	}
-	c := &cluster.Cluster{Shards: shards, Namespaces: []string{"default"}, Datacenters: []cluster.Datacenter{{Name: "here"}}}
-	l.Admin = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: l.answer})
+	c := &cluster.Cluster{Shards: shards, Namespaces: []string{"default"}, Datacenters: []cluster.Datacenter{{Name: "here", Nodes: make([]cluster.Node, 1)}}}
+	l.Admin = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), View: mesh.New(c, wire.NodeAddr(0, 0), 0).View, Transmit: l.answer})
 	return l
 }
 

@@ -121,7 +121,7 @@ func (r *outputReader) ask() {
 		return
 	}
 	cfg := r.a.cfg
-	home, _ := cfg.Cluster.DC(r.actor.Home)
+	home, _ := cfg.View().Cluster().DC(r.actor.Home)
 	m := r.output.Ask(&wire.Tail{Seq: r.seq, Key: r.key, Id: r.actor.Id, Task: r.task})
 	if cfg.Transmit(wire.Frame{From: cfg.Self, To: wire.LeaderAddr(home), Shard: wire.ShardOf(r.key, cfg.Cluster.Shards), Body: m}) {
 		r.again.Reset(maxWait)

@@ -22,9 +22,9 @@ func (a *Admin) completeResidency(record *wire.Namespace) *wire.Error {
 		record.Datacenters, record.DatacentersVersion = last.GetDatacenters(), last.GetDatacentersVersion()
 	}
 	within := wire.Within(record.Datacenters)
-	if within.Len() == 1 && record.Standby == wire.StandbyOn && len(a.cfg.Cluster.Datacenters) > 1 {
+	if within.Len() == 1 && record.Standby == wire.StandbyOn && len(a.cluster().Datacenters) > 1 {
 		return wire.Errorf(wire.CodeBadRequest, "the standby needs a second datacenter, and the state of %s could be only in %s: "+
-			"name another, or turn the standby off", record.Name, a.cfg.Cluster.List(within))
+			"name another, or turn the standby off", record.Name, a.cluster().List(within))
 	}
 	if !changes {
 		return nil
@@ -33,7 +33,7 @@ func (a *Admin) completeResidency(record *wire.Namespace) *wire.Error {
 		return err
 	}
 	now := a.Status()
-	for _, name := range a.cfg.Cluster.Names(within) {
+	for _, name := range a.cluster().Names(within) {
 		if now.Named(name).State == status.Lost {
 			return wire.Errorf(wire.CodeBadRequest, "%s has been declared lost, and can hold no state", name)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
 )
@@ -17,6 +18,7 @@ func knowing(version uint32, heard, inShard []*wire.Namespace) *Admin {
 	var a *Admin
 	a = New(Config{
 		Cluster: &cluster.Cluster{}, Self: wire.NodeAddr(0, 0), Namespaces: set,
+		View:     func() *mesh.View { return mesh.New(a.cfg.Cluster, a.cfg.Self, 0).View() },
 		Versions: func() *wire.Versions { return &wire.Versions{Active: version} },
 		Transmit: func(f wire.Frame) bool {
 			a.Receive(wire.Frame{From: f.From, Body: &wire.Namespaces{Seq: f.Body.(*wire.Census).Seq, Namespaces: inShard}})

@@ -12,6 +12,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/gateway/sockets"
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
@@ -54,6 +55,14 @@ func (b *hostileBackend) Hold(context.Context, bool, bool, string) *wire.Error {
 }
 
 func (b *hostileBackend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error) {
+	return nil, b.refuse(operated)
+}
+
+func (b *hostileBackend) AddDatacenter(context.Context, *wire.AddDatacenter) (*cluster.Cluster, *wire.Error) {
+	return nil, b.refuse(operated)
+}
+
+func (b *hostileBackend) ChangeVoters(context.Context, []string) (*status.VotersProgress, *wire.Error) {
 	return nil, b.refuse(operated)
 }
 

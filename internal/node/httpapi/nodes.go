@@ -16,6 +16,7 @@ const NodesPath = "/v1/admin/nodes"
 
 // Roster is the part of a Backend that knows its datacenter's nodes.
 type Roster interface {
+	Growth
 	// Amend adds a node or has one leave, and returns the cluster that results.
 	Amend(context.Context, *wire.Amend) (*cluster.Cluster, *wire.Error)
 	// Neighbours lists all that the datacenter has, or has had.
@@ -30,13 +31,17 @@ type NewNode struct {
 	URL         string            `json:"url,omitempty"`
 }
 
+func (n NewNode) enlisted() *wire.Enlisted {
+	return cluster.Node{Name: n.Name, Address: n.Address, AddressFrom: n.AddressFrom, URL: n.URL}.Enlisted()
+}
+
 func (h *handler) serveAddNode(w http.ResponseWriter, r *http.Request, _ target) {
 	var n NewNode
 	if err := readOptions(w, r, &n); err != nil {
 		refuse(w, err)
 		return
 	}
-	h.amend(w, r, &wire.Amend{Add: cluster.Node{Name: n.Name, Address: n.Address, AddressFrom: n.AddressFrom, URL: n.URL}.Enlisted()})
+	h.amend(w, r, &wire.Amend{Add: n.enlisted()})
 }
 
 func (h *handler) serveRemoveNode(w http.ResponseWriter, r *http.Request, t target) {
@@ -44,11 +49,8 @@ func (h *handler) serveRemoveNode(w http.ResponseWriter, r *http.Request, t targ
 }
 
 func (h *handler) amend(w http.ResponseWriter, r *http.Request, m *wire.Amend) {
-	if c, err := h.backend.Amend(r.Context(), m); err != nil {
-		refuse(w, err)
-	} else {
-		write(w, http.StatusOK, "application/json", marshal(c))
-	}
+	c, err := h.backend.Amend(r.Context(), m)
+	answerJSON(w, c, err)
 }
 
 // serveURLs lets a client that knows one node find the others. Whoever comes by another name, such as a load balancer's, is told of none.

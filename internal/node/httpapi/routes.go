@@ -50,6 +50,9 @@ var routes = slices.Concat([]route{
 	on("POST "+ReleasePath, auth.Operate, holds(false)),
 	on("POST "+NodesPath, auth.Operate, (*handler).serveAddNode),
 	on("DELETE "+NodesPath+"/{name}", auth.Operate, (*handler).serveRemoveNode),
+	on("POST "+DatacentersPath, auth.Operate, (*handler).serveAddDatacenter),
+	on("GET "+VotersPath, auth.Operate, (*handler).serveVoters),
+	on("POST "+VotersPath, auth.Operate, (*handler).serveChangeVoters),
 	on(profilePattern, auth.Operate, (*handler).serveProfile),
 }, socketRoutes)
 

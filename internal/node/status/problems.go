@@ -35,6 +35,7 @@ func (a *assembly) diagnose() {
 			a.diagnoseQuarantines(dc)
 		}
 	}
+	a.diagnoseChangeOfVoters()
 	a.diagnoseVersions()
 	a.diagnoseHold()
 	slices.SortStableFunc(a.Problems, func(p, q Problem) int { return cmp.Compare(p.Severity, q.Severity) }) // "error" sorts first
@@ -63,6 +64,10 @@ func (a *assembly) diagnoseReach() {
 				list(slices.Concat(inState[Unreachable], inState[Lost])), a.adviceForHalf(reached)))
 	} else {
 		for _, dc := range inState[Unreachable] {
+			if a.Named(dc).Joining {
+				a.reportUnstarted(dc)
+				continue
+			}
 			if trip := a.nearest(dc); trip > slowLinkMS { // it is heard, so it must not be declared lost
 				a.report(Error, dc, fmt.Sprintf("%s is running, but too slow to answer: a round trip takes %.0f ms. Requests that need it are slow, or time out.", dc, trip),
 					"Look for a congested or rerouted link, or for nodes there that are out of CPU.")

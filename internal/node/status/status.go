@@ -70,6 +70,8 @@ type Datacenter struct {
 	State string `json:"state"`
 	// Voter is true if it counts toward a majority.
 	Voter bool `json:"voter"`
+	// Joining is true from when it is added until every shard has heard it serve.
+	Joining bool `json:"joining,omitempty"`
 	// Rebalancing is true while replicas or leaders are moving between its nodes, or are about to.
 	Rebalancing bool `json:"rebalancing"`
 	// CopiedUntil is set only while it is silent. Other datacenters have every write that it answered before this time,

@@ -139,7 +139,7 @@ func (g *generator) begin() {
 	for dc := range workload.DC(g.w.DCs()) {
 		run.Datacenters = append(run.Datacenters, dc.String())
 	}
-	run.Voters = []check.DCs{(1<<g.w.DCs() - 1) &^ setOf(g.cluster.nonVoters)}
+	run.Voters = check.Always((1<<g.w.DCs() - 1) &^ setOf(g.cluster.nonVoters))
 	g.history, g.seen = check.NewHistory(run), newSightings(g.plan.Keys())
 	g.facts = report.Facts{
 		Run: g.name, File: filepath.Base(g.File), Scale: g.Scale, Protocol: "the Go client",

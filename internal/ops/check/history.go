@@ -12,13 +12,22 @@ type Run struct {
 	Datacenters []string // names, in the order of their indexes
 	NodesPerDC  int
 	// Voters has each set of voters that the cluster has had. It is empty if all datacenters vote.
-	Voters []DCs
+	Voters []Voters
 	// Lists has each list of datacenters that the namespace has had. A create from outside one may pick any home inside.
 	Lists []List
 	// Skew is the most by which the clocks of any two recorders differ; 0 if one process recorded everything.
 	// One event counts as before another only if it is earlier by more than this.
 	Skew time.Duration
 }
+
+// Voters are datacenters of which a quorum may have needed a majority for a time. While the voters change, two sets overlap.
+type Voters struct {
+	Are         DCs
+	From, Until time.Duration
+}
+
+// Always describes voters that never change.
+func Always(voters DCs) []Voters { return []Voters{{Are: voters, From: -Forever, Until: Forever}} }
 
 // History is the record of a run. Any number of goroutines may add to it at once, and must
 // have finished before it is read, checked, merged or written.

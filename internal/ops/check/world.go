@@ -28,7 +28,7 @@ type world struct {
 func newWorld(run Run, faults []Fault) *world {
 	w := &world{Run: run, everyone: 1<<len(run.Datacenters) - 1, faults: slices.Clone(faults)}
 	if len(w.Voters) == 0 {
-		w.Voters = []DCs{w.everyone}
+		w.Voters = Always(w.everyone)
 	}
 	slices.SortStableFunc(w.faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	for i := range w.faults {
@@ -126,6 +126,7 @@ func (w *world) rejoin(f *Fault) time.Duration {
 // conditions are the worst that the faults made of the cluster at any time during one operation.
 type conditions struct {
 	*world
+	op       *Op
 	severed  [maxDCs]DCs // for each datacenter, those with which it had no round trip
 	freshCut bool        // a cut began just before the operation ended
 	troubled DCs         // some machine was down or recovering
@@ -135,7 +136,7 @@ type conditions struct {
 }
 
 func (w *world) conditionsOf(op *Op) conditions {
-	c := conditions{world: w}
+	c := conditions{world: w, op: op}
 	var nodesDown [maxDCs]int
 	for i := range w.faults {
 		f := &w.faults[i]
@@ -181,7 +182,9 @@ func (c *conditions) sever(from, to DCs) {
 func (c *conditions) neighbours(dc DC) DCs { return c.everyone &^ c.severed[dc] &^ c.down }
 
 func (c *conditions) hasMajority(dc DC) bool {
-	return !slices.ContainsFunc(c.Voters, func(voters DCs) bool { return (c.neighbours(dc) & voters).len() <= voters.len()/2 })
+	return !slices.ContainsFunc(c.Voters, func(v Voters) bool {
+		return v.From <= c.op.Answered && c.op.Sent <= v.Until && (c.neighbours(dc)&v.Are).len() <= v.Are.len()/2
+	})
 }
 
 // serves reports whether home could take part in an operation from origin, if need be through a third datacenter.

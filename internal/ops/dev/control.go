@@ -169,6 +169,9 @@ const (
 	doReplace  verb = "replace"
 	doAdd      verb = "add"
 	doRemove   verb = "remove"
+
+	doAddDatacenter verb = "add datacenter"
+	doNoteVoters    verb = "note voters"
 )
 
 // loopback ignores any HTTP proxy that the environment names, and holds no connection open.

@@ -63,24 +63,32 @@ func (c *Cluster) newNode(node wire.Addr) *member {
 func (c *Cluster) newMembers() []*member {
 	l := c.layout
 	var members []*member
-	addresses := map[wire.DC][]string{}
 	for _, node := range l.cluster.Nodes() {
-		addresses[node.DC()] = append(addresses[node.DC()], l.tls(node))
 		m := c.newNode(node)
 		m.leaving.Store(l.cluster.Node(node).Standing == cluster.Leaving)
 		members = append(members, m)
 	}
-	for i, dc := range l.names() {
-		for n := range l.hostsPerDC {
-			p := Process{Name: fmt.Sprintf("%s-host-%d", dc, n+1), Role: provision.RoleHost, DC: dc}
-			args := []string{"host", "--name", p.Name, "--ca", c.folder.ca(), "--nodes", strings.Join(addresses[wire.DC(i)], ",")}
-			if metrics := l.metrics(wire.DC(i), n); metrics != "" {
-				p.Metrics, args = "http://"+metrics, append(args, "--metrics", metrics)
-			}
-			members = append(members, c.newMember(p, args...))
-		}
+	for dc := range wire.DC(len(l.names())) {
+		members = append(members, c.newHosts(dc)...)
 	}
 	return members
+}
+
+func (c *Cluster) newHosts(dc wire.DC) (hosts []*member) {
+	l := c.layout
+	var addresses []string
+	for _, node := range l.cluster.NodesOf(dc) {
+		addresses = append(addresses, l.tls(node))
+	}
+	for n := range l.hostsPerDC {
+		p := Process{Name: fmt.Sprintf("%s-host-%d", datacenters[dc], n+1), Role: provision.RoleHost, DC: datacenters[dc]}
+		args := []string{"host", "--name", p.Name, "--ca", c.folder.ca(), "--nodes", strings.Join(addresses, ",")}
+		if metrics := l.metrics(dc, n); metrics != "" {
+			p.Metrics, args = "http://"+metrics, append(args, "--metrics", metrics)
+		}
+		hosts = append(hosts, c.newMember(p, args...))
+	}
+	return hosts
 }
 
 func (m *member) describe() Process {

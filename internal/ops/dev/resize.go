@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -110,10 +111,10 @@ func (c *Cluster) awaitStatus(ctx context.Context, dc string, also func(*status.
 	}
 }
 
-// ask makes an operator's request of the first node of a datacenter that answers.
+// ask makes an operator's request of the first node that answers, in a datacenter or else in any.
 func (c *Cluster) ask(ctx context.Context, dc, method, path string, body []byte) ([]byte, error) {
 	for _, m := range c.members() {
-		if m.DC != dc || m.URL == "" || m.child.Load().state() != provision.StateRunning || m.leaving.Load() {
+		if dc != "" && m.DC != dc || m.URL == "" || m.child.Load().state() != provision.StateRunning || m.leaving.Load() {
 			continue
 		}
 		if code, answer, err := fetchAs(ctx, c.token, method, m.URL+path, body); code == http.StatusOK {
@@ -124,7 +125,7 @@ func (c *Cluster) ask(ctx context.Context, dc, method, path string, body []byte)
 			return nil, fmt.Errorf("%s answers %d: %s", m.Name, code, problem.Detail)
 		}
 	}
-	return nil, fmt.Errorf("no node of %s answers", dc)
+	return nil, fmt.Errorf("no node of %s answers", cmp.Or(dc, "the cluster"))
 }
 
 // added describes a node that is no founder. Nobody's file need say how to reach it through a proxy.
@@ -153,13 +154,20 @@ func (f *folder) recallRoster(l *layout) error {
 		if err != nil {
 			return err
 		}
+		for _, d := range r.Added {
+			if err := l.growTo(int(d.Index) + 1); err != nil {
+				return err
+			}
+		}
 		for _, e := range r.Nodes {
 			n := l.added(wire.Addr(e.Addr))
 			e.Address, e.AddressFrom, e.Url = n.Address, n.AddressFrom, n.URL
 		}
-		if l.cluster, err = l.cluster.Merge(r); err != nil {
+		merged, err := l.cluster.Merge(r)
+		if err != nil {
 			return err
 		}
+		l.setCluster(merged)
 	}
 	return nil
 }

@@ -34,18 +34,26 @@ func (c *Cluster) serve(ctx context.Context) error {
 
 // serveProxies runs those through which the other datacenters reach a node.
 func (c *Cluster) serveProxies(node wire.Addr) error {
-	for dc, from := range c.layout.names() {
-		to := datacenters[node.DC()]
-		if from == to {
-			continue
-		}
-		l, err := listen(c.layout.route(wire.DC(dc), node))
-		if err != nil {
+	for from := range wire.DC(len(c.layout.names())) {
+		if err := c.serveProxy(from, node); err != nil {
 			return err
 		}
-		out, back := c.network.links[direction{from, to}], c.network.links[direction{to, from}]
-		c.servers.Go(func() { wan.Serve(c.serving, l, c.layout.tls(node), out, back) })
 	}
+	return nil
+}
+
+func (c *Cluster) serveProxy(dc wire.DC, node wire.Addr) error {
+	from, to := datacenters[dc], datacenters[node.DC()]
+	if from == to {
+		return nil
+	}
+	l, err := listen(c.layout.route(dc, node))
+	if err != nil {
+		return err
+	}
+	out, back := c.network.links[direction{from, to}], c.network.links[direction{to, from}]
+	target := c.layout.tls(node)
+	c.servers.Go(func() { wan.Serve(c.serving, l, target, out, back) })
 	return nil
 }
 
@@ -142,6 +150,11 @@ func (c *Cluster) obey(ctx context.Context, o order) error {
 		return c.lose(o.Name)
 	case doAdd:
 		return c.addNode(ctx, o.Name)
+	case doAddDatacenter:
+		return c.addDatacenter(ctx, o.Name)
+	case doNoteVoters:
+		c.layout.voters.Store(&o.To)
+		return nil
 	case doRemove:
 		return c.removeNode(ctx, o.Name)
 	case doReplace:

@@ -99,16 +99,8 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 	used, largest := map[string]bool{}, 1
 	for _, planned := range p.Datacenters {
 		dc := cluster.Datacenter{Name: planned.Name}
-		for i, node := range planned.Nodes {
-			name := fmt.Sprintf("%s-node-%d", dc.Name, i+1)
-			scheme, http := node.web()
-			for _, address := range []string{node.Address, http} {
-				if ListenAddress(address) == "" || used[address] {
-					return nil, fmt.Errorf("%s: address and http must each be a host:port used nowhere else, not %q", name, address)
-				}
-				used[address] = true
-			}
-			dc.Nodes = append(dc.Nodes, cluster.Node{Name: name, Address: node.Address, URL: scheme + http})
+		if dc.Nodes, err = planned.nodes(used); err != nil {
+			return nil, err
 		}
 		c.Datacenters, largest = append(c.Datacenters, dc), max(largest, len(dc.Nodes))
 	}
@@ -125,6 +117,22 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 		c.Datacenters[i].NonVoting = !voters.Has(wire.DC(i))
 	}
 	return c, err
+}
+
+// nodes names a datacenter's nodes, and adds their addresses to those that are used.
+func (d PlannedDatacenter) nodes(used map[string]bool) (nodes []cluster.Node, _ error) {
+	for i, node := range d.Nodes {
+		name := fmt.Sprintf("%s-node-%d", d.Name, i+1)
+		scheme, http := node.web()
+		for _, address := range []string{node.Address, http} {
+			if ListenAddress(address) == "" || used[address] {
+				return nil, fmt.Errorf("%s: address and http must each be a host:port used nowhere else, not %q", name, address)
+			}
+			used[address] = true
+		}
+		nodes = append(nodes, cluster.Node{Name: name, Address: node.Address, URL: scheme + http})
+	}
+	return nodes, nil
 }
 
 // RoundTrips returns the plan's round trips both ways round, or nil if it gives none. It must give all or none.

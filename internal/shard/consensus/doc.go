@@ -20,6 +20,10 @@
 // neither asks for first-round votes nor gives one. To get the fast path it offers its
 // claim to a voter, which proposes it as its own. A sole voter needs [Instance.DecideAlone].
 //
+// While the voters change, every quorum needs a majority of both sets, and nobody
+// who knows that takes the fast path. The caller sees to it that a version which
+// anyone began under the old set alone is decided before anyone uses the new alone.
+//
 // # What it guarantees
 //
 // However messages are lost, repeated or reordered, and whoever restarts:

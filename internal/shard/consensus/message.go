@@ -3,6 +3,7 @@ package consensus
 import (
 	"math"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (c *Config) wellFormed(from wire.DC, m *wire.Consensus) bool {
 	if m.Claim == nil && m.Kind != wire.Consensus_VOTED {
 		return false
 	}
-	if len(m.Lives) > len(c.Ranks) {
+	if len(m.Lives) > quorum.MaxDatacenters { // its sender may know of more datacenters
 		return false
 	}
 	switch m.Kind {

@@ -81,9 +81,9 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	}
 
 	// A decision goes in the feed of whoever made it. A home's feed also has every change to its actors, whoever decided it: its
-	// leases rest on that. Namespaces and holds go in every feed, since nobody ever asks a majority for them, and they
+	// leases rest on that. Namespaces, holds and voters go in every feed, since nobody ever asks a majority for them, and they
 	// would otherwise be lost with the datacenter that decided them.
-	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey) {
+	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey || b.Roster != nil) {
 		d.publish(b)
 	}
 	switch {
@@ -91,7 +91,10 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 		d.namespaces.put(b.Namespace)
 	case b.Key == holdKey:
 		d.hold = b.CloneVT()
+	case b.Key == votersKey:
+		d.Voters.adopt(b.Roster.Voting)
 	}
+	d.checkNewcomer(b)
 	waiting := d.closeVersion(b.Key)
 	d.dropMark(b.Key)
 	d.Changed(record, b)

@@ -19,6 +19,7 @@
 //   - founding.go checks that a shard whose disks say that it is new has never run before.
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //     afterloss.go makes up for its feed.
+//   - grow.go takes in a datacenter that is added. voters.go and barrier.go change which ones vote.
 //   - hold.go says which actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
@@ -52,6 +53,8 @@ type Directory struct {
 	Declared func()
 	// SeededUntil gives the field of that name for the Adoption of an orphan.
 	SeededUntil func(orphan *wire.Binding) uint64
+
+	Voters *Voters
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -90,19 +93,14 @@ func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
 	d.undecided.byNamespace = map[string]int{}
 	d.cache = lead.NewCache(t.CacheBytes)
-	d.consensus.Self, d.consensus.Voters = t.DC(), t.Cluster.FoundingVoters()
-	for i, datacenter := range t.Cluster.Datacenters {
-		d.consensus.Ranks = append(d.consensus.Ranks, datacenter.Rank)
-		if dc := wire.DC(i); dc != t.DC() {
-			d.peers = append(d.peers, newPeer(dc, t.Progress.Seats[dc]))
-		}
-	}
+	d.consensus.Self = t.DC()
+	d.seatPeers()
 	d.remind.Fire = d.remindOfMarks
 	d.loadCatalog()
 	d.loadFeed()
 	d.loadChangeLog()
 	d.loadLosses()
-	d.hold = d.Binding(holdKey)
+	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)
 	d.loadNamespaces()
 	d.loadCreateFences()
 	if t.Suspect || t.Progress.Rejoining {
@@ -184,6 +182,8 @@ func (d *Directory) Receive(f wire.Frame) {
 			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
 		case d.Serving() && !d.founded() && f.FromLife > p.seat.Life && exchangesBeats(m):
 			d.WitnessLoss() // a peer sends those only once this shard has answered its survey, and so has met its life
+		case d.Serving() && d.forgotNewcomer(p, f):
+			d.WitnessLoss()
 		case !d.Serving() && f.FromLife == p.seat.Life:
 			d.onPeerServing(p)
 		}

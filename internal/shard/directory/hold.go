@@ -46,7 +46,9 @@ func (d *Directory) emptiedIn() uint32 {
 }
 
 // Orphan reports whether an actor's home has been declared lost.
-func (h Holds) Orphan(b *wire.Binding) bool { return b.HomeLife < h.firstLife[b.Home] }
+func (h Holds) Orphan(b *wire.Binding) bool {
+	return int(b.Home) < len(h.firstLife) && b.HomeLife < h.firstLife[b.Home]
+}
 
 // Losses names the last loss that took all of an actor's state, and the earlier ones unless those are released.
 // Otherwise a release that names the last would not start the actor afresh, for a loss that was dealt with long ago.

@@ -14,8 +14,8 @@ import (
 var errDeclaredLost = errors.New("has data from before its datacenter was declared lost: stop all of that datacenter's old nodes, or empty their disks")
 
 func (d *Directory) loadLosses() {
-	if d.t.Progress.FirstLives == nil {
-		d.t.Progress.FirstLives = make([]uint32, len(d.t.Cluster.Datacenters))
+	for len(d.t.Progress.FirstLives) < len(d.t.Cluster.Datacenters) {
+		d.t.Progress.FirstLives = append(d.t.Progress.FirstLives, 0)
 	}
 	d.firstLife = d.t.Progress.FirstLives
 	d.countLosses()
@@ -54,10 +54,7 @@ func (d *Directory) fromLostLife(f wire.Frame) bool {
 // learnLosses takes in the declarations that another datacenter knows of, and the replacements that it has met.
 // Without those, a shard that has lost its data would take a running replacement for lost, and rejoin without asking it.
 func (d *Directory) learnLosses(firstLives []uint32, met []*wire.Seat) {
-	if len(firstLives) != len(d.firstLife) {
-		return
-	}
-	for dc, first := range firstLives {
+	for dc, first := range firstLives[:min(len(firstLives), len(d.firstLife))] { // either may have yet to hear of a datacenter
 		d.learnLoss(wire.DC(dc), first)
 	}
 	for dc, seat := range met {
@@ -75,6 +72,7 @@ func (d *Directory) learnLoss(dc wire.DC, firstLife uint32) {
 		if p := d.peer(dc); p != nil && d.lost(p) {
 			d.dropSurvey(p)
 		}
+		d.Voters.onLifeEnded()
 		d.Declared()
 	}
 }

@@ -26,10 +26,13 @@ type peer struct {
 	answeredAt time.Duration    // when it last answered a Survey
 
 	// What its last Renew said.
-	methods    []string // its catalog, sorted
-	methodsSum uint64   // the checksum of that
-	hasMethods uint64   // the checksum of this datacenter's catalog, as it has it
-	newest     []*wire.Newest
+	methods      []string // its catalog, sorted
+	methodsSum   uint64   // the checksum of that
+	hasMethods   uint64   // the checksum of this datacenter's catalog, as it has it
+	newest       []*wire.Newest
+	majorityTrip time.Duration
+
+	votersKnown, votersPassed uint64 // the highest that its present life has said
 
 	surveysSince uint64 // the position in our change log at which its next survey would start
 	echoed       bool   // it has told this leader the highest beat that it has heard
@@ -74,6 +77,16 @@ func (d *Directory) hears(p *peer) bool {
 	return !d.lost(p) && !p.unsurveyed() && d.t.Now-max(p.heardAt, d.listeningSince) < silence
 }
 
+// silent returns the datacenters that are not lost, and have not been heard to serve of late. Unlike Hears, it assumes nothing.
+func (d *Directory) silent() quorum.Set {
+	return d.peersThat(func(p *peer) bool { return !d.lost(p) && d.t.Now-p.heardAt >= silence })
+}
+
+// upToDateUntil returns a position in the peer's change log before which this shard lacks nothing. The peer keeps the rest.
+func (p *peer) upToDateUntil() uint64 {
+	return min(p.seat.SurveySince, p.seat.Followed, p.seat.FollowedBeforeLoss)
+}
+
 // Unsurveyed returns a datacenter that has yet to answer this shard's last rejoin, and has not been declared lost.
 func (d *Directory) Unsurveyed() (_ wire.DC, found bool) {
 	for _, p := range d.peers {
@@ -109,7 +122,7 @@ func (d *Directory) peersThat(match func(*peer) bool) (s quorum.Set) {
 	return s
 }
 
-func (d *Directory) name(dc wire.DC) string { return d.t.Cluster.Datacenters[dc].Name }
+func (d *Directory) name(dc wire.DC) string { return d.t.NameOf(dc) }
 
 // broadcast sends to every other datacenter, once everything written so far is durable.
 // It leaves out those that have yet to be surveyed, so as not to overwrite what they remember of the last life.

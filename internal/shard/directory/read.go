@@ -69,7 +69,8 @@ func (d *Directory) count(from wire.DC, m *wire.ReadResult) {
 		d.hearOf(m.Claim)
 	}
 	r.answered = r.answered.With(from)
-	if d.consensus.Voters.Quorum(r.answered) {
+	// Its own answer shows that this leader is not deposed. One that is may have slept through a whole change of voters.
+	if r.answered.Has(d.t.DC()) && d.consensus.Voters.Quorum(r.answered) {
 		delete(d.reads, m.Seq)
 		d.t.Timers.Stop(&r.expiry)
 		q.verified = true

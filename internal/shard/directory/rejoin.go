@@ -41,9 +41,7 @@ func (d *Directory) startRejoin() {
 	}
 	d.forgetBeatsIfEmpty()
 	for _, p := range d.peers {
-		if !p.unsurveyed() {
-			p.seat.Unsurveyed = &wire.Unsurveyed{Head: progress.Head, LogHead: progress.LogHead, CompleteUntil: progress.CompleteUntil}
-		}
+		d.mustSurvey(p)
 	}
 	progress.Rejoining = true
 	if progress.ServesAsHome {
@@ -54,6 +52,13 @@ func (d *Directory) startRejoin() {
 	d.dropIntents()
 	d.rejoining.Fire, d.finishing.Fire = d.repeatSurveys, d.finishRejoin
 	d.t.Timers.Set(&d.rejoining, d.t.Now)
+}
+
+// mustSurvey notes how far this shard's disk has come, for checkWitness, unless the peer owes an answer already.
+func (d *Directory) mustSurvey(p *peer) {
+	if progress := &d.t.Progress; !p.unsurveyed() {
+		p.seat.Unsurveyed = &wire.Unsurveyed{Head: progress.Head, LogHead: progress.LogHead, CompleteUntil: progress.CompleteUntil}
+	}
 }
 
 func (d *Directory) repeatSurveys() {
@@ -150,6 +155,9 @@ func (d *Directory) enoughWitnesses() bool {
 	}
 	lost := d.peersThat(d.lost)
 	return d.consensus.Voters.Each(func(voters quorum.Set) bool {
+		if voters.Len() == 1 { // nothing is promised if that one loses its data, but a second datacenter has most of it
+			return witnesses != 0
+		}
 		// Every decision is with a majority. With an even number of voters, half of them share a member with each.
 		return (witnesses & voters).Len() >= min(voters.Blocking(), voters.Majority()-(lost&voters).Len())
 	})
@@ -198,6 +206,9 @@ func (d *Directory) finishRejoin() {
 	for _, key := range slices.Sorted(maps.Keys(inFlight)) {
 		if inFlight[key][0] == nil {
 			d.checkForgottenChange(key)
+			for _, vote := range inFlight[key][1:] {
+				d.checkNewcomer(vote.Claim)
+			}
 		}
 	}
 	inDoubt := d.actorsInDoubt(inFlight)
@@ -220,6 +231,10 @@ func (d *Directory) finishRejoin() {
 // rejoin after them. A leader that finds only some of the votes rejoins again, as it would after a second power cut.
 func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 	lostData, servedAsHome := d.lostData(), d.ServingAsHome()
+	if d.isNewcomer() {
+		d.t.Note("served as an added datacenter")
+		lostData, d.t.Incomplete = false, false
+	}
 	d.t.Timers.Stop(&d.rejoining)
 	d.t.Timers.Stop(&d.finishing)
 	d.listeningSince = d.t.Now
@@ -253,7 +268,7 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 // beginLife saves that the shard serves, with beats and feed positions above all that it may have forgotten.
 func (d *Directory) beginLife(lostData bool) {
 	progress, start := &d.t.Progress, d.lifeStart()
-	if d.own().Beat == 0 { // an empty disk needs no witness
+	if d.own().Beat == 0 && lostData { // an empty disk needs no witness
 		progress.MissingEarliestLife, progress.MissingLatestLife = thisRejoin, thisRejoin
 		progress.EmptyUntilLife = d.own().Life
 	} else if lostData && d.t.MayHaveMoved { // all of its disks may be lost: see hold.go

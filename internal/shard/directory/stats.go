@@ -22,3 +22,8 @@ func (d *Directory) Lost() (bits uint32) {
 	}
 	return bits
 }
+
+// Joining has a bit for each added datacenter that this shard has never heard to serve.
+func (d *Directory) Joining() uint32 {
+	return uint32(d.peersThat(func(p *peer) bool { return d.wasAdded(p.dc) && p.seat.Beat == 0 }))
+}

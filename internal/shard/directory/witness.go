@@ -153,6 +153,10 @@ func (d *Directory) Witness(beat uint64) {
 	if beat > d.own().Beat {
 		d.WitnessLoss()
 	}
+	// No other datacenter can refuse a lone one a life that it has had before, whose generations it would then give out again.
+	if len(d.peers) == 0 && !d.Serving() && lifeOf(beat) >= d.own().Life {
+		d.tryLife(lifeOf(beat) + 1)
+	}
 }
 
 // WitnessLate is Witness for a host that was away while the shard went on. The skips are those of UnreportedSkips.

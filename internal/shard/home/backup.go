@@ -313,7 +313,7 @@ func (r *bundleReader) open(read *reading, b *wire.Binding) *wire.Revision {
 }
 
 func (r *bundleReader) addElsewhere(b *wire.Binding, stays []*wire.Stay) {
-	home := r.h.t.Cluster.Datacenters[b.Home].Name
+	home := r.h.t.NameOf(b.Home)
 	r.bundle.Elsewhere = append(r.bundle.Elsewhere, &wire.Location{Key: b.Key, Id: b.Id, Version: b.Version, Home: home, Stays: stays})
 }
 

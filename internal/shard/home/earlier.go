@@ -38,7 +38,7 @@ func (r *bundleReader) check(b *wire.Binding, copied *wire.Location) {
 		return
 	}
 	// If it has been here since it was copied, the file's beats say exactly whether that has lost writes.
-	if earlier.Home == r.h.t.Cluster.Datacenters[here].Name && !leftSince(b, here, earlier.Taken-min(earlier.Taken, clockSlack)) {
+	if earlier.Home == r.h.t.NameOf(here) && !leftSince(b, here, earlier.Taken-min(earlier.Taken, clockSlack)) {
 		return
 	}
 	note, blank := r.storedNote(b)

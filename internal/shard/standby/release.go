@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -23,7 +24,7 @@ type Releaser struct {
 
 // NewReleaser also answers this datacenter's own holder.
 func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Senders, local *Holder) *Releaser {
-	r := &Releaser{t: t, dir: dir, sender: sender, local: local, confirmed: make([][]*wire.CopyVersion, len(t.Cluster.Datacenters))}
+	r := &Releaser{t: t, dir: dir, sender: sender, local: local, confirmed: make([][]*wire.CopyVersion, quorum.MaxDatacenters)}
 	r.sending.Fire = r.send
 	local.spares.local = func(m *wire.SpareCopies) { r.OnSpare(t.DC(), m) }
 	return r

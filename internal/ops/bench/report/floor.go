@@ -28,15 +28,16 @@ func newFloors(facts Facts, history *check.History) *floors {
 			voters = append(voters, dc)
 		}
 	}
-	var nearest [workload.MaxDCs]workload.DC // a voter is its own
 	for dc, trips := range f.trips {
-		slices.SortFunc(voters, func(a, b workload.DC) int { return cmp.Or(cmp.Compare(trips[a], trips[b]), cmp.Compare(a, b)) })
-		nearest[dc], f.lookup[dc] = voters[0], trips[voters[len(voters)/2]]
+		slices.SortFunc(voters, func(a, b workload.DC) int { return cmp.Compare(trips[a], trips[b]) })
+		f.lookup[dc] = trips[voters[len(voters)/2]]
 		slices.Sort(trips[:facts.Workload.DCs()])
 		f.standby[dc] = trips[1] // the first is to itself
 	}
-	for dc, voter := range nearest {
-		f.create[dc] = f.trips[dc][voter] + f.lookup[voter]
+	copy(f.create[:], f.lookup[:])
+	for _, dc := range facts.NonVoters { // its claim goes by way of a voter
+		via := func(voter workload.DC) time.Duration { return f.trips[dc][voter] + f.lookup[voter] }
+		f.create[dc] = via(slices.MinFunc(voters, func(a, b workload.DC) int { return cmp.Compare(via(a), via(b)) }))
 	}
 	return f
 }

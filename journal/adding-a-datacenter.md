@@ -1,0 +1,34 @@
+# Adding a datacenter
+
+<!-- topic: The protocol -->
+
+Shard 0 decides the new roster under `/datacenters`, so two operators cannot give one index to two datacenters. Nodes spread it as they do added nodes, and each leader gives it a seat in the middle of its term.
+Beginning a new term instead would have needed no such code, but it costs an election in every shard, and a datacenter of one node has nobody to elect.
+
+## Why it is safe
+
+- **The newcomer has no vote,** so no quorum changes. It starts on empty disks and rejoins, which takes an answer from every datacenter that is not lost. So all have saved its seat and its life before it serves.
+- **A datacenter that goes back to before that** gets answers with more seats than it knows, and drops them until its node has the roster. It then surveys again, the newcomer included. If it had rejoined before its peers knew, the newcomer's answers show two of its lives, and the newcomer starts again.
+- **The design had the command poll every shard twice** before it wrote the folders. That guarded a sole voter among several datacenters, which is no longer allowed, so the polls are left out.
+- **A sole voter gives the second datacenter its vote unasked,** as soon as it hears that serve. A command that is stopped cannot leave two datacenters with one voter. Until then the promises are those of one datacenter.
+- **A node is never handed a datacenter that it does not know.** The roster goes first on each connection, and again before the sender's own leaders hear of an addition. A shard also saves it, since its next leader's node may be behind.
+
+## A newcomer has lost nothing
+
+Empty disks used to mean a loss, with a warning and a hold. Suppressing that in life 1 only would report a loss after any restart during the first rejoin. Suppressing it whenever no beat was heard could hide one: a newcomer can create an actor before its first `Renew` arrives.
+So a binding or a claim that names it as the home is a witness too.
+
+Each peer would also have surveyed all of the newcomer's bindings, since its feed starts at a new life's position. At the paced rate that is minutes for ten million keys, with no freshness lease meanwhile. A first life's untrimmed feed has all that it decided, so peers start there.
+
+## What remains
+
+A founder that was alone has disks, and a `node.json`, that say so. If both go back to then while it is cut off, it serves as the whole cluster. At the heal it finds out, rejoins and reports a loss, but a key that both sides decided meanwhile stays different, since equal versions are never compared.
+So `dc add` rewrites the founder's file, and says to copy it first. The same divergence follows if a lone datacenter was once rolled back, and a disk from the history that it abandoned is put back after it has grown. Discarding every disk from the time alone would close both, at the price of state that has no other copy. That is not built.
+
+## The simulator
+
+`TestGrowth` adds datacenters, starts them late, changes the voters and calls changes off, amid all the usual faults. Nodes restart with any roster that their files could have. Its failures so far were all its own:
+
+- It began the time allowed for a declaration while one of two voters was still lost, and so no majority existed. It now replaces that one first.
+- Its checker did not know that a lone datacenter has no standby.
+- `TestNothingFailsWhileAClusterGrows` first moved one to four keys 17 times a second, which timed out with growth turned off too. It has 100 keys.
