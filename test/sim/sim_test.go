@@ -87,7 +87,7 @@ func required(t *testing.T, concerns func(note string) bool) []string {
 
 func TestSeeds(t *testing.T) {
 	cover(t, seedsToRun(1), inTurn(0), required(t, func(note string) bool {
-		return !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
+		return !aboutTasks(note) && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
 			!aboutSurges(note) && !aboutSpace(note) && !aboutReservations(note) && !aboutLinks(note) && !aboutAfresh(note) &&
 			!aboutStandby(note) && !aboutResidency(note) && !aboutShapes(note) && !aboutGrowth(note) && note != everyHostFull && note != declined
 	}))
@@ -230,6 +230,7 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		1649267441712, 1649267442090, // a home with a fast clock put a task off
 		28, 61, 332, 347, 384, // a move was made twice
 		24, 137, 227, 472, 804, 998, 2564, 2908, 3190, 4021, // the first fix of that was wrong
 		551, 690, 716, 869, 1107, 1186, 1517, 1751, 1779, 2509, 509, 7176, // an old route failed a call during a cut

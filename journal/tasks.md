@@ -1,0 +1,36 @@
+# Tasks: long work beside an actor's handlers
+
+<!-- topic: What an actor can do, and how it is seen -->
+
+**The problem.** An agent written as a new user would write it could not be cancelled. During a 30 s streamed answer `cancel` and `history` timed out, a reader that left erased the turn,
+and a 30 s job in an alarm asked the model six times in 100 s and never finished. Handlers hold the turn and save once, and both are wrong for long work.
+
+**What was built.** A task is a function with named steps whose outcomes are saved, run again from the top after any interruption. [The guide](../docs/tasks.md) has the API.
+The home needed almost no change: a task that needs a host is "due in a second" in the alarm index, so an unanswered Ring finds a dead host and wakes the actor elsewhere.
+
+## Decisions, and what lost
+
+| Question | Chosen | Lost, and why |
+|---|---|---|
+| What takes the turn? | Only `transact` and the hook for a task's end, as *queued transactions*. Results, output and the answer to a Ring go straight into the backlog. | The first design made all bookkeeping a queued transaction. A handler that awaits for 5 s would then stall every step, and its host would owe the home a Ring's answer for as long. |
+| How does a handler change a task? | It records changes, which are applied to the live record when it commits. | Copying the record into its write set, as for alarms: the copy is stale by one batch of output at once. The price is one rule: a task does not end while a handler that has looked at it runs, or `cancel` could answer true of a task that completes. |
+| What does a failed step do? | It is retried in place, and its last failure is saved as its outcome. | The first design spent a try of the whole task. A task that catches the error and goes on would then run that step again in its next run, perhaps with success, and take another path. It would also abort steps that run beside it. |
+| How does a wait free the host? | The run stays in memory. After half a second of only waiting, its record names the first wait's end, and the actor sleeps by the usual rule. | Ending the run at each wait replays every step at each tick of a loop, which is quadratic. Marking it idle at once is wrong: with a wait outstanding, a crash between two other steps would leave the second undone until the wait ended. |
+| How does one task wait for another? | It asks the other's host, which notes the waiter and later says only "ask again". It also asks each time that its wait has doubled, up to 10 minutes. | Pushing the result needs delivery that outlives the sender's destroy and loss of state. Polling alone is late by its period. |
+| How far ahead is a running task due? | 1 s. | 2 s, as first designed. The home repeats a Ring after 0.8 and 1.6 s, and takes a host for silent only after 1.2 s, so the worst case is the pulse plus 1.6 s. |
+| Hosts of 0.1.0 | Never get an actor that has a task's record. A heartbeat says that the SDK knows tasks, and the home looks for a record only if some host of the kind lacks that. | Having the home mend the due time leaves two other faults: such a host understates the actor's size, and settles a loss without ending its tasks. Storing tasks as alarms would ring the program's own hook. |
+| Nodes of 0.1.0 | A start fails until the cluster's version is 2, which hosts learn from their leases. | Counting tasks as receipts, as an old leader does, would keep them out of `actor_bytes`. |
+| The task's ID | Random, since it is what lets a client read the output. A separate key, derived from the starting call, makes its steps' idempotency keys. | One derived ID: a repeat after its receipt had expired would collide with the record that is still kept. |
+
+## What the first design missed
+
+- **A task that emits always has a Save in flight.** An alarm, a stream and a handler's calls all waited until "nothing is unsaved", and would have waited for ever. They now wait for the Save that holds what a handler may have seen.
+- **256 steps can finish at once,** with a MiB each. Tasks' writes queue for half of the backlog.
+- **Ending tasks on older state is a write,** and an actor that has written can no longer be restored. The home now counts records, the due time and deletions of tasks' values as bookkeeping.
+- **The home's clock can be wrong too:** [the bug](bugs/task-put-off-by-a-fast-home.md).
+
+## Left open
+
+- Steps' results are loaded with the actor. They sort after its keys, so that a lazy load can leave them out.
+- Each running actor that saves nothing else costs a Ring a second, and a shard starts 400 to 3,200. Beyond that, tasks resume later, and the shard's alarms are late.
+- A task that kills its host also costs its neighbours a try. From the third in a row they resume at scattered times, but nothing singles out the culprit as a trial does for calls.
