@@ -1,28 +1,33 @@
-import { deepEqual, equal } from "node:assert/strict";
+import { deepEqual, equal, match } from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { TestCluster } from "@berth/sdk/testing";
 import { agentWith } from "./agent.js";
 import { standIn } from "./stand-in.js";
+import { tools } from "./tools.js";
 
-const agent = agentWith(standIn);
+const agent = agentWith(standIn(10), tools);
 
-test("it remembers, and takes its next steps, though its host dies", async () => {
+test("an answer outlives its host, and its tool is called once", async (t) => {
+  const booked = t.mock.method(tools.bookTable, "run", () => "Table 7.");
   const cluster = new TestCluster([agent]);
   const ada = cluster.actor(agent, "ada");
-  const tokens = [];
-  for await (const token of ada.stream.chat("My name is Ada")) tokens.push(token);
-  deepEqual(tokens, ["Hello,", " Ada."]);
-
-  const socket = await ada.connect();
-  await ada.call.chat("Count down from 2");
+  const { id } = await ada.call.chat("Book a table for 4");
+  while (!ada.output(id).includes(" Booked:")) await sleep(1);
   ada.crash();
-  await cluster.advance(60_000);
-  deepEqual(socket.messages, ["1.", "Lift-off, Ada!"]);
-  equal(ada.alarms.length, 0);
+  while (ada.state.answering) await cluster.advance(1000);
+
+  const { entries } = await ada.call.history();
+  match(entries[1].content, /^One moment\. Booked: Table 7\. .* Goodbye!$/);
+  equal(ada.output(id).join(""), entries[1].content);
+  equal(booked.mock.callCount(), 1);
 });
 
-test("an answer that its reader leaves is forgotten", async () => {
-  const ada = new TestCluster([agent]).actor(agent, "ada");
-  for await (const _ of ada.stream.chat("My name is Ada")) break;
-  deepEqual(await ada.call.history(), []);
+test("an answer can be cancelled", async () => {
+  const cluster = new TestCluster([agent]);
+  const ada = cluster.actor(agent, "ada");
+  await ada.call.chat("Hello");
+  await ada.call.cancel();
+  await cluster.advance(0);
+  deepEqual((await ada.call.history()).entries.at(-1), { role: "assistant", content: "(the task was cancelled)" });
 });

@@ -1,58 +1,90 @@
-// One actor for each conversation.
+// One actor for each conversation. Each answer is a task, so the actor takes calls while the model talks.
 
-import { actor, BadRequest, type Context } from "@berth/sdk";
-import type { Entry, Model } from "./model.js";
+import { actor, BadRequest, type Context, type StepContext, type TaskContext } from "@berth/sdk";
+import { type LanguageModel, type ModelMessage, streamText } from "ai";
+import type { Tools } from "./tools.js";
 
 /** How many entries the model is shown. All are kept. */
 const WINDOW = 100;
+/** How often the model is asked for one answer. */
+const MAX_ROUNDS = 8;
 
-type Conversation = Context<{ entries: number }>;
+interface Entry {
+  role: "user" | "assistant";
+  content: string;
+}
 
-export const agentWith = (model: Model) =>
+interface State {
+  entries: number;
+  /** The ID of the task that is answering. */
+  answering: string | null;
+}
+
+export const agentWith = (model: LanguageModel, tools: Tools) =>
   actor({
     name: "agent",
-    state: { entries: 0 },
-    callTimeout: 10_000, // for a step that an alarm starts; a stream has minutes
+    state: { entries: 0, answering: null } as State,
+    tasks: { answer: (t) => answer(t, model, tools) },
     methods: {
       chat(c, text: string) {
-        if (typeof text !== "string") throw new BadRequest("chat takes a string");
-        return step(c, model, { role: "user", text });
+        if (typeof text !== "string" || !text) throw new BadRequest("chat takes some text");
+        if (c.state.answering) throw new Error("the agent is still answering");
+        remember(c, { role: "user", content: text });
+        const task = c.tasks.start("answer");
+        c.state.answering = task.id;
+        return task;
       },
-      history: (c) => recent(c),
+      cancel: (c) => c.tasks.cancel(c.state.answering ?? ""),
+      history: (c) => ({ entries: recent(c), answering: c.state.answering }),
     },
-
-    async onAlarm(c, alarm) {
-      let answer = "";
-      for await (const token of step(c, model, { role: "note", text: String(alarm.payload) })) answer += token;
-      c.broadcast(answer);
+    onTaskEnd(c, { result, error }) {
+      c.state.answering = null;
+      remember(c, { role: "assistant", content: result ?? `(${error?.detail})` });
     },
-
-    // Sockets only listen, for the steps that nobody asked for.
+    // Sockets only listen, to hear that the history has changed.
     onConnect() {},
   });
 
 export type Agent = ReturnType<typeof agentWith>;
 
-/** The prompt, the answer and the next step are saved together. If the reader leaves or the model fails, none is. */
-async function* step(c: Conversation, model: Model, prompt: Entry): AsyncGenerator<string, void> {
-  remember(c, prompt);
+/** Each turn of the model and each call of a tool is a step, so a crash repeats only what was under way. */
+async function answer(t: TaskContext<State>, model: LanguageModel, tools: Tools): Promise<string> {
+  const messages: ModelMessage[] = await t.transact("recall", recent);
   let text = "";
-  for await (const output of model(recent(c), c.signal)) {
-    if ("later" in output) {
-      c.alarms.set("next step", c.now() + output.later.seconds * 1000, output.later.note);
-    } else {
-      text += output.token;
-      yield output.token;
-    }
+  for (let round = 0; round < MAX_ROUNDS; round++) {
+    const turn = await t.step(`model ${round}`, (s) => ask(s, model, tools, messages));
+    text += turn.text;
+    if (turn.calls.length === 0) break;
+    const results = turn.calls.map(async ({ toolCallId, toolName, input }, i) => {
+      const value = await t
+        .step(`tool ${round}.${i}`, (s) => tools[toolName]?.run(input, s) ?? "There is no such tool.")
+        .catch((error) => `The tool failed: ${error.detail}`);
+      return { type: "tool-result", toolCallId, toolName, output: { type: "text", value } } as const;
+    });
+    messages.push(...turn.messages, { role: "tool", content: await Promise.all(results) });
   }
-  remember(c, { role: "agent", text });
+  return text;
 }
 
-function remember(c: Conversation, entry: Entry): void {
+async function ask({ emit, signal }: StepContext, model: LanguageModel, tools: Tools, messages: ModelMessage[]) {
+  const reply = streamText({ model, tools, messages, abortSignal: signal, maxRetries: 0 });
+  for await (const part of reply.fullStream) {
+    if (part.type === "error") throw part.error;
+    if (part.type === "text-delta") await emit(part.text);
+  }
+  return {
+    text: await reply.text,
+    calls: (await reply.toolCalls).map(({ toolCallId, toolName, input }) => ({ toolCallId, toolName, input })),
+    messages: (await reply.response).messages.filter(({ role }) => role === "assistant"),
+  };
+}
+
+function remember(c: Context<State>, entry: Entry): void {
   c.kv.put(keyOf(c.state.entries++), entry);
+  c.broadcast("changed");
 }
 
-function recent(c: Conversation): Entry[] {
+function recent(c: Context<State>): Entry[] {
   const from = keyOf(Math.max(0, c.state.entries - WINDOW));
   return Array.from(c.kv.scan<Entry>({ prefix: "entry/", from }), ([, entry]) => entry);
 }

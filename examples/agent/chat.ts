@@ -1,23 +1,12 @@
-// node dist/chat.js URL TEXT [STEPS] prints the agent's answer as it comes, and then so many of its own next steps.
+// node dist/chat.js URL TEXT prints the agent's answer as it comes.
 
 import { Client } from "@berth/sdk/client";
 import type { Agent } from "./agent.js";
 
-const [url, text, steps = "0"] = process.argv.slice(2);
+const [url, text] = process.argv.slice(2);
 const agent = new Client({ url }).actor<Agent>("agent", "ada");
 
-let left = Number(steps);
-if (left > 0) {
-  await new Promise((onOpen) => {
-    const socket = agent.connect({
-      onOpen,
-      onMessage(answer) {
-        console.log(answer);
-        if (--left === 0) socket.close();
-      },
-    });
-  });
+for await (const event of agent.output<string>(await agent.call.chat(text))) {
+  process.stdout.write(event.type === "data" ? event.data : "\n[starting that again]\n");
 }
-
-for await (const token of agent.stream.chat(text)) process.stdout.write(token);
 console.log();

@@ -1,20 +1,35 @@
-import { setTimeout as sleep } from "node:timers/promises";
-import type { Model } from "./model.js";
+import { type LanguageModel, simulateReadableStream } from "ai";
+import { MockLanguageModelV3 } from "ai/test";
 
-/** Knows two tricks: "My name is NAME", and "Count down from N", which takes it a step for each number. */
-export const standIn: Model = async function* (conversation, signal) {
-  const count = conversation.at(-1)?.text.match(/count down from (\d+)/i)?.[1];
-  const name = conversation.flatMap(({ text }) => text.match(/my name is (\w+)/i)?.[1] ?? []).at(-1) ?? "stranger";
-
-  let answer = `Hello, ${name}.`;
-  if (count === "0") {
-    answer = `Lift-off, ${name}!`;
-  } else if (count) {
-    answer = `${count}.`;
-    yield { later: { seconds: 1, note: `Count down from ${Number(count) - 1}` } };
-  }
-  for (const token of answer.split(/(?= )/)) {
-    await sleep(50, undefined, { signal });
-    yield { token };
-  }
+const SMALL_TALK =
+  "I talk slowly, so that you have time to open another tab, cancel me, move me or kill my host. Goodbye!";
+const usage = {
+  inputTokens: { total: 0, noCache: 0, cacheRead: 0, cacheWrite: 0 },
+  outputTokens: { total: 0, text: 0, reasoning: 0 },
 };
+
+/** A model that knows one trick, "Book a table for N". It takes so many milliseconds for each word. */
+export const standIn = (pause: number): LanguageModel =>
+  new MockLanguageModelV3({
+    async doStream({ prompt }) {
+      const last = prompt.at(-1);
+      const said = JSON.stringify(last?.content);
+      const guests = last?.role === "user" ? said.match(/table for (\d+)/i)?.[1] : undefined;
+      const opening = last?.role === "tool" ? ` Booked: ${said.match(/"value":"([^"]*)/)?.[1]}` : "Hello.";
+      const words = (guests ? "One moment." : `${opening} ${SMALL_TALK}`).split(/(?= )/);
+      const call = {
+        type: "tool-call",
+        toolCallId: "1",
+        toolName: "bookTable",
+        input: `{"guests":${guests}}`,
+      } as const;
+      const chunks = [
+        { type: "text-start", id: "1" } as const,
+        ...words.map((delta) => ({ type: "text-delta", id: "1", delta }) as const),
+        { type: "text-end", id: "1" } as const,
+        ...(guests ? [call] : []),
+        { type: "finish", finishReason: { unified: guests ? "tool-calls" : "stop", raw: undefined }, usage } as const,
+      ];
+      return { stream: simulateReadableStream({ chunks, chunkDelayInMs: pause }) };
+    },
+  });

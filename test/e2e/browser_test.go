@@ -42,3 +42,9 @@ func TestWhiteboard(t *testing.T) {
 	needBrowser(t)
 	start(t, 1).browse("whiteboard.test.js")
 }
+
+func TestTheAgentsPage(t *testing.T) {
+	needBrowser(t)
+	typescript(t)
+	start(t, 1).browse("agent.test.js")
+}
