@@ -260,6 +260,8 @@ paths:
       responses:
         "200":
           description: The events. A comment comes every second or two while there are none.
+          headers:
+            X-Accel-Buffering: {schema: {type: string}, description: "`no`, so that nginx holds no event back."}
           content:
             text/event-stream: {}
         default: {$ref: "#/components/responses/Problem"}

@@ -13,9 +13,15 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	newer := s.host(buildProbes(t)[1], usEast, "PROBE_TASKS=1")
 	s.serves(newer, usEast, "k")
 	const order = `{"task": "work", "input": ""}`
-	s.failed("start", order, "not_upgraded")
+	refused := func() {
+		t.Helper()
+		if a := <-s.begin("k", "start", order); a.Code != "not_upgraded" {
+			t.Fatalf("a start got %d %s", a.Status, a.Body)
+		}
+	}
+	refused()
 	w.roll(binary, w.processes("node", "")...)
-	s.failed("start", order, "not_upgraded")
+	refused()
 	w.finishUpgrade()
 	s.until("a task starts", func() bool { return s.try("k", "start", order).Status == http.StatusOK })
 
