@@ -21,7 +21,8 @@ type verdict struct {
 	runs   map[string][]*Exec // of each key, in order
 	thawed map[*Fault][]*Exec // stale handlers that started as a host's pause ended
 
-	oldestLost T // how long before a Loss
+	oldestLost    T // how long before a Loss
+	slowestResume T // of a task, after the death of its host
 }
 
 func (v *verdict) fail(item, why string, witnesses ...*Attempt) {
@@ -103,6 +104,9 @@ func check(r *Record) *verdict {
 	v.actors(keys)
 	v.progress()
 	v.lags()
+	if v.slowestResume > 0 {
+		v.table = append(v.table, fmt.Sprint("the slowest task resumed ", v.slowestResume.Round(ms), " after its host's death"))
+	}
 	if v.oldestLost > 0 {
 		v.table = append(v.table, fmt.Sprint("the oldest lost write was acknowledged ", v.oldestLost.Round(ms), " before its datacenter's loss"))
 	}
@@ -437,6 +441,7 @@ func (v *verdict) answers() {
 			v.fail("R11", "no disk was full, or the refusal may have been executed", a)
 		case a.Kind == "unsavable" && (a.Code == "actor_error" || a.Code == "actor_panic"), a.Kind == "hang" && a.Code == "actor_timeout":
 		case a.Retryable, a.Code == "not_found" && !a.creates():
+		case a.Code == "unknown_method" && a.Class == "task" && v.Mixed != 0: // the last release's host lacks those methods
 		case a.Code == "state_lost" && a.Kind == "inspect" && v.Declared:
 		case a.Code == "unknown_home" && v.Declared && v.Lost[cmp.Or(a.Place, a.To)] != 0:
 		case a.Code == "actor_error" && a.Kind == "fail", a.Kind == "relay" && (a.Code == "actor_error" || a.Code == "actor_timeout"):

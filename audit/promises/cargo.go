@@ -56,13 +56,13 @@ func (a *Attempt) addCargo() {
 	}
 }
 
-// body encodes an order with its cargo.
+// body encodes an order with its cargo, which names its Op and its size.
 func (o Order) body() []byte {
 	body, _ := json.Marshal(o)
 	if o.Cargo == 0 {
 		return body
 	}
-	return fmt.Appendf(body[:len(body)-1], `,"Bytes":"%s"}`, filler(fmt.Sprintf("%014d", o.Op), o.Cargo))
+	return fmt.Appendf(body[:len(body)-1], `,"Bytes":"%s"}`, filler(fmt.Sprintf("%014d", o.Op*1e8+int64(o.Cargo)), o.Cargo))
 }
 
 // cargoes checks that a handler's error reaches its own caller. Hosts check the requests, and Attempt.reply the replies.

@@ -24,7 +24,10 @@ import (
 
 const hostsPerDC = 3
 
-var dcs = []string{"us-east", "us-west", "eu-west", "eu-central", "ap-northeast"}
+var (
+	allDCs = []string{"us-east", "us-west", "eu-west", "eu-central", "ap-northeast", "us-central", "eu-north"}
+	dcs    = allDCs[:5:5] // those that the cluster was founded with, and once the load has stopped, those that it has
+)
 
 func nodeName(dc string, i int) string { return fmt.Sprintf("%s-node-%d", dc, i+removed[dc]) }
 func hostName(dc string, i int) string { return fmt.Sprintf("%s-audit-%d", dc, i) }
@@ -71,8 +74,10 @@ type run struct {
 	nodesOnly        bool     // use the wires
 	held             sync.Map // "from to" to how many faults hold that back
 	order0           []string // the datacenters, if a scenario has drawn them before the load
+	added            []string // the datacenters that have joined since the load began
 	focus            []string // where most of the contended load goes
 	replicating      bool     // the load has calls that ask for a second datacenter
+	more             func()   // adds to the whole load
 	cargo            bool     // every call carries bytes that its host checks
 	farApart         bool     // neither of the first two datacenters that are drawn has the other's copies
 	releases         *releases
@@ -122,18 +127,57 @@ func (r *run) addresses(dc string) string {
 
 // bridge returns the address of the process that has a datacenter's SDK clients. One for all would need more of a core than a busy machine gives a thread.
 func (r *run) bridge(dc string) string {
-	return fmt.Sprint("127.0.0.1:", r.port+5+slices.Index(dcs, dc))
+	return fmt.Sprint("127.0.0.1:", r.port+480+slices.Index(allDCs, dc))
+}
+
+// meetNodes takes note of the nodes that are new in the manifest, and stops the hosts that came with them: the audit has its own.
+func (r *run) meetNodes() {
+	for _, listed := range r.manifest().Processes {
+		if listed.Role != "node" {
+			_ = r.order("stop", listed.Name)
+			continue
+		}
+		if r.nodes[listed.Name] == nil {
+			r.nodes[listed.Name] = &node{Name: listed.Name}
+		}
+		if n := r.nodes[listed.Name]; n.URL == "" {
+			n.URL, n.Address, n.Pid = listed.URL, listed.Address, listed.Pid
+			go func() { // as a load balancer would
+				for range time.Tick(250 * ms) {
+					n.ready.Store(ready(n))
+				}
+			}()
+		}
+	}
+}
+
+// startClients starts a datacenter's hosts, and its bridge to the SDK's client.
+func (r *run) startClients(dc string) {
+	r.do("start", hostsOf(dc)...)
+	var urls []string
+	for _, n := range nodesOf(dc) {
+		urls = append(urls, r.nodes[n].URL)
+	}
+	command := []string{r.releases.host("", r.host), "bridge", r.bridge(dc), dc + "=" + r.addresses(dc) + "=" + strings.Join(urls, ",")}
+	if r.rec.TypeScript {
+		// Its one thread needs a tenth of a core, which is more than its share beside a starved cluster, and the load does not wait for it.
+		// Without the right to raise a priority, nice says so in the log and runs it as it is. See journal/bugs/audit-bridge-starves.md.
+		command = append([]string{"nice", "-n", "-10"}, command...)
+	}
+	r.bridges = append(r.bridges, r.spawn("bridge.log", nil, command...))
 }
 
 func (r *run) start(port int) {
 	r.port = port
-	dev, bridge := r.berth, r.host
+	dev := []string{r.berth, "dev", "--dir", r.dir + "/cluster", "--port", fmt.Sprint(port), "--hosts-per-dc", "1",
+		"--shards", fmt.Sprint(r.shards), "--node-memory", "2GiB", "--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", rebuildAfter}
 	if r.releases != nil {
-		dev, bridge = r.releases.install(r.releases.oldBerth), r.releases.oldHost
+		dev[0] = r.releases.install(r.releases.oldBerth)
 	}
-	r.dev = r.spawn("dev.log", nil, dev, "dev", "--dir", r.dir+"/cluster", "--port", fmt.Sprint(port), "--hosts-per-dc", "1",
-		"--shards", fmt.Sprint(r.shards), "--node-memory", "2GiB",
-		"--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", rebuildAfter)
+	if len(dcs) != 5 {
+		dev = append(dev, "--datacenters", fmt.Sprint(len(dcs)))
+	}
+	r.dev = r.spawn("dev.log", nil, dev...)
 	if !within(90*sec, func() bool { b, _ := os.ReadFile(r.dir + "/dev.log"); return bytes.Contains(b, []byte("is serving")) }) {
 		must(fmt.Errorf("berth dev did not start: see %s/dev.log", r.dir))
 	}
@@ -142,34 +186,17 @@ func (r *run) start(port int) {
 	}
 	m := r.manifest()
 	r.control, r.token, r.rec.RTT, r.nodes = m.Control, m.Token, m.RTT, map[string]*node{}
-	for _, n := range m.Processes {
-		if n.Role != "node" {
-			_ = r.order("stop", n.Name) // the audit has hosts of its own
-			continue
+	if r.rec.Scenario == "grown" { // the load reads the map while they are added
+		for _, name := range slices.Concat(nodesOf(allDCs[len(dcs)]), nodesOf(allDCs[len(dcs)+1])) {
+			r.nodes[name] = &node{Name: name}
 		}
-		r.nodes[n.Name] = n
-		go func() { // as a load balancer would
-			for range time.Tick(250 * ms) {
-				n.ready.Store(ready(n))
-			}
-		}()
 	}
+	r.meetNodes()
 	if slices.Contains(strings.Fields(uncopied), r.rec.Scenario) {
 		r.setStandby("off")
 	}
 	for _, dc := range dcs {
-		r.do("start", hostsOf(dc)...)
-		var urls []string
-		for _, n := range nodesOf(dc) {
-			urls = append(urls, r.nodes[n].URL)
-		}
-		command := []string{bridge, "bridge", r.bridge(dc), dc + "=" + r.addresses(dc) + "=" + strings.Join(urls, ",")}
-		if r.rec.TypeScript {
-			// Its one thread needs a tenth of a core, which is more than its share beside a starved cluster, and the load does not wait for it.
-			// Without the right to raise a priority, nice says so in the log and runs it as it is. See journal/bugs/audit-bridge-starves.md.
-			command = append([]string{"nice", "-n", "-10"}, command...)
-		}
-		r.bridges = append(r.bridges, r.spawn("bridge.log", nil, command...))
+		r.startClients(dc)
 	}
 	for _, dc := range dcs {
 		each(hostsOf(dc), r.awaitHost)
@@ -259,7 +286,7 @@ func (r *run) stop() {
 			r.saw(map[bool]string{true: "(R9,damaged-disk)", false: "R9"}[spoiled], "%s has: %s", filepath.Base(path), line)
 		}
 	}
-	r.rec.Execs = r.execs()
+	r.rec.Execs, r.rec.Deeds = r.execs(), logged[Deed](r.dir+"/*.execs.deeds")
 	r.readLags()
 	for _, path := range slices.Concat(glob("/*.execs*"), glob("/*.backup*"), glob("/*.salvaged"), glob("/berth")) {
 		os.RemoveAll(path)
@@ -267,12 +294,15 @@ func (r *run) stop() {
 }
 
 // execs returns what the hosts have logged so far.
-func (r *run) execs() (all []*Exec) {
-	paths, _ := filepath.Glob(r.dir + "/*.execs")
+func (r *run) execs() []*Exec { return logged[Exec](r.dir + "/*.execs") }
+
+// logged reads the lines of JSON in some files.
+func logged[V any](pattern string) (all []*V) {
+	paths, _ := filepath.Glob(pattern)
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)
 		for line := range bytes.Lines(data) {
-			if e := new(Exec); json.Unmarshal(line, e) == nil {
+			if e := new(V); json.Unmarshal(line, e) == nil {
 				all = append(all, e)
 			}
 		}

@@ -102,6 +102,7 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 		h.copies()
 		h.told()
 		h.walk()
+		h.schedule()
 		for e := range h.saved {
 			if e.Op != 0 {
 				saved[e.Op] = append(saved[e.Op], e)
@@ -111,6 +112,7 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 	for _, h := range histories {
 		h.flushes(histories)
 	}
+	v.tasks(histories)
 	v.once(saved)
 	v.deadlines()
 }
@@ -517,7 +519,7 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 			break
 		}
 	}
-	if s.Starved {
+	if v.asides(s); s.Starved {
 		v.failAt("W1", s.Closed, "a socket stayed open for 45 s without its last message being echoed: "+s.String())
 	}
 	if s.Code == 0 {
@@ -537,7 +539,7 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 	case s.Code == 4410 && slices.ContainsFunc(all, func(a *Attempt) bool {
 		return a.Kind == "destroy" && a.Sent < s.Closed && (a.ok() && a.ID == s.ID || a.Outcome == "maybe" && (a.Pin == "" || a.Pin == s.ID))
 	}):
-	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined):
+	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined || v.endedWithGeneration(s)):
 	default:
 		v.failAt(map[bool]string{true: v.timely("W3", s.Closed-10*sec, s.Closed), false: "W4"}[s.Code == 1012 || s.Code == 1011], s.Closed, "a socket closed with no cause that the documents allow: "+s.String())
 	}

@@ -76,8 +76,10 @@ func (r *run) probes() {
 			r.send(a)
 		})
 		r.every(5, func() {
-			home := pick(except(dc))
-			r.send(Attempt{Kind: "add", Class: "far", Key: ownKey(home, rand.N(ownKeys)), DC: dc, To: home, Node: viaSDK(0.25)})
+			if len(dcs) > 1 {
+				home := pick(except(dc))
+				r.send(Attempt{Kind: "add", Class: "far", Key: ownKey(home, rand.N(ownKeys)), DC: dc, To: home, Node: viaSDK(0.25)})
+			}
 		})
 		r.every(4, func() {
 			r.send(Attempt{Kind: "lookup", Class: "look", Key: ownKey(pick(dcs), rand.N(ownKeys)), DC: dc, To: dc})
@@ -235,7 +237,7 @@ func (r *run) storm(callers int) {
 	var once sync.Once
 	each(rand.Perm(callers), func(i int) {
 		time.Sleep(rand.N(200 * ms))
-		a := Attempt{Kind: "add", Class: "storm", Key: key, DC: dcs[i%5], Keyed: chance(0.3), Node: viaSDK(0.3)}
+		a := Attempt{Kind: "add", Class: "storm", Key: key, DC: dcs[i%len(dcs)], Keyed: chance(0.3), Node: viaSDK(0.3)}
 		if chance(0.1) {
 			a.Place = pick(dcs)
 		}
@@ -257,7 +259,7 @@ func (r *run) sweep(class string, from []string) {
 	keys := map[string]bool{}
 	r.locked(func() {
 		for _, a := range r.rec.Attempts {
-			if keys[a.Key] = true; a.Kind == "relay" {
+			if keys[a.Key] = true; a.Kind == "relay" || a.Kind == "start" && a.Relation != "" {
 				keys[a.Relation] = true
 			}
 		}
@@ -305,9 +307,11 @@ func (r *run) list(dc string) (all []string) {
 func (r *run) finish() {
 	r.stopped.Store(true)
 	r.busy.Wait()
+	dcs = append(dcs, r.added...)
 	if !within(60*sec, func() bool { return !slices.ContainsFunc(dcs, func(dc string) bool { return !r.allReady(dc) }) }) {
 		r.saw("R8", "a minute after the last fault, not every node is ready: %q", r.problems(dcs[0]))
 	}
+	r.awaitTasks()
 	r.phase(Phase{Name: "quiet"}, 8*sec, nil)
 	r.rec.Quiet = now()
 	r.sweep("sweep", dcs)

@@ -66,6 +66,12 @@ func main() {
 	if *scenario == "blinks" {
 		os.Setenv("AUDIT_LIMIT_MS", "700")
 	}
+	if strings.HasSuffix(*scenario, "tasks") { // in other scenarios the kinds stay as those of a program that uses none
+		os.Setenv("AUDIT_TASKS", "1")
+	}
+	if strings.HasSuffix(*scenario, "live") {
+		os.Setenv("AUDIT_LIVE", "1")
+	}
 	if *scenario == "browser" {
 		os.Setenv("AUDIT_BROWSER", "1")
 	}
@@ -90,6 +96,7 @@ func main() {
 	if *scenario == "refused4" {
 		nodesPerDC, rebuildAfter = 4, "5m"
 	}
+	dcs = slices.Clone(allDCs[:founded(*scenario, *seed)])
 	dir, _ := filepath.Abs(cmp.Or(*out, filepath.Join(os.TempDir(), fmt.Sprint("audit-", os.Getpid()))))
 	must(os.Mkdir(dir, 0o755))
 	fmt.Println("the record and logs go to", dir)

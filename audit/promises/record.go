@@ -36,6 +36,7 @@ type Order struct {
 	Name, Relation string `json:",omitempty"` // an alarm's or a socket's; the key that a relay calls, or those that a chain calls in turn
 	Noise          int    `json:",omitempty"` // random bytes to keep in the state
 	Cargo          int    `json:",omitempty"` // bytes to add to the request
+	Cursor         bool   `json:",omitempty"` // the hook for this message writes nothing, and sends an ephemeral one
 	Fails          bool   `json:",omitempty"` // the hook fails for this message, or this stream kills its host
 }
 
@@ -68,7 +69,7 @@ type Attempt struct {
 	Garbled        string `json:",omitempty"` // what was wrong with a reply's bytes, or a stream's parts
 }
 
-var methods = []string{"add", "get", "fail", "set", "cancel", "relay", "stream", "take", "release", "push", "hang", "late", "unsavable"}
+var methods = []string{"add", "get", "fail", "set", "cancel", "relay", "stream", "take", "release", "push", "hang", "late", "unsavable", "start", "abort", "signal"}
 
 func (a *Attempt) ok() bool   { return a.Outcome == "ok" }
 func (a *Attempt) call() bool { return slices.Contains(methods, a.Kind) }
@@ -81,13 +82,14 @@ func (a *Attempt) creates() bool {
 
 // An Exec is one run of a handler or hook, as its host logged it. It is also a call's reply, and what sockets are sent.
 type Exec struct {
-	At, Turn, Due            T     `json:",omitempty"` // it got its turn no earlier than Turn. Due is an alarm's time, or StateAsOf.
+	At, Turn, Due            T     `json:",omitempty"` // it got its turn no earlier than Turn. Due is an alarm's time, StateAsOf, or how long a task sleeps.
 	Wall                     int64 `json:",omitempty"` // an alarm's time on the wall clock, in ms
 	Op, N                    int64 `json:",omitempty"` // the Op of a relay's inner call is negative
 	What, ID, Key, Host, DC  string
 	Head, Parent, Name, Torn string  `json:",omitempty"`
+	Outcome                  string  `json:",omitempty"` // of a task, or whether a cancel or an event found it unfinished
 	Gen, Version             uint64  `json:",omitempty"`
-	Pid, Seq                 int     `json:",omitempty"`
+	Pid, Seq, Pad            int     `json:",omitempty"`
 	Backup                   bool    `json:",omitempty"`
 	Batch                    []int64 `json:",omitempty"` // the pushes that a flush sends, or that its target was sent
 	Inner                    *Exec   `json:",omitempty"`
@@ -102,6 +104,7 @@ type Socket struct {
 	Opened, Closed          T
 	Sent                    int
 	Got                     []Heard
+	Asides                  []Aside
 	Drained                 bool // the client waited for the echo of its last message, and then closed it
 	Starved                 bool // it stayed open, and that echo never came
 	Code                    int  // with which the node closed it first
@@ -113,6 +116,14 @@ type Heard struct {
 	Head, Parent string
 }
 
+// An Aside is a message that tells of no write of its own: it is ephemeral, from a timer, or garbled.
+type Aside struct {
+	At          T
+	What, Head  string
+	Seq         int
+	After, Tick int // how many ordinary messages came before it, and the last transaction of a timer among them
+}
+
 // A Phase is a time in which the faults did not change, or (if Owed is empty) in which no progress is owed.
 type Phase struct {
 	Name       string
@@ -121,6 +132,7 @@ type Phase struct {
 	Grace      T        // how long recovery may take
 	Minority   []string // datacenters that can reach no majority
 	Off        []string // datacenters of which nothing is asked
+	Resumes    bool     // a task whose host dies must resume in time
 	Waits      string   // a datacenter that must refuse its own actors' calls
 }
 
@@ -149,6 +161,8 @@ type Record struct {
 	Attempts   []*Attempt
 	Execs      []*Exec
 	Sockets    []*Socket
+	Deeds      []*Deed
+	Readings   []*Reading
 	Phases     []*Phase
 	Faults     []*Fault
 	Lost       map[string]T // when a datacenter first lost more than one disk

@@ -49,6 +49,8 @@ var scenarios = map[string]scenario{
 	"copiedtwodisks": {copied(twoDisks), 30 * sec}, "copiedlosses": {copied(losses), 45 * sec}, "copiedlatedisk": {copied(lateDisk), 14 * sec},
 	"copiedstalevoter": {copied(staleVoter), 45 * sec}, "copiedvouch": {copied(vouch), 8 * sec}, "copiedfences": {copied(lostFences), sec},
 	"cargo": {withCargo(copied(cargo)), 40 * sec}, "upgradecargo": {withCargo(upgrade), 25 * sec},
+	"tasks": {tasks, 35 * sec}, "upgradetasks": {upgradeTasks, 25 * sec},
+	"live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
 }
 
 func except(out ...string) []string {
@@ -58,7 +60,10 @@ func except(out ...string) []string {
 func (r *run) shuffled() []string {
 	all := slices.Clone(dcs)
 	r.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	if apart := all[0] == "us-west" && all[1][:2] == "eu" || all[1] == "us-west" && all[0][:2] == "eu"; r.farApart && !apart {
+	if !r.farApart {
+		return all
+	}
+	if apart := all[0] == "us-west" && all[1][:2] == "eu" || all[1] == "us-west" && all[0][:2] == "eu"; !apart {
 		return r.shuffled()
 	}
 	return all
@@ -100,6 +105,9 @@ func (r *run) begin(n int) []string {
 	r.probes()
 	if r.contend(); r.replicating {
 		r.replicate()
+	}
+	if r.more != nil {
+		r.more()
 	}
 	r.phase(Phase{Name: fmt.Sprint("warm-up ", r.focus)}, 3*sec, nil)
 	return o
@@ -158,6 +166,9 @@ type fault struct {
 // menu lists the faults that may be done to o[0], or to its links with the others.
 func (r *run) menu(o []string) []fault {
 	dc, n, h := o[0], nodeName(o[0], 1+r.rng.IntN(nodesPerDC)), hostName(o[0], 1+r.rng.IntN(hostsPerDC))
+	if len(o) == 1 { // it has no links, and its callers leave those faults out
+		o = []string{dc, dc}
+	}
 	link := func(name string, minority, from, to []string, oneWay bool) fault {
 		var uncut func()
 		return fault{Phase: Phase{Name: name + " " + dc, Owed: "C1", Grace: 6 * sec, Minority: minority},

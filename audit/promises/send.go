@@ -12,10 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -249,19 +251,31 @@ func (r *run) socket(key, dc string, lasts T) {
 	s.ID, s.Opened = a.ID, a.Done
 	var mu sync.Mutex
 	write := func(opcode byte, data []byte) {
-		mu.Lock()
-		defer mu.Unlock()
-		_ = conn.SetWriteDeadline(time.Now().Add(patience))
-		_, _ = conn.Write(append([]byte{0x80 | opcode, 0x80 | byte(len(data)), 0, 0, 0, 0}, data...)) // short, and masked with zeros
+		for frame := range frames(opcode, data) { // a pong may come between two
+			mu.Lock()
+			_ = conn.SetWriteDeadline(time.Now().Add(45 * sec))
+			_, _ = conn.Write(frame)
+			mu.Unlock()
+		}
 	}
 	var echoed atomic.Int64
 	var closing atomic.Bool
 	closed := make(chan bool)
 	go func() {
 		defer close(closed)
+		tick := 0
 		code, reason := readFrames(in, write, func(data []byte) {
 			var e Exec
-			_ = json.Unmarshal(data, &e)
+			if line, pad, _ := bytes.Cut(data, []byte("\n")); json.Unmarshal(line, &e) != nil || !bytes.Equal(pad, filler(e.Head, e.Pad)) {
+				e.What = "garbled"
+			}
+			switch e.What {
+			case "garbled", "cursor", "ephemeral", "timer":
+				s.Asides = append(s.Asides, Aside{now(), e.What, e.Head, e.Seq, len(s.Got), tick})
+				return
+			case "tick":
+				tick = e.Seq
+			}
 			if s.Got = append(s.Got, Heard{now(), e.Head, e.Parent}); e.What == "message" && e.Name == s.Name {
 				echoed.Store(int64(e.Seq))
 			}
@@ -279,9 +293,9 @@ func (r *run) socket(key, dc string, lasts T) {
 		}
 	}
 	for end := now() + lasts; now() < end && !r.stopped.Load() && !over(); time.Sleep(pick([]T{0, 0, 20 * ms, 150 * ms, 900 * ms})) {
-		s.Sent++
-		data, _ := json.Marshal(Order{Name: s.Name, Seq: s.Sent, Work: map[bool]T{true: 20 * ms}[strings.Contains(key, "blink")]})
-		write(1, data)
+		for _, o := range s.nextMessages() {
+			write(1, o.body())
+		}
 	}
 	s.Starved = !within(45*sec, func() bool { return over() || int(echoed.Load()) == s.Sent })
 	if closing.Store(true); !over() {
@@ -291,6 +305,26 @@ func (r *run) socket(key, dc string, lasts T) {
 	}
 	<-closed
 	r.locked(func() { r.rec.Sockets = append(r.rec.Sockets, s) })
+}
+
+// frames splits a message into frames, which are masked with zeros.
+func frames(opcode byte, data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for last := false; !last; opcode = 0 {
+			size := min(len(data), 60_000)
+			if last = size == len(data); last {
+				opcode |= 0x80
+			}
+			head := []byte{opcode, 0x80 | byte(min(size, 126))}
+			if size >= 126 {
+				head = binary.BigEndian.AppendUint16(head, uint16(size))
+			}
+			if !yield(slices.Concat(head, make([]byte, 4), data[:size])) {
+				return
+			}
+			data = data[size:]
+		}
+	}
 }
 
 func readFrames(in *bufio.Reader, write func(byte, []byte), message func([]byte)) (code int, reason string) {

@@ -36,7 +36,7 @@ func (r *run) nearest(dc string) string {
 func copied(play func(*run, T)) func(*run, T) {
 	return func(r *run, d T) {
 		r.setStandby("on")
-		r.replicating, r.farApart = true, slices.Contains([]string{"copiedtwodisks", "copiedlosses", "copiedstalevoter"}, r.rec.Scenario)
+		r.replicating, r.farApart = true, r.farApart || slices.Contains([]string{"copiedtwodisks", "copiedlosses", "copiedstalevoter"}, r.rec.Scenario)
 		r.rec.Copied = true
 		if play(r, d); len(r.rec.Lost) > 0 {
 			r.phase(Phase{Name: "the wait for receipts", Owed: "R4"}, max(0, r.rec.lastLoss("", never)+recoveryTime-now()), nil)
@@ -199,6 +199,7 @@ func (r *run) demolish(dc string, from T) (l *Loss) {
 
 type datacenterStatus struct {
 	Name, State string
+	Voter       bool
 	CopiedUntil time.Time `json:"copied_until"`
 	Standby     *struct {
 		Lag    float64 `json:"lag_seconds"`

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -161,4 +162,24 @@ func (r *run) refusesOldNode(dc string) {
 	if !within(40*sec, func() bool { return r.allReady(dc) }) {
 		r.saw("U3", "%s did not come back after the last release had tried its folder", n)
 	}
+}
+
+// upgradeTasks deploys hosts with tasks while nodes are old, and keeps an old host in each datacenter to the end. Faults then strike the mixed hosts.
+func upgradeTasks(r *run, d T) {
+	o := r.begin(2)
+	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
+	r.change(true, func(dc string) []string { return nodesOf(dc)[:1+len(dc)%2] })
+	r.deployNew(1, 2)
+	each(upTo(40), func(i int) {
+		if status, text := r.callApart(pick(o), fmt.Sprint("a/apart-early-", i), "start", Order{Seq: 2}); status == 200 {
+			r.saw("U5", "a task was started while a node was old: %s", text)
+		}
+	})
+	r.change(true, nodesOf)
+	r.command("U3", "upgrade", "finish", "--yes")
+	r.phase(Phase{Name: "tasks beside old hosts"}, 5*sec, nil)
+	r.work()
+	r.snapshots()
+	r.disturb(d, 1500*ms, 0, 13)
+	r.heal("old hosts", "U4", nil)
 }

@@ -27,7 +27,12 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
-	withUpgrade = "upgrade upgradecargo"
+	withUpgrade = "upgrade upgradecargo upgradetasks"
+	withTasks   = "tasks upgradetasks"
+
+	// safety names the checks that fail on a fork, a lost write or a wrong answer.
+	safety = "K1 K4 A1 A3 X2 X3 X4 X7 X8 D1 D2 D8 E2 E5 E6 R9"
+
 	withDeclare = "destroyed catchup seeding again upgrade resident"
 	withCopies  = withDeclare + " takenback copiedrewind copiedtwodisks copiedlosses copiedlatedisk copiedstalevoter copiedvouch copiedfences"
 	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses thawed newest arrivals orphans"
@@ -52,14 +57,19 @@ var testedBy = map[string]string{
 	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
 	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": withCopies, "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare, "Y15": "resident",
 	"U1": withUpgrade, "U2": withUpgrade, "U3": withUpgrade, "U4": withUpgrade,
-	"E18": "cargo upgradecargo",
+	"E18": "cargo upgradecargo", "Y16": "tasks live sized", "U5": "upgradetasks",
+	"T5": "live", "W10": "live", "W11": "live", "W12": "live", "W13": "live",
+	"J1": withTasks, "J2": withTasks, "J3": withTasks, "J4": withTasks, "J5": withTasks, "J6": withTasks, "J7": withTasks, "J8": "tasks",
+	"O1": withTasks, "O2": withTasks, "O3": withTasks, "O4": withTasks,
+	"G1": "sized", "G2": "sized", "G3": "grown", "G4": "grown revoted", "G5": "grown revoted",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
 var showsAs = map[string]string{
 	"K2": "K1", "A2": "X7 X8", "A4": "K1 K8 A1 A3 X7 X8", "X1": "X2 X3 X7 E4", "C3": "K1 K4", "D3": "D1 D2 D4", "D10": "D1 D2 D4", "D11": "D1 K4 X2",
 	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4", "L4": "L1 D1 D8", "S3": "R9", "S8": "R9",
-	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": "K1 K4 A1 A3 X2 X3 X4 X7 X8 D1 D2 D8 E2 E5 E6 R9",
+	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": safety,
+	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.

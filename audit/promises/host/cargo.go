@@ -9,7 +9,7 @@ import (
 )
 
 func cargoOf(op int64, size int) string {
-	return string(filler(fmt.Sprintf("%014d", max(op, -op)), size))
+	return string(filler(fmt.Sprintf("%014d", max(op, -op)*1e8+int64(size)), size))
 }
 
 // checkCargo reports a request whose bytes are not its own.

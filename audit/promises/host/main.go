@@ -56,7 +56,7 @@ type order struct {
 	Name, Relation string
 	Noise, Cargo   int
 	Bytes          string `json:",omitempty"`
-	Fails          bool
+	Fails, Cursor  bool
 	Batch          []int64
 }
 
@@ -66,7 +66,8 @@ type exec struct {
 	What, ID, Key, Host, DC  string
 	Head, Parent, Name, Torn string  `json:",omitempty"`
 	Gen, Version             uint64  `json:",omitempty"`
-	Pid, Seq                 int     `json:",omitempty"`
+	Outcome                  string  `json:",omitempty"`
+	Pid, Seq, Pad            int     `json:",omitempty"`
 	Backup                   bool    `json:",omitempty"`
 	Batch                    []int64 `json:",omitempty"`
 	Inner                    *exec   `json:",omitempty"`
@@ -100,6 +101,7 @@ func filler(head string, size int) []byte {
 
 var (
 	file        *os.File
+	live        = os.Getenv("AUDIT_LIVE") != ""
 	callTimeout = 5 * time.Second
 	// checked makes each generation compare its whole key-value space with its typed state, once.
 	checked = actor.NewLocal(func(*actor.Context) (*bool, error) { return new(bool), nil })
@@ -163,12 +165,18 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 	if e.N, e.Head = s.N, s.Head; finish != nil {
 		finish(e)
 	}
+	if what == "message" && live {
+		e.Pad = o.Pad
+	}
 	line, _ := json.Marshal(e)
 	if _, err := file.Write(append(line, '\n')); err != nil {
 		log.Fatal(err)
 	}
-	if (kind == "s" || kind == "r") && what != "get" && what != "connect" {
-		c.Broadcast(actor.Text(string(line)))
+	if strings.Contains("sri", kind) && what != "get" && what != "connect" {
+		c.Broadcast(actor.Text(strings.TrimSpace(string(line) + "\n" + string(filler(s.Head, e.Pad)))))
+		if strings.HasPrefix(c.Key(), "cursors") {
+			c.BroadcastEphemeral(aside("ephemeral", s.Head, 0))
+		}
 	}
 	time.Sleep(o.Work)
 	return append(append(line, '\n'), filler(s.Head, o.Pad)...)
@@ -299,6 +307,8 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			}
 			return nil
 		}
+	case "c":
+		addSchedule(&k)
 	case "n":
 		k.OnStateLost = nil
 	case "g":
@@ -319,7 +329,7 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 	case "r":
 		k.Durability = actor.Replicated
 		fallthrough
-	case "s":
+	case "s", "i":
 		k.OnConnect = func(c *actor.Context, s *state, conn actor.Conn, r actor.ConnectRequest) error {
 			conn.Attach([]byte(r.Query.Get("name")))
 			line := bytes.TrimSpace(step(kind, c, s, "connect", order{Name: r.Query.Get("name")}, nil))
@@ -330,6 +340,10 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 		k.OnMessage = func(c *actor.Context, s *state, conn actor.Conn, m actor.Message) error {
 			var o order
 			err := json.Unmarshal(m.Data, &o)
+			if checkCargo(o, m.Data); o.Cursor {
+				c.BroadcastEphemeral(aside("cursor", s.Head, 0))
+				return err
+			}
 			step(kind, c, s, "message", o, attached(conn, o.Name))
 			if o.Fails {
 				return errors.New("as ordered")
@@ -343,6 +357,12 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			step(kind, c, s, "close", order{Name: string(conn.Attachment()), Work: 20 * time.Millisecond}, nil)
 			return nil
 		}
+	}
+	if kind == "i" {
+		addTimer(&k)
+	}
+	if deeds != nil {
+		addTasks(&k)
 	}
 	return k
 }
@@ -359,6 +379,10 @@ func bridge(listen string, datacenters []string) {
 		clients[name], addresses[name] = c, strings.Split(nodes, ",")
 	}
 	http.HandleFunc("/{dc}/burst", func(w http.ResponseWriter, r *http.Request) { burst(w, r, addresses[r.PathValue("dc")]) })
+	http.HandleFunc("/{dc}/{name}/{key}/output/{task}", func(w http.ResponseWriter, r *http.Request) {
+		ref := clients[r.PathValue("dc")].Actor("default", r.PathValue("name"), r.PathValue("key"))
+		follow(w, ref.Output(r.Context(), r.PathValue("task"), r.Header.Get("Last-Event-ID")))
+	})
 	ops := map[string]client.Op{"create": client.OpGetOrCreate, "lookup": client.OpLookup, "auth": client.OpLookupAuthoritative,
 		"destroy": client.OpDestroy, "move": client.OpMove, "reschedule": client.OpReschedule}
 	http.HandleFunc("/{dc}/{name}/{key}", func(w http.ResponseWriter, r *http.Request) {
@@ -443,12 +467,18 @@ func main() {
 	if file, err = os.OpenFile(os.Args[1], os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644); err != nil {
 		log.Fatal(err)
 	}
+	if os.Getenv("AUDIT_TASKS") != "" {
+		if deeds, err = os.OpenFile(os.Args[1]+".deeds", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644); err != nil {
+			log.Fatal(err)
+		}
+	}
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	ready := func() { _ = os.WriteFile(fmt.Sprint(os.Args[1], ".", os.Getpid(), ".ready"), nil, 0o644) }
 	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
 	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
 		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second),
-		spec("v", time.Second), spec("z", 300*time.Millisecond), spec("r", 300*time.Millisecond), roomKind(), rulesKind()}
+		spec("v", time.Second), spec("z", 300*time.Millisecond), spec("r", 300*time.Millisecond), spec("i", 300*time.Millisecond), spec("c", 60*time.Millisecond),
+		roomKind(), rulesKind()}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}
