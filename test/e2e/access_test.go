@@ -105,7 +105,8 @@ var (
 		},
 		wire.Hello_HOST: {
 			"Heartbeat": "host", "Load": "host", "Save": "host", "Recall": "host", "Stopped": "host", "Trial": "host", "AwaitCopy": "host",
-			"Request": anyone, "Refresh": anyone, "Ping": anyone,
+			"Ephemeral": "host",
+			"Request":   anyone, "Refresh": anyone, "Ping": anyone,
 			// These name no key. See TestOnlyTheHostThatWasCalledCanAnswer and TestAHostCannotClaimABeatThatItNeverSaw.
 			"Reply": anyone, "Part": anyone, "Witness": anyone,
 		},
