@@ -1,5 +1,5 @@
 // @ts-check
-// A plugin for buf. It writes straight-line code to make, encode and decode the messages that every call needs.
+// A plugin for buf. It writes straight-line code to make, encode and decode the messages that every call, or message on a socket, needs.
 // The library walks a schema for each field, which took a quarter of a host's CPU time: see journal/typescript-codec.md.
 
 import { buffer } from "node:stream/consumers";
@@ -13,7 +13,7 @@ import {
 
 /** @import { DescField, DescMessage } from "@bufbuild/protobuf" */
 
-const MESSAGES = ["Request", "Reply", "Save", "Saved", "State"];
+const MESSAGES = ["Request", "Reply", "Save", "Saved", "State", "SocketEvent", "Connection", "Ephemeral"];
 const [VARINT, FIXED64, BYTES] = [0, 1, 2];
 
 /**

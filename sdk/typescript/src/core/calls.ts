@@ -1,5 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { toMilliseconds } from "../wire/frame.js";
+import { newRequest } from "../wire/generated/codec.js";
 import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { MADE_UNDER_ALIAS } from "./aliases.js";
@@ -99,7 +100,9 @@ export class Calls {
       return;
     }
     // Its seq tells its calls to other actors from those of another transaction.
-    const request = create(RequestSchema, { seq: BigInt(++this.#submitted), body: transaction.body });
+    const request = newRequest();
+    request.seq = BigInt(++this.#submitted);
+    if (transaction.body) request.body = transaction.body;
     const call = new Call(request, Number.POSITIVE_INFINITY);
     call.transaction = transaction;
     this.#enqueue(call);

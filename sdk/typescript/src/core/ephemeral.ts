@@ -1,8 +1,8 @@
 // An ephemeral message is never saved. It leaves under the same two rules as a reply: once every write before it is saved, and
 // under a lease. Whatever cannot be sent then is dropped. See journal/ephemeral-messages.md.
 
-import { create } from "@bufbuild/protobuf";
-import { EphemeralSchema, type Outbox, type Post } from "../wire/messages.js";
+import { newEphemeral } from "../wire/generated/codec.js";
+import type { Outbox, Post } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { Queue } from "./queue.js";
 import type { Turn } from "./turn.js";
@@ -46,7 +46,7 @@ export class EphemeralQueue {
       this.#waiting.shift();
       this.#bytes -= batch.bytes;
       if (shard.leased && shard.sockets.ephemeralTerm === shard.term) {
-        shard.send(shard.leader, create(EphemeralSchema, { key, id, generation, posts: batch.posts }));
+        shard.send(shard.leader, Object.assign(newEphemeral(), { key, id, generation, posts: batch.posts }));
       }
     }
   }

@@ -1,10 +1,12 @@
 // A host never sees a WebSocket. What a client says arrives as a call, each connection is
 // an entry of the actor's state, and what the actor says is saved with its writes, as posts.
 
-import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { Reader } from "../wire/fields.js";
+import { codecs, newPost } from "../wire/generated/codec.js";
 import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
-import { type Bytes, fromArray, toArray } from "./bytes.js";
+import { type Bytes, fromArray, toArray, view } from "./bytes.js";
 import { OutOfTurn } from "./early.js";
 import { Failure, MAX_BODY, MAX_TIMEOUT, NO_REPLY, type Outcome } from "./host.js";
 import { MAX_LARGE_SENDS, MAX_MESSAGE, PARTY_LENGTH } from "./large.js";
@@ -31,7 +33,8 @@ const OLD_NODE_REASON = "too_large: this node must be upgraded to pass on a mess
 const INHERITED_REASON = "unavailable: the actor has restarted, and its sockets end with it";
 
 const keyOf = (id: string) => (CONNECTION + id) as Bytes;
-const decode = (value: Bytes) => fromBinary(wire.ConnectionSchema, toArray(value));
+const readerOf = (bytes: Uint8Array) => new Reader(view(bytes), 0, bytes.length);
+const decode = (value: Bytes) => codecs["berth.v1.Connection"].read(readerOf(toArray(value)));
 
 const isInherited = ({ boundTo, instance }: wire.Connection, { generation, sockets }: Actor) =>
   boundTo === generation ? instance < (sockets?.instances ?? 0) : boundTo !== 0n && boundTo < generation;
@@ -52,8 +55,8 @@ function write(turn: Turn, id: string, connection: wire.Connection): void {
   turn.write(keyOf(id), fromArray(toBinary(wire.ConnectionSchema, connection)));
 }
 
-function post(turn: Turn, init: MessageInitShape<typeof wire.PostSchema>): void {
-  const post = create(wire.PostSchema, init);
+function post(turn: Turn, init: Partial<wire.Post>): void {
+  const post = Object.assign(newPost(), init);
   const { data } = post;
   turn.limit("the bytes of a message", data.length, MAX_MESSAGE);
   if (data.length > MAX_BODY && !turn.over && !turn.failure) {
@@ -66,8 +69,8 @@ function post(turn: Turn, init: MessageInitShape<typeof wire.PostSchema>): void 
   turn.post(post);
 }
 
-function postEphemeral(turn: Turn, init: MessageInitShape<typeof wire.PostSchema>, hasRecipient: boolean): void {
-  const post = create(wire.PostSchema, init);
+function postEphemeral(turn: Turn, init: Partial<wire.Post>, hasRecipient: boolean): void {
+  const post = Object.assign(newPost(), init);
   post.number = BigInt(turn.posts.list.length);
   turn.posts.ephemeral ??= { list: [], bytes: 0 }; // even with no recipient, so that a user who is alone writes nothing either
   turn.posts.ephemeral.bytes += postBytes(post);
@@ -121,7 +124,7 @@ export function socketTask(actor: Actor, body: Uint8Array): Task | Outcome {
   const { entries, numbering } = storage;
   let event: wire.SocketEvent;
   try {
-    event = fromBinary(wire.SocketEventSchema, body);
+    event = codecs["berth.v1.SocketEvent"].read(readerOf(body));
   } catch (error) {
     return new Failure("bad_request", `not a socket's event: ${error}`);
   }
