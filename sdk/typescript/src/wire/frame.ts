@@ -53,7 +53,7 @@ interface Codec {
 /** A call's messages have generated code. The others go to the library. */
 function codecOf(schema: DescMessage): Codec {
   return (
-    (codecs as Record<string, Codec>)[schema.typeName] ?? {
+    (codecs as unknown as Record<string, Codec>)[schema.typeName] ?? {
       write: (to, message) => to.raw(toBinary(schema, message)),
       read: (from) => fromBinary(schema, from.rest()) as Message,
     }
