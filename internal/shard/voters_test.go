@@ -176,7 +176,9 @@ func TestADeposedLeaderDoesNotReadFromOldVoters(t *testing.T) {
 	s.run(time.Second)
 	s.drops = func(f wire.Frame) bool {
 		_, feed := f.Body.(*wire.Feed)
-		return feed
+		_, grant := f.Body.(*wire.Grant) // an answer to its successor would show it a beat that it lacks
+		_, ballot := f.Body.(*wire.Consensus)
+		return feed || grant || ballot && oldVoters.Has(f.To.DC())
 	}
 	s.claim(dcC)
 	s.run(3 * remote)
