@@ -656,6 +656,9 @@ type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that the sender has heard directly of late.
 	Hears []uint32 `protobuf:"varint,1,rep,packed,name=hears,proto3" json:"hears,omitempty"`
+	// In place of that, once no node of the first release can link. For each place in a datacenter's list of nodes, a bit for
+	// each datacenter whose node there is heard.
+	HearsByIndex []uint32 `protobuf:"varint,210,rep,packed,name=hears_by_index,json=hearsByIndex,proto3" json:"hears_by_index,omitempty"`
 	// For each shard, the term in which the sender leads it, or 0.
 	Leads []uint64 `protobuf:"varint,2,rep,packed,name=leads,proto3" json:"leads,omitempty"`
 	// A bit for each shard of which it has a replica.
@@ -708,6 +711,13 @@ func (*Status) Descriptor() ([]byte, []int) {
 func (x *Status) GetHears() []uint32 {
 	if x != nil {
 		return x.Hears
+	}
+	return nil
+}
+
+func (x *Status) GetHearsByIndex() []uint32 {
+	if x != nil {
+		return x.HearsByIndex
 	}
 	return nil
 }
@@ -1043,9 +1053,10 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\xfb\x01\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xa2\x02\n" +
 	"\x06Status\x12\x14\n" +
-	"\x05hears\x18\x01 \x03(\rR\x05hears\x12\x14\n" +
+	"\x05hears\x18\x01 \x03(\rR\x05hears\x12%\n" +
+	"\x0ehears_by_index\x18\xd2\x01 \x03(\rR\fhearsByIndex\x12\x14\n" +
 	"\x05leads\x18\x02 \x03(\x04R\x05leads\x12\x14\n" +
 	"\x05holds\x18Z \x01(\fR\x05holds\x12\x10\n" +
 	"\x03fit\x18[ \x01(\bR\x03fit\x12\x17\n" +

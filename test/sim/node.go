@@ -44,6 +44,9 @@ func (w *world) startNode(dc *datacenter, index int) {
 	}
 	n.cluster = w.fileFor(dc)
 	n.mesh, n.tickedAt = mesh.New(n.cluster, n.addr, n.clock()), n.clock()
+	if dc.index%2 == 0 { // as while an upgrade is being finished
+		n.mesh.CompactStatuses()
+	}
 	for shard := range wire.Shard(w.cluster.Shards) {
 		n.leaders = append(n.leaders, newLeader(n, shard))
 		n.gateways = append(n.gateways, gateway.New(gateway.Config{

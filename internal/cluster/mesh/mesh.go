@@ -46,6 +46,7 @@ type Mesh struct {
 	status     *wire.Status
 	nextStatus time.Duration
 	aligned    bool
+	compact    bool
 }
 
 // group names one shard in one datacenter.
@@ -57,6 +58,7 @@ type group struct {
 type link struct {
 	heardAt time.Duration
 	status  *wire.Status
+	hears   nodeSet
 }
 
 // New returns a Mesh that has heard nobody yet.
@@ -91,7 +93,7 @@ func (m *Mesh) Heard(now time.Duration, from wire.Addr, s *wire.Status) {
 		old := m.links[from].status
 		m.stale = m.stale || old != nil && !slices.Equal(old.Leads, s.Leads)
 		m.relinked = m.relinked || !sameStatus(old, s)
-		m.links[from] = link{now, s}
+		m.links[from] = link{now, s, heardBy(s)}
 	}
 }
 
@@ -155,7 +157,9 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 	}
 	status := &wire.Status{Leads: slices.Clone(m.leads), Health: m.health.Health()}
 	for _, node := range m.nodes {
-		if _, heard := m.links[node]; heard {
+		if _, heard := m.links[node]; heard && m.compact {
+			status.HearsByIndex = nodeSet(status.HearsByIndex).with(node)
+		} else if heard {
 			status.Hears = append(status.Hears, uint32(node))
 		}
 	}
@@ -169,6 +173,9 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 // It has no effect in a large cluster, whose nodes on one machine would all send thousands of packets at the same moment.
 func (m *Mesh) AlignStatuses() { m.aligned = true }
 
+// CompactStatuses makes statuses list nodes as bits, which the first release cannot read.
+func (m *Mesh) CompactStatuses() { m.compact = true }
+
 func (m *Mesh) nextStatusTime(now time.Duration) time.Duration {
 	if !m.aligned || len(m.nodes) > largeCluster {
 		return now + statusEvery
@@ -177,11 +184,12 @@ func (m *Mesh) nextStatusTime(now time.Duration) time.Duration {
 }
 
 func sameStatus(a, b *wire.Status) bool {
-	return a != nil && slices.Equal(a.Hears, b.Hears) && slices.Equal(a.Leads, b.Leads) && a.Health.GetSlow() == b.Health.GetSlow()
+	return a != nil && slices.Equal(a.Hears, b.Hears) && slices.Equal(a.HearsByIndex, b.HearsByIndex) &&
+		slices.Equal(a.Leads, b.Leads) && a.Health.GetSlow() == b.Health.GetSlow()
 }
 
 func (m *Mesh) hears(listener, speaker wire.Addr) bool {
-	return slices.Contains(m.links[listener].status.GetHears(), uint32(speaker))
+	return m.links[listener].hears.has(speaker)
 }
 
 // survey works out a View from the Statuses that have been heard.
@@ -205,8 +213,12 @@ func (m *Mesh) survey(now time.Duration) *View {
 	for dc := range v.datacenters {
 		d := &v.datacenters[dc]
 		d.cutOff = now-m.reached[dc] > cutAfter
+		leads := make([][]uint64, len(d.via))
+		for i := range leads {
+			leads[i] = m.leadsOf(wire.NodeAddr(wire.DC(dc), i))
+		}
 		for shard := range m.leads {
-			d.leaders = append(d.leaders, m.leader(v, wire.DC(dc), wire.Shard(shard)))
+			d.leaders = append(d.leaders, m.leader(v, wire.DC(dc), wire.Shard(shard), leads))
 			leaderlessFor := m.timeWithoutLeader(now, v, group{wire.DC(dc), wire.Shard(shard)})
 			d.leaderless = append(d.leaderless, leaderlessFor > cutAfter)
 		}
@@ -265,20 +277,20 @@ func (m *Mesh) relays(to wire.Addr) (relays []wire.Addr) {
 
 // leader returns the reachable node that says it leads a shard in the latest term. If none says so, it returns one that may
 // know better, or 0.
-func (m *Mesh) leader(v *View, dc wire.DC, shard wire.Shard) wire.Addr {
+func (m *Mesh) leader(v *View, dc wire.DC, shard wire.Shard, leadsByIndex [][]uint64) wire.Addr {
 	var leader, reachable wire.Addr
 	var newest uint64
 	for _, node := range m.guesses[dc][shard] {
 		if v.Via(node) == 0 {
 			continue
 		}
-		leads := m.leadsOf(node)
+		leads := leadsByIndex[node.Index()]
 		if leads != nil && leads[shard] > newest {
 			leader, newest = node, leads[shard]
 		}
 		// A node abroad, or one that is heard only through others, may know better and pass frames on.
 		remote := dc != m.self.DC()
-		if reachable == 0 && (leads == nil || remote) || remote && m.betterGuess(v, node, reachable) {
+		if reachable == 0 && (leads == nil || remote) || remote && leader == 0 && m.betterGuess(v, node, reachable) {
 			reachable = node
 		}
 	}

@@ -1,0 +1,18 @@
+# Statuses and routes for 360 nodes
+
+<!-- topic: Speed -->
+
+Every node tells every other, five times a second, whom it hears. With nine datacenters of forty nodes that list was most of a status, and working out routes searched it for each pair of nodes, under the lock that every status needs.
+These are from `BenchmarkSurvey` in `cluster/mesh`, with 120 shards, three runs each on a busy machine. No cluster of that size has been run.
+
+| | Before | After |
+|---|---|---|
+| A status's part that the mesh makes | 843 bytes, or 1.5 MB/s for each node | 205 bytes, or 0.37 MB/s |
+| Routes, with every link up | 1.10 to 1.33 ms | 0.33 to 0.45 ms |
+| Routes, with one datacenter cut off | 5.2 to 6.6 ms | 0.61 to 0.65 ms |
+
+The size falls because the list is now bits: one word for each place in a datacenter's list, with a bit for each datacenter. One bitmap over the whole roster would be smaller still, but two nodes with different rosters would read it differently.
+The first release cannot read it, so nodes send the list until `berth upgrade finish`. They read both.
+The time falls because of the same bits, and because each node's leaders are looked up once and not once for each shard. Those two were not timed apart.
+
+Most of what is left is a term for each of 120 shards, nearly all zero. Clients read the same field, so it was left alone.
