@@ -226,7 +226,7 @@ func TestANewcomerReportsNoLossUnlessItWasAHome(t *testing.T) {
 	}
 }
 
-func TestAFounderThatGoesBackToBeingAloneRejoinsAtTheHeal(t *testing.T) {
+func TestAFounderThatGoesBackToBeingAloneStopsAtTheHeal(t *testing.T) {
 	s := growthStage{newStageOf(t, "a", 1), t}
 	alone, old := s.cluster, s.copyDisk(dcA)
 	s.addSecond()
@@ -240,10 +240,16 @@ func TestAFounderThatGoesBackToBeingAloneRejoinsAtTheHeal(t *testing.T) {
 	s.run(2 * remote)
 	s.leadOn(t, dcA, old, true)
 	s.run(prologue)
+	s.claim(dcA)
+	s.run(time.Second)
 	s.cluster, s.drops = grown, nil
 	s.leaders[dcA].Regroup(grown)
-	if s.run(2 * prologue); s.leaders[dcA].dir.Binding(grownKey) == nil || len(s.leaders[dcA].Losses().GetLosses()) == 0 {
-		t.Fatal("hidden loss: a goes on as if b were new")
+	if s.run(2 * prologue); s.leaders[dcA].Waiting() == nil {
+		t.Fatal("forked: a goes on with its own actor for the key")
+	}
+	s.lead(t, dcA, true)
+	if s.run(2 * prologue); s.leaders[dcA].Waiting() != nil || s.leaders[dcA].dir.Binding(grownKey).Home != dcB {
+		t.Fatalf("on empty disks a has {%v}, and waits for %v", s.leaders[dcA].dir.Binding(grownKey), s.leaders[dcA].Waiting())
 	}
 }
 

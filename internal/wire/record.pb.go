@@ -983,7 +983,9 @@ type Progress struct {
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/shard/home/lease.go.
 	LongHorizon bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	// Where it sends its actors' state.
-	Streams       []*Stream `protobuf:"bytes,170,rep,name=streams,proto3" json:"streams,omitempty"`
+	Streams []*Stream `protobuf:"bytes,170,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The shard has served as the whole cluster after others had joined. It never serves again.
+	Forked        bool `protobuf:"varint,210,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1214,13 @@ func (x *Progress) GetStreams() []*Stream {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *Progress) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
 }
 
 // Stream is one life of a home sending its actors' state to one life of its standby.
@@ -1955,7 +1964,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xe4\a\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xfd\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1985,7 +1994,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12.\n" +
 	"\x13leftover_until_life\x18| \x01(\rR\x11leftoverUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
-	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\"\xca\x01\n" +
+	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\x12\x17\n" +
+	"\x06forked\x18\xd2\x01 \x01(\bR\x06forked\"\xca\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +

@@ -174,6 +174,9 @@ func (a *assembly) waitingAdvice(dc wire.DC, why string) string {
 	if strings.Contains(why, "was declared lost") {
 		return "This does not pass. Its actors' state can come back only from a backup."
 	}
+	if strings.Contains(why, "served as the whole cluster") {
+		return "This does not pass. On empty disks it learns every binding from the others, and takes its actors back from their copies."
+	}
 	if strings.Contains(why, "must be created explicitly") {
 		return "This does not pass while they are empty. If the cluster is new, stop every node, empty its data folder, and run `berth node --create` on each before you start it. " +
 			"If it is not, empty nothing, and bring back the disks that are missing."

@@ -178,12 +178,13 @@ func (d *Directory) Receive(f wire.Frame) {
 		switch {
 		case d.Admits(f):
 			d.receive(p, m)
+		case d.Serving() && d.forgotNewcomer(p, f):
+			d.t.Progress.Forked = true
+			d.t.SaveProgress()
 		case d.Serving() && !d.lost(p) && f.ToLife > d.own().Life:
 			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
 		case d.Serving() && !d.founded() && f.FromLife > p.seat.Life && exchangesBeats(m):
 			d.WitnessLoss() // a peer sends those only once this shard has answered its survey, and so has met its life
-		case d.Serving() && d.forgotNewcomer(p, f):
-			d.WitnessLoss()
 		case !d.Serving() && f.FromLife == p.seat.Life:
 			d.onPeerServing(p)
 		}

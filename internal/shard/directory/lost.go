@@ -94,8 +94,8 @@ func (d *Directory) buried(dc wire.DC, beat uint64) bool {
 	return beat > 0 && beat>>lifeShift < uint64(d.firstLife[dc])
 }
 
-// gone reports whether this shard's own data is buried. It then says nothing more to other datacenters.
-func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.own().Beat) }
+// gone reports whether this shard's own data is buried, or has forked. It then says nothing more to other datacenters.
+func (d *Directory) gone() bool { return d.t.Progress.Forked || d.buried(d.t.DC(), d.own().Beat) }
 
 func (d *Directory) orphan(b *wire.Binding) bool { return b.Live() && b.HomeLife < d.firstLife[b.Home] }
 

@@ -108,6 +108,8 @@ func (d *Directory) restartSurveys() {
 // Waiting says what keeps the shard from answering callers, or returns nil if nothing does.
 func (d *Directory) Waiting() error {
 	switch {
+	case d.t.Progress.Forked:
+		return errForked
 	case d.gone():
 		return errDeclaredLost
 	case d.Serving() && !d.founded():
