@@ -1036,6 +1036,17 @@ components:
         state_lost: {type: boolean, description: "Its home lost its state, and no hook has restored it yet."}
         state_as_of: {type: string, format: date-time, description: "The state is an older one, from a backup or a disk that went back, and complete only up to this time. Its hook for lost state has yet to be told."}
         state: {$ref: "#/components/schemas/Value", description: "The typed state. Only on the first page, and only if it has been saved."}
+        sockets: {type: integer, description: "How many connections it has saved, up to 1,000. It is 0 after the first page."}
+        alarms:
+          description: Up to 20 of its alarms, the earliest first. Only on the first page.
+          type: array
+          items:
+            type: object
+            required: [name, due, failures]
+            properties:
+              name: {type: string}
+              due: {type: string, format: date-time}
+              failures: {type: integer, description: How often its hook has failed. Its host's log says why.}
         tasks:
           description: Its unfinished tasks, and then the latest 20 others. Only on the first page.
           type: array

@@ -322,7 +322,10 @@ type Inspected struct {
 	// If the state is older, and the actor has yet to be told: the time up to which it is complete, in milliseconds since 1970.
 	StateAsOf uint64 `protobuf:"varint,40,opt,name=state_as_of,json=stateAsOf,proto3" json:"state_as_of,omitempty"`
 	// Only with the first page.
-	Tasks         []*InspectedTask `protobuf:"bytes,120,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Tasks []*InspectedTask `protobuf:"bytes,120,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// So are its earliest alarms, each an Alarm with no payload under its name, and how many sockets it has, up to 1,000.
+	Alarms        []*Entry `protobuf:"bytes,121,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	Sockets       uint32   `protobuf:"varint,122,opt,name=sockets,proto3" json:"sockets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +442,20 @@ func (x *Inspected) GetTasks() []*InspectedTask {
 		return x.Tasks
 	}
 	return nil
+}
+
+func (x *Inspected) GetAlarms() []*Entry {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
+func (x *Inspected) GetSockets() uint32 {
+	if x != nil {
+		return x.Sockets
+	}
+	return 0
 }
 
 // Poll asks a node for a Report.
@@ -1894,7 +1911,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xdf\x02\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xa2\x03\n" +
 	"\tInspected\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1911,7 +1928,9 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x04next\x18\n" +
 	" \x01(\fR\x04next\x12\x1e\n" +
 	"\vstate_as_of\x18( \x01(\x04R\tstateAsOf\x12-\n" +
-	"\x05tasks\x18x \x03(\v2\x17.berth.v1.InspectedTaskR\x05tasks\"\x18\n" +
+	"\x05tasks\x18x \x03(\v2\x17.berth.v1.InspectedTaskR\x05tasks\x12'\n" +
+	"\x06alarms\x18y \x03(\v2\x0f.berth.v1.EntryR\x06alarms\x12\x18\n" +
+	"\asockets\x18z \x01(\rR\asockets\"\x18\n" +
 	"\x04Poll\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"D\n" +
 	"\x05Vouch\x12\x10\n" +
@@ -2090,31 +2109,32 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	21, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
 	22, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
 	23, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
-	12, // 5: berth.v1.Report.links:type_name -> berth.v1.LinkReport
-	13, // 6: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	15, // 7: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	16, // 8: berth.v1.Report.tallies:type_name -> berth.v1.Tally
-	11, // 9: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	24, // 10: berth.v1.Report.members:type_name -> berth.v1.Members
-	17, // 11: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	8,  // 12: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	25, // 13: berth.v1.Report.versions:type_name -> berth.v1.Versions
-	9,  // 14: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
-	10, // 15: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
-	10, // 16: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	26, // 17: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	27, // 18: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
-	14, // 19: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
-	19, // 20: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
-	18, // 21: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
-	28, // 22: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
-	29, // 23: berth.v1.Tally.op:type_name -> berth.v1.Op
-	20, // 24: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 5: berth.v1.Inspected.alarms:type_name -> berth.v1.Entry
+	12, // 6: berth.v1.Report.links:type_name -> berth.v1.LinkReport
+	13, // 7: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
+	15, // 8: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	16, // 9: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	11, // 10: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
+	24, // 11: berth.v1.Report.members:type_name -> berth.v1.Members
+	17, // 12: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	8,  // 13: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
+	25, // 14: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	9,  // 15: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
+	10, // 16: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
+	10, // 17: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
+	26, // 18: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	27, // 19: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	14, // 20: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
+	19, // 21: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
+	18, // 22: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
+	28, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
+	29, // 24: berth.v1.Tally.op:type_name -> berth.v1.Op
+	20, // 25: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }

@@ -24,10 +24,12 @@ var notes = actor.Spec[int]{
 			ctx.Put("json", []byte(`{"a": 1}`))
 			ctx.Put("text", []byte("hello"))
 			ctx.Put("\xff", []byte{0xff})
+			ctx.SetAlarm("tomorrow", ctx.Now().Add(24*time.Hour), nil)
 			return []byte("not JSON"), nil
 		},
 		"fail": func(*actor.Context, *int, []byte) ([]byte, error) { return nil, errors.New("no") },
 	},
+	OnAlarm:   func(*actor.Context, *int, actor.Alarm) error { return nil },
 	OnConnect: func(*actor.Context, *int, actor.Conn, actor.ConnectRequest) error { return nil },
 }
 

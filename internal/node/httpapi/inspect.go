@@ -24,8 +24,17 @@ type Inspection struct {
 	StateAsOf  time.Time `json:"state_as_of,omitzero"`
 	State      *Value    `json:"state,omitempty"`
 	Tasks      []Task    `json:"tasks,omitempty"`
+	Alarms     []Alarm   `json:"alarms,omitempty"`
+	Sockets    uint32    `json:"sockets"`
 	Entries    []Entry   `json:"entries"`
 	Cursor     string    `json:"cursor,omitempty"`
+}
+
+// Alarm is one that has yet to run.
+type Alarm struct {
+	Name     string    `json:"name"`
+	Due      time.Time `json:"due"`
+	Failures uint32    `json:"failures"`
 }
 
 // Task is one that is unfinished, or among the latest to have ended.
@@ -103,6 +112,12 @@ func (h *handler) serveInspect(w http.ResponseWriter, r *http.Request, t target)
 	}
 	if found.StateAsOf != 0 {
 		page.StateAsOf = timeOf(found.StateAsOf)
+	}
+	page.Sockets = found.Sockets
+	for _, e := range found.Alarms {
+		if saved := new(wire.Alarm); saved.UnmarshalVT(e.Value) == nil {
+			page.Alarms = append(page.Alarms, Alarm{string(e.Key), timeOf(saved.Due), saved.Failures})
+		}
 	}
 	for _, task := range found.Tasks {
 		page.Tasks = append(page.Tasks, taskOf(task))

@@ -134,6 +134,15 @@ func (s *Session) printInspection(a *httpapi.Inspection, first bool) error {
 	case first:
 		t.add("State", "none saved")
 	}
+	if a.Sockets > 0 {
+		t.add("Sockets", a.Sockets)
+	}
+	if len(a.Alarms) > 0 {
+		t = append(t, nil, []string{"ALARM", "DUE", "FAILURES"})
+	}
+	for _, alarm := range a.Alarms {
+		t.add(alarm.Name, alarm.Due.Format(time.RFC3339), alarm.Failures)
+	}
 	if len(a.Tasks) > 0 {
 		t = append(t, nil, []string{"TASK", "NAME", "STARTED", "STATUS", "LAST ERROR"})
 	}

@@ -250,6 +250,9 @@ func (k *tasks) save(m *wire.Save) {
 		}
 		m.Entries = append(m.Entries, e)
 	}
+	if k.keepAwake() { // or a host that is short of memory would interrupt it before it put any idle actor to sleep
+		k.a.lastUsed = k.s.now
+	}
 	k.writes, k.changed, k.swept = writes{}, nil, 0
 }
 

@@ -2,6 +2,8 @@ package home
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
@@ -59,7 +61,7 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 		m.StateAsOf = markFor(loss, m.StateAsOf)
 	}
 	if len(from) == 0 {
-		m.Tasks = inspectTasks(h.states, b)
+		m.Tasks, m.Alarms, m.Sockets = inspectTasks(h.states, b), inspectAlarms(h.states, b), countSockets(h.states, b)
 	}
 	room := wire.PageBytes
 	h.states.Scan(states.Of(b), string(wire.UserPrefix), from, func(key, value []byte) bool {
@@ -76,4 +78,29 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 		return true
 	})
 	return m
+}
+
+const maxInspectedAlarms, maxCountedSockets = 20, 1000
+
+// inspectAlarms returns the earliest of the alarms in one page.
+func inspectAlarms(table *states.Table, b *wire.Binding) (alarms []*wire.Entry) {
+	room, due := wire.PageBytes, map[*wire.Entry]uint64{}
+	table.Scan(states.Of(b), string(wire.AlarmPrefix), nil, func(name, value []byte) bool {
+		if saved := new(wire.Alarm); saved.UnmarshalVT(value) == nil {
+			e := &wire.Entry{Key: bytes.Clone(name), Value: wire.Marshal(&wire.Alarm{Due: saved.Due, Failures: saved.Failures})}
+			alarms, due[e] = append(alarms, e), saved.Due
+		}
+		room -= len(name) + len(value) + wire.EntryCharge
+		return room > 0
+	})
+	slices.SortStableFunc(alarms, func(x, y *wire.Entry) int { return cmp.Compare(due[x], due[y]) })
+	return alarms[:min(len(alarms), maxInspectedAlarms)]
+}
+
+func countSockets(table *states.Table, b *wire.Binding) (count uint32) {
+	table.Scan(states.Of(b), string(wire.ConnectionPrefix), nil, func(_, _ []byte) bool {
+		count++
+		return count < maxCountedSockets
+	})
+	return count
 }

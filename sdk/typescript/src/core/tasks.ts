@@ -232,6 +232,8 @@ export class Tasks {
   save({ entries }: wire.Save, alarmsChanged: boolean): void {
     for (const task of this.changed) if (this.byId.get(task.id) === task) task.save(entries);
     this.changed.clear();
+    // Otherwise a host that is short of memory would interrupt it before it put any idle actor to sleep.
+    if (this.keepAwake) this.actor.calls.lastUsed = this.actor.shard.host.now();
     this.#swept = 0;
     if (alarmsChanged) this.#noteAlarms();
     const due = this.#due();
