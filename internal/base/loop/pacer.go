@@ -7,9 +7,9 @@ import (
 
 const (
 	// longestInterval is the most that a packet waits to be read.
-	longestInterval = 2 * time.Millisecond
+	longestInterval = time.Millisecond
 	// The interval grows from nothing to that between these shares of the cores being in use.
-	ampleCores, shortOfCores = 0.7, 0.88
+	ampleCores, shortOfCores = 0.7, 0.82
 )
 
 // pacer chooses the interval: the least time from the start of one pass to the start of the next.
@@ -30,17 +30,24 @@ func (p *pacer) endWindow(now time.Duration) {
 	elapsed := int64(now - p.windowEnd + window)
 	frames, passes := p.frames.Swap(0)*int64(window)/elapsed, p.passes*int64(window)/elapsed
 	p.windowEnd, p.passes, p.usualPasses = now+window, 0, (3*p.usualPasses+passes)/4
-	var interval time.Duration
-	if frames >= busyFrames {
-		interval = intervalFor(p.load.share(now))
-	}
-	if interval > 0 && !p.tempo.next(frames) {
-		interval = 0
-	}
-	if frames < busyFrames {
+	p.current.Store(int64(p.choose(now, frames)))
+}
+
+// choose returns the interval for the next window.
+func (p *pacer) choose(now time.Duration, frames int64) time.Duration {
+	if frames < busyFrames && !p.tempo.trying {
 		p.tempo = tempo{}
+		return 0
 	}
-	p.current.Store(int64(interval))
+	switch interval := intervalFor(p.load.share(now)); {
+	case interval == 0 && !p.tempo.trying, !p.tempo.next(frames):
+		return 0
+	case p.tempo.compares():
+		// Callers who wait for their answers are slowed until cores are no longer short, by an interval that is too short for a trial to notice.
+		return longestInterval
+	default:
+		return interval
+	}
 }
 
 // intervalFor grows with the square, since an interval saves little until it is longer than a pass.

@@ -48,3 +48,20 @@ func TestAProcessWithFewFramesNeverWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestCallersWhoWaitAreNotSlowedToSpareCores(t *testing.T) {
+	var p pacer
+	p.load.sampling.Lock()
+	const windows, roundTrip, unslowed = 400, time.Millisecond, 10 * busyFrames
+	total := 0.0
+	for i := range time.Duration(windows) {
+		speed := float64(roundTrip) / float64(roundTrip+p.interval())
+		total += speed
+		p.load.average.Store(math.Float64bits(0.76))
+		p.frames.Store(int64(speed * unslowed))
+		p.endWindow(i * window)
+	}
+	if total < 0.97*windows {
+		t.Errorf("they make %.0f%% of the calls that they could", 100*total/windows)
+	}
+}

@@ -39,3 +39,6 @@ func (t *tempo) next(frames int64) bool {
 	t.last = frames
 	return t.batches != t.trying
 }
+
+// compares reports whether the next window is one of the two that a trial compares.
+func (t *tempo) compares() bool { return t.trying || t.untilTrial == 0 }
