@@ -93,7 +93,7 @@ func TestStoredBytesAreShownInTheirPlainestForm(t *testing.T) {
 		{Key: []byte("text"), Value: []byte("{hello")},
 		{Key: []byte{0xff}, Value: []byte("\"\xff\"")},
 	}}}}
-	want := `{"id":"` + id + `","home":"eu-west","awake":false,"generation":0,"state":{"size":31,"json":{"count":12345678901234567890}},"entries":[` +
+	want := `{"id":"` + id + `","home":"eu-west","awake":false,"generation":0,"state":{"size":31,"json":{"count":12345678901234567890}},"sockets":0,"entries":[` +
 		`{"key":"empty","value":{"size":0}},{"key":"text","value":{"size":6,"text":"{hello"}},` +
 		`{"key":"\ufffd","key_base64":"/w==","value":{"size":3,"base64":"Iv8i"}}]}` + "\n"
 	if got := b.get(inspection).Body.String(); got != want {
