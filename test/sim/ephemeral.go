@@ -28,9 +28,10 @@ type unsaved struct {
 
 // ephemeral is one message. Its place is after a deed, and before the next.
 type ephemeral struct {
-	audience deed // only its kind and connection
-	after    *deed
-	failed   bool // its handler did
+	audience   deed // only its kind and connection
+	after      *deed
+	generation uint64
+	failed     bool // its handler did
 }
 
 // cursorBytes is the size of a client's message whose hook is only ephemeral. It leaves no deed.
@@ -47,7 +48,7 @@ func (h *host) sendEphemeral(c *hosting.Call, audience deed) {
 	own := &h.w.unsaved
 	last, _ := c.Get(deedKey) // the actor has a connection, and so a deed
 	data := order.AppendUint32(nil, uint32(len(own.ephemeral)))
-	own.ephemeral = append(own.ephemeral, &ephemeral{audience: audience, after: h.w.deeds[order.Uint32(last)]})
+	own.ephemeral = append(own.ephemeral, &ephemeral{audience: audience, generation: c.Request.Generation, after: h.w.deeds[order.Uint32(last)]})
 	if audience.kind == sent {
 		c.SendEphemeral(audience.connection, data, false)
 	} else {
@@ -79,6 +80,9 @@ func (v *visitor) Offer(post *wire.Post) {
 	}
 	if d != nil && lacks {
 		w.failf("ephemeral too early: %s gets one after %+v, and not all before it", v.name, e.after)
+	}
+	if d == nil && v.last == nil && v.acceptance().generation == e.generation {
+		w.failf("ephemeral from before: %s gets one that was sent before it was accepted", v.name)
 	}
 	if d == nil && v.last != nil {
 		w.failf("ephemeral too late: %s gets one after %+v, and has had %+v", v.name, e.after, v.last)

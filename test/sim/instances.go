@@ -150,16 +150,16 @@ func (v *visitor) inspectQueued(data []byte) {
 }
 
 func (v *visitor) inspectInstance(sender *library) {
-	if sender != nil && sender != v.library() {
+	if sender != nil && sender != v.acceptance().library {
 		v.node.w.failf("outlived its instance: %s hears from another", v.name)
 	}
 }
 
-// library returns that of the instance that accepted an open visitor.
-func (v *visitor) library() *library {
+// acceptance returns the deed by which an open visitor was accepted.
+func (v *visitor) acceptance() *deed {
 	for _, d := range v.node.w.deeds {
 		if d.saved && d.kind == accepted && d.connection == v.connection {
-			return d.library
+			return d
 		}
 	}
 	return nil
@@ -170,6 +170,6 @@ func (v *visitor) orphaned() bool {
 	if v.node.w.instances == nil {
 		return false
 	}
-	l := v.library()
+	l := v.acceptance().library
 	return l.instance.Ended() || l.host.state == dead || v.node.w.instances.newest[l.named.Id] > l.named.Generation
 }

@@ -46,6 +46,7 @@ func (c *Call) postEphemeral(post *wire.Post, hasRecipient bool) {
 // ephemeralQueue is an actor's ephemeral messages that have yet to leave, oldest first.
 type ephemeralQueue struct {
 	waiting []ephemeralBatch
+	after   uint64 // the number of the last that was queued, plus 1
 	bytes   int
 }
 
@@ -70,6 +71,7 @@ func (c *Call) commitEphemeral() {
 		post.Number += a.sockets.next
 	}
 	q := &a.sockets.ephemeral
+	q.after = batch.posts[len(batch.posts)-1].Number + 1
 	q.waiting, q.bytes, own.ephemeral = append(q.waiting, batch), q.bytes+batch.bytes, nil
 }
 

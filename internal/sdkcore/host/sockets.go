@@ -143,7 +143,11 @@ func (s *Shard) prepareEvent(c *Call) (reply []byte, runs bool, err *wire.Error)
 	case event.Kind == wire.SocketEvent_CONNECT && entry != nil: // its receipt has expired
 		return nil, false, wire.Errorf(wire.CodeOutOfOrder, "the connection was made long ago")
 	case event.Kind == wire.SocketEvent_CONNECT:
-		c.socket.reply = wire.Marshal(&wire.Outbox{Epoch: own.epoch, Next: own.next, Bound: c.actor.kind.BoundSockets})
+		// An earlier ephemeral message may have the number of its first post, and would reach it. A post for nobody comes between.
+		if own.ephemeral.after > own.next {
+			c.socket.add(&wire.Post{To: "nobody"})
+		}
+		c.socket.reply = wire.Marshal(&wire.Outbox{Epoch: own.epoch, Next: max(own.next, own.ephemeral.after), Bound: c.actor.kind.BoundSockets})
 		c.socket.connections.set(event.Connection, c.actor.newConnection())
 	case c.closes() && entry != nil:
 		if entry.Failure != "" { // the client may have left before it could be told

@@ -39,7 +39,11 @@ function drawMessage(schema: DescMessage): Message {
   const some = schema.fields.filter(() => pick(false, true, true));
   const values = some.map((field) => [
     field.localName,
-    field.fieldKind === "list" ? [draw(field), draw(field)] : draw(field),
+    field.fieldKind === "list"
+      ? [draw(field), draw(field)]
+      : field.fieldKind === "map"
+        ? { key: draw(field) }
+        : draw(field),
   ]);
   return create(schema, Object.fromEntries(values)) as Message;
 }

@@ -12,6 +12,8 @@ export const MAX_EPHEMERAL_WAITING = 4 << 20;
 
 /** An actor's ephemeral messages that have yet to leave. */
 export class EphemeralQueue {
+  /** Of the last that was queued. */
+  lastNumber: bigint | undefined;
   /** Those of each turn, and the Save that must be acknowledged first. */
   readonly #waiting = new Queue<{ posts: Post[]; bytes: number; after: number }>();
   #bytes = 0;
@@ -23,6 +25,7 @@ export class EphemeralQueue {
     const after = wrote ? storage.next : storage.latest;
     this.#waiting.push({ posts: ephemeral.list, bytes: ephemeral.bytes, after });
     this.#bytes += ephemeral.bytes;
+    this.lastNumber = ephemeral.list.at(-1)?.number;
   }
 
   /**

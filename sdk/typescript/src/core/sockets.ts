@@ -33,8 +33,7 @@ const OLD_NODE_REASON = "too_large: this node must be upgraded to pass on a mess
 const INHERITED_REASON = "unavailable: the actor has restarted, and its sockets end with it";
 
 const keyOf = (id: string) => (CONNECTION + id) as Bytes;
-const readerOf = (bytes: Uint8Array) => new Reader(view(bytes), 0, bytes.length);
-const decode = (value: Bytes) => codecs["berth.v1.Connection"].read(readerOf(toArray(value)));
+const decode = (value: Bytes) => fromBinary(wire.ConnectionSchema, toArray(value));
 
 const isInherited = ({ boundTo, instance }: wire.Connection, { generation, sockets }: Actor) =>
   boundTo === generation ? instance < (sockets?.instances ?? 0) : boundTo !== 0n && boundTo < generation;
@@ -120,27 +119,20 @@ export class Numbering {
 
 /** Returns what to run for a call to `$socket`, or its outcome if nothing is to be. */
 export function socketTask(actor: Actor, body: Uint8Array): Task | Outcome {
-  const { storage, generation, kind } = actor;
-  const { entries, numbering } = storage;
+  const { storage } = actor;
+  const { entries } = storage;
   let event: wire.SocketEvent;
   try {
-    event = codecs["berth.v1.SocketEvent"].read(readerOf(body));
+    event = codecs["berth.v1.SocketEvent"].read(new Reader(view(body), 0, body.length));
   } catch (error) {
     return new Failure("bad_request", `not a socket's event: ${error}`);
   }
   const id = event.connection;
   const known = read(entries, id, actor);
-  const bound = kind?.boundSockets ? { boundTo: generation, instance: actor.withSockets().instances } : undefined;
 
   switch (event.kind) {
     case wire.SocketEvent_Kind.CONNECT:
-      if (known) return new Failure("out_of_order", "the connection was made long ago");
-      return {
-        job: { type: "socket", event, attachment: NO_REPLY },
-        // The entry says whether it is bound, or a deploy that drops the kind's option would let such sockets live on.
-        prepare: (turn) => write(turn, id, create(wire.ConnectionSchema, bound)),
-        reply: toBinary(wire.OutboxSchema, { ...numbering.position, bound: bound !== undefined }),
-      };
+      return known ? new Failure("out_of_order", "the connection was made long ago") : connectTask(actor, event);
     case wire.SocketEvent_Kind.MESSAGE:
     case wire.SocketEvent_Kind.UPLOAD:
     case wire.SocketEvent_Kind.UPLOADED:
@@ -158,6 +150,24 @@ export function socketTask(actor: Actor, body: Uint8Array): Task | Outcome {
     default:
       return new Failure("bad_request", "an unknown kind of event");
   }
+}
+
+function connectTask(actor: Actor, event: wire.SocketEvent): Task {
+  const { kind, generation, storage } = actor;
+  // The entry says whether it is bound, or a deploy that drops the kind's option would let such sockets live on.
+  const bound = kind?.boundSockets ? { boundTo: generation, instance: actor.withSockets().instances } : undefined;
+  const start = { ...storage.numbering.position, bound: bound !== undefined };
+  // An earlier ephemeral message may have the number of its first post, and would reach it. A post for nobody comes between.
+  const separates = actor.sockets?.ephemeral.lastNumber === start.next;
+  if (separates) start.next++;
+  return {
+    job: { type: "socket", event, attachment: NO_REPLY },
+    prepare(turn) {
+      write(turn, event.connection, create(wire.ConnectionSchema, bound));
+      if (separates) post(turn, { to: "nobody" });
+    },
+    reply: toBinary(wire.OutboxSchema, start),
+  };
 }
 
 /** Deals with a message, or a piece of one. */
