@@ -27,3 +27,21 @@ A gateway now calls an actor from which it has heard nothing for 3 s, with an ev
 - The simulator showed a close hook that saw the client's own 1000, though its last messages had been skipped because the instance had ended. It now sees 1012.
 - A socket from before a deploy bound the kind's sockets outlives the instance, and so could miss a queued send. I first closed all such sockets on loading, which broke the promise that they live on. Now the first queued send is late for them, and closes them.
 - A shape that was added, and removed before the addition was confirmed, came back after a reconnect. tldraw's client does that on a bare WebSocket server too, since the two changes cancel in its memory. The test now removes only confirmed shapes.
+
+## tldraw
+
+`test/tldraw` runs the stock room and the stock client. On three busy cores, a board of 20,000 shapes woke and opened in 1.4 s. Users saw each other's edits again 1.9 s after the host was killed, and 0.8 s after a move.
+
+| 50 users at 30 Hz | Bare server, p50 | Berth, p50 | Ratio in each run |
+|---|---|---|---|
+| Quiet 32 cores, at `dd029bfb` | 11.1 to 13.4 ms | 18.1 to 29.8 ms | 2.56, 2.15, 2.19, 1.86, 1.86, 1.63 |
+| Three cores of a busy machine, just after that | 13.2 to 13.7 | 18.0 to 27.0 | 1.76, 2.00, 1.37 |
+| The same, after `3281a272` and the faster path for calls | 11.2 to 12.7 | 15.4 to 16.9 | 1.46, 1.37, 1.23 |
+
+The last has not been measured on the quiet machine. In those 5.5 s and 7,500 moves, the home's nodes made 332 to 380 commits, and 332 to 349 while they were idle.
+
+The limit is the host's one thread. tldraw itself takes half of its busy time, in encoding and comparing each patch once for each user, and the thread is about 70% busy on either server. So small costs show as queueing.
+Generated code for sockets' events and ephemeral frames removed about 7% of that time. Generating it for connections' entries too made the random test fail, since the library checks those on loading, and accepts some that the generated code refuses.
+The adapter first told cursors from edits by the message that `onBeforeSendMessage` gives, but that is not public. It now matches the text, and sends whatever it does not recognize reliably.
+
+A call that uses none of this allocates as often as before. Its time in `BenchmarkCall` and `BenchmarkServe` did not change by more than their noise, which at about 15% cannot show a change of 2%.
