@@ -56,3 +56,48 @@ A busy actor of a kind that waits pays two round trips, since its host sends no 
 | A few | 8.1, 7.8, 9.6 s | 0.32, 0.31, 0.36 s | 0.7, 0.7, 1.1 s |
 
 That is 8,500 to 13,000 actors a second, about the rate at which the same test creates them. Each adoption is a decision among the datacenters, as a create is.
+
+## Where the copy's CPU goes
+
+The nodes were profiled for 40 s of `peak.json` at scale 0.03, with copying on and then off, on four cores of a busy machine. These are microseconds for each Save, summed over all nodes. A Save is 0.275 of an operation.
+
+| | |
+|---|---|
+| The store's buffers, flushes and compactions, on three replicas | 22 |
+| The sender: queueing, merging and acknowledgements | 8.5 |
+| The holder, and its idle sweep | 5.5 and 3 |
+| Encoding and decoding frames | 3 |
+
+With 8,000 Saves a second from one home, the sender took 3.5 and the holder 2, since their memory stays in the processor's cache. So under load the store is most of the cost, and that goes by the key. A delta had about three: its record, the test actor's counter, and a chunk.
+
+| Change | Verdict |
+|---|---|
+| Keep a delta's small entries in its record, and write them out only if the next delta leaves them alone (`shard/standby/hold_inline.go`) | Built. It saves one key of three here, and one of two for a counter. The record now holds state, so an answer to a recovery must leave that part out: any datacenter may relay it. |
+| Overwrite a cached record in place | Built. Each write had been appended, so a few busy actors turned the cache over, and the others' records were read from the store again. |
+| Let a frame that nobody waits for, and its answer, wait up to 20 ms for another write's commit | Built. It saves up to two commits for each frame. |
+| Send every 500 or 750 ms, to merge more | Rejected by arithmetic. With a skew of 0.7 over 100,000 actors, about 10% of Saves merge in 250 ms, 13% in 500 and 16% in 750. That would spend all the slack of the promised second for 6% of the keys. |
+| Log each frame as one key, and fold the log in after 30 s | Not built. By the same arithmetic it would need about 1.5 keys a Save, against 2.1 now. But every byte is written twice, the leader holds 30 s of deltas in memory, and each election replays them. It is the next step if the rest of an operation gets much cheaper. |
+
+The three changes were not timed one by one: each is smaller than the noise between runs. Together, at `85a11640`, with 150,000 actors of which 100,000 were awake, scale 0.25 and 12 s timed:
+
+| Pair | CPU an operation, off; on | p99 overhead, off; on | p99 of all operations, off; on | Seconds that cores waited for the host, off; on |
+|---|---|---|---|---|
+| 1 | 191; 200 µs | 48.7; 35.5 ms | 37.6; 22.6 ms | 108; 29 |
+| 2 | 164; 189 µs | 15.8; 28.4 ms | 11.6; 16.1 ms | 5; 32 |
+| 3 | 166; 170 µs | 16.0; 20.2 ms | 11.6; 12.5 ms | 2; 0 |
+
+In the one pair that was left alone the copy cost 2%, and the medians differ by 14%. These runs also have a twentieth of the earlier ones' actors, and so fewer compactions. So the 10% is still not shown, and p99 still rises.
+
+## A write that waits, again
+
+[Two commits in place of three, and Saves that run ahead](replicated-calls.md#one-commit-and-one-round-trip-less). `experiments/replicated`, with 2 s for each row, ran alternately at `3f65e1a6` and `85a11640`. Milliseconds over the round trip of 40, at p99.
+
+| | Before | After |
+|---|---|---|
+| A call that asks, 4 callers | 7.0, 6.4, 8.1 | 5.6, 5.0, 4.9 |
+| The same, 200 callers | 19.3, 12.7, 13.0 | 9.2, 9.2, 8.5 |
+| The same, 1,000 callers | 34.2, 22.6, 22.9 | 14.3, 13.8, 12.0 |
+| A kind that waits, 32 callers of one actor | 58.7, 50.3, 52.0 | 9.6, 9.2, 8.7 |
+| The same, 1,000 callers of as many | 37.0, 23.4, 16.9 | 16.7, 16.0, 13.7 |
+
+Other work landed between those commits, but a local write took the same 2 ms at both. The fourth row is the gain from Saves that run ahead, and the others that from the commit. A kind is now slower than a call, probably because its receipts are copied too.

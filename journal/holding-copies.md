@@ -8,7 +8,7 @@ It must still be able to say, at any moment, "this is exactly the state that thi
 
 ## What was built
 
-The entries lie in the shard's ordinary table of states, under copy numbers from 2^63 up, and one record for each key describes them (`shard/standby/hold_records.go`). Two rules carry most of the weight.
+The entries lie in the shard's ordinary table of states, under copy numbers from 2^63 up, and one record for each key describes them (`shard/standby/hold_records.go`). The small entries of the last delta [lie in that record](cost-of-the-standby.md#where-the-copys-cpu-goes). Two rules carry most of the weight.
 
 - **Every write to a copy's entries is in the same batch as a write of its record.** A leader reads records ahead of its disks, but scans only what is durable. With this rule one check, whether the record is durable, says that a scan shows just what the record describes. So answering a recovery needs no cursor and no lock.
 - **The record carries the fence.** It has the home and the generation of the latest binding, and the batch that saves a binding updates it. A delta therefore costs one lookup, from a cache, and none of the binding.

@@ -60,7 +60,7 @@ The home still holds back what it shows by itself, which is posts and inspection
 **In a cut** the home ends the generation of an actor that asks, by the path that refuses a Save, and wakes none. So the hosts need no handling of errors, calls are refused at once with `"no"`,
 and no call sits in a queue that other kinds share. The same holds while the shard has rejoined without some datacenter, which may be the only witness of a rollback. A move is refused then too, or the actor would run elsewhere.
 
-Such an actor has one Save in flight for each round trip, so the callers of a busy one wait for up to two. Letting the next Save go early would halve that, and was not built.
+Such an actor has one Save in flight for each round trip, so the callers of a busy one wait for up to two. Letting the next Save go early would halve that, and [was built later](#one-commit-and-one-round-trip-less).
 These actors also waited 30 s after a loss, [until all their receipts were copied](waiting-for-receipts.md).
 
 ## Numbers
@@ -83,6 +83,20 @@ The target is 15 ms at p99. These runs show 20 to 27, on a machine where one com
 
 When the home was cut off, the write in flight failed after 2.4 s with `"maybe"`, and from 3.8 s on each was refused at once with `"no"`. Writes succeeded again within a second of the heal.
 When the standby was destroyed, none failed: one took 1.1 s, or 1.3 s for a replicated kind, and the rest went to the next datacenter. Ordinary writes to the same actor were all answered, none after more than 0.3 s.
+
+## One commit and one round trip less
+
+Under load each of the three commits waited for its batch, and a write took 25 to 31 ms over its round trip.
+
+**The frame now shares the Save's commit.** The leader used to learn that someone was waiting only after the Save had committed and the reply had reached the gateway. The host knows from the start, so its Save says `awaited`.
+That is only a hint. The answer still rests on the gateway's question, which now arrives while the frame is on its way. The holder also hurries its commit, and wakes the home for its answer.
+The other way to save that commit was to reserve beats in advance. It lost, because a frame's beat must show a rollback of the very Save that it carries.
+
+**A kind's next Save no longer waits for the last one's copy.** The host keeps the names of up to 128 Saves that have committed, and counts one as saved when it or a later one is confirmed. All that it lets out already went by that count.
+An actor still has one open question. While a Save is that, the last one's copy is asked about only once, since the next question covers it.
+The trap is code that counts Saves for itself, as "the last saved, and one more if one is in flight". Ephemeral messages did, and would have left before their state was copied. Each host now has one function for that number.
+
+[The figures](cost-of-the-standby.md#a-write-that-waits-again).
 
 ## What the simulator found
 
