@@ -87,6 +87,7 @@ func (n *node) checkSpace() {
 	if free, known := n.disk.Free(); known {
 		n.space = diskSpace{free: int64(min(free, wire.Unlimited)), reserve: baseReserve + n.usedBytes.Load()/reserveShare}
 	}
+	n.state.SetSpareRoom(n.space.growRoom() - n.space.reserve)
 	free := n.space.free
 	// The buffers may be larger than minFree. Their log is freed only by a flush, so one that found no room would never find any.
 	afterFlush := free - n.state.Buffered()

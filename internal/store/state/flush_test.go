@@ -66,7 +66,10 @@ func TestPressureRisesWithLevelZero(t *testing.T) {
 
 func TestBuffersGrowWhileWritesAreHeavy(t *testing.T) {
 	db := &DB{fs: new(pacedFS), bufferBytes: 256 << 20}
-	for _, step := range []struct{ perPeriod, want int64 }{{512 << 10, minFlushBytes}, {20 << 20, db.bufferBytes}, {0, minFlushBytes}} {
+	for _, step := range []struct{ perPeriod, room, want int64 }{
+		{512 << 10, 1 << 40, minFlushBytes}, {20 << 20, 1 << 40, db.bufferBytes}, {20 << 20, 100 << 20, minFlushBytes}, {0, 1 << 40, minFlushBytes},
+	} {
+		db.SetSpareRoom(step.room)
 		for range 120 {
 			db.fs.given.Add(step.perPeriod)
 			db.fs.endPeriod()

@@ -79,7 +79,8 @@ type DB struct {
 	bufferBytes int64
 	buffered    atomic.Int64 // bytes that are applied and not yet durable
 	dataBytes   atomic.Int64 // in tables and blobs, as of the last flush
-	broken      error        // why a flush failed, after which another would leave a hole
+	spareRoom   atomic.Int64
+	broken      error // why a flush failed, after which another would leave a hole
 
 	garbage   garbageLimit
 	cursors   sync.Map // those that are open, as keys
