@@ -144,6 +144,9 @@ func (p *pursuit) attempt() {
 		if reply == nil {
 			p.w.note("sim: a client lost touch with its node")
 			reply = &wire.Reply{Error: p.plan.Unanswered(wire.CodeUnavailable, "lost touch with the node")}
+			if p.clock() >= p.plan.Deadline() {
+				reply.Error.Code = wire.CodeTimeout // as a real client says
+			}
 		}
 		window.Ended(p.clock(), p.plan.BodySize(), reply)
 		a := check.Attempt{Op: p.op.Number, Key: p.op.Key, Sent: sent, Answered: p.w.now, ID: check.IDOf(reply.Id)}
