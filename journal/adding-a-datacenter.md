@@ -28,9 +28,9 @@ So `dc add` rewrites the founder's file, and says to copy it first. The same div
 
 ## The simulator
 
-`TestGrowth` adds datacenters, starts them late, changes the voters and calls changes off, amid all the usual faults. Nodes restart with any roster that their files could have. Its failures so far were all its own:
+`TestGrowth` adds datacenters, starts them late, changes the voters and calls changes off, amid all the usual faults. Nodes restart with any roster that their files could have. It found [one bug in the standby](bugs/watermark-before-a-forgotten-create.md). Its other failures were its own:
 
 - It began the time allowed for a declaration while one of two voters was still lost, and so no majority existed. It now replaces that one first.
-- Its checker did not know that a lone datacenter has no standby.
+- Its checker did not know that a lone datacenter has no standby, and took one that was added later for a possible standby.
 - `TestNothingFailsWhileAClusterGrows` first moved one to four keys 17 times a second, which timed out with growth turned off too. It has 100 keys.
 - Its client reported its own deadline as `unavailable`, where a real one says `timeout`. In seed 288793326105233088 a fast clock ended a replicated call 83 ms before the node said `not_replicated`, in a cut between the only two datacenters, and P5 took that for a refusal.

@@ -232,6 +232,10 @@ func (w *world) addDatacenter(decided *wire.Roster) {
 	w.logf("GROWTH %s is added", dc.name)
 	w.cluster, g.files, g.adding, g.joining[dc] = c, append(g.files, c), false, w.now
 	w.datacenters, w.history.Run.Datacenters = append(w.datacenters, dc), append(w.history.Run.Datacenters, dc.name)
+	if w.history.Run.Added == nil {
+		w.history.Run.Added = map[check.DC]time.Duration{}
+	}
+	w.history.Run.Added[check.DC(dc.index)] = w.now
 	w.layCablesOf(int(dc.index))
 	w.build(dc)
 	if len(w.datacenters) == 2 {

@@ -11,6 +11,8 @@ import (
 type Run struct {
 	Datacenters []string // names, in the order of their indexes
 	NodesPerDC  int
+	// Added says when each datacenter was added that the cluster did not begin with.
+	Added map[DC]time.Duration
 	// Voters has each set of voters that the cluster has had. It is empty if all datacenters vote.
 	Voters []Voters
 	// Lists has each list of datacenters that the namespace has had. A create from outside one may pick any home inside.

@@ -137,6 +137,11 @@ type conditions struct {
 
 func (w *world) conditionsOf(op *Op) conditions {
 	c := conditions{world: w, op: op}
+	for dc, at := range w.Added {
+		if op.Answered < at {
+			c.down |= SetOf(dc)
+		}
+	}
 	var nodesDown [maxDCs]int
 	for i := range w.faults {
 		f := &w.faults[i]

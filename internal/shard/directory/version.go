@@ -23,13 +23,14 @@ const (
 
 // version is the next version of a key while it is in flight.
 type version struct {
-	key      string
-	record   *wire.Record // the version before
-	instance *consensus.Instance
-	saved    bool
-	waiting  []*Query
-	hung     timer.Timer
-	attempts int
+	key       string
+	record    *wire.Record // the version before
+	instance  *consensus.Instance
+	saved     bool
+	inherited bool // from a rejoin, or an earlier leader
+	waiting   []*Query
+	hung      timer.Timer
+	attempts  int
 
 	candidates []*wire.Binding // see noteCandidate
 }
@@ -62,6 +63,7 @@ func (d *Directory) sweepVotes() {
 func (d *Directory) resume(vote *wire.Vote) {
 	key := vote.Claim.Key
 	v := d.openVersion(key, d.record(key), vote)
+	v.inherited = true
 	v.instance = consensus.New(&d.consensus, vote) // it is open already if the shard has served as a home while it rejoined
 	if vote.Intended {
 		v.instance = consensus.New(&d.consensus, nil)
@@ -149,6 +151,20 @@ func (d *Directory) dropIntents() {
 			d.t.FlushIfFull()
 		}
 	}
+}
+
+// MayRegainActors reports whether a version in flight may turn out to be one that this shard had decided before it lost data.
+// Its actor would then have run here, though no binding shows that yet.
+func (d *Directory) MayRegainActors() bool {
+	if d.t.Progress.LossReportedIn == 0 {
+		return false
+	}
+	for _, v := range d.open {
+		if v.inherited && !d.Owns(v.record.Binding) {
+			return true
+		}
+	}
+	return false
 }
 
 // InFlight reports whether a key's next version is being decided.
