@@ -88,3 +88,9 @@ Reaching 0.2 would take a mode in which an idle cluster detects failures more sl
 
 - **We expected the timers to be most of the cost.** Aligning them alone saved about 15%. The listener's deadline, which no search for tickers finds, showed up only in a trace of system calls.
 - **The first rule for "busy"** was a fifth of a core in any 20 ms. An idle node's own burst of periodic work could pass that, and the runtime timers then kept it there. It is now a leaky bucket.
+
+## A second look
+
+With [the new proxy](lighter-generator.md) and [the new loop](waking-on-packets.md), two idle clusters side by side on a busy machine used 0.60 cores before and 0.57 after. All of that gain is the proxy's.
+The nodes' profile is as flat as it was: 27% the scheduler, 12% the monitor thread, 22% packets, 12% the store and 8% timers. With no scheduler and no monitor at all, the cluster would still use about 0.38.
+So the target needs fewer messages, and is still missed.
