@@ -22,3 +22,6 @@ That is not enough: the answer to a question from batch 100 can arrive after pus
 **A retry counts events.** The first design named the first event to discard, which is wrong once two steps emit side by side. The record keeps a count for each unfinished step.
 
 **Batches leave by the rules of an inspection:** after the commit, once the host is a witness of it, and for a replicated kind once a second datacenter has it.
+
+**At the limits,** with a TypeScript host and client, and nine nodes on three busy cores, one run each. A reader in the home got 250 events of 200 KiB in 2.1 s, and 200,000 small ones in 2.1 s. One in the next datacenter caught up with those in 1.0 s.
+Catching up is slowest when every event is its own batch, since a question reads at most 1,024: 5,000 took 1.7 s from Tokyo.

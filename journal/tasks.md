@@ -29,6 +29,11 @@ The home needed almost no change: a task that needs a host is "due in a second" 
 - **Ending tasks on older state is a write,** and an actor that has written can no longer be restored. The home now counts records, the due time and deletions of tasks' values as bookkeeping.
 - **The home's clock can be wrong too:** [the bug](bugs/task-put-off-by-a-fast-home.md).
 
+## What it costs others
+
+`BenchmarkCall` in the Go host's core, twelve runs each in turn on a busy machine, before and after `c2c34ff1`: a read went from a median of 610 to 649 ns, and a write from 2,954 to 2,980 ns.
+Each takes 32 bytes more, and no more allocations. A whole call costs over 100 µs, so that is under 0.1%. The TypeScript host was not measured.
+
 ## Left open
 
 - Steps' results are loaded with the actor. They sort after its keys, so that a lazy load can leave them out.
