@@ -39,4 +39,17 @@ Three of P5's excuses went further than the guarantees do, and could each have h
 | A recovery | Any refusal or timeout while the actor awaited one | Only while its copy lacked receipts that had yet to expire, or some datacenter was neither in its home's reach nor declared lost. A recovery that is merely slow is no excuse. |
 | No standby | The caller's datacenter counted as a home, one dead node put a standby out of reach, every list of the run applied, and any fault explained a timeout | Only the actor's possible homes, only a standby that is down or cut off, only the lists in force, and only faults of links, nodes or the setting |
 
-The first 800 seeds with the standby and the narrower checks found nothing.
+## Fresh seeds
+
+The target is 50,000, and these are 17,600. All but the first row had the narrower checks.
+
+| Code | Test | `-first` | `-seeds` | Failed |
+|---|---|---|---|---|
+| `b169a666` | `TestMixedFeatures` | 3000000 | 3,000 | 1 |
+| As the excuses were narrowed | `TestStandbyWithMixedFeatures` | 3100000 | 800 | 0 |
+| Just after that | `TestMixedFeatures` | 3200000 | 6,000 | 0 |
+| `6449cce0`, before its last rebase | `TestMixedFeatures` | 3300000 | 6,000 | 0 |
+| `9e55119e` | `TestStandbyWithMixedFeatures` | 3400000 | 1,800 | 0 |
+
+Seed 1103809597876 failed with "a quest has not ended". A slow reader finished its stream 8 s before the check's limit, and then repeated it as a call that calls its own actor, which takes its whole 10 s to fail.
+So the limit in `dismissAgents` seems not to allow for that. It has not been changed.
