@@ -41,7 +41,7 @@ The cases are made in each run and are not checked in, so they cannot fall behin
 So the target is met for a busy client, and missed for one with few calls under way. There each call pays for its own system calls and wake-up, and shares the idle cost of three connections' pings with few others.
 
 The first version used the protobuf library for every message, and took 73 to 82 µs with 64 calls under way (under the profiler). A quarter of that was the library creating, encoding and decoding messages.
-So requests and plain replies have a codec written by hand, which tests compare with the library's. Anything unusual still goes to the library.
+So requests and plain replies have a codec written by hand, which tests compare with the library's. Anything unusual still goes to the library. That code [is now generated](typescript-codec.md).
 
 ## Not done
 
