@@ -4,6 +4,7 @@ import { actorPath, json, parse } from "../api.js";
 import { h, redraw } from "../dom.js";
 import { bytes, DASH, millis } from "../format.js";
 import { ask } from "../watch.js";
+import { activity } from "./activity.js";
 import { action, badge, bind, choice, empty, explain, skeleton } from "./parts.js";
 
 const EVERY_MS = 1500;
@@ -147,6 +148,7 @@ function stored(o) {
         turn("Previous", o.cursors.slice(0, -1), o.cursors.length > 0),
         turn("Next", [...o.cursors, cursor], Boolean(cursor)),
       ),
+    activity(o.seen),
   );
 }
 
