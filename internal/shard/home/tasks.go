@@ -26,20 +26,24 @@ func withoutOutput(entries []*wire.Entry, next []byte) ([]*wire.Entry, []byte) {
 // tasks are due, or settle a loss of state without ending them. It returns neither a host nor an error if any host will do.
 func placeWithTasks(h *Home, b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	kind, predates := wire.KindOf(b.Key), func(s *session) bool { return !s.knowsTasks }
-	hasTasks := false
-	if (last.generation != 0 || h.stateLost(b)) && slices.ContainsFunc(h.byKind[kind], predates) {
-		h.states.Scan(states.Of(b), string(wire.TaskPrefix), nil, func(_, _ []byte) bool {
-			hasTasks = true
-			return false
-		})
-	}
-	if !hasTasks {
+	if !slices.ContainsFunc(h.byKind[kind], predates) || !hasTasks(h, b, last) {
 		return nil, nil
 	}
 	if s := h.choose(kind, slices.DeleteFunc(slices.Clone(h.byKind[kind].from(last.hostVersion)), predates), avoid); s != nil {
 		return s, nil
 	}
 	return nil, wire.Errorf(wire.CodeNoHost, "the actor has tasks, and no host of %s that can take it has an SDK later than 0.1.0", kind)
+}
+
+// hasTasks reports whether a sleeping actor has a task's record. It spares a new actor the read.
+func hasTasks(h *Home, b *wire.Binding, last past) (has bool) {
+	if last.generation != 0 || h.stateLost(b) {
+		h.states.Scan(states.Of(b), string(wire.TaskPrefix), nil, func(_, _ []byte) bool {
+			has = true
+			return false
+		})
+	}
+	return has
 }
 
 // maxInspectedTasks bounds the ended tasks that an inspection shows.
