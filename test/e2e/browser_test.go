@@ -33,6 +33,11 @@ func TestConsole(t *testing.T) {
 	start(t, 3).browse("console.test.js")
 }
 
+func TestConsoleOfALoneDatacenter(t *testing.T) {
+	needBrowser(t)
+	startWith(t, dev.Options{Datacenters: 1, NodesPerDC: 1}).browse("lone.test.js")
+}
+
 func TestAWhiteboardSurvivesItsDatacenter(t *testing.T) {
 	needBrowser(t)
 	startWith(t, dev.Options{NodesPerDC: 1, Standby: new(true)}).browse("survival.test.js")

@@ -22,6 +22,7 @@ export function copies({ status, dev }) {
     note: "Each home's actors are copied to another datacenter",
   };
   if (!status) return card(props, skeleton(2));
+  const voters = status.datacenters.filter((dc) => dc.voter).length;
   const tile = (dc) => {
     const processes = dev?.processes.filter((p) => p.dc === dc.name) ?? [];
     const destroyed = isDestroyed(dev, dc.name);
@@ -31,7 +32,7 @@ export function copies({ status, dev }) {
       { key: dc.name, "aria-label": `Copies of ${dc.name}` },
       h("p", h("strong", dc.name), to && ` → ${to}`),
       h("p.detail", { class: tone, title: detail }, detail),
-      dev && h(".buttons", controls(dc, processes, destroyed)),
+      dev && status.datacenters.length > 1 && h(".buttons", controls(dc, processes, destroyed, voters)),
     );
   };
   return card(props, h("ul", status.datacenters.map(tile)));
@@ -56,11 +57,13 @@ function describe({ state, standby, copied_until: until }, destroyed, all) {
 }
 
 // Only a datacenter that `berth dev` has destroyed can be declared lost here. Of any other, the page cannot know that it is off.
-function controls({ name, state }, processes, destroyed) {
+function controls({ name, state, voter }, processes, destroyed, voters) {
   const button = (word, label, props, classes) =>
     h("button.small", { "aria-label": label, class: classes, ...props }, word);
   const slow = (word, label, run, classes) => button(word, label, action(label, run), classes);
-  if (destroyed && state === "lost") return slow("Rebuild", `Rebuild ${name}`, () => rebuild(name, processes));
+  // One of two voters cannot be declared lost, since the other is no majority.
+  if (destroyed && (state === "lost" || (voter && voters === 2)))
+    return slow("Rebuild", `Rebuild ${name}`, () => rebuild(name, processes));
   if (destroyed) return slow("Declare lost", `Declare ${name} lost`, () => declareLost(name), "primary");
   if (doomed !== name) return button("Destroy…", `Destroy ${name}…`, { onclick: () => doom(name) }, "danger");
   return [

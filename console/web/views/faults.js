@@ -49,6 +49,7 @@ export function processSwitch({ name, state }) {
 }
 
 export function datacenterSwitch(dev, dc, all) {
+  if (all.length === 1) return null;
   const destroyed = isDestroyed(dev, dc);
   const cuts = dev.cuts.filter((ends) => ends.includes(dc));
   const isolated = !destroyed && cuts.length === 2 * (all.length - 1);
@@ -64,6 +65,8 @@ export function datacenterSwitch(dev, dc, all) {
 const link = { from: "us-west", way: "one", to: "eu-west" };
 
 export function linkCutter(all) {
+  if (all.length === 1) return null;
+  if (!all.includes(link.to)) link.to = all[0];
   const cut = () => fault({ do: "cut", from: [link.from], to: [link.to], one_way: link.way === "one" });
   return h(
     "form.cutter",

@@ -45,7 +45,12 @@ function datacenters(cluster) {
   return card(
     props,
     h("ul", status.datacenters.map(row)),
-    dev && h("footer", h("p", "Click a node or host to kill it. Or cut one link:"), linkCutter(names)),
+    dev &&
+      h(
+        "footer",
+        h("p", "Click a node or host to kill it.", names.length > 1 && " Or cut one link:"),
+        linkCutter(names),
+      ),
   );
 }
 

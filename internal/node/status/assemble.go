@@ -23,7 +23,7 @@ type assembly struct {
 func Assemble(c *cluster.Cluster, self wire.Addr, now time.Time, reports map[wire.Addr]*wire.Report) *Status {
 	a := &assembly{cluster: c, reports: reports, blamed: map[string]bool{}, Status: Status{
 		Node: c.Node(self).Name, DC: c.Datacenters[self.DC()].Name, Time: now.UTC().Truncate(time.Millisecond),
-		Namespaces: append([]string{}, c.Namespaces...), Problems: []Problem{}, Hosts: []Host{},
+		Namespaces: append([]string{}, c.Namespaces...), Problems: []Problem{}, Hosts: []Host{}, Links: []Link{},
 	}}
 	for bucket := range gateway.WaitBuckets {
 		a.WaitBoundsMS = append(a.WaitBoundsMS, milliseconds(uint64(gateway.WaitBound(bucket).Microseconds())))
