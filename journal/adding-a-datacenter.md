@@ -26,6 +26,11 @@ A founder that was alone has disks, and a `node.json`, that say so. If both go b
 If it is rejoining at the heal, it looks like any old disk, and the difference stays.
 So `dc add` rewrites the founder's file, and says to copy it first. The same divergence follows if a lone datacenter was once rolled back, and a disk from the history that it abandoned is put back after it has grown. Discarding every disk from the time alone would close both, at the price of state that has no other copy. That is not built.
 
+## On real processes
+
+One datacenter of three nodes grew to nine, and changed its voters twice, in 58 s on three busy cores. Meanwhile `berth bench` sent 46,179 operations from the first, with no failure and no violation. That had 30,000 bindings, and each addition took 5 to 9 s. Ten million have not been tried.
+A cluster from `berth init` also grew from 31 datacenters to 32, with no load.
+
 ## The simulator
 
 `TestGrowth` adds datacenters, starts them late, changes the voters and calls changes off, amid all the usual faults. Nodes restart with any roster that their files could have. It found [one bug in the standby](bugs/watermark-before-a-forgotten-create.md). Its other failures were its own:

@@ -29,6 +29,20 @@ Now every datacenter is a home and holds every binding, and up to five of them v
 Those times are from a busy machine. A `CLAIM` goes only to the voters, so the others write a binding once, with no vote. Slow-path messages still go to everyone, which is simpler, and rare.
 The cost is that a datacenter with no vote hears of no candidates, so its calls in a race for a new key wait for the decision before they cross the wide area.
 
+## What nine datacenters cost
+
+These are three alternating runs on a quiet machine of 32 cores, at `ba91eb5b` for nine and at its parent for five. The load is `berth bench workloads/nine.json --scale 0.03`, which is 45,000 operations a second.
+It was cut to 270,000 actors, of which 120,000 were awake, and to 10 timed seconds. Five datacenters had the first five weights. No operation failed.
+
+| | Five | Nine |
+|---|---|---|
+| CPU for an operation | 420, 388 and 383 µs | 479, 478 and 475 µs, or 23% more at the median |
+| p99 over the floor | 18, 49 and 115 ms | 189, 41 and 31 ms |
+| A voter's create, at p50 over its floor | 9 to 15 ms | 14 to 18 ms |
+| The same with no vote | | 22 to 27 ms |
+
+So an offer adds 9 to 11 ms to its round trip at that load, where the aim was 10. It takes two more commits, one for the offer and one for the decision, and two more crossings. At 750 operations a second, with one node in each datacenter, it added under 2 ms.
+
 ## What nodes count
 
 A node also counts majorities: before a takeover, in a canvass of revocations, and in the status. A review of the design wanted nodes to count all datacenters that are not lost, for fear that a takeover would wait for a leader to say who votes.
