@@ -127,7 +127,7 @@ func (r *run) addresses(dc string) string {
 
 // bridge returns the address of the process that has a datacenter's SDK clients. One for all would need more of a core than a busy machine gives a thread.
 func (r *run) bridge(dc string) string {
-	return fmt.Sprint("127.0.0.1:", r.port+480+slices.Index(allDCs, dc))
+	return fmt.Sprint("127.0.0.1:", r.port+3+slices.Index(allDCs, dc))
 }
 
 // meetNodes takes note of the nodes that are new in the manifest, and stops the hosts that came with them: the audit has its own.

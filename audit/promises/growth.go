@@ -176,7 +176,7 @@ func grown(r *run, _ T) {
 	r.without(dcs, r.added)
 }
 
-// without turns some datacenters off, among them every former voter. The others must still decide, and know every binding.
+// without turns some datacenters off, so that the former voters have no majority. The others must still decide, and know every binding.
 func (r *run) without(off, left []string) {
 	r.phase(Phase{Name: fmt.Sprint("without ", off), Owed: "C5", Grace: 6 * sec, Off: off}, 6*sec, func() { each(off, func(dc string) { r.power("kill", dc) }) })
 	var keys []string

@@ -456,6 +456,9 @@ func (h *history) walk() {
 			}
 			delete(conns, e.Name)
 		case "message":
+			if e.Pad > plainMessage {
+				h.counts["large messages broadcast"]++
+			}
 			if seqs[e.Name]++; seqs[e.Name] != e.Seq || conns[e.Name] == nil {
 				h.failAt("W1", e.At, fmt.Sprint("message ", seqs[e.Name], " of an open socket was due: ", e))
 				seqs[e.Name] = e.Seq

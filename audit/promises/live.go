@@ -40,10 +40,14 @@ func live(r *run, d T) {
 }
 
 func (r *run) enliven() {
-	rooms := func() string { return fmt.Sprint(pick([]string{"i/timed-", "s/cursors-", "r/cursors-"}), rand.N(4)) }
+	kinds := []string{"i/timed-", "s/cursors-"}
+	if r.releases == nil { // the last release's nodes serve neither
+		kinds = append(kinds, "r/cursors-")
+		r.every(0.5, func() { r.socket(fmt.Sprint("s/large-", rand.N(3)), r.somewhere(), rand.N(6*sec)) })
+	}
+	rooms := func() string { return fmt.Sprint(pick(kinds), rand.N(4)) }
 	r.every(2, func() { r.socket(rooms(), r.somewhere(), rand.N(10*sec)) })
-	r.every(0.4, func() { r.socket(fmt.Sprint("i/listened-", rand.N(6)), r.somewhere(), 25*sec) })
-	r.every(0.5, func() { r.socket(fmt.Sprint("s/large-", rand.N(3)), r.somewhere(), rand.N(6*sec)) })
+	r.every(0.4, func() { r.socket(fmt.Sprint("i/listened-", r.ops.Add(1)), r.somewhere(), 25*sec) }) // nothing else would wake these
 	r.every(10, func() {
 		r.repeat(Attempt{Kind: pick([]string{"add", "get"}), Class: "hot", Key: rooms(), DC: r.somewhere()})
 	})
@@ -98,18 +102,21 @@ func (r *run) written(dc string) (total int) {
 
 // cursorsTouchNoDisk compares what an otherwise idle home writes for no messages, for ephemeral ones and for ordinary ones.
 func (r *run) cursorsTouchNoDisk() {
-	const messages = 400
+	const messages, rounds = 400, 5
 	s, err := r.listen(r.pickNode(dcs[0], false), "s/apart-cursors", "")
 	must(err)
 	cost := func(send func(i int)) int {
 		time.Sleep(sec)
-		before, start := r.written(dcs[0]), now()
-		for i := range messages {
-			send(i)
-			time.Sleep(start + T(i)*5*ms - now())
+		var costs []int // the median leaves out what a store writes now and then, such as a blank segment
+		for round := range rounds {
+			before, start := r.written(dcs[0]), now()
+			for i := range messages / rounds {
+				send(round*messages/rounds + i)
+				time.Sleep(start + T(i+1)*5*ms - now())
+			}
+			costs = append(costs, r.written(dcs[0])-before)
 		}
-		time.Sleep(start + 2500*ms - now())
-		return r.written(dcs[0]) - before
+		return rounds * slices.Sorted(slices.Values(costs))[rounds/2]
 	}
 	idle := cost(func(int) {})
 	cursors := cost(func(int) { s.send(Order{Name: "apart", Cursor: true}) })
@@ -131,7 +138,7 @@ func (v *verdict) asides(s *Socket) {
 		case m.What == "garbled":
 			fail("W13", "a message did not arrive whole")
 		case m.After == 0:
-			fail("W2", "a message came before the socket's greeting")
+			fail(map[bool]string{true: "W12", false: "W10"}[m.What == "timer"], "a message came before the socket's greeting")
 		case m.What != "timer":
 			if last := s.Got[m.After-1]; m.Head != last.Head {
 				fail("W10", fmt.Sprintf("an ephemeral message shows another state than the ordinary one before it, %+v", last))

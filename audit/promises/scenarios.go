@@ -50,7 +50,7 @@ var scenarios = map[string]scenario{
 	"copiedstalevoter": {copied(staleVoter), 45 * sec}, "copiedvouch": {copied(vouch), 8 * sec}, "copiedfences": {copied(lostFences), sec},
 	"cargo": {withCargo(copied(cargo)), 40 * sec}, "upgradecargo": {withCargo(upgrade), 25 * sec},
 	"tasks": {tasks, 35 * sec}, "upgradetasks": {upgradeTasks, 25 * sec},
-	"live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
+	"upgradelive": {upgradeLive, 25 * sec}, "live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
 }
 
 func except(out ...string) []string {

@@ -90,7 +90,7 @@ func upgrade(r *run, d T) {
 	dc, left := o[0], o[1:]
 	r.shuttle(6)
 	k := r.entrust(dc, 20*sec)
-	some := func(in string) []string { return nodesOf(in)[:1+len(in)%2] }
+	some := someNodes
 	if strings.HasSuffix(how, "differ") {
 		some = func(in string) []string { return map[bool][]string{true: nodesOf(in)}[in == o[0] || in == o[2]] }
 	}
@@ -168,7 +168,7 @@ func (r *run) refusesOldNode(dc string) {
 func upgradeTasks(r *run, d T) {
 	o := r.begin(2)
 	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
-	r.change(true, func(dc string) []string { return nodesOf(dc)[:1+len(dc)%2] })
+	r.change(true, someNodes)
 	r.deployNew(1, 2)
 	each(upTo(40), func(i int) {
 		if status, text := r.callApart(pick(o), fmt.Sprint("a/apart-early-", i), "start", Order{Seq: 2}); status == 200 {
@@ -183,3 +183,19 @@ func upgradeTasks(r *run, d T) {
 	r.disturb(d, 1500*ms, 0, 13)
 	r.heal("old hosts", "U4", nil)
 }
+
+// upgradeLive deploys hosts with timers, ephemeral messages and schedules while every node is old. Faults then strike nodes of both releases.
+func upgradeLive(r *run, d T) {
+	r.begin(2)
+	r.deployNew(1, 2, 3)
+	r.enliven()
+	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 3*sec, nil)
+	r.change(true, someNodes)
+	r.phase(Phase{Name: "faults among both releases"}, 0, nil)
+	r.snapshots()
+	r.disturb(d, 1500*ms, 0, 13)
+	r.heal("both releases", "U4", nil)
+}
+
+// someNodes returns one or two of a datacenter's three.
+func someNodes(dc string) []string { return nodesOf(dc)[:1+len(dc)%2] }

@@ -27,7 +27,7 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
-	withUpgrade = "upgrade upgradecargo upgradetasks"
+	withUpgrade = "upgrade upgradecargo upgradetasks upgradelive"
 	withTasks   = "tasks upgradetasks"
 
 	// safety names the checks that fail on a fork, a lost write or a wrong answer.
@@ -58,7 +58,7 @@ var testedBy = map[string]string{
 	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": withCopies, "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare, "Y15": "resident",
 	"U1": withUpgrade, "U2": withUpgrade, "U3": withUpgrade, "U4": withUpgrade,
 	"E18": "cargo upgradecargo", "Y16": "tasks live sized", "U5": "upgradetasks",
-	"T5": "live", "W10": "live", "W11": "live", "W12": "live", "W13": "live",
+	"T5": "live upgradelive", "W10": "live upgradelive", "W11": "live", "W12": "live upgradelive", "W13": "live",
 	"J1": withTasks, "J2": withTasks, "J3": withTasks, "J4": withTasks, "J5": withTasks, "J6": withTasks, "J7": withTasks, "J8": "tasks",
 	"O1": withTasks, "O2": withTasks, "O3": withTasks, "O4": withTasks,
 	"G1": "sized", "G2": "sized", "G3": "grown", "G4": "grown revoted", "G5": "grown revoted",
