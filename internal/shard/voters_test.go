@@ -191,14 +191,16 @@ func TestADeposedLeaderDoesNotReadFromOldVoters(t *testing.T) {
 	s.run(time.Second)
 }
 
-// addSecond gives a lone datacenter another, and runs until that serves.
-func (s growthStage) addSecond() {
-	grown := *s.cluster
+// addDatacenter runs until the newcomer serves.
+func (s growthStage) addDatacenter() {
+	grown, dc := *s.cluster, wire.DC(len(s.leaders))
 	grown.Datacenters = append(slices.Clone(grown.Datacenters),
-		cluster.Datacenter{Name: "b", Rank: 1, Added: true, NonVoting: true, Nodes: make([]cluster.Node, 1)})
+		cluster.Datacenter{Name: string('a' + rune(dc)), Rank: int(dc), Added: true, NonVoting: true, Nodes: make([]cluster.Node, 1)})
 	s.cluster, s.leaders, s.cut = &grown, append(s.leaders, nil), append(s.cut, false)
-	s.leaders[dcA].Regroup(s.cluster)
-	s.lead(s.T, dcB, true)
+	for _, l := range s.leaders[:dc] {
+		l.Regroup(s.cluster)
+	}
+	s.lead(s.T, dc, true)
 	s.run(prologue)
 }
 
@@ -208,7 +210,7 @@ func TestANewcomerReportsNoLossUnlessItWasAHome(t *testing.T) {
 		_, renew := f.Body.(*wire.Renew)
 		return renew || spreadsTheKey(f) && f.From.DC() == dcB
 	}
-	s.addSecond()
+	s.addDatacenter()
 	if b := s.leaders[dcB]; b.Waiting() != nil || b.Holding() || len(b.Losses().GetLosses()) > 0 {
 		t.Fatalf("b waits (%v), or reports the losses %v", b.Waiting(), b.Losses())
 	}
@@ -229,7 +231,7 @@ func TestANewcomerReportsNoLossUnlessItWasAHome(t *testing.T) {
 func TestAFounderThatGoesBackToBeingAloneStopsAtTheHeal(t *testing.T) {
 	s := growthStage{newStageOf(t, "a", 1), t}
 	alone, old := s.cluster, s.copyDisk(dcA)
-	s.addSecond()
+	s.addDatacenter()
 	s.awaitVoters(oldVoters)
 	s.run(time.Second)
 	s.claim(dcB)
@@ -264,5 +266,20 @@ func TestALoneDatacenterTakesNoLifeThatAHostHasSeen(t *testing.T) {
 	s.leadOn(t, dcA, old, true)
 	if s.run(prologue); s.leaders[dcA].Waiting() != nil || s.leaders[dcA].t.Life(dcA) <= forgotten {
 		t.Fatalf("a life is repeated: a has life %d, and waits for %v", s.leaders[dcA].t.Life(dcA), s.leaders[dcA].Waiting())
+	}
+}
+
+// The deposed leader answers a get-or-create from its own copy until its lease lapses.
+func TestALoneDatacenterWaitsOutItsLastLeadersLease(t *testing.T) {
+	s := growthStage{newStageOf(t, "a", 3), t}
+	deposed, known := s.leaders[dcA], false
+	s.leadOn(t, dcA, s.copyDisk(dcA), false)
+	s.leaders[dcA].dir.Mark(grownKey, func() {
+		if known, deposed.t.Now = true, s.now; deposed.t.Lease(2*time.Second) > 0 {
+			t.Error("broken lease: a change may begin while the last leader takes its binding for current")
+		}
+	})
+	if s.run(prologue); !known {
+		t.Error("the change never begins")
 	}
 }

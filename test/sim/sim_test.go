@@ -231,6 +231,7 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
 		1649267441712, 1649267442090, // a home with a fast clock put a task off
+		9570153510439715,      // a lone datacenter's deposed leader gave out a destroyed actor
 		28, 61, 332, 347, 384, // a move was made twice
 		24, 137, 227, 472, 804, 998, 2564, 2908, 3190, 4021, // the first fix of that was wrong
 		551, 690, 716, 869, 1107, 1186, 1517, 1751, 1779, 2509, 509, 7176, // an old route failed a call during a cut

@@ -82,7 +82,9 @@ func (d *Directory) checkMarks() {
 // known reports whether every lease that lacks a mark has lapsed or has had it acknowledged, and a majority has answered
 // since it was made.
 func (d *Directory) known(m *mark) bool {
-	if len(d.peers) > 0 && d.t.Now < d.t.Inherited(leaseLength) {
+	// Even with no other datacenter, a deposed leader holds a lease of its own. Only a cluster of one node can have none running.
+	oneNode := len(d.peers) == 0 && len(d.t.Roster.Datacenters[d.t.DC()].Nodes) == 1
+	if !oneNode && d.t.Now < d.t.Inherited(leaseLength) {
 		return false
 	}
 	for _, w := range m.waits {
