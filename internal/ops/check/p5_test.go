@@ -120,3 +120,14 @@ func TestAListExcusesOnlyItsOwnRefusalsWhileItIsInForce(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRecoveryWaitsForADatacenterThatIsAddedLater(t *testing.T) {
+	history := script{
+		fault(Cut, 60, 100, euWest).to(usEast), fault(Wipe, 1, 2, usEast).nodes(3), Actor{ID: a, Home: usEast},
+		do(99, Call, 0).fails(Recovering).from(usWest),
+	}.history()
+	history.Run.Added = map[DC]time.Duration{4: 200 * time.Second}
+	if got := Check(history).Failures; got.Excused != 0 {
+		t.Errorf("the call is excused: %v", got.Reasons)
+	}
+}

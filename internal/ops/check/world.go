@@ -127,6 +127,7 @@ func (w *world) rejoin(f *Fault) time.Duration {
 type conditions struct {
 	*world
 	op       *Op
+	everyone DCs         // that had been added by its end
 	severed  [maxDCs]DCs // for each datacenter, those with which it had no round trip
 	freshCut bool        // a cut began just before the operation ended
 	troubled DCs         // some machine was down or recovering
@@ -136,10 +137,10 @@ type conditions struct {
 }
 
 func (w *world) conditionsOf(op *Op) conditions {
-	c := conditions{world: w, op: op}
+	c := conditions{world: w, op: op, everyone: w.everyone}
 	for dc, at := range w.Added {
 		if op.Answered < at {
-			c.down |= SetOf(dc)
+			c.everyone &^= SetOf(dc)
 		}
 	}
 	var nodesDown [maxDCs]int
