@@ -23,8 +23,7 @@ Each peer would also have surveyed all of the newcomer's bindings, since its fee
 ## What remains
 
 A founder that was alone has disks, and a `node.json`, that say so. If both go back to then while it is cut off, it serves as the whole cluster. At the heal it finds out. The design then had it rejoin, and so did the first build, but a key that both sides had decided would stay different, since equal versions are never compared. It now stops until its disks are emptied.
-If it is rejoining at the heal, it looks like any old disk, and the difference stays.
-So `dc add` rewrites the founder's file, and says to copy it first. The same divergence follows if a lone datacenter was once rolled back, and a disk from the history that it abandoned is put back after it has grown. Discarding every disk from the time alone would close both, at the price of state that has no other copy. That is not built.
+So `dc add` rewrites the founder's file, and says to copy it first. That check missed a fork whenever either side was rejoining, and [now compares histories](bugs/founder-goes-back-to-being-alone.md).
 
 ## On real processes
 

@@ -314,7 +314,9 @@ type Namespaces struct {
 	LeadsNothing bool `protobuf:"varint,6,opt,name=leads_nothing,json=leadsNothing,proto3" json:"leads_nothing,omitempty"`
 	// In the answer to a Census: the shard has every record that a majority of datacenters had this many nanoseconds ago.
 	// An older leader leaves it out, and is believed as it was before.
-	Staleness     int64 `protobuf:"varint,7,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	Staleness int64 `protobuf:"varint,7,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	// In the answer to a Census: the shard knows of no other voter.
+	SoleVoter     bool `protobuf:"varint,210,opt,name=sole_voter,json=soleVoter,proto3" json:"sole_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *Namespaces) GetStaleness() int64 {
 	return 0
 }
 
+func (x *Namespaces) GetSoleVoter() bool {
+	if x != nil {
+		return x.SoleVoter
+	}
+	return false
+}
+
 var File_berth_v1_auth_proto protoreflect.FileDescriptor
 
 const file_berth_v1_auth_proto_rawDesc = "" +
@@ -418,7 +427,7 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\x03sum\x18\x02 \x01(\x04R\x03sum\"-\n" +
 	"\aCanvass\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xe9\x01\n" +
+	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\x89\x02\n" +
 	"\n" +
 	"Namespaces\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
@@ -429,7 +438,9 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\x03sum\x18\x04 \x01(\x04R\x03sum\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12#\n" +
 	"\rleads_nothing\x18\x06 \x01(\bR\fleadsNothing\x12\x1c\n" +
-	"\tstaleness\x18\a \x01(\x03R\tstalenessB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\tstaleness\x18\a \x01(\x03R\tstaleness\x12\x1e\n" +
+	"\n" +
+	"sole_voter\x18\xd2\x01 \x01(\bR\tsoleVoterB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_auth_proto_rawDescOnce sync.Once

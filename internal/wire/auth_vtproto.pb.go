@@ -121,6 +121,7 @@ func (m *Namespaces) CloneVT() *Namespaces {
 	r.Current = m.Current
 	r.LeadsNothing = m.LeadsNothing
 	r.Staleness = m.Staleness
+	r.SoleVoter = m.SoleVoter
 	if rhs := m.Namespaces; rhs != nil {
 		tmpContainer := make([]*Namespace, len(rhs))
 		for k, v := range rhs {
@@ -411,6 +412,18 @@ func (m *Namespaces) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SoleVoter {
+		i--
+		if m.SoleVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Staleness != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Staleness))
 		i--
@@ -588,6 +601,9 @@ func (m *Namespaces) SizeVT() (n int) {
 	}
 	if m.Staleness != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Staleness))
+	}
+	if m.SoleVoter {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1318,6 +1334,26 @@ func (m *Namespaces) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SoleVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -460,7 +460,9 @@ type Surveyed struct {
 	// The key with which the next page of votes starts. Empty on the last.
 	NextVote string `protobuf:"bytes,27,opt,name=next_vote,json=nextVote,proto3" json:"next_vote,omitempty"`
 	// As in Renew, at the time of progress.
-	VotersKnown   uint64 `protobuf:"varint,210,opt,name=voters_known,json=votersKnown,proto3" json:"voters_known,omitempty"`
+	VotersKnown uint64 `protobuf:"varint,210,opt,name=voters_known,json=votersKnown,proto3" json:"voters_known,omitempty"`
+	// On the first page: as in that record.
+	Lineage       *Lineage `protobuf:"bytes,211,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *Surveyed) GetVotersKnown() uint64 {
 		return x.VotersKnown
 	}
 	return 0
+}
+
+func (x *Surveyed) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // Renew asks a home for a freshness lease, and acknowledges its marks.
@@ -1300,7 +1309,7 @@ var File_berth_v1_directory_proto protoreflect.FileDescriptor
 
 const file_berth_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/directory.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x18berth/v1/consensus.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\">\n" +
+	"\x18berth/v1/directory.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x18berth/v1/consensus.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\">\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -1331,7 +1340,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x14\n" +
 	"\x05paced\x18\x1b \x01(\bR\x05paced\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
-	"firstLives\"\x8d\x04\n" +
+	"firstLives\"\xbb\x04\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -1349,7 +1358,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
-	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\"\x92\x04\n" +
+	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
+	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x92\x04\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1454,10 +1464,11 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Seat)(nil),       // 15: berth.v1.Seat
 	(*Progress)(nil),   // 16: berth.v1.Progress
 	(*Vote)(nil),       // 17: berth.v1.Vote
-	(*Loss)(nil),       // 18: berth.v1.Loss
-	(*Entry)(nil),      // 19: berth.v1.Entry
-	(*CopyOrigin)(nil), // 20: berth.v1.CopyOrigin
-	(*Error)(nil),      // 21: berth.v1.Error
+	(*Lineage)(nil),    // 18: berth.v1.Lineage
+	(*Loss)(nil),       // 19: berth.v1.Loss
+	(*Entry)(nil),      // 20: berth.v1.Entry
+	(*CopyOrigin)(nil), // 21: berth.v1.CopyOrigin
+	(*Error)(nil),      // 22: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
 	14, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
@@ -1470,20 +1481,21 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	17, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
 	14, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
 	9,  // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
-	15, // 10: berth.v1.Renew.seats:type_name -> berth.v1.Seat
-	8,  // 11: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	18, // 12: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
-	15, // 13: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
-	15, // 14: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
-	14, // 15: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	19, // 16: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	20, // 17: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	21, // 18: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
+	15, // 11: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	8,  // 12: berth.v1.Renew.newest:type_name -> berth.v1.Newest
+	19, // 13: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
+	15, // 14: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	15, // 15: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	14, // 16: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	20, // 17: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	21, // 18: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	22, // 19: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }
@@ -1496,6 +1508,7 @@ func file_berth_v1_directory_proto_init() {
 	file_berth_v1_consensus_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_record_proto_init()
+	file_berth_v1_roster_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -69,7 +69,7 @@ func (x Enlisted_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Enlisted_Standing.Descriptor instead.
 func (Enlisted_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{1, 0}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // Roster lists nodes in the order of their addresses. It only grows, and a standing only rises, so any two can be merged.
@@ -78,7 +78,9 @@ type Roster struct {
 	Nodes []*Enlisted            `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Added []*AddedDatacenter     `protobuf:"bytes,2,rep,name=added,proto3" json:"added,omitempty"`
 	// Of the first shard, if its voters have ever changed.
-	Voting        *Voting `protobuf:"bytes,3,opt,name=voting,proto3" json:"voting,omitempty"`
+	Voting *Voting `protobuf:"bytes,3,opt,name=voting,proto3" json:"voting,omitempty"`
+	// Only in a shard's record of its voters, and only if the cluster was founded with one datacenter.
+	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,58 @@ func (x *Roster) GetVoting() *Voting {
 	return nil
 }
 
+func (x *Roster) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage lists the last lives in which a founder served as the sole voter, oldest first. See internal/shard/directory/lineage.go.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lives         []*Lineage_Life        `protobuf:"bytes,1,rep,name=lives,proto3" json:"lives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_berth_v1_roster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_roster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetLives() []*Lineage_Life {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 // Enlisted is one node. Its addr is never given to another.
 type Enlisted struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +205,7 @@ type Enlisted struct {
 
 func (x *Enlisted) Reset() {
 	*x = Enlisted{}
-	mi := &file_berth_v1_roster_proto_msgTypes[1]
+	mi := &file_berth_v1_roster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +217,7 @@ func (x *Enlisted) String() string {
 func (*Enlisted) ProtoMessage() {}
 
 func (x *Enlisted) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[1]
+	mi := &file_berth_v1_roster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +230,7 @@ func (x *Enlisted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlisted.ProtoReflect.Descriptor instead.
 func (*Enlisted) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{1}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Enlisted) GetAddr() uint32 {
@@ -234,7 +288,7 @@ type AddedDatacenter struct {
 
 func (x *AddedDatacenter) Reset() {
 	*x = AddedDatacenter{}
-	mi := &file_berth_v1_roster_proto_msgTypes[2]
+	mi := &file_berth_v1_roster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +300,7 @@ func (x *AddedDatacenter) String() string {
 func (*AddedDatacenter) ProtoMessage() {}
 
 func (x *AddedDatacenter) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[2]
+	mi := &file_berth_v1_roster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +313,7 @@ func (x *AddedDatacenter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedDatacenter.ProtoReflect.Descriptor instead.
 func (*AddedDatacenter) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AddedDatacenter) GetIndex() uint32 {
@@ -297,7 +351,7 @@ type Voting struct {
 
 func (x *Voting) Reset() {
 	*x = Voting{}
-	mi := &file_berth_v1_roster_proto_msgTypes[3]
+	mi := &file_berth_v1_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +363,7 @@ func (x *Voting) String() string {
 func (*Voting) ProtoMessage() {}
 
 func (x *Voting) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[3]
+	mi := &file_berth_v1_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +376,7 @@ func (x *Voting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voting.ProtoReflect.Descriptor instead.
 func (*Voting) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Voting) GetVersion() uint64 {
@@ -362,7 +416,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_berth_v1_roster_proto_msgTypes[4]
+	mi := &file_berth_v1_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +428,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[4]
+	mi := &file_berth_v1_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +441,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Members) GetTerm() uint64 {
@@ -425,15 +479,75 @@ func (x *Members) GetAbsent() uint32 {
 	return 0
 }
 
+type Lineage_Life struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, since a disk that has gone back takes the same numbers for its lives again.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Where its change log ended.
+	LogHead       uint64 `protobuf:"varint,2,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage_Life) Reset() {
+	*x = Lineage_Life{}
+	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage_Life) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage_Life) ProtoMessage() {}
+
+func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage_Life.ProtoReflect.Descriptor instead.
+func (*Lineage_Life) Descriptor() ([]byte, []int) {
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Lineage_Life) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Lineage_Life) GetLogHead() uint64 {
+	if x != nil {
+		return x.LogHead
+	}
+	return 0
+}
+
 var File_berth_v1_roster_proto protoreflect.FileDescriptor
 
 const file_berth_v1_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/roster.proto\x12\bberth.v1\"\x8d\x01\n" +
+	"\x15berth/v1/roster.proto\x12\bberth.v1\"\xba\x01\n" +
 	"\x06Roster\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.berth.v1.EnlistedR\x05nodes\x12/\n" +
 	"\x05added\x18\x02 \x03(\v2\x19.berth.v1.AddedDatacenterR\x05added\x12(\n" +
-	"\x06voting\x18\x03 \x01(\v2\x10.berth.v1.VotingR\x06voting\"\xd1\x02\n" +
+	"\x06voting\x18\x03 \x01(\v2\x10.berth.v1.VotingR\x06voting\x12+\n" +
+	"\alineage\x18\x04 \x01(\v2\x11.berth.v1.LineageR\alineage\"j\n" +
+	"\aLineage\x12,\n" +
+	"\x05lives\x18\x01 \x03(\v2\x16.berth.v1.Lineage.LifeR\x05lives\x1a1\n" +
+	"\x04Life\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\blog_head\x18\x02 \x01(\x04R\alogHead\"\xd1\x02\n" +
 	"\bEnlisted\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\rR\x04addr\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -477,27 +591,31 @@ func file_berth_v1_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_berth_v1_roster_proto_goTypes = []any{
 	(Enlisted_Standing)(0),  // 0: berth.v1.Enlisted.Standing
 	(*Roster)(nil),          // 1: berth.v1.Roster
-	(*Enlisted)(nil),        // 2: berth.v1.Enlisted
-	(*AddedDatacenter)(nil), // 3: berth.v1.AddedDatacenter
-	(*Voting)(nil),          // 4: berth.v1.Voting
-	(*Members)(nil),         // 5: berth.v1.Members
-	nil,                     // 6: berth.v1.Enlisted.AddressFromEntry
+	(*Lineage)(nil),         // 2: berth.v1.Lineage
+	(*Enlisted)(nil),        // 3: berth.v1.Enlisted
+	(*AddedDatacenter)(nil), // 4: berth.v1.AddedDatacenter
+	(*Voting)(nil),          // 5: berth.v1.Voting
+	(*Members)(nil),         // 6: berth.v1.Members
+	(*Lineage_Life)(nil),    // 7: berth.v1.Lineage.Life
+	nil,                     // 8: berth.v1.Enlisted.AddressFromEntry
 }
 var file_berth_v1_roster_proto_depIdxs = []int32{
-	2, // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
-	3, // 1: berth.v1.Roster.added:type_name -> berth.v1.AddedDatacenter
-	4, // 2: berth.v1.Roster.voting:type_name -> berth.v1.Voting
-	0, // 3: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
-	6, // 4: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
+	4, // 1: berth.v1.Roster.added:type_name -> berth.v1.AddedDatacenter
+	5, // 2: berth.v1.Roster.voting:type_name -> berth.v1.Voting
+	2, // 3: berth.v1.Roster.lineage:type_name -> berth.v1.Lineage
+	7, // 4: berth.v1.Lineage.lives:type_name -> berth.v1.Lineage.Life
+	0, // 5: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
+	8, // 6: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_roster_proto_init() }
@@ -511,7 +629,7 @@ func file_berth_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_roster_proto_rawDesc), len(file_berth_v1_roster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,8 @@ type Admin struct {
 	gathering singleflight.Group
 
 	heardSinceExpiry sync.Map // by address: the nodes that have sent all their records since this one was last current
+
+	sharesVote atomic.Bool // shard 0 has answered as one of several voters
 }
 
 // New returns an Admin, whose Run must be called.

@@ -222,10 +222,20 @@ func (a *Admin) firstShardLed() (_ wire.Shard, leads bool) {
 	return 0, false
 }
 
+// mayHaveForked reports whether this datacenter was once the sole voter, and its shard 0 has yet to show that it knows that to be
+// over. Its records may then be from a history that the others do not share. See directory/lineage.go.
+func (a *Admin) mayHaveForked() bool {
+	c := a.cluster()
+	return c.Voting != nil && !a.sharesVote.Load() && c.FoundingVoters().Present == quorum.Of(a.cfg.Self.DC())
+}
+
 // onCanvass sends every record if any differ, since the asker may also have missed the end of a suspension.
 //
 // A leader confirms its lowest shard. If it has told the asker that it leads shard 0, the answer is taken as that shard's.
 func (a *Admin) onCanvass(f wire.Frame, m *wire.Canvass) {
+	if f.From.DC() != a.cfg.Self.DC() && a.mayHaveForked() {
+		return
+	}
 	reply := func(leads bool) {
 		answer := &wire.Namespaces{Seq: m.Seq, Current: a.cfg.Namespaces.Current(), LeadsNothing: !leads} // before the records are read
 		if m.Sum != a.cfg.Namespaces.BlocksSum() {

@@ -92,7 +92,7 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	case b.Key == holdKey:
 		d.hold = b.CloneVT()
 	case b.Key == votersKey:
-		d.Voters.adopt(b.Roster.Voting)
+		d.Voters.adopt(b.Roster)
 	}
 	d.checkNewcomer(b)
 	waiting := d.closeVersion(b.Key)

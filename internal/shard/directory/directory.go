@@ -20,6 +20,7 @@
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //     afterloss.go makes up for its feed.
 //   - grow.go takes in a datacenter that is added. voters.go and barrier.go change which ones vote.
+//     lineage.go stops a founder whose disks hold decisions that it made alone, and that the others never inherited.
 //   - hold.go says which actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
@@ -156,6 +157,7 @@ func (d *Directory) Receive(f wire.Frame) {
 	if p == nil {
 		return
 	}
+	d.Voters.lineage.checkSender(p, f)
 	if !d.fromLostLife(f) {
 		d.learnLosses(declarationsIn(f.Body))
 	}
@@ -178,9 +180,6 @@ func (d *Directory) Receive(f wire.Frame) {
 		switch {
 		case d.Admits(f):
 			d.receive(p, m)
-		case d.Serving() && d.forgotNewcomer(p, f):
-			d.t.Progress.Forked = true
-			d.t.SaveProgress()
 		case d.Serving() && !d.lost(p) && f.ToLife > d.own().Life:
 			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
 		case d.Serving() && !d.founded() && f.FromLife > p.seat.Life && exchangesBeats(m):

@@ -1,8 +1,6 @@
 package directory
 
 import (
-	"errors"
-
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/wire"
 )
@@ -89,14 +87,4 @@ func (d *Directory) skipToFirstFeed(p *peer, tail uint64) {
 	if d.wasAdded(p.dc) && tail == 1<<lifeShift {
 		p.seat.Applied = max(p.seat.Applied, tail)
 	}
-}
-
-var errForked = errors.New("has served as the whole cluster, on disks from before other datacenters were added: " +
-	"empty the disks of this datacenter, and start its nodes again")
-
-// forgotNewcomer reports whether a frame shows that this sole voter's disks are from before its sender joined, since a newcomer
-// serves only once every shard has met its life. This shard may then have decided versions that the others have decided otherwise.
-// A rejoin could not undo those, and would spread them.
-func (d *Directory) forgotNewcomer(p *peer, f wire.Frame) bool {
-	return d.consensus.Alone() && p.seat.Life == 0 && !d.lost(p) && exchangesBeats(f.Body)
 }

@@ -42,7 +42,7 @@ func (n *namespaces) put(record *wire.Namespace) {
 // Census returns every namespace's record, or none if the asker's sum shows that it has them all. The answer may not leave
 // before all that has been written is durable.
 func (d *Directory) Census(m *wire.Census) *wire.Namespaces {
-	answer := &wire.Namespaces{Seq: m.Seq, Sum: d.namespaces.sum}
+	answer := &wire.Namespaces{Seq: m.Seq, Sum: d.namespaces.sum, SoleVoter: d.consensus.Alone()}
 	if m.Sum != answer.Sum {
 		for _, name := range slices.Sorted(maps.Keys(d.namespaces.records)) {
 			answer.Namespaces = append(answer.Namespaces, d.namespaces.records[name])

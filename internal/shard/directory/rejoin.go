@@ -33,6 +33,7 @@ const (
 // journal/rejoin-quorum.md has the argument.
 func (d *Directory) startRejoin() {
 	progress := &d.t.Progress
+	d.Voters.lineage.endLife()
 	if d.t.Lost {
 		d.checkReplica()
 	}

@@ -19,20 +19,22 @@ type Voters struct {
 	d       *Directory
 	record  *wire.Voting // replaced, and never changed
 	barrier *barrier     // nil unless the voters are changing, and this leader has begun on that
+	lineage lineage
 }
 
 func newVoters(d *Directory) *Voters {
-	v := &Voters{d: d}
-	v.adopt(&wire.Voting{Voters: uint32(d.t.Cluster.FoundingVoters().Present)})
+	v := &Voters{d: d, lineage: lineage{d: d}}
+	v.adopt(&wire.Roster{Voting: &wire.Voting{Voters: uint32(d.t.Cluster.FoundingVoters().Present)}})
 	if b := d.Binding(votersKey); b != nil {
-		v.adopt(b.Roster.Voting)
+		v.adopt(b.Roster)
 	}
 	return v
 }
 
 // adopt is part of the batch that saves the record, so nothing that follows it on disk was counted without it.
-func (v *Voters) adopt(record *wire.Voting) {
-	v.record, v.barrier, v.d.consensus.Voters = record, nil, cluster.VotersIn(record)
+func (v *Voters) adopt(r *wire.Roster) {
+	v.record, v.barrier, v.d.consensus.Voters = r.Voting, nil, cluster.VotersIn(r.Voting)
+	v.lineage.decided = r.Lineage
 }
 
 // Record returns the last version that is known here.
@@ -66,7 +68,7 @@ func (v *Voters) Change(wanted quorum.Set, version uint64) *wire.Error {
 func (v *Voters) propose(next quorum.Voters) {
 	if !v.d.InFlight(votersKey) && v.d.NeedMajority() == nil {
 		record := &wire.Voting{Version: v.record.Version + 1, Voters: uint32(next.Present), Next: uint32(next.Next)}
-		v.d.Propose(&wire.Binding{Key: votersKey, Version: record.Version, Destroyed: true, Roster: &wire.Roster{Voting: record}})
+		v.d.Propose(&wire.Binding{Key: votersKey, Version: record.Version, Destroyed: true, Roster: &wire.Roster{Voting: record, Lineage: v.lineage.forRecord()}})
 	}
 }
 
