@@ -94,7 +94,7 @@ func Takes(m wire.Message) bool {
 // Receive handles a frame that Takes. It never blocks.
 func (a *Admin) Receive(f wire.Frame) {
 	if m, ok := f.Body.(*wire.Tailed); ok {
-		a.outputs.receive(m)
+		a.outputs.receive(m, time.Now())
 	} else if _, ok := f.Body.(*wire.Poll); ok {
 		offer(a.polls, f)
 	} else if v, ok := f.Body.(*wire.Vouch); ok {

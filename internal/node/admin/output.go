@@ -15,6 +15,8 @@ const (
 	maxUnread = 64 << 20
 	// unreadOverhead is about what a frame takes beside its batches.
 	unreadOverhead = 256
+	// While that room is full, a reader that takes this long over what it was given is hung up on. It goes on from its last event.
+	stalledAfter = 2 * time.Second
 )
 
 // outputInboxes holds the frames that have come for each reader of a task's output.
@@ -22,6 +24,7 @@ type outputInboxes struct {
 	mu     sync.Mutex
 	bySeq  map[uint64]*outputInbox
 	unread limiter.Shares
+	shedAt time.Time
 }
 
 type outputInbox struct {
@@ -30,10 +33,12 @@ type outputInbox struct {
 	frames    []*wire.Tailed
 	waiting   int // the bytes of those
 	taken     int // and of the last that were taken, which a slow reader may still hold
+	takenAt   time.Time
+	hangUp    func()
 }
 
-func (b *outputInboxes) open(seq uint64, key string) (_ *outputInbox, closeIt func()) {
-	in := &outputInbox{namespace: wire.NamespaceOf(key), arrived: make(chan struct{}, 1)}
+func (b *outputInboxes) open(seq uint64, key string, hangUp func()) (_ *outputInbox, closeIt func()) {
+	in := &outputInbox{namespace: wire.NamespaceOf(key), arrived: make(chan struct{}, 1), hangUp: hangUp}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.bySeq == nil {
@@ -48,7 +53,7 @@ func (b *outputInboxes) open(seq uint64, key string) (_ *outputInbox, closeIt fu
 	}
 }
 
-func (b *outputInboxes) receive(m *wire.Tailed) {
+func (b *outputInboxes) receive(m *wire.Tailed, now time.Time) {
 	bytes := m.SizeVT() + unreadOverhead
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -56,26 +61,46 @@ func (b *outputInboxes) receive(m *wire.Tailed) {
 		b.unread.Add(in.namespace, bytes)
 		in.frames, in.waiting = append(in.frames, m), in.waiting+bytes
 		offer(in.arrived, struct{}{})
+	} else if in != nil && now.Sub(b.shedAt) >= stalledAfter/4 {
+		b.shed(now)
 	}
 }
 
-func (b *outputInboxes) take(in *outputInbox) (frames []*wire.Tailed) {
+// shed keeps a few dozen readers that have stopped reading from stalling all the others of their namespace.
+func (b *outputInboxes) shed(now time.Time) {
+	b.shedAt = now
+	for _, in := range b.bySeq {
+		if in.taken > 0 && now.Sub(in.takenAt) >= stalledAfter && !b.unread.Admits(in.namespace, maxUnread) {
+			in.hangUp()
+		}
+	}
+}
+
+func (b *outputInboxes) take(in *outputInbox, now time.Time) (frames []*wire.Tailed) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	frames, in.frames, in.taken, in.waiting, in.takenAt = in.frames, nil, in.waiting, 0, now
+	return frames
+}
+
+// shown follows each take.
+func (b *outputInboxes) shown(in *outputInbox) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.unread.Add(in.namespace, -in.taken)
-	frames, in.frames, in.taken, in.waiting = in.frames, nil, in.waiting, 0
-	return frames
+	in.taken = 0
 }
 
 // ReadOutput gives show a task's events after a position, as they come, and returns the task's result or why there is none.
 // It calls show with no events whenever the home has only said that there are no more yet. It follows the actor if that moves,
 // and gives up once the home has been out of reach for as long as any request may take.
-func (a *Admin) ReadOutput(ctx context.Context, key, task string, after stream.Position, show func([]stream.Event)) ([]byte, *wire.Error) {
+// hangUp must make a show that is stuck return. It is called from another goroutine, and must not block.
+func (a *Admin) ReadOutput(ctx context.Context, key, task string, after stream.Position, show func([]stream.Event), hangUp func()) ([]byte, *wire.Error) {
 	if err := a.NeedVersion(wire.Version2, "a task's output"); err != nil {
 		return nil, err
 	}
 	r := &outputReader{a: a, key: key, task: task, seq: a.lastSeq.Add(1), lookup: wire.Op_LOOKUP, output: stream.ResumeOutput(after), heardAt: time.Now()}
-	in, closeInbox := a.outputs.open(r.seq, key)
+	in, closeInbox := a.outputs.open(r.seq, key, hangUp)
 	defer closeInbox()
 	r.again = time.NewTimer(maxWait)
 	defer r.again.Stop()
@@ -86,7 +111,8 @@ func (a *Admin) ReadOutput(ctx context.Context, key, task string, after stream.P
 		case <-r.again.C:
 			r.ask()
 		case <-in.arrived:
-			r.take(a.outputs.take(in), show)
+			r.take(a.outputs.take(in, time.Now()), show)
+			a.outputs.shown(in)
 		}
 	}
 	if outcome := r.output.Outcome; outcome != nil {

@@ -186,7 +186,7 @@ func TestWhatAnAdminDoesIsLogged(t *testing.T) {
 	}
 }
 
-func (*door) ReadOutput(context.Context, string, string, stream.Position, func([]stream.Event)) ([]byte, *wire.Error) {
+func (*door) ReadOutput(context.Context, string, string, stream.Position, func([]stream.Event), func()) ([]byte, *wire.Error) {
 	return nil, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/wire/stream"
@@ -24,6 +25,7 @@ func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) 
 	defer h.gate.Watch(t.pass, t.namespace, func(why *wire.Error) { lapsed.Store(why); cancel() }).Stop()
 
 	events := eventWriter{w: w, control: http.NewResponseController(w)}
+	hangUp := func() { _ = events.control.SetWriteDeadline(time.Now()) } // a writer that has none never blocks
 	result, err := h.backend.ReadOutput(ctx, key, t.task, after, func(news []stream.Event) {
 		// A node that has been frozen finds output from after a revocation that it has yet to hear of.
 		if h.gate.AwaitCurrent(ctx); ctx.Err() != nil {
@@ -38,7 +40,7 @@ func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) 
 		if events.flush(true); events.err != nil || r.Method == http.MethodHead {
 			cancel()
 		}
-	})
+	}, hangUp)
 	if ctx.Err() != nil { // its last events may not have been sent
 		err = cmp.Or(lapsed.Load(), wire.Errorf(wire.CodeStreamBroken, "the reader has closed its connection"))
 	}

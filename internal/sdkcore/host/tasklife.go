@@ -53,8 +53,9 @@ type TaskRun struct {
 	task     *task
 	over     bool
 	onEnd    func()
-	names    map[string]bool // of the steps that it has begun
-	steps    []*Step         // that are not done
+	names    map[string]int // of the steps that it has begun: the place of each in that order, or 0 if it may be begun again
+	begun    int
+	steps    []*Step // that are not done
 	activeAt time.Duration
 }
 
@@ -101,7 +102,7 @@ func (k *tasks) start(t *task) {
 		input, _ := t.values.get(wire.TaskInput)
 		r := &TaskRun{
 			ID: t.id, Name: t.Name, Input: input, ActorKey: a.key, ActorID: a.id, Generation: a.generation, Kind: a.kind,
-			k: k, task: t, names: map[string]bool{}, activeAt: k.s.now,
+			k: k, task: t, names: map[string]int{}, activeAt: k.s.now,
 		}
 		t.Tries++
 		t.run = r

@@ -40,6 +40,7 @@ type Step struct {
 	run     *TaskRun
 	saved   wire.StepRecord
 	try     *Try
+	within  struct{ after, last int } // the places of the steps that were begun during its last try
 	waiting bool
 	wakeAt  uint64 // while it waits
 	asking  *outcalls
@@ -81,7 +82,8 @@ func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 			r.finish(nil, err)
 			return
 		}
-		st.run, r.names[st.Name] = r, true
+		r.begun++
+		st.run, r.names[st.Name] = r, r.begun
 		saved, begun := r.task.values.get(wire.TaskStepPrefix + st.Name)
 		assert(st.saved.UnmarshalVT(saved) == nil, "a step reads back as it was saved")
 		if r.activate(); st.saved.Done {
@@ -99,12 +101,12 @@ func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 }
 
 func (r *TaskRun) admit(st *Step) *wire.Error {
-	switch {
+	switch place, taken := r.names[st.Name]; {
 	case !wire.ValidStepName(st.Name):
 		return wire.Errorf(wire.CodeBadRequest, "a step's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName)
-	case r.names[st.Name]:
+	case place != 0, taken && slices.ContainsFunc(r.steps, func(other *Step) bool { return other.Name == st.Name }):
 		return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", st.Name)
-	case len(r.names) == MaxSteps:
+	case !taken && len(r.names) == MaxSteps:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps: have its last transaction start another", MaxSteps)
 	case len(r.steps) == MaxStepsAtOnce:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps under way", MaxStepsAtOnce)
@@ -142,6 +144,7 @@ func (st *Step) execute() {
 	sum := sha256.Sum256([]byte(r.task.Key + "/" + st.Name))
 	key := hex.EncodeToString(sum[:16])
 	if st.Run != nil {
+		st.freeNames()
 		st.try = &Try{Key: key, Failures: int(st.saved.Failures), step: st}
 		st.Run(st.try)
 		return
@@ -156,6 +159,19 @@ func (st *Step) execute() {
 			}
 		},
 	})
+}
+
+// freeNames comes before a try. The last may have had steps inside it, which this one will reach again.
+func (st *Step) freeNames() {
+	r := st.run
+	if st.within.last > st.within.after {
+		for name, place := range r.names {
+			if st.within.after < place && place <= st.within.last {
+				r.names[name] = 0
+			}
+		}
+	}
+	st.within.after = r.begun
 }
 
 // recordInTurn makes a transaction's result one of its own writes, so that both are saved or neither is.
@@ -193,7 +209,7 @@ func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.E
 
 func (st *Step) endTry() {
 	if try := st.try; try != nil {
-		st.try = nil
+		st.try, st.within.last = nil, st.run.begun
 		st.run.k.s.dropOutcalls(&try.calls)
 	}
 }

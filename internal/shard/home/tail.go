@@ -59,7 +59,7 @@ func (k *Tails) Tail(node wire.Addr, b *wire.Binding, m *wire.Tail) {
 	}
 	f := &follower{readerName: readerName{node, m.Seq}, key: m.Key, id: b.Id, task: m.Task, window: tailWindow}
 	k.drop(k.byName[f.readerName])
-	answer := k.read(states.Of(b), m, f)
+	answer := k.read(b, m, f)
 	k.readsAt[namespace] = max(k.readsAt[namespace], t.Now) + time.Duration(answer.SizeVT())*time.Second/tailBytesPerSecond
 	if answer.More() && len(k.byKey[m.Key]) < maxActorFollowers && k.shares.Admits(namespace, maxFollowers) {
 		k.byKey[m.Key], k.byName[f.readerName] = append(k.byKey[m.Key], f), f
@@ -71,7 +71,14 @@ func (k *Tails) Tail(node wire.Addr, b *wire.Binding, m *wire.Tail) {
 	t.Confirm(k.sender(f, answer))
 }
 
-func (k *Tails) read(own states.Copy, m *wire.Tail, f *follower) *wire.Tailed {
+func (k *Tails) read(b *wire.Binding, m *wire.Tail, f *follower) *wire.Tailed {
+	own := states.Of(b)
+	switch c := k.h.changes[b.Key]; {
+	case c != nil && c.restore != nil, k.h.heldForRestore(b): // the task may come back
+		return &wire.Tailed{Error: k.h.errHeld(b)}
+	case k.h.stateLost(b) && k.h.states.Blank(own): // a part of a restore may have a task's record, and lack its result
+		return &wire.Tailed{Error: wire.NoSuchTask()}
+	}
 	stored := func(key string) []byte {
 		value, _ := k.h.states.StoredValue(own, key)
 		return bytes.Clone(value)

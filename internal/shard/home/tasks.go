@@ -46,6 +46,18 @@ func hasTasks(h *Home, b *wire.Binding, last past) (has bool) {
 	return has
 }
 
+// cancelsTask reports whether a Save has a handler's cancel, whose entries are those of a host's bookkeeping.
+func cancelsTask(table *states.Table, b *wire.Binding, entries []*wire.Entry) bool {
+	cancelled := func(saved []byte) bool { return parseTask(saved).GetStatus() == wire.TaskRecord_CANCELLED }
+	return slices.ContainsFunc(entries, func(e *wire.Entry) bool {
+		if e.Key[0] != wire.TaskPrefix || !cancelled(e.Value) {
+			return false
+		}
+		before, _ := table.StoredValue(states.Of(b), string(e.Key))
+		return !cancelled(before)
+	})
+}
+
 // maxInspectedTasks bounds the ended tasks that an inspection shows.
 const maxInspectedTasks = 20
 

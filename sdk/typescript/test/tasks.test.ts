@@ -1,6 +1,7 @@
 import { deepEqual, equal, match, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { actor, type Context, StepError, type TaskContext, TerminalError, taskEvent } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
 
@@ -95,6 +96,18 @@ test("a handler cancels a step that is under way", async () => {
   deepEqual([aborted, a.state.lines], [true, ["cancelled task_cancelled"]]);
 });
 
+test("the end of a run ends a step's wait for room for its output", async () => {
+  const events: Promise<void>[] = [];
+  const { cluster } = await started((t) =>
+    t.step("talk", ({ emit }) => {
+      for (let i = 0; i < 100; i++) events.push(emit("x".repeat(200 << 10)));
+      return t.sleep("talk", 0); // a name that is taken ends the run at once
+    }),
+  );
+  await cluster.advance(0);
+  equal(await Promise.race([events[99]?.catch(({ code }) => code), setImmediate("still waits")]), "aborted");
+});
+
 test("a task waits for other actors' tasks", async () => {
   const { cluster, worker, a } = await started(async (t, input) => {
     if (input !== "top") return t.sleep("think", 3 * HOUR).then(() => input.toUpperCase());
@@ -133,6 +146,7 @@ test("a task that breaks a rule fails at once, and says why", async () => {
     [/an event of output/, (t) => t.step("talk", (s) => void s.emit("x".repeat(1 << 20)))],
     [/a task's output/, (t) => t.step("talk", (s) => forEver(() => s.emit("x".repeat(200 << 10)))(t))],
     [/cannot be saved/, (t) => t.step("map", () => new Map())],
+    [/event.at is an instance of Date/, (t) => t.step("talk", (s) => s.emit({ at: new Date() }))],
     [/cannot wait for NaN/, (t) => t.sleep("nap", new Date("soon"))],
     [/on one line/, (t) => t.sleep("a\nb", 1)],
     [/^no card$/, () => Promise.reject(new TerminalError("no card"))],

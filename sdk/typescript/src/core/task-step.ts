@@ -67,12 +67,16 @@ export class TaskRun implements Origin {
   readonly actor: Actor;
   /** Those that are not done. */
   readonly steps = new Set<Step>();
+  /** The callbacks of the events of output that wait for room. */
+  readonly emitting = new Set<(refusal: Failure) => void>();
   /** Nothing that it does can take effect any more. */
   over = false;
   uncaughtErrors = 0;
   activeAt: number;
-  /** Of the steps that it has begun. */
-  readonly #names = new Set<string>();
+  /** So many steps. */
+  begun = 0;
+  /** Of the steps that it has begun: the place of each in that order, or 0 if it may be begun again. */
+  readonly #names = new Map<string, number>();
 
   constructor(readonly task: ActorTask) {
     this.actor = task.all.actor;
@@ -99,10 +103,16 @@ export class TaskRun implements Origin {
     this.deliver(() => {
       const refusal = this.#refuse(spec.name);
       if (refusal) return this.task.finishRun(refusal);
-      this.#names.add(spec.name);
+      this.#names.set(spec.name, ++this.begun);
       this.activate();
       new Step(this, spec).begin();
     });
+  }
+
+  /** Comes before a step's try. The last may have had steps inside it, which this one will reach again. */
+  freeNames({ after, last }: { after: number; last: number }): void {
+    if (last <= after) return;
+    for (const [name, place] of this.#names) if (after < place && place <= last) this.#names.set(name, 0);
   }
 
   /** Takes what the task's function returned. */
@@ -144,13 +154,16 @@ export class TaskRun implements Origin {
     this.over = true;
     for (const step of this.steps) step.calls?.end();
     this.steps.clear();
+    for (const done of this.emitting) done(runOver()); // or a step that awaits one would never reach its `finally`
+    this.emitting.clear();
   }
 
   #refuse(name: string): Failure | undefined {
     if (!isStepName(name)) return new Failure("bad_request", `a step's ${NAME_RULE}`);
-    if (this.#names.has(name))
+    const place = this.#names.get(name);
+    if (place || (place === 0 && [...this.steps].some(({ spec }) => spec.name === name)))
       return new Failure("bad_request", `two steps are named "${name}": in a loop, put a number in the name`);
-    if (this.#names.size === MAX_STEPS)
+    if (place === undefined && this.#names.size === MAX_STEPS)
       return new Failure("too_large", `a task has at most ${MAX_STEPS} steps: have its last transaction start another`);
     return tooLarge("a task's steps under way", this.steps.size + 1, MAX_STEPS_AT_ONCE);
   }
@@ -168,7 +181,7 @@ export class Try {
   ) {}
 
   /**
-   * Adds an event to the task's output. It calls `done` once that is in the backlog or is refused, unless the run ends first.
+   * Adds an event to the task's output. It calls `done` once that is in the backlog or is refused, or the run has ended.
    * A refusal also fails the try.
    */
   emit(data: Uint8Array, done: (refusal: Failure | undefined) => void): void {
@@ -185,6 +198,7 @@ export class Try {
     const { task, actor } = step.run;
     step.run.deliver(() => {
       this.calls.end();
+      step.within.last = step.run.begun;
       step.whenRoom(() => {
         const value = this.#refusal ?? outcome; // its output would have a gap
         if (value instanceof Failure) return step.fail(value);
@@ -204,7 +218,9 @@ export class Try {
       return;
     }
     task.outputBytes += eventSize(event);
+    run.emitting.add(done);
     task.all.whenRoom(() => {
+      run.emitting.delete(done);
       task.outputBytes -= eventSize(event);
       if (run.over) return;
       this.#refusal ??= actor.shard.quotas.grow(actor, event.data.length);
@@ -223,6 +239,8 @@ export class Step {
   /** Set while it waits. */
   wakeAt: bigint | undefined;
   calls: TaskCalls | undefined;
+  /** The places of the steps that were begun during its last try. */
+  readonly within = { after: 0, last: 0 };
 
   readonly #task: ActorTask;
   readonly #tasks: Tasks;
@@ -330,6 +348,8 @@ export class Step {
     const { run, spec } = this;
     const key = createHash("sha256").update(`${this.#task.record.key}/${spec.name}`).digest("hex").slice(0, 32);
     if (!spec.transaction) {
+      run.freeNames(this.within);
+      this.within.after = run.begun;
       this.calls = new TaskCalls(this.#tasks, key);
       spec.run?.(new Try(this, this.calls, this.#saved.failures));
       return;

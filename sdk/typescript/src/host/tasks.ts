@@ -77,11 +77,13 @@ function launch(
   else queueMicrotask(start);
 }
 
-function encodeResult(value: unknown): Uint8Array {
+const encodeResult = (value: unknown) => encodeOrGiveUp(value, "result");
+
+function encodeOrGiveUp(value: unknown, name: string): Uint8Array {
   try {
-    return encodeStorable(value, "result");
+    return encodeStorable(value, name);
   } catch (error) {
-    throw new TerminalError(`the result cannot be saved: ${(error as Error).message}`);
+    throw new TerminalError(`the ${name} cannot be saved: ${(error as Error).message}`);
   }
 }
 
@@ -139,7 +141,7 @@ function stepContext(attempt: Try, program: Program): StepContext {
       return attempt.calls.signal;
     },
     emit(data) {
-      const encoded = encodeStorable(data, "event");
+      const encoded = encodeOrGiveUp(data, "event");
       const taken = new Promise<void>((resolve, reject) =>
         attempt.emit(encoded, (refusal) =>
           refusal ? reject(new BerthError(refusal.code, refusal.detail)) : resolve(),
