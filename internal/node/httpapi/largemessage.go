@@ -11,8 +11,12 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// maxLargeMessageTime is how long a client has for the rest of a message, once that has passed wire.MaxPost.
-const maxLargeMessageTime = 2 * time.Minute
+const (
+	// maxLargeMessageTime is how long a client has for the rest of a message, once that has passed wire.MaxPost.
+	maxLargeMessageTime = 2 * time.Minute
+	// retryRoom is how often such a message looks for room while it has none.
+	retryRoom = 10 * time.Millisecond
+)
 
 // readRest reads a message whose start has turned out to be over wire.MaxPost. The start is reserved, and so are as many bytes as it returns.
 //
@@ -21,15 +25,18 @@ const maxLargeMessageTime = 2 * time.Minute
 func (s *socket) readRest(start []byte, rest io.Reader) (data []byte, reserved int, err error) {
 	account, chunks, size := s.meter.account(), [][]byte{start}, len(start)
 	reserved, overdrawn := size, false
+	s.unfinished.Stop() // the wait for the actor is not the client's fault
 	s.awaitHandled()
 	s.unfinished.Reset(maxLargeMessageTime)
 	for err == nil && size <= wire.MaxMessage {
-		switch {
-		case overdrawn:
-		case !account.Tight() && account.TryReserve(wire.PieceBytes):
-			reserved += wire.PieceBytes
-		default:
-			overdrawn, err = true, s.meter.wait(s.overdraw)
+		if !overdrawn {
+			switch overdrawn, err = s.reservePiece(account); {
+			case overdrawn: // it may be slow, and the others now have only the account
+				account.Release(reserved - len(start))
+				reserved = len(start)
+			case err == nil:
+				reserved += wire.PieceBytes
+			}
 		}
 		if err != nil || !s.meter.pay(2*wire.PieceBytes*limit.BulkBytePrice) {
 			err = errNoRoom
@@ -67,18 +74,27 @@ func (s *socket) awaitHandled() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for !s.closed && !s.disconnected && s.unhandled > 0 {
+		s.heard.Store(true) // its answer to a ping is behind the message
 		s.readable.Wait()
 	}
 }
 
-func (s *socket) overdraw(ctx context.Context) error {
-	select {
-	case s.backlog.overdraft <- struct{}{}:
-		s.tellReader(func() { s.overdrawn = true })
+// reservePiece waits for room for one piece, or for the right to go on without any, whichever comes first.
+func (s *socket) reservePiece(account *limit.Account) (overdrawn bool, err error) {
+	err = s.meter.wait(func(ctx context.Context) error {
+		for account.Tight() || !account.TryReserve(wire.PieceBytes) {
+			select {
+			case s.backlog.overdraft <- struct{}{}:
+				s.tellReader(func() { s.overdrawn, overdrawn = true, true })
+				return nil
+			case <-time.After(retryRoom):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
 		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	})
+	return overdrawn, err
 }
 
 // repay needs the lock.
@@ -87,6 +103,17 @@ func (s *socket) repay() {
 		s.overdrawn = false
 		<-s.backlog.overdraft
 	}
+}
+
+// showsLife reports whether the client has done anything, since the last call, that makes a ping needless.
+//
+// A ping cannot pass a large message, so taking a piece of that counts. While one waits for the client, what it sends does not
+// count: a client that never read would keep the room for its namespace's large messages for ever.
+func (s *socket) showsLife() bool {
+	heard, tookPiece := s.heard.Swap(false), s.tookPiece.Swap(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return tookPiece || heard && s.large == 0 && !s.writingLarge
 }
 
 // Hold implements sockets.Client.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"berth.dev/berth/internal/net/limit"
@@ -74,4 +76,101 @@ func TestLargeMessagesFromManyClientsDoNotWaitForEachOther(t *testing.T) {
 	if broken != 1 || len(b.overdraft) != 0 || account.Tight() {
 		t.Errorf("%d messages were cut short, or memory was not given back", broken)
 	}
+}
+
+// A ping cannot pass the message, so the client has no way to answer it.
+func TestAClientThatKeepsReadingALargeMessageGetsAllOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, perSecond = 9 << 20, 128 << 10 // a board of 20,000 shapes, at 1 Mbit/s
+		a := &slowActor{doorman: make(doorman, 4)}
+		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		a.client.Deliver(&wire.Post{Size: size, Data: make([]byte, size)})
+		for got := 0; got < size; got += perSecond {
+			time.Sleep(time.Second)
+			if _, err := io.CopyN(io.Discard, way.client, perSecond); err != nil {
+				t.Fatalf("it is cut off after %d of %d bytes: %v", got, size, err)
+			}
+		}
+	})
+}
+
+func TestAClientThatTalksAndNeverReadsGivesBackItsLargeMessages(t *testing.T) {
+	large := func() *wire.Post { return &wire.Post{Size: 2 * wire.MaxPost, Data: make([]byte, 2*wire.MaxPost)} }
+	for name, posts := range map[string][]*wire.Post{"being written": {large()}, "behind a small one": {{}, large(), large()}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := &slowActor{doorman: make(doorman, 100)}
+				way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+				share := a.client.(*socket).backlog.share
+				before := share.Held()
+				for _, post := range posts {
+					a.client.Deliver(post)
+				}
+				for began := time.Now(); time.Since(began) <= 2*pingEvery+patience; time.Sleep(5 * time.Second) {
+					if _, err := way.client.Write(clientFrame(2, 1)); err == nil {
+						synctest.Wait()
+						a.client.Handled(1)
+					}
+				}
+				if held := share.Held() - before; held != 0 {
+					t.Errorf("it still holds %d bytes of the room for its namespace's large messages", held)
+				}
+			})
+		})
+	}
+}
+
+func TestALargeMessageWaitsForAnActorThatIsBehind(t *testing.T) {
+	limit.AccountOf(limit.Party{}) // other tests share it, so it must not be made under the simulated clock
+	synctest.Test(t, func(t *testing.T) {
+		const earlier = 7
+		a := &slowActor{doorman: make(doorman, 100)}
+		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		sent := make(chan error, 1)
+		go func() {
+			_, err := way.client.Write(append(bytes.Repeat(clientFrame(2, 1), earlier), clientFrame(2, 2*wire.MaxPost)...))
+			sent <- err
+		}()
+		for range earlier {
+			time.Sleep(10 * time.Second)
+			a.client.Handled(1)
+		}
+		if err := <-sent; err != nil {
+			t.Errorf("the node hung up, though it was the one that had stopped reading: %v", err)
+		}
+		a.client.Ended()
+	})
+}
+
+func TestASlowUploadDoesNotHoldUpTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, m := newBacklog(limit.NewPool(maxBacklog)), tenantsMeter(24<<20) // about that of a node with 1 GiB
+		upload := func(message io.Reader) error {
+			s := newSocket(b)
+			s.meter, s.unfinished = m, time.NewTimer(time.Hour)
+			data, reserved, err := s.readRest(nil, message)
+			if err == nil {
+				s.awaitRoom(len(data), reserved)
+				time.Sleep(time.Second)
+				s.Handled(len(data))
+			}
+			return err
+		}
+		rest, slowClient := io.Pipe()
+		defer slowClient.CloseWithError(io.ErrUnexpectedEOF)
+		go func() { _ = upload(io.MultiReader(bytes.NewReader(make([]byte, 20<<20)), rest)) }() // it never finishes
+		time.Sleep(time.Second)
+
+		// The second finds the room taken, until the first has been handled.
+		var others sync.WaitGroup
+		for range 2 {
+			others.Go(func() {
+				if err := upload(bytes.NewReader(make([]byte, 9<<20))); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Second / 2)
+		}
+		others.Wait()
+	})
 }

@@ -36,8 +36,10 @@ type socket struct {
 	leaving atomic.Bool // the client's close has come, and nothing after it is read
 	pinging atomic.Bool // a ping is being written
 	pong    chan struct{}
-	backlog *backlog
-	meter   *meter // set before it runs
+	// tookPiece is like heard, for a piece of a large message that has been written.
+	tookPiece atomic.Bool
+	backlog   *backlog
+	meter     *meter // set before it runs
 	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
 	linger func() (release func())
 	// awaitCurrent, if it is set, is called before each message, and is false only if its context ends. A node that
@@ -51,7 +53,8 @@ type socket struct {
 	readable         sync.Cond
 	queue            []queued // ends with the close, if there is one
 	unwritten        int
-	large, ephemeral int  // the bytes of such messages in the queue
+	large, ephemeral int // the bytes of such messages in the queue
+	writingLarge     bool
 	overdrawn        bool // see readRest
 	unhandled        int
 	reserved         int // of those bytes, in the namespace's account

@@ -32,6 +32,7 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	s.mu.Unlock()
 	defer s.hangUp.Stop()
 	conn.SetPongHandler(s.onPong)
+	watchPieces(conn, func() { s.tookPiece.Store(true) })
 	s.watch(ctx, hangUp, conn)
 
 	var writer sync.WaitGroup
@@ -190,12 +191,12 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 func (s *socket) next() queued {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.queue) == 0 {
+	for s.writingLarge = false; len(s.queue) == 0; {
 		s.writable.Wait()
 	}
 	post := s.queue[0]
 	s.queue[0], s.queue, s.unwritten = queued{}, s.queue[1:], s.unwritten-post.size
-	s.ephemeral, s.large = s.ephemeral-post.ephemeral, s.large-int(post.Size)
+	s.ephemeral, s.large, s.writingLarge = s.ephemeral-post.ephemeral, s.large-int(post.Size), post.Size > 0
 	return post
 }
 
@@ -203,7 +204,7 @@ func (s *socket) next() queued {
 // One that has sent its close cannot answer. Its wait ends when the gateway has passed on its messages, or given up.
 func (s *socket) watch(ctx context.Context, hangUp func(), conn *websocket.Conn) {
 	time.AfterFunc(pingEvery, func() {
-		if ctx.Err() == nil && (s.heard.Swap(false) || s.leaving.Load() || s.answers(ctx, conn) || s.heard.Load() || s.leaving.Load()) {
+		if ctx.Err() == nil && (s.showsLife() || s.leaving.Load() || s.answers(ctx, conn) || s.showsLife() || s.leaving.Load()) {
 			s.watch(ctx, hangUp, conn)
 		} else {
 			hangUp()

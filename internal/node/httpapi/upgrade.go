@@ -51,15 +51,31 @@ func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	early := make([]byte, buffers.Reader.Buffered())
 	_, _ = io.ReadFull(buffers, early) // they are in memory
-	return hijacked{conn, io.MultiReader(bytes.NewReader(early), wire.SocketConn{Conn: conn})}, buffers, nil
+	return &hijacked{Conn: conn, from: io.MultiReader(bytes.NewReader(early), wire.SocketConn{Conn: conn})}, buffers, nil
 }
 
 type hijacked struct {
 	net.Conn
-	from io.Reader
+	from    io.Reader
+	onPiece func() // may be nil
 }
 
-func (c hijacked) Read(p []byte) (int, error) { return c.from.Read(p) }
+func (c *hijacked) Read(p []byte) (int, error) { return c.from.Read(p) }
+
+// watchPieces has a function called whenever another wire.PieceBytes of a message have been written. It must come before any write.
+func watchPieces(conn *websocket.Conn, onPiece func()) { conn.NetConn().(*hijacked).onPiece = onPiece }
+
+func (c *hijacked) Write(p []byte) (written int, err error) {
+	for c.onPiece != nil && len(p)-written > wire.PieceBytes {
+		n, err := c.Conn.Write(p[written:][:wire.PieceBytes])
+		if written += n; err != nil {
+			return written, err
+		}
+		c.onPiece()
+	}
+	n, err := c.Conn.Write(p[written:])
+	return written + n, err
+}
 
 // sendClose writes a close frame, after any message that is being written.
 func sendClose(conn *websocket.Conn, code uint32, reason string) error {
