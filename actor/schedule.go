@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,6 +34,9 @@ func Every(interval time.Duration) func(after time.Time) time.Time {
 
 // schedulePrefix starts the name of a schedule's alarm, in both SDKs.
 const schedulePrefix = "$schedule:"
+
+// never is the time of the alarm of a schedule that has had its last run. The alarm stays for the sake of its payload.
+var never = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
 
 func isSchedule(alarm string) bool { return strings.HasPrefix(alarm, schedulePrefix) }
 
@@ -64,12 +68,18 @@ func (all Schedules[S]) before(onWake func(*Context, *S) error) func(*Context, *
 	names := slices.Sorted(maps.Keys(all))
 	return func(ctx *Context, state *S) error {
 		for _, name := range names {
-			next, err := all[name].next(name, ctx.Now())
+			// The payload is when the last run was due. A clock that is behind would otherwise ask for that run again.
+			set, ok := ctx.alarm(schedulePrefix + name)
+			after := ctx.Now()
+			if ran, err := strconv.ParseInt(string(set.Payload), 10, 64); err == nil && ran > after.UnixMilli() {
+				after = time.UnixMilli(ran).In(after.Location())
+			}
+			next, err := all[name].next(name, after)
 			if err != nil {
 				return err
 			}
-			if set, ok := ctx.alarm(schedulePrefix + name); !next.IsZero() && (!ok || set.At.Sub(next) >= time.Millisecond) {
-				ctx.setSchedule(name, next)
+			if !next.IsZero() && (!ok || set.At.Sub(next) >= time.Millisecond) {
+				ctx.setSchedule(name, next, set.Payload)
 			}
 		}
 		if onWake == nil {
@@ -94,12 +104,13 @@ func (all Schedules[S]) ring(ctx *Context, state *S, alarm Alarm) error {
 	if err != nil {
 		return err
 	}
-	if !next.IsZero() {
-		ctx.setSchedule(name, next)
+	if next.IsZero() {
+		next = never
 	}
+	ctx.setSchedule(name, next, strconv.AppendInt(nil, alarm.At.UnixMilli(), 10))
 	return schedule.Run(ctx, state, alarm.At)
 }
 
-func (c *Context) setSchedule(name string, at time.Time) {
-	c.write("SetAlarm", func(call *host.Call) { c.shard.core.SetAlarm(call, schedulePrefix+name, at, nil) })
+func (c *Context) setSchedule(name string, at time.Time, payload []byte) {
+	c.write("SetAlarm", func(call *host.Call) { c.shard.core.SetAlarm(call, schedulePrefix+name, at, payload) })
 }

@@ -88,6 +88,34 @@ func TestATimerSendsAndSavesUntilSomethingFails(t *testing.T) {
 	wantTexts(t, bob, 4000, "again")
 }
 
+func TestATimerThatSendsToNobodyDoesNotKeepItsActorAwake(t *testing.T) {
+	var instance *actor.Instance
+	h := actortest.NewHost(actor.Spec[int]{
+		Name: "room", BoundSockets: true,
+		OnConnect: func(c *actor.Context, _ *int, _ actor.Conn, _ actor.ConnectRequest) error {
+			instance = c.Instance()
+			return nil
+		},
+	})
+	defer h.Close()
+	room := h.Actor("room", "k")
+	play := func() {
+		for range 60 {
+			instance.BroadcastEphemeral(actor.Text("frame"))
+			instance.Broadcast(actor.Text("score"))
+			h.Advance(time.Second)
+		}
+	}
+	ada := connectTo(t, room)
+	if play(); len(ada.Received()) != 120 || !room.Awake() {
+		t.Fatal("the game stopped while it had a player")
+	}
+	ada.Close(1000, "")
+	if play(); room.Awake() {
+		t.Error("it is awake a minute after its last socket closed")
+	}
+}
+
 func TestAScheduleRepeatsThroughSleepAndFailures(t *testing.T) {
 	var runs []string
 	var failing bool

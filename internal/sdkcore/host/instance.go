@@ -50,6 +50,15 @@ type batch struct {
 	reliable bool // some are not ephemeral
 }
 
+// sentToNobody reports whether a call is a batch of an actor with no socket. That is not use, or a library's timer would keep an empty room awake for ever.
+func (c *Call) sentToNobody() bool {
+	if c.submitted == nil {
+		return false
+	}
+	_, isBatch := c.submitted.Handler.(*batch)
+	return isBatch && !c.actor.sleepEndsSockets()
+}
+
 // bindInstance gives a call that is about to run its actor's instance.
 func (c *Call) bindInstance(s *Shard) {
 	a := c.actor

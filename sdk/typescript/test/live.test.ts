@@ -1,6 +1,7 @@
 import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { actor, type Connection, type Instance } from "../src/index.js";
+import { Home } from "../src/testing/home.js";
 import { TestCluster } from "../src/testing/index.js";
 
 const log = { info() {}, warn() {}, error() {} };
@@ -97,4 +98,55 @@ test("a schedule repeats through sleep and failures", async () => {
 
   interval = 0;
   throws(() => new TestCluster([kind]), /"hourly" gives/);
+});
+
+// The actor wakes just after a run, on a host whose clock has yet to reach the time of that run.
+for (const [name, next, want] of [
+  ["on the hour", (after: number) => after - (after % HOUR) + HOUR, [HOUR, 2 * HOUR]],
+  ["with an interval", (after: number) => after + HOUR, [HOUR, 2 * HOUR]],
+  ["with one time", (after: number) => (after < HOUR ? HOUR : undefined), [HOUR]],
+] as const) {
+  test(`a schedule ${name} does not run again on a clock that is behind`, async (t) => {
+    const runs: number[] = [];
+    const kind = actor({
+      name: "bill",
+      methods: { wake() {} },
+      schedules: { charge: { next, run: (_, at) => runs.push(at) } },
+    });
+    const cluster = new TestCluster([kind], { now: 0, log });
+    const bill = cluster.actor(kind, "k");
+    await bill.call.wake();
+    await cluster.advance(HOUR);
+    await bill.sleep();
+    t.mock.method(Home.prototype, "wall", function (this: Home) {
+      return this.elapsed - 1000;
+    });
+    await bill.call.wake();
+    await cluster.advance(90 * MINUTE);
+    deepEqual(runs, want);
+  });
+}
+
+test("a timer that sends to nobody does not keep its actor awake", async () => {
+  let instance!: Instance<undefined>;
+  const room = actor({
+    name: "room",
+    boundSockets: true,
+    onConnect(c) {
+      instance = c.instance;
+    },
+  });
+  const cluster = new TestCluster([room], { log });
+  const play = async () => {
+    for (let second = 0; second < 60; second++) {
+      instance.broadcast("frame", { ephemeral: second % 2 === 0 });
+      await cluster.advance(1000);
+    }
+  };
+  const ada = await cluster.actor(room, "k").connect();
+  await play();
+  deepEqual([ada.messages.length, instance.signal.aborted], [60, false]);
+  await ada.close();
+  await play();
+  ok(instance.signal.aborted);
 });

@@ -260,7 +260,7 @@ export class Calls {
     this.#heldBytes -= call.reply.length;
     if (call.ring) this.#ringing = false;
     call.answered = true;
-    this.lastUsed = this.#now();
+    if (!call.transaction?.wasIdle?.()) this.lastUsed = this.#now();
   }
 
   #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, released?: Call): void {

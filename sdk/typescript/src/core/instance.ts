@@ -3,7 +3,7 @@ import { MAX_EPHEMERAL_WAITING } from "./ephemeral.js";
 import { Failure, NO_REPLY, type Outcome } from "./host.js";
 import { MAX_LARGE_SENDS } from "./large.js";
 import { asHost } from "./origin.js";
-import { listUnbound, loseFrom } from "./sockets.js";
+import { listUnbound, loseFrom, sleepEndsSockets } from "./sockets.js";
 import type { Transaction } from "./submit.js";
 import { type Task, Turn } from "./turn.js";
 
@@ -94,7 +94,12 @@ export class Instance {
     this.#queued += size;
     this.#open = batch;
     if (open) return;
-    this.#submit({ task: SENDS, answer: () => this.#run(batch), done: (outcome) => this.#settle(batch, outcome) });
+    this.#submit({
+      task: SENDS,
+      answer: () => this.#run(batch),
+      wasIdle: () => !sleepEndsSockets(this.#actor), // or a library's timer would keep an empty room awake for ever
+      done: (outcome) => this.#settle(batch, outcome),
+    });
   }
 
   end(): void {

@@ -12,6 +12,8 @@ export interface Transaction {
   readonly task: Task;
   /** Is asked when its turn comes, and may give its outcome in place of the task. */
   readonly answer?: () => Outcome | undefined;
+  /** Is asked when it ends. If it says so, the actor's sleep is not put off. */
+  readonly wasIdle?: () => boolean;
   /** Counts towards the limits on waiting calls. */
   readonly body?: Uint8Array;
   /**

@@ -1,12 +1,16 @@
 // A schedule is an alarm that is set again together with the writes of its run. The core knows nothing of it.
 
 import { getAlarm, type NamedAlarm, setAlarm } from "../core/alarms.js";
+import { view } from "../core/bytes.js";
 import { NO_REPLY } from "../core/host.js";
 import type { Turn } from "../core/turn.js";
 import type { Schedule } from "../definition.js";
 
 /** Starts the name of a schedule's alarm, in both SDKs. */
 const PREFIX = "$schedule:";
+
+/** The time of the alarm of a schedule that has had its last run. The alarm stays for the sake of its payload. */
+const NEVER = Date.UTC(9999, 11, 31);
 
 export const isSchedule = (alarm: string): boolean => alarm.startsWith(PREFIX);
 
@@ -30,9 +34,11 @@ export class Schedules<C> {
   /** Sets each alarm that is missing, or is later than a deploy now wants it. */
   onWake(turn: Turn): void {
     for (const name of this.#byName.keys()) {
-      const next = this.#next(name, turn.actor.shard.host.wall());
       const set = getAlarm(turn.draft, PREFIX + name);
-      if (next !== undefined && (!set || next < set.saved.at)) setAlarm(turn, PREFIX + name, next, NO_REPLY);
+      // The payload is when the last run was due. A clock that is behind would otherwise ask for that run again.
+      const ran = set?.saved.payload ?? NO_REPLY;
+      const next = this.#next(name, Math.max(turn.actor.shard.host.wall(), Number(view(ran).toString()) || 0));
+      if (next !== undefined && (!set || next < set.saved.at)) setAlarm(turn, PREFIX + name, next, ran);
     }
   }
 
@@ -42,7 +48,7 @@ export class Schedules<C> {
     // Counting from the time that was due keeps an interval from drifting.
     let next = this.#next(name, at);
     if (next !== undefined && next <= now) next = this.#next(name, now);
-    if (next !== undefined) setAlarm(turn, alarm.name, next, NO_REPLY);
+    if (this.#byName.has(name)) setAlarm(turn, alarm.name, next ?? NEVER, Buffer.from(String(at)));
     return this.#byName.get(name)?.run(c, at);
   }
 
