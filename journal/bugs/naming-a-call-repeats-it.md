@@ -23,6 +23,9 @@ Those add 340 bytes to its Save and to its namespace's receipts: 442 in all with
 **Handlers that make the same call both with and without an ID.** A named call's aliases start after the numbers that its run has used. An unnamed call that follows a named one says so, passes the mark, and marks its own key, so that no later run takes its receipt for an old program's.
 One case cannot be told from a deploy: such a handler makes only one of the two in its first run, and starts with the other in its second. That call is refused, and nothing is written twice.
 
+**What the fix first broke.** A handler makes two identical calls, and dies between them. A deploy names only the first. That was refused as done, and the second then took its number and got its receipt: two successes, and one write.
+Now a call with no ID is refused after such a refusal, as after any other doubt. The advice to treat the call as done was also wrong for several identical named calls, since one write refuses up to five. It now says to ask the actor.
+
 **Limits.** A loop that wrote only on its sixth try or later is not recognised. A call has at most 32 aliases, which a chain of two named calls exceeds; those of first tries are kept.
 
 **Tests.** `TestADeployThatNamesACallDoesNotMakeItAgain` used to compare the two runs' keys, which no correct fix can make equal. It now gives both runs' calls to a real target and counts its writes, in both orders, through a relay, and before any Save.

@@ -69,7 +69,7 @@ func (c *Call) madeUnderAlias(now time.Duration) bool {
 func errMadeUnderAlias() *wire.Error {
 	return &wire.Error{
 		Code: wire.CodeKeyReused, Maybe: true,
-		Detail: "another run of this handler has made the same call, one with an ID and one without, and it took effect: treat it as done, or ask the actor",
+		Detail: "another run of this handler has made the same call, one with an ID and one without, and it took effect: treat it as done, or ask the actor if the handler makes several such calls",
 	}
 }
 

@@ -89,6 +89,19 @@ func TestANamedCallThatDidNotWriteIsNotTakenForTheUnnamedOneAfterIt(t *testing.T
 	}
 }
 
+// A deploy names the first of two identical calls, so the second takes its number, and would get its receipt and never write.
+func TestACallWithNoIDDoesNotFollowANamedOneThatWasMadeBefore(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.shard.CallWithID(s.now, s.running, "A", "default/ledger/main", "debit", nil, nil, func(*wire.Reply) {})
+	s.hear(nodeA, &wire.Reply{Seq: s.inner.Seq, Id: "ledger", Error: errMadeUnderAlias()})
+	var got *wire.Error
+	s.shard.CallWithID(s.now, s.running, "", "default/ledger/main", "debit", nil, nil, func(r *wire.Reply) { got = r.Error })
+	if got.GetCode() != wire.CodeBadRequest {
+		t.Errorf("the second call was sent under the first one's old key, or ended with %v", got)
+	}
+}
+
 // Release 0.1.0 would drop the aliases, so it is sent an operation that it refuses.
 func TestANamedCallSaysWhatToUpgrade(t *testing.T) {
 	s := awakeStory(t)

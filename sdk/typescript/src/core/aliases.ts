@@ -14,7 +14,7 @@ export const MAX_ALIASES = 32;
 
 export const MADE_UNDER_ALIAS = new Failure(
   "idempotency_key_reused",
-  "another run of this handler has made the same call, one with an ID and one without, and it took effect: treat it as done, or ask the actor",
+  "another run of this handler has made the same call, one with an ID and one without, and it took effect: treat it as done, or ask the actor if the handler makes several such calls",
 );
 
 /** The numbers that a named call could have had. Those below `next` are taken by this run's calls with no ID, which are other work. */
