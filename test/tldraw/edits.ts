@@ -29,17 +29,20 @@ function put(user: User, ...shapes: ReturnType<typeof rectangle>[]): void {
 put(ada, ...Array.from({ length: SHAPES }, (_, i) => rectangle(`pasted-${i}`, i)));
 await timed("a paste of 20,000 shapes had reached another datacenter", () => bob.shapes.length === SHAPES);
 
-// Each user adds a shape, moves one, and at times deletes one, whether or not it is connected.
+// Each user adds a shape, moves one, and at times deletes an old and a new one, whether or not it is connected.
 let round = 0;
 const editing = setInterval(() => {
   round++;
   for (const [name, user] of Object.entries({ ada, bob })) {
     put(user, rectangle(`${name}-${round}`, round), rectangle(`${name}-dragged`, round));
     if (round % 7 > 0) continue;
-    // Not a new one: tldraw's client forgets the removal of a shape whose addition a lost socket has left unconfirmed.
-    const { id } = rectangle(`pasted-${2 * round + Number(user === bob)}`);
-    user.store.remove([id]);
-    expected.delete(id);
+    // tldraw's client forgets the removal of a shape whose addition a lost socket has left unconfirmed.
+    const own = Array.from({ length: round }, (_, back) => rectangle(`${name}-${round - back}`).id);
+    const newestConfirmed = own.filter((id) => expected.has(id) && !user.isAdding(id)).slice(0, 1);
+    for (const id of [rectangle(`pasted-${2 * round + Number(user === bob)}`).id, ...newestConfirmed]) {
+      user.store.remove([id]);
+      expected.delete(id);
+    }
   }
 }, 50);
 

@@ -106,6 +106,11 @@ export class User {
     return this.store.allRecords().filter((record) => record.typeName === "shape");
   }
 
+  /** Whether the server has yet to confirm that the user added a shape. tldraw has no public way to ask. */
+  isAdding(id: string): boolean {
+    return id in Reflect.get(this.client, "speculativeChanges").added;
+  }
+
   leave(): void {
     this.client.close();
     this.link.close();
