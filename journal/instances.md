@@ -45,3 +45,19 @@ Generated code for sockets' events and ephemeral frames removed about 7% of that
 The adapter first told cursors from edits by the message that `onBeforeSendMessage` gives, but that is not public. It now matches the text, and sends whatever it does not recognize reliably.
 
 A call that uses none of this allocates as often as before. Its time in `BenchmarkCall` and `BenchmarkServe` did not change by more than their noise, which at about 15% cannot show a change of 2%.
+
+## A second look
+
+Reading the code against its promises, with slow clients and wrong clocks, found [an empty room that never slept](bugs/empty-room-never-sleeps.md), [four faults of large messages](bugs/large-messages-on-slow-links.md) and [a schedule that ran twice](bugs/schedule-runs-twice.md).
+
+On real processes, TypeScript kinds, both local and replicated, ran timers, tasks, schedules and messages of 3 to 5 MB. Every 5 s for 90 s they were moved, or their host was killed or drained, and then they passed a quota.
+No socket had a gap, no greeting went back, and no schedule ran twice. But a task in the replicated kind, whose timer saved every 50 ms, took 1.3 s or more for a transaction and a 300 ms sleep.
+A full disk was tried only in the simulator. Trusting a gateway's oldest message is safe after a rollback, restore or recovery, since each of those removes the connections, and the host trusts it only for one that it has.
+
+| Test that had been changed | Verdict |
+|---|---|
+| The simulator lets a message be skipped once its instance has ended. | As strict. The client must still be told of the skip, and be closed, and other seeds are not affected. |
+| A large message closes its socket while the home runs 0.1.0. | Right. That is the documented limit, and the test still forbids a skip. |
+| tldraw's users removed only pasted shapes. | The reason holds: the shape came back on a bare server too. But it was weaker than it had to be, so they now also remove their newest confirmed shape. |
+
+Two fresh seeds failed with "outlived its instance". A replicated kind had accepted a connect and lost its home before it could answer. The recovered actor accepted it again, and the checker went by the first acceptance. It now goes by the one that the answer reports, and demands that there is one.

@@ -81,7 +81,7 @@ func (v *visitor) Offer(post *wire.Post) {
 	if d != nil && lacks {
 		w.failf("ephemeral too early: %s gets one after %+v, and not all before it", v.name, e.after)
 	}
-	if d == nil && v.last == nil && v.acceptance().generation == e.generation {
+	if d == nil && v.last == nil && v.acceptance.generation == e.generation {
 		w.failf("ephemeral from before: %s gets one that was sent before it was accepted", v.name)
 	}
 	if d == nil && v.last != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	hosting "berth.dev/berth/internal/sdkcore/host"
@@ -150,15 +151,15 @@ func (v *visitor) inspectQueued(data []byte) {
 }
 
 func (v *visitor) inspectInstance(sender *library) {
-	if sender != nil && sender != v.acceptance().library {
+	if sender != nil && sender != v.acceptance.library {
 		v.node.w.failf("outlived its instance: %s hears from another", v.name)
 	}
 }
 
-// acceptance returns the deed by which an open visitor was accepted.
-func (v *visitor) acceptance() *deed {
-	for _, d := range v.node.w.deeds {
-		if d.saved && d.kind == accepted && d.connection == v.connection {
+// acceptedBy returns the deed that the answer to a visitor's connect reports. An earlier one, which was never reported, may have been lost with its home.
+func (v *visitor) acceptedBy(answer *wire.Reply) *deed {
+	for _, d := range slices.Backward(v.node.w.deeds) {
+		if d.saved && d.kind == accepted && d.connection == v.connection && d.id == answer.Id && d.generation <= answer.Generation {
 			return d
 		}
 	}
@@ -170,6 +171,6 @@ func (v *visitor) orphaned() bool {
 	if v.node.w.instances == nil {
 		return false
 	}
-	l := v.acceptance().library
+	l := v.acceptance.library
 	return l.instance.Ended() || l.host.state == dead || v.node.w.instances.newest[l.named.Id] > l.named.Generation
 }

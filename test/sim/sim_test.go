@@ -256,6 +256,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		35185372969084,                         // it took a host's report of a lost send for a handler's call
 		1007310552, 1007310579, 17593193356450, // a burst of posts closed sockets
 		864695527501646358, 864695527501646747, // reordered messages crawled
+		864699925549037728, 864699925549037910, // the checker went by a connect that a recovery had undone
 		21991232555561,                                 // a large message's post was taken for a late send's close
 		35184372088856, 35184372089120, 35188667056253, // a shard was handed back in the middle of its rejoin
 		35184372089161, 35184372089201, 35184372088985, // a voter that had missed seconds vouched for two old disks

@@ -29,6 +29,7 @@ type visitor struct {
 	ended  bool // its gateway keeps nothing of it
 
 	connection    string
+	acceptance    *deed // once it has opened
 	last          *deed
 	said, handled uint32
 	skipped       bool
@@ -101,9 +102,9 @@ func (v *visitor) leave() {
 // Opened implements sockets.Client.
 func (v *visitor) Opened(reply *wire.Reply) {
 	if v.node.logf("%s is answered %v", v.name, reply); reply.Error == nil {
-		v.actor = reply.Id
+		v.actor, v.acceptance = reply.Id, v.acceptedBy(reply)
 	}
-	if reply.Error == nil && !v.did(accepted, 0) {
+	if reply.Error == nil && v.acceptance == nil {
 		v.node.w.failf("opened before it was saved: %s", v.name)
 	}
 }
