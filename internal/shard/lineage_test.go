@@ -151,17 +151,22 @@ func TestAFounderThatGoesBackInACutCreatesNoSecondActor(t *testing.T) {
 	}
 }
 
-// Those disks need nobody in order to rejoin, whatever the node's file lists.
-func TestAFounderStopsOnDisksThatTakeTheSecondDatacenterForLost(t *testing.T) {
-	s := growthStage{newStageOf(t, "a", 1), t}
+// addAndLoseSecond declares b lost before it has served.
+func (s growthStage) addAndLoseSecond() {
 	s.drops = answersASurvey
 	s.addDatacenter()
 	s.cut[dcB], s.drops = true, nil
 	s.run(prologue)
 	if _, err := s.leaders[dcA].dir.DeclareLost(dcB, 2); err != nil {
-		t.Fatal(err)
+		s.Fatal(err)
 	}
 	s.run(time.Second)
+}
+
+// Those disks need nobody in order to rejoin, whatever the node's file lists.
+func TestAFounderStopsOnDisksThatTakeTheSecondDatacenterForLost(t *testing.T) {
+	s := growthStage{newStageOf(t, "a", 1), t}
+	s.addAndLoseSecond()
 	old := s.copyDisk(dcA)
 	s.cut[dcB] = false
 	s.lead(t, dcB, true)

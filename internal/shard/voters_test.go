@@ -257,7 +257,15 @@ func TestAFounderThatGoesBackToBeingAloneStopsAtTheHeal(t *testing.T) {
 
 func TestALoneDatacenterTakesNoLifeThatAHostHasSeen(t *testing.T) {
 	s := growthStage{newStageOf(t, "a", 1), t}
-	old := s.copyDisk(dcA)
+	s.wantNoLifeRepeated()
+	s = growthStage{newStageOf(t, "a", 1), t}
+	s.addAndLoseSecond()
+	s.wantNoLifeRepeated()
+}
+
+func (s growthStage) wantNoLifeRepeated() {
+	t, old := s.T, s.copyDisk(dcA)
+	t.Helper()
 	s.leadOn(t, dcA, s.copyDisk(dcA), true)
 	s.run(prologue)
 	s.save(s.wake("k"), "1", "")

@@ -154,7 +154,7 @@ func (d *Directory) Witness(beat uint64) {
 		d.WitnessLoss()
 	}
 	// No other datacenter can refuse a lone one a life that it has had before, whose generations it would then give out again.
-	if len(d.peers) == 0 && !d.Serving() && lifeOf(beat) >= d.own().Life {
+	if len(d.peers) == len(d.consensus.Lost) && !d.Serving() && lifeOf(beat) >= d.own().Life {
 		d.tryLife(lifeOf(beat) + 1)
 	}
 }
