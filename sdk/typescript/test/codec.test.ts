@@ -3,7 +3,7 @@
 import { deepEqual, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { create, type DescField, type DescMessage, ScalarType, toBinary } from "@bufbuild/protobuf";
-import { Reader } from "../src/wire/fields.js";
+import { Reader, Writer } from "../src/wire/fields.js";
 import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
 import { codecs } from "../src/wire/generated/codec.js";
 import * as wire from "../src/wire/messages.js";
@@ -65,6 +65,27 @@ test("messages are encoded as the library would, read back, and stay whole while
   for (const { schema, message, bytes } of sent) {
     deepEqual(bytes.subarray(BEFORE_BODY), Buffer.from(toBinary(schema, message)));
     deepEqual([...new Decoder().frames(bytes)], [{ shard: 200, message }]);
+  }
+});
+
+test("the messages of sockets agree with the library too", () => {
+  for (let i = 0; i < 400; i++) {
+    const schema = pick<DescMessage>(wire.SocketEventSchema, wire.EphemeralSchema);
+    const [codec, message, out] = [codecs[schema.typeName as keyof typeof codecs], drawMessage(schema), new Writer()];
+    codec.write(out, message as never);
+    const bytes = out.take();
+    deepEqual(bytes, Buffer.from(toBinary(schema, message)));
+    deepEqual(codec.read(new Reader(bytes, 0, bytes.length)), message);
+  }
+});
+
+// A Save is encoded after its handler has returned, so an exception there would end the whole host.
+test("what a program with no types gives for a text is encoded as the library would", () => {
+  for (const odd of [Buffer.from("bye"), 7, ["a"], undefined, "\uD800", "\uFEFFa"] as string[]) {
+    const save = create(wire.SaveSchema, { outbox: { posts: [{ except: [odd] }] } });
+    const encoder = new Encoder();
+    encoder.add(0, save);
+    deepEqual(encoder.take().subarray(BEFORE_BODY), Buffer.from(toBinary(wire.SaveSchema, save)));
   }
 });
 

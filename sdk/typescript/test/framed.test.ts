@@ -1,6 +1,6 @@
 // The client's framed connections, against nodes that follow a script.
 
-import { equal, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { WebSocketServer } from "ws";
 import { NodeList } from "../src/client/node-list.js";
+import { Client } from "../src/framed/index.js";
 import { LargeLimit } from "../src/framed/large-limit.js";
 import { Link } from "../src/framed/link.js";
 import { Multiplexer } from "../src/framed/multiplexer.js";
@@ -60,7 +61,7 @@ async function twoNodes(
     hangUps = 0,
   },
 ) {
-  const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
+  const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0, keys: [] as string[] };
   const held: (() => void)[] = [];
   let lost: bigint | undefined;
   for (const addr of addrs) {
@@ -100,6 +101,7 @@ async function twoNodes(
           } else if (message.$typeName === "berth.v1.Request") {
             held.push(() => send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces));
             seen.requests++;
+            seen.keys.push(message.idempotencyKey);
             if (seen.requests >= hold) for (const reply of held.splice(0)) reply();
           }
         }
@@ -119,6 +121,21 @@ test("a node whose reply is still arriving over a slow link is not taken for sil
   const nodes = await twoNodes(t, { pieces: 15 });
   const outcome = await new Multiplexer(new NodeList(nodes.urls), undefined, () => {}).send(call);
   equal(outcome?.id, "id");
+});
+
+test("a number is the same idempotency key in a frame as over HTTP, and null is none", async (t) => {
+  const nodes = await twoNodes(t, {});
+  const overHttp: typeof fetch = async (_, init) => {
+    if (init?.method === "POST") nodes.keys.push(new Headers(init.headers).get("Idempotency-Key") ?? "");
+    return Response.json({ id: "id" });
+  };
+  for (const options of [{}, { fetch: overHttp }]) {
+    const handle = new Client({ url: nodes.urls, timeout: 9000, ...options }).actor("a", "k");
+    for (const idempotencyKey of [0, 7, null, null]) await handle.call.m?.(undefined, { idempotencyKey } as never);
+    const [zero, seven, first, second] = nodes.keys.splice(0);
+    deepEqual([zero, seven], ["0", "7"]);
+    notEqual(first, second);
+  }
 });
 
 test("a client that could not learn of the other nodes asks again", async (t) => {

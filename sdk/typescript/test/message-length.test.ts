@@ -1,6 +1,6 @@
 // A handler that passes on a caller's "string" must not let that caller choose how much the host allocates.
 
-import { ok, rejects } from "node:assert/strict";
+import { deepEqual, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
@@ -18,4 +18,16 @@ test("a small body cannot freeze the host", async () => {
   const took = Math.round((user + system) / 1000);
   ok(took < 500, `a body of 20 bytes blocked the event loop for ${took} ms`);
   await rejects(call);
+});
+
+test("a broadcast does not reach those whom it leaves out by ID", async () => {
+  const room = actor({
+    name: "room",
+    methods: { whisper: (c) => c.broadcast("secret", { except: [...c.connections()].map(({ id }) => id) as never }) },
+    onMessage() {},
+  });
+  const handle = new TestCluster([room], { log: quiet }).actor(room, "k");
+  const socket = await handle.connect();
+  await rejects(handle.call.whisper(), { code: "actor_panic" });
+  deepEqual(socket.messages, []);
 });

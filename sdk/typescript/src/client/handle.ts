@@ -217,8 +217,7 @@ export class ActorHandle<D> {
     const { transport, namespace, nextKey } = this.#shared;
     if (!transport) return overHttp(options);
     const changes = op !== "getOrCreate" && op !== "lookup" && op !== "consistentLookup";
-    const ownKey = changes ? options.idempotencyKey : undefined;
-    if (ownKey !== undefined) checkIdempotencyKey(ownKey);
+    const ownKey = changes ? ownKeyOf(options) : undefined;
     const [{ timeout, signal }, began] = [this.#limits(options), performance.now()];
     const outcome = await transport.send({
       op,
@@ -300,8 +299,8 @@ export class ActorHandle<D> {
     read: (response: Answer) => Promise<T>,
     doneBefore?: Errand<T>["doneBefore"],
   ) {
-    const { signal, idempotencyKey = this.#shared.nextKey() } = options;
-    checkIdempotencyKey(idempotencyKey);
+    const { signal } = options;
+    const idempotencyKey = ownKeyOf(options) ?? this.#shared.nextKey();
     const path = this.#target(request.path);
     const { nodes, pursuer } = this.#shared;
     let lastToken: string | undefined;
@@ -430,8 +429,11 @@ async function readReply(response: Answer): Promise<ReplyInfo & { body: Uint8Arr
   return { ...replyInfo(response), body };
 }
 
-function checkIdempotencyKey(key: string): void {
-  if (/^[!-~]{1,256}$/.test(key)) return;
+/** A program with no types may give a number, or null for none. Both transports must take those alike. */
+function ownKeyOf({ idempotencyKey }: ChangeOptions): string | undefined {
+  if (idempotencyKey === undefined || idempotencyKey === null) return undefined;
+  const key = String(idempotencyKey);
+  if (/^[!-~]{1,256}$/.test(key)) return key;
   throw new BerthError("bad_request", "an idempotency key is 1 to 256 visible ASCII characters");
 }
 

@@ -58,9 +58,9 @@ export class Receipts {
   #runs: Queue<LiveSlot>[] = [];
   /** By class: the run that the next slot joins, unless it expires before the last did. */
   readonly #open: ({ run: Queue<LiveSlot>; until: number } | undefined)[] = [undefined, undefined];
-  /** No slot expires before this age. */
   /** The age at which its last saved fence expires. Most actors have none to look for. */
   #fencedUntil = Number.NEGATIVE_INFINITY;
+  /** No slot expires before this age. */
   #firstExpiry = Number.POSITIVE_INFINITY;
   /** Slots that have expired, and are still on disk. */
   readonly #spent: Pick<LiveSlot, "number" | "bytes">[] = [];

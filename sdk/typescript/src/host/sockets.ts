@@ -25,7 +25,12 @@ export const encodeMessage = (message: Message): [data: Uint8Array, text: boolea
   typeof message === "string",
 ];
 
-const idsOf = ({ except = [] }: BroadcastOptions<unknown>) => [except].flat().map(({ id }) => id);
+function idOf(connection: Connection<unknown>): string {
+  if (typeof connection?.id !== "string") throw new TypeError("except takes connections, and not their IDs");
+  return connection.id;
+}
+
+const idsOf = ({ except = [] }: BroadcastOptions<unknown>) => [except].flat().map(idOf);
 
 export function broadcastOf(message: Message, options: BroadcastOptions<unknown> = {}): Send {
   const [data, text] = encodeMessage(message);

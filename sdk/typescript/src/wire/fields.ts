@@ -78,7 +78,9 @@ export class Writer {
     this.#at += value.length;
   }
 
-  string(value: string): void {
+  /** A program with no types may give anything. This runs outside its handler, where an exception would end the host. */
+  string(given: string): void {
+    const value = typeof given === "string" ? given : String(given);
     if (value.length <= SHORT_TEXT && this.#ascii(value)) return;
     const length = Buffer.byteLength(value);
     this.uint32(length);
