@@ -25,10 +25,13 @@ func (f *files) blankPath() string { return f.disk.Path(disk.Incoming, blankName
 func (l *Log) HasBlank() bool { return l.files.hasBlank.Load() }
 
 // MakeBlank makes one, and there must be none. It waits for the disk, and may run on another goroutine, one call at a time.
+// Lack of room is no error, since the log can do without a blank.
 func (l *Log) MakeBlank() error {
 	f := &l.files
 	file, err := f.disk.FS.Create(f.blankPath(), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	zeros := make([]byte, min(blankStep, f.segmentBytes))
@@ -40,7 +43,7 @@ func (l *Log) MakeBlank() error {
 	uncache(file, 0, f.segmentBytes)
 	err = errors.Join(err, file.Close())
 	f.hasBlank.Store(err == nil)
-	if errors.Is(err, syscall.ENOSPC) { // the log can do without it
+	if errors.Is(err, syscall.ENOSPC) {
 		return f.disk.FS.Remove(f.blankPath())
 	}
 	return err
