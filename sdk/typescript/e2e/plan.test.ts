@@ -3,10 +3,13 @@
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
+import { fromBinary, fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
 import xxhash from "xxhash-wasm";
 import { Plan, replyWith, type Step } from "../src/framed/plan.js";
+import { Encoder } from "../src/wire/frame.js";
 import { ReplySchema, RequestSchema } from "../src/wire/messages.js";
+
+const BEFORE_BODY = 19;
 
 interface Attempt {
   sentAt: number;
@@ -31,12 +34,14 @@ function end(plan: Plan, { event, reply, endedAt }: Attempt): Step {
 
 test("the plan decides as the Go client's does", () => {
   ok(cases.length > 0);
+  const encoder = new Encoder();
   for (const [number, { intent, timeout, attempts }] of cases.entries()) {
     const wanted = fromJson(RequestSchema, intent);
     const plan = new Plan({ ...wanted, pin: wanted.id, trace: wanted.trace }, 0, timeout, () => 0);
     for (const [i, attempt] of attempts.entries()) {
       const where = `attempt ${i} of case ${number}: ${JSON.stringify({ intent, timeout, attempts })}`;
-      const sent = plan.next(attempt.sentAt);
+      encoder.add(0, plan.next(attempt.sentAt));
+      const sent = fromBinary(RequestSchema, encoder.take().subarray(BEFORE_BODY));
       deepEqual(toJson(RequestSchema, sent), attempt.request, where);
       const step = end(plan, attempt);
       if (typeof step === "number") {

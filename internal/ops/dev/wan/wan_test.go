@@ -161,7 +161,7 @@ func TestStreamSurvivesAFlappingLink(t *testing.T) {
 	}
 }
 
-// flood fills every buffer, and gives up once it has given a window's worth.
+// flood fills every buffer, and gives up once it has given two windows' worth.
 type flood struct{ given int }
 
 func (f *flood) read(b []byte) (int, time.Time, error) {
@@ -177,7 +177,7 @@ func TestPipeHoldsOneWindow(t *testing.T) {
 	for range 2 * window / blockSize {
 		p.fill(sender)
 	}
-	if sender.given > window+blockSize {
+	if sender.given < window-window/100 || sender.given > window+blockSize {
 		t.Fatalf("took %d bytes with nothing leaving", sender.given)
 	}
 }
