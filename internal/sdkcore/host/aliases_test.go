@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // callsOfRun returns what a handler sends for identical calls with these IDs, of which "-" is none.
@@ -99,6 +100,38 @@ func TestACallWithNoIDDoesNotFollowANamedOneThatWasMadeBefore(t *testing.T) {
 	s.shard.CallWithID(s.now, s.running, "", "default/ledger/main", "debit", nil, nil, func(r *wire.Reply) { got = r.Error })
 	if got.GetCode() != wire.CodeBadRequest {
 		t.Errorf("the second call was sent under the first one's old key, or ended with %v", got)
+	}
+}
+
+func TestAliasesTellEveryRepeatFromOtherWork(t *testing.T) {
+	// Each run is a chain of handlers. Only the last call of each handler reaches the next.
+	for name, c := range map[string]struct {
+		first, second []string
+		writes        int
+	}{
+		"a sixth try":                   {[]string{"- - - - - -"}, []string{"A"}, 1},
+		"a chain of three named calls":  {[]string{"-", "-", "- -"}, []string{"A", "A", "A"}, 1},
+		"both calls in another order":   {[]string{"A"}, []string{"-"}, 2},
+		"a second call that is renamed": {[]string{"-"}, []string{"A B"}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "aliases-are-a-guess")
+			ledger, writes := awakeStory(t), 0
+			for _, chain := range [][]string{c.first, c.second} {
+				m := outerCall
+				for _, ids := range chain {
+					sent := callsOfRun(t, m, ids)
+					m = sent[len(sent)-1]
+				}
+				if ledger.debit(m) {
+					writes++
+					ledger.ack()
+				}
+			}
+			if writes != c.writes {
+				t.Errorf("it wrote %d times; want %d", writes, c.writes)
+			}
+		})
 	}
 }
 
