@@ -1,6 +1,7 @@
 package main
 
 import (
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/consensus"
 	"berth.dev/berth/internal/wire"
 )
@@ -12,7 +13,8 @@ type berth struct {
 }
 
 func newBerth(s *site) voter {
-	return &berth{lobby{site: s}, consensus.New(&consensus.Config{Self: wire.DC(s.dc), Ranks: ranks}, nil)}
+	voters := quorum.Voters{Present: quorum.First(len(ranks))}
+	return &berth{lobby{site: s}, consensus.New(&consensus.Config{Self: wire.DC(s.dc), Ranks: ranks, Voters: voters}, nil)}
 }
 
 func (b *berth) ask(c claim) {
