@@ -34,6 +34,24 @@ The home needed almost no change: a task that needs a host is "due in a second" 
 `BenchmarkCall` in the Go host's core, twelve runs each in turn on a busy machine, before and after `c2c34ff1`: a read went from a median of 610 to 649 ns, and a write from 2,954 to 2,980 ns.
 Each takes 32 bytes more, and no more allocations. A whole call costs over 100 µs, so that is under 0.1%. The TypeScript host was not measured.
 
+## An attempt to break them
+
+The two cores were compared line by line, and agree. The rest was done on real processes, with the TypeScript host and client, one node in each of three datacenters, and one shard, on three cores of a busy machine. Each case ran once.
+
+It found [an empty result from half a restore](bugs/output-read-from-a-partial-restore.md), [a cancel that a restore undid](bugs/restore-undoes-a-cancel.md), [stalled readers](bugs/stalled-readers-stall-all-output.md), [a step inside a step](bugs/step-inside-a-step.md),
+[an emit that never settled](bugs/emit-never-settles.md), [tries lost to a full disk](bugs/full-disk-uses-up-tries.md), and [400 ms on each replicated write](bugs/replicated-save-waits-for-a-repeat.md).
+
+| Tried | Seen |
+|---|---|
+| Two moves and a reschedule, a destroy, a wiped datacenter, and one declared lost, with local and replicated kinds | No reader got an event twice or out of order, and no transaction counted twice. |
+| 2,000, 5,000 and 12,000 tasks at work on one shard | An ordinary alarm was at most 19 ms, 0.7 s and 4.9 s late. Calls took under 10 ms, and every task was still running at the end. |
+| 1,500 readers of one task | All got every event, within 2 s of the task's own time. |
+| 128 MiB of steps' results in one actor | A reschedule took 0.5 s, and a move 2.3 s. |
+| A disk filled by output | Tasks that only waited went on, cancels and destroys were taken, and a refused step finished once there was room. |
+| Tokens for another key, prefix or namespace; keys such as `..` and `a//b/../c` | Refused with 403; read correctly. |
+
+The older tests that changed with tasks are as strict as before. The agent's were rewritten with the example, and the simulator's only gained cases.
+
 ## Left open
 
 - Steps' results are loaded with the actor. They sort after its keys, so that a lazy load can leave them out.

@@ -108,7 +108,7 @@ type Heartbeat struct {
 	// They are only for the status.
 	HungActors uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
 	HungKeys   []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
-	// The full keys of at most five actors with a task that has lately kept failing. They are only for the status.
+	// The full keys of at most five actors with a task or an alarm that has lately kept failing. They are only for the status.
 	FailingTaskKeys []string `protobuf:"bytes,120,rep,name=failing_task_keys,json=failingTaskKeys,proto3" json:"failing_task_keys,omitempty"`
 	// The host's SDK knows tasks' entries, whether or not its kinds have tasks. Only in a connection's first heartbeat.
 	KnowsTasks    bool `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`

@@ -254,9 +254,11 @@ type StepRecord struct {
 	// When it is tried again, or its sleep or wait ends. 0 if there is no such time.
 	Due uint64 `protobuf:"varint,5,opt,name=due,proto3" json:"due,omitempty"`
 	// When its wait began.
-	Since         uint64 `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Since uint64 `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
+	// Those of its failures that were Berth's own, such as a full disk. They lengthen its back-off, but use up no try.
+	PassingFailures uint32 `protobuf:"varint,7,opt,name=passing_failures,json=passingFailures,proto3" json:"passing_failures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StepRecord) Reset() {
@@ -327,6 +329,13 @@ func (x *StepRecord) GetDue() uint64 {
 func (x *StepRecord) GetSince() uint64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *StepRecord) GetPassingFailures() uint32 {
+	if x != nil {
+		return x.PassingFailures
 	}
 	return 0
 }
@@ -955,7 +964,7 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\tCOMPLETED\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\r\n" +
-	"\tCANCELLED\x10\x03\"\xa1\x01\n" +
+	"\tCANCELLED\x10\x03\"\xcc\x01\n" +
 	"\n" +
 	"StepRecord\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x14\n" +
@@ -963,7 +972,8 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x04R\x03due\x12\x14\n" +
-	"\x05since\x18\x06 \x01(\x04R\x05since\"9\n" +
+	"\x05since\x18\x06 \x01(\x04R\x05since\x12)\n" +
+	"\x10passing_failures\x18\a \x01(\rR\x0fpassingFailures\"9\n" +
 	"\tTaskEvent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"+\n" +

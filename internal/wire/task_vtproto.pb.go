@@ -72,6 +72,7 @@ func (m *StepRecord) CloneVT() *StepRecord {
 	r.Failures = m.Failures
 	r.Due = m.Due
 	r.Since = m.Since
+	r.PassingFailures = m.PassingFailures
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -464,6 +465,11 @@ func (m *StepRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassingFailures != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassingFailures))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Since != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
@@ -1121,6 +1127,9 @@ func (m *StepRecord) SizeVT() (n int) {
 	}
 	if m.Since != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
+	}
+	if m.PassingFailures != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassingFailures))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1916,6 +1925,25 @@ func (m *StepRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Since |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassingFailures", wireType)
+			}
+			m.PassingFailures = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassingFailures |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

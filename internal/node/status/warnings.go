@@ -54,8 +54,8 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 				"Read that host's log, and see what the handlers wait for. Make them heed their context or signal. Restart the host to end them.")
 		}
 		if len(h.failingTaskKeys) > 0 {
-			a.report(Warning, name, fmt.Sprintf("On %s, a task of each of these actors has lately failed three times or more in a row: %.200q.", h.Name, h.failingTaskKeys),
-				"See its last error with `berth actor get NAME KEY`, or in that host's log.")
+			a.report(Warning, name, fmt.Sprintf("On %s, a task, an alarm or a schedule of each of these actors has lately failed three times or more in a row: %.200q.", h.Name, h.failingTaskKeys),
+				"See which with `berth actor get NAME KEY`, and why in that host's log.")
 		}
 		if h.Slow && !h.Silent {
 			a.report(Warning, name, h.Name+" answers much more slowly than the other hosts of its kind. It keeps its actors, and gets no new ones.",

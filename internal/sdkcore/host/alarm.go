@@ -197,6 +197,9 @@ func (s *Shard) putOff(c *Call) {
 	wait := min(firstBackOff<<min(old.Failures, 20), longestBackOff)
 	later := &wire.Alarm{Due: wire.Millis(s.cfg.Wall().Add(wait)), At: old.At, Payload: old.Payload, Token: old.Token, Failures: old.Failures + 1}
 	s.commitAlarms(c.actor, alarms{name: later})
+	if later.Failures >= keptFailing {
+		s.noteFailing(c.actor.key, true)
+	}
 }
 
 func (s *Shard) commitAlarms(a *actor, writes alarms) {

@@ -30,7 +30,7 @@ const (
 	leaseGone = 3150 * time.Millisecond
 	// unknownTaskWait is how long a host puts off a task whose name it does not know.
 	unknownTaskWait = 10 * time.Second
-	// A task has kept failing after so many tries. The status says so for longer than any back-off.
+	// A task or an alarm has kept failing after so many tries. The status says so for longer than any back-off.
 	keptFailing = 3
 	failingFor  = longestBackOff + time.Minute
 )
@@ -413,7 +413,7 @@ type failingActor struct {
 	until time.Duration
 }
 
-// noteFailing keeps the latest few actors with a task that has kept failing.
+// noteFailing keeps the latest few actors with a task or an alarm that has kept failing.
 func (s *Shard) noteFailing(key string, failing bool) {
 	all := slices.DeleteFunc(s.tasks.failing, func(f failingActor) bool { return f.key == key })
 	if failing {

@@ -232,7 +232,10 @@ func (st *Step) fail(err *wire.Error) {
 	if st.saved.Failures++; st.saved.Failures >= keptFailing {
 		k.s.noteFailing(k.a.key, true)
 	}
-	if final(err) || st.saved.Failures >= k.maxTries() && !passing(err) {
+	if passing(err) {
+		st.saved.PassingFailures++
+	}
+	if final(err) || st.saved.Failures-st.saved.PassingFailures >= k.maxTries() && !passing(err) {
 		st.finish(nil, &wire.Error{Code: wire.CodeStepFailed, Detail: err.Detail})
 		return
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"strings"
@@ -48,6 +49,10 @@ func (p *player) playTask(w []string) bool {
 		p.disk[wire.OlderKey] = binary.BigEndian.AppendUint64(nil, 1)
 	case "show":
 		p.showTask(id)
+	case "failing":
+		beat := new(wire.Heartbeat)
+		p.shard.ReportFailingTasks(beat)
+		p.say("failing: %d", len(beat.FailingTaskKeys))
 	case "ask":
 		p.request(wire.TaskMethod, "", wire.Marshal(&wire.TaskCall{Id: id, Waiter: &wire.TaskRef{Key: "default/doc/other", Id: id}}), false)
 	case "nudge":
@@ -85,7 +90,7 @@ func (p *player) playTask(w []string) bool {
 	case "result":
 		p.shard.FinishTry(p.now, p.try, []byte(w[1]), nil)
 	case "error":
-		p.shard.FinishTry(p.now, p.try, nil, wire.Errorf(wire.CodeActorError, "no"))
+		p.shard.FinishTry(p.now, p.try, nil, wire.Errorf(cmp.Or(w[1], wire.CodeActorError), "no"))
 	default:
 		return false
 	}

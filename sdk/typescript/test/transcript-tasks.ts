@@ -66,6 +66,8 @@ export class TaskPlayer {
         return disk.set("b" as Bytes, Uint8Array.of(0, 0, 0, 0, 0, 0, 0, 1));
       case "show":
         return say(show(stage, id));
+      case "failing":
+        return say(`failing: ${turn.actor.shard.tasks.failing.length}`);
       case "ask":
         return call({ id, waiter: { key: OTHER, id } });
       case "nudge":
@@ -107,7 +109,7 @@ export class TaskPlayer {
       case "result":
         return this.#try.finish(Buffer.from(a));
       case "error":
-        return this.#try.finish(NO);
+        return this.#try.finish(a ? new Failure(a, "no") : NO);
       default:
         throw new Error(`a transcript has the unknown step ${verb}`);
     }

@@ -5,6 +5,7 @@ import { type Alarm, AlarmSchema, type Ring } from "../wire/messages.js";
 import { type Bytes, fromArray, fromText, toArray, toText } from "./bytes.js";
 import { type Host, NO_REPLY } from "./host.js";
 import { type Entries, scan } from "./table.js";
+import { KEPT_FAILING } from "./task.js";
 import type { Task, Turn } from "./turn.js";
 
 /** Starts the key of each alarm's entry. */
@@ -74,7 +75,11 @@ export function alarmTask(entries: Entries, ring: Ring, host: Host): Task | unde
   return {
     job: { type: "alarm", alarm },
     prepare: (turn) => turn.write(key, null),
+    conclude: ({ actor }, succeeded) => {
+      if (succeeded && saved.failures >= KEPT_FAILING) actor.shard.tasks.noteFailing(actor.key, false);
+    },
     recover: (turn) => {
+      if (saved.failures + 1 >= KEPT_FAILING) turn.actor.shard.tasks.noteFailing(turn.actor.key, true);
       const due = BigInt(Math.floor(host.wall()) + Math.min(FIRST_RETRY * 2 ** saved.failures, LONGEST_RETRY));
       turn.write(key, encode({ ...saved, due, failures: saved.failures + 1 }));
       return NO_REPLY;

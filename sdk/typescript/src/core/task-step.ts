@@ -299,7 +299,8 @@ export class Step {
   fail(failure: Failure): void {
     const failures = ++this.#saved.failures;
     if (failures >= KEPT_FAILING) this.#task.noteFailing(true);
-    if (isFinal(failure) || (failures >= this.#task.maxTries && !isPassing(failure))) {
+    if (isPassing(failure)) this.#saved.passingFailures++;
+    if (isFinal(failure) || (failures - this.#saved.passingFailures >= this.#task.maxTries && !isPassing(failure))) {
       this.finish(new Failure("step_failed", failure.detail));
       return;
     }

@@ -16,7 +16,7 @@ export const [TASK, TASK_VALUE, OUTPUT] = ["t", "v", "x"];
 export const [EVENT, INPUT, RESULT, STEP] = ["e", "i", "r", "s"] as [Bytes, Bytes, Bytes, Bytes];
 export const ID_LENGTH = 20;
 export const NEVER = 2n ** 63n - 1n;
-/** A task has kept failing after so many tries. */
+/** A task or an alarm has kept failing after so many tries. */
 export const KEPT_FAILING = 3;
 
 const MAX_TASK_BYTES = 16 << 20;

@@ -45,7 +45,7 @@ export class ShardTasks {
 
   constructor(private readonly shard: Shard) {}
 
-  /** The latest few actors with a task that has kept failing. */
+  /** The latest few actors with a task or an alarm that has kept failing. */
   get failing(): string[] {
     return [...this.#failing].filter(([, until]) => this.shard.host.now() < until).map(([key]) => key);
   }
