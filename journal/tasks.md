@@ -48,9 +48,9 @@ It found [an empty result from half a restore](bugs/output-read-from-a-partial-r
 | 1,500 readers of one task | All got every event, within 2 s of the task's own time. |
 | 128 MiB of steps' results in one actor | A reschedule took 0.5 s, and a move 2.3 s. |
 | A disk filled by output | Tasks that only waited went on, cancels and destroys were taken, and a refused step finished once there was room. |
-| Tokens for another key, prefix or namespace; keys such as `..` and `a//b/../c` | Refused with 403; read correctly. |
+| Tokens for another key, prefix or namespace; a withdrawn key; actors' keys such as `..` and `a//b/../c` | Refused with 403; its open reader was ended; read correctly. |
 
-The older tests that changed with tasks are as strict as before. The agent's were rewritten with the example, and the simulator's only gained cases.
+The older tests that changed with tasks are as strict as before. The agent's were rewritten with the example, and the simulator's old checks still cover every older kind. Its check of a backup's contents skips actors with tasks.
 
 ## Left open
 
