@@ -69,3 +69,20 @@ With 120 shards, the 15 nodes of an idle cluster still use 1.2 cores. That profi
 The slowest call took 285 to 299 ms in three kills at 13,000 operations a second in one datacenter, and 800 ms in one at 16,000 on the same five cores.
 In the three, the election took about 20 ms. **About 200 ms passed before any socket closed.** We believe that is Linux freeing the process's memory, which it does before it closes the files.
 It would then grow with the node, so that at the peak the timeouts for a silent node come first, and 0.4 s is missed. We changed nothing: a second process that shares the memory would hide the delay, but would not help when a machine dies.
+
+## An attempt to break it
+
+The clusters below ran on three or four cores of a busy machine, with their disks in memory and 16 GiB for each node. 32 callers wrote values of 60 KiB, up to 190 MiB a second, and checked each actor's previous value. Each figure is one run.
+
+| Tried | Result |
+|---|---|
+| A power failure before every file operation, while blank segments are made and used | Nothing was lost. It is now `TestPowerMayFailAtAnyStepOfABlankSegment`. |
+| No room for a blank segment | A failed write or sync was ignored, but **a failed create was an error, which would stop the node.** It is now ignored too. |
+| A kill with a blank segment and 1.1 GiB of log, and then release 0.1.0 on that disk | It started, with the right counts. |
+| Overwrites of 470 MiB of state on a disk of 3 GiB | The log peaked at 485 MiB, against 423 with the old buffers and compactions. Writes were slowed as much with either. |
+| Filling three disks of 2 GiB; another file taking all but 330 MiB of a disk whose log had 1.5 GiB | The first ended in `disk_full` at the reserve. In the second the log shrank to 457 MiB within 5 s, and writes went on. |
+| **A kill under that load** | **The node served again after 8.3 s, against 4.3 s with the old buffers.** Its log had 1,656 MiB, not 412, and replaying that took 2.4 GiB of memory, not 0.6. Restarted with a budget of 1 GiB, a node with 2 GiB of log took 1.8 GiB. |
+| A build that compares `states.Known` and `savedMarks` with the store at each use, and checks at each turn that every replica with work is active | No difference in these clusters, the store's tests, or 1,591 seeds of restores, moves, recoveries, residency and growth. |
+| Raft 3.6 against 3.7, compared again | 3.7 adds the fix of ReadIndex, copies of its inputs, and checks for nil. Berth needs none. |
+
+Late chaining and `shardSpace` were only read. Every read of a buffer holds its shard's lock, so no two chain at once. The store's tests that were ported to Raft 3.6 are as strict as before.

@@ -57,3 +57,11 @@ A step took 5.7 ms at p50, so a GiB costs 3 s of CPU. In the runs above it had c
 ## What is left
 
 With 150,000 actors awake on each host, the collector takes 13% of a host, finding the actor 8%, and looking for a receipt 5%. Those are cache misses. In nodes, only fewer packets, syncs and thread switches can give much.
+
+## An attempt to break it
+
+128 Go callers in two datacenters had random bodies of 0 to 100 KB echoed, directly, after a Save, or by way of a second actor. A quarter of the calls had their context cancelled at a random time, and actors moved.
+Meanwhile a node and a host were killed, others were paused, and in one run the datacenters were cut apart. Each caller compared each reply with its request, and again after its next call.
+
+All of about 210,000 replies in three runs were right, and no call was ended by another's context. One run had the race detector in every process, and it reported nothing.
+In that run four calls timed out around the node's kill, on four saturated cores. We did not record their keys. In the next run, the slowest calls were all in the busiest actor's queue.

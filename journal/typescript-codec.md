@@ -32,3 +32,9 @@ The target was twice the rate, at 0.57 of the servers' CPU time. **It was missed
 
 The host's profile is now flat, but for writing to its sockets, at 11%. The nodes take two thirds of the time. We expected HTTP to be much of that, and planned to move callers' sockets onto the event loop.
 In a profile of five datacenters' nodes, of which one had the load, HTTP took 10%, and the log and Raft took a third. So we left it.
+
+## An attempt to break it
+
+The codec differed from the library on values of the wrong type, and [that could end a host](bugs/odd-text-ends-a-host.md). The two agree on half of a surrogate pair, and on encoding a byte order mark.
+
+The rewritten `codec.test.ts` is stricter than the old one, but had left out the messages of sockets, which it now draws. `plan.test.ts` had stopped encoding each request before comparing it, and now does so again.

@@ -82,3 +82,12 @@ These were prototyped or modelled earlier, on `fd41856e`, and not repeated:
 - A Go handler that blocks on something of its own holds up the host's other calls for up to 1.5 ms, where it used to be 1.
 - The TypeScript SDK has no timer on a call's path. It writes at the end of each turn of its event loop, with Nagle's algorithm off.
 - Decoded frames share no memory with the read buffers. Builds with the race detector overwrite those buffers after each frame, so a parser that breaks the rule fails at once.
+
+## An attempt to break it
+
+To look for a lost wake-up, we cut the loop's window to 1 ms and sent it 360,000 packets and wakes, with no ticks and no `Supervise`. `GOMAXPROCS` was 1, 2, 4, 8 and 32.
+Handlers and syncs slept, spun, blocked in the kernel, hung across later packets, or ended their goroutines. The loop gained or lost its spare worker over 5,000 times, and nothing waited for 50 ms.
+
+We read the proxy and the generator beside their old versions. The proxy still looks at the cut and the due time before each write. The generator's schedule, bodies and checks are the same, and it still notes a call as sent before it joins a batch.
+
+Of the tests that were rewritten, `atEachPace` covers more than before. `TestPipeHoldsOneWindow` had lost its lower bound, so a pipe that took nothing would have passed. That is restored.
