@@ -63,5 +63,5 @@ With 150,000 actors awake on each host, the collector takes 13% of a host, findi
 128 Go callers in two datacenters had random bodies of 0 to 100 KB echoed, directly, after a Save, or by way of a second actor. A quarter of the calls had their context cancelled at a random time, and actors moved.
 Meanwhile a node and a host were killed, others were paused, and in one run the datacenters were cut apart. Each caller compared each reply with its request, and again after its next call.
 
-All of about 210,000 replies in three runs were right, and no call was ended by another's context. One run had the race detector in every process, and it reported nothing.
+All of about 196,000 replies in three runs were right, and no call was ended by another's context. One run had the race detector in every process, and it reported nothing.
 In that run four calls timed out around the node's kill, on four saturated cores. We did not record their keys. In the next run, the slowest calls were all in the busiest actor's queue.
