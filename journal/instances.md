@@ -61,3 +61,6 @@ A full disk was tried only in the simulator. Trusting a gateway's oldest message
 | tldraw's users removed only pasted shapes. | The reason holds: the shape came back on a bare server too. But it was weaker than it had to be, so they now also remove their newest confirmed shape. |
 
 Two fresh seeds failed with "outlived its instance". A replicated kind had accepted a connect and lost its home before it could answer. The recovered actor accepted it again, and the checker went by the first acceptance. It now goes by the one that the answer reports, and demands that there is one.
+
+A separate reading found both of these last changes as strict as what they replaced. The acceptance must now also be the answering actor's, and from no later generation. A second acceptance in one history still fails, as "out of order".
+tldraw's test keeps all its earlier edits, faults and assertions, and only adds removals.
