@@ -377,7 +377,8 @@ func (v *verdict) moves(all []*Attempt) {
 				last = m
 			}
 		}
-		orphaned := func(dc string) bool { at, was := v.Lost[dc]; return was && v.Declared && at < a.Done }
+		orphanedBy := func(dc string, by T) bool { at, was := v.Lost[dc]; return was && v.Declared && at < by }
+		orphaned := func(dc string) bool { return orphanedBy(dc, a.Done) }
 		explained := slices.ContainsFunc(moves, func(m *Attempt) bool {
 			return m.Sent < a.Done && (m.Pin == "" || m.Pin == a.ID) && (!m.ok() || m.ID == a.ID) &&
 				(last == nil || over(m, a.ID) >= v.opSent(last)) && (m.To == a.Home || orphaned(m.To))
@@ -388,7 +389,7 @@ func (v *verdict) moves(all []*Attempt) {
 			v.fail("A3", "an acknowledged move was undone", last, a)
 		case first == nil:
 			born[a.ID] = a
-		case first.Home != a.Home && !orphaned(first.Home) && !orphaned(a.Home):
+		case first.Home != a.Home && !orphaned(first.Home) && !orphanedBy(a.Home, max(a.Done, first.Done)): // the first to be sent may be answered last
 			v.fail("E2", "an actor changed its home, though no move there can have taken effect", first, a)
 		}
 	}

@@ -391,3 +391,14 @@ func TestOnlyABusyActorOfADamagedShardWaitsForReceipts(t *testing.T) {
 		}
 	}
 }
+
+// Two reads are sent together. The second is answered by x at 2 s, and the first by y at 6 s.
+func TestAnAnswerFromANewHomeNeedsALossBeforeIt(t *testing.T) {
+	for lostAt, explained := range map[T]bool{3 * sec: true, 7 * sec: false} {
+		v := &verdict{Record: &Record{Declared: true, Lost: map[string]T{"x": lostAt}}, broken: map[string][]string{}}
+		v.moves([]*Attempt{{Kind: "get", Sent: sec, Done: 6 * sec, Outcome: "ok", ID: "A", Home: "y"}, {Kind: "get", Sent: sec, Done: 2 * sec, Outcome: "ok", ID: "A", Home: "x"}})
+		if (v.broken["E2"] == nil) != explained {
+			t.Errorf("with x lost at %v, E2 has %q", lostAt, v.broken["E2"])
+		}
+	}
+}

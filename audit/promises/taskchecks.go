@@ -310,13 +310,17 @@ func (t *task) output(r *Reading) {
 			t.blame("O1", "showed a reader a write that is not saved", e)
 		}
 	}
+	if r.End == "" { // even if the task was lost, or its actor destroyed
+		t.blame("O4", "kept a reader waiting for good. Its last error was: "+r.Result)
+		return
+	}
 	end := t.first("ended")
 	if end == nil || !t.swept {
 		return
 	}
 	status, result, _ := strings.Cut(end.Outcome, " ")
 	switch want := map[string]string{"completed": "result", "cancelled": "task_cancelled", "failed": "task_failed"}[status]; {
-	case r.End == "" || !t.older && (r.End != want || status == "completed" && unquoted(r.Result) != result):
+	case !t.older && (r.End != want || status == "completed" && unquoted(r.Result) != result):
 		t.blame("O4", fmt.Sprintf("told a reader %q %s", r.End, r.Result), end)
 	case r.End == "result":
 		if got, want := r.standing(), outputOf(unquoted(r.Result)); !slices.Equal(got, want) {

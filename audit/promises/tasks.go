@@ -215,8 +215,9 @@ func (reading *Reading) take(e Event) {
 		reading.End, reading.Result = e.Name, e.Data
 	case "problem":
 		var a Attempt
-		if a.problem([]byte(e.Data)); !a.Retryable {
-			reading.End, reading.Result = a.Code, a.Detail
+		a.problem([]byte(e.Data))
+		if reading.Result = a.Detail; !a.Retryable {
+			reading.End = a.Code
 		}
 	default:
 		reading.Events = append(reading.Events, e)

@@ -107,6 +107,7 @@ func TestDoctoredTasksFail(t *testing.T) {
 		{"O3", "two runs are spliced", without(5)},
 		{"O3", "a reset for nothing", func(r *Record) { r.Readings[0].Events[0].Name = "reset" }},
 		{"O4", "a reader never hears the end", func(r *Record) { r.Readings[0].End = "" }},
+		{"O4", "a reader of a lost task waits for good", func(r *Record) { r.Readings[0].End, r.Execs[4].What = "", "add" }},
 		{"O4", "a reader hears another end", func(r *Record) { r.Readings[0].End = "task_cancelled" }},
 	})
 }
