@@ -38,3 +38,28 @@ A cluster from `berth init` also grew from 31 datacenters to 32, with no load.
 - Its checker did not know that a lone datacenter has no standby, and took one that was added later for a possible standby.
 - `TestNothingFailsWhileAClusterGrows` first moved one to four keys 17 times a second, which timed out with growth turned off too. It has 100 keys.
 - Its client reported its own deadline as `unavailable`, where a real one says `timeout`. In seed 288793326105233088 a fast clock ended a replicated call 83 ms before the node said `not_replicated`, in a cut between the only two datacenters, and P5 took that for a refusal.
+
+## An independent check
+
+About 7,200 fresh growth seeds ran, 6,296 of them after the first fixes, and 542 of other shapes. Two failed:
+[a lone datacenter's deposed leader](bugs/lone-datacenter-skips-its-lease.md), and [a home that a cut-off datacenter has not heard of](bugs/cut-off-datacenter-lacks-a-new-home.md), which is open.
+Reading found [four ways past the check for a fork](bugs/founder-goes-back-to-being-alone.md), [`--create` in a newcomer](bugs/added-datacenter-takes-create.md), and [a repeated life](bugs/sole-voter-repeats-a-life.md).
+The simulator never damages a sole voter's disks, so only stories in `internal/shard` cover the forks and that life.
+
+These ran on real processes, once or twice each and under little load, and gave no wrong answer:
+
+- One datacenter grew to two with a node down. It then went back to its disks from before, the second went back while the first restarted, and the first was wiped.
+- A founder forked in a cut, and restarted at the heal. It stopped, and rejoined on empty disks.
+- A second datacenter never ran, and was declared lost while the first waited to rejoin. A third then got the vote.
+- An addition met a cut and a kill. A change of voters met a rollback to before the growth, and another met the loss and declaration of a voter.
+- A cluster that 0.1.0 had founded was upgraded, and grew with a node down, which returned with its old file. The newcomer had hosts, sockets in both directions, a TypeScript client and a list of datacenters.
+
+| Change to the simulator or the checker | Verdict |
+|---|---|
+| Its client reports its own deadline as `timeout` | Right. Both real clients check the deadline before they look at the link. |
+| Majorities are counted among the voters | As strict. A set that was called off counts until the run ends, which is more than is needed. |
+| A datacenter is down until it is added | Too lax: that excused every failure as `recovering` until the last addition. It now does not exist until then. |
+| A lone datacenter has no standby | Right. The last replicated calls must still be refused with `"no"`. |
+| A lost one of two voters is replaced first | Right. It changes nothing where there are three voters. |
+| `mayDamage`, `healQuorum` and `inspectLife` count voters | As strict. They are unchanged where three or more datacenters all vote. |
+| The test with no faults has 100 keys | Sound. With one to four, 16 of 5,574 operations fail with no growth, and 41 of 5,791 with it. All are moves or reschedules. With 25 keys none fails. |

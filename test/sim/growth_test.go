@@ -8,6 +8,7 @@ import (
 
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestGrowth(t *testing.T) {
@@ -48,4 +49,33 @@ func TestNothingFailsWhileAClusterGrows(t *testing.T) {
 	if changes == 0 {
 		t.Error("the voters never changed")
 	}
+}
+
+func TestACutOffDatacenterServesItsOwnActorWhateverHomeACallNames(t *testing.T) {
+	knownbug.Expect(t, "cut-off-datacenter-lacks-a-new-home")
+	w := newWorld(growthSeeds, nil)
+	p := &w.plan
+	p.datacenters, p.faults, p.faultGap, p.quickHandlers, p.commitTime = 3, nil, time.Hour, true, time.Millisecond
+	w.found()
+	w.runFor(10 * time.Second)
+	call := func(home string) {
+		op := w.newOperation(w.datacenters[0], w.keys[0], wire.Op_CALL)
+		op.intent.Home = home
+		w.perform(op, func(reply *wire.Reply) {
+			if reply.Error != nil {
+				t.Errorf("a call that names %s fails: %v", home, reply.Error)
+			}
+		})
+		w.runFor(wire.MaxTimeout)
+	}
+	call("dc0")
+	w.isolate(w.datacenters[0])
+	w.runFor(500 * time.Millisecond) // frames on their way would bring the roster
+	w.growth.adding = true
+	for limit := w.now + 2*time.Second; w.growth.adding && w.now < limit; w.runFor(time.Millisecond) {
+		w.askForGrowth()
+	}
+	w.isolate(w.datacenters[0]) // from the newcomer too
+	w.runFor(5 * time.Second)
+	call(w.datacenters[3].name)
 }
