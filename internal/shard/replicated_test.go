@@ -158,3 +158,35 @@ func (s *homeStage) rejoinWithoutOne() {
 		s.Fatal("it has not rejoined")
 	}
 }
+
+// The home ends an actor whose posts overfill the room for those that wait for a copy. So its host must not run that far ahead.
+func TestABurstOfPostsDoesNotEndAnActorOfAReplicatedKind(t *testing.T) {
+	s := newHomeStageOf(t, fiveNames, &hosting.Kind{Replicated: true, Methods: []string{wire.SocketMethod}, SleepAfter: time.Minute})
+	s.handle = func(c *hosting.Call) []byte {
+		if c.Request.Method == "add" {
+			c.Broadcast(make([]byte, 512<<10), false, nil)
+		}
+		return nil
+	}
+	s.setStandby(true)
+	s.run(2 * time.Second)
+	route := s.route("k")
+	s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), Body: &wire.Request{
+		Seq: 1000, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation, Method: wire.SocketMethod,
+		Body: wire.Marshal(&wire.SocketEvent{Kind: wire.SocketEvent_CONNECT, Connection: route.Binding.Id + "A"}),
+	}})
+	s.run(time.Second)
+	resume := s.withholdCopies()
+	var calls []uint64
+	for range 24 {
+		calls = append(calls, s.begin(route, "add"))
+	}
+	s.run(100 * time.Millisecond)
+	resume()
+	s.run(5 * time.Second)
+	for i, seq := range calls {
+		if !s.replies[seq].GetReplicated() {
+			t.Fatalf("ended: call %d gets {%v}", i, s.replies[seq])
+		}
+	}
+}

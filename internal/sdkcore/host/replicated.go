@@ -17,8 +17,22 @@ const maxUncopiedSaves = 128
 
 // uncopied is what waits for a second datacenter.
 type uncopied struct {
-	page  *wire.State // the last, or nil
-	saves [][]byte    // the names of the Saves after actor.saved that have committed, in order
+	page  *wire.State    // the last, or nil
+	saves []uncopiedSave // those after actor.saved that have committed, in order
+}
+
+type uncopiedSave struct {
+	name  []byte
+	bytes int
+}
+
+// admits reports whether a Save of so many bytes may follow. The home holds the posts of them all in memory,
+// and ends an actor that has too many.
+func (u *uncopied) admits(bytes int) bool {
+	for _, save := range u.saves {
+		bytes += save.bytes
+	}
+	return len(u.saves) == 0 || len(u.saves) < maxUncopiedSaves && bytes <= maxBacklog
 }
 
 func (u *uncopied) any() bool { return u.page != nil || len(u.saves) > 0 }
@@ -28,7 +42,7 @@ func (s *Shard) askForCopy(a *actor) {
 	u := &a.work.uncopied
 	name := u.page.GetLastSave()
 	if len(u.saves) > 0 {
-		name = u.saves[len(u.saves)-1]
+		name = u.saves[len(u.saves)-1].name
 	}
 	s.send(s.leader, &wire.AwaitCopy{Key: a.key, Id: a.id, Generation: a.generation, LastSave: name})
 }
@@ -45,7 +59,7 @@ func (s *Shard) awaitCopyOfState(a *actor, m *wire.State) {
 // awaitCopyOfSave follows a Save's commit. If the next Save is to be the open question, this one's copy is asked about only once.
 func (s *Shard) awaitCopyOfSave(a *actor, m *wire.Saved) {
 	w := a.work
-	w.uncopied.saves, w.askAt = append(w.uncopied.saves, m.LastSave), 0
+	w.uncopied.saves, w.askAt = append(w.uncopied.saves, uncopiedSave{m.LastSave, w.savingBytes}), 0
 	if s.flush(a); w.saving != nil {
 		s.askForCopy(a)
 	}
@@ -62,7 +76,7 @@ func (s *Shard) onCopyConfirmed(m *wire.CopyConfirmed) {
 		s.onState(page, true)
 		return
 	}
-	copied := 1 + slices.IndexFunc(u.saves, func(name []byte) bool { return bytes.Equal(name, m.LastSave) })
+	copied := 1 + slices.IndexFunc(u.saves, func(save uncopiedSave) bool { return bytes.Equal(save.name, m.LastSave) })
 	if copied > 0 {
 		a.saved, u.saves = a.saved+uint64(copied), slices.Delete(u.saves, 0, copied)
 		s.advance(a)

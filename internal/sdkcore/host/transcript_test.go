@@ -126,6 +126,8 @@ var large = make([]byte, wire.MaxPost+1)
 
 func text(word string) []byte {
 	switch word {
+	case "HALF":
+		return large[:wire.MaxPost/2]
 	case "LARGE":
 		return large
 	case "LARGEST":

@@ -25,8 +25,8 @@ const FOLDER = new URL("../../../../test/transcripts/", import.meta.url);
 const PARTY = "0123456789abcdefghjk";
 /** It has five pieces, of which the last is one byte. */
 const LARGE = Buffer.alloc((1 << 20) + 1);
-const text = (word: string) =>
-  word === "LARGE" ? LARGE : word === "LARGEST" ? Buffer.alloc(MAX_MESSAGE) : Buffer.from(word);
+const SIZES: Record<string, number> = { HALF: 1 << 19, LARGE: LARGE.length, LARGEST: MAX_MESSAGE };
+const text = (word: string) => (SIZES[word] ? Buffer.alloc(SIZES[word]) : Buffer.from(word));
 const doc = actor({ name: "doc", methods: { edit() {} }, onMessage() {} });
 
 /** Plays the home, the gateway, the clock and the handlers of one actor. */
