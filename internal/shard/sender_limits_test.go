@@ -233,3 +233,27 @@ func TestAnAwaitedSaveLeavesWithItsOwnCommit(t *testing.T) {
 		t.Fatalf("when it has committed, the home has sent %v", deltas)
 	}
 }
+
+// The standby that it left still works, so the home has no reason to go ten minutes without a copy.
+func TestANearerStandbyThatHasNoRoomIsSoonGivenUp(t *testing.T) {
+	s := newUncopiedStage(t)
+	s.loses = func(f wire.Frame) bool {
+		far := f.From.DC() == 2 && f.To.DC() == 0
+		if far {
+			s.deliver(f, 3*remote)
+		}
+		return far
+	}
+	s.cut[1] = true
+	s.elect()
+	s.setStandby(true)
+	s.run(10 * time.Second)
+	s.wantStandby(2)
+	w := s.newSaver("k")
+	s.leaveRoom(1, -1<<30)
+	s.cut[1] = false
+	s.run(20 * time.Second)
+	s.put(w, entry("u", "1"))
+	s.run(time.Second)
+	s.wantCopied(2, w)
+}

@@ -27,6 +27,7 @@ const (
 type choice struct {
 	since   time.Duration // when a datacenter was first in reach while there was no standby, or 0
 	outdone time.Duration // for how long another has been nearer than the standby
+	untried bool          // the standby has replaced one that worked, and has yet to show that it takes copies
 }
 
 // allowed reports whether a datacenter may hold this sender's copies.
@@ -102,13 +103,13 @@ func (s *sender) reviewStandby() {
 	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == saved.Standby })
 	switch {
 	case has && s.main.open() && s.main.answered > 0 && !s.main.noRoom:
-		s.choice.since, saved.StalledMs = 0, 0 // the next frame saves that
+		s.choice.since, s.choice.untried, saved.StalledMs = 0, false, 0 // the next frame saves that
 		s.preferNearer(saved)
 	case !found: // it is this home that is cut off, and the standby may well be the first to be heard again
 	case has:
 		saved.StalledMs += uint64(sendEvery.Milliseconds())
 		s.t.SaveProgress()
-		if saved.StalledMs >= uint64(cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout).Milliseconds()) {
+		if saved.StalledMs >= uint64(s.patience().Milliseconds()) {
 			saved.Failed |= 1 << saved.Standby
 			s.beginStream(next)
 		}
@@ -127,7 +128,17 @@ func (s *sender) preferNearer(stream *wire.Stream) {
 		s.choice.outdone = 0
 	} else if s.choice.outdone += sendEvery; s.choice.outdone >= nearerFor {
 		s.beginStream(next)
+		s.choice.untried = true
 	}
+}
+
+// patience is how long the standby may take nothing. A short round trip does not show that a datacenter has room for copies.
+func (s *sender) patience() time.Duration {
+	timeout := cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout)
+	if s.choice.untried {
+		return min(timeout, nearerFor)
+	}
+	return timeout
 }
 
 func (s *sender) trip(dc wire.DC) time.Duration {

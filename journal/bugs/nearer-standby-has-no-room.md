@@ -1,0 +1,12 @@
+# A home left a standby that worked for one with no room, and made no copies for ten minutes
+
+A small shard moves to a nearer standby, which it judges only by its round trip. If that datacenter's disks were full, it refused every delta, and the home waited the usual ten minutes before it chose again. A loss of the home would have taken all those writes. No release had the bug.
+
+| Option | |
+|---|---|
+| Ask the candidate whether it has room, before the move | Rejected for now. It would leave no gap, but needs a third outbound beside the standby's and the detour's. |
+| Give such a standby 5 s to show that it takes copies | Chosen. The ten minutes spare a large seeding, and this shard has just been found cheap to seed. The datacenter is then marked as failed, and is not preferred again. |
+
+**What is left.** Only the leader knows that its standby is untried. An election in those 5 s brings the ten minutes back, and the status then shows the lag and its cause.
+
+**Test.** `TestANearerStandbyThatHasNoRoomIsSoonGivenUp`, in `internal/shard`, failed before the fix.
