@@ -16,20 +16,31 @@ import (
 // maxInlined keeps a record within about three times its own size, since the cache holds whole records.
 const maxInlined = 256
 
+// maxHidden bounds the old values in the table that one delta's entries hide. They stay for as long as those are in the record.
+const maxHidden = 1 << 10
+
 // write applies a delta's entries, which are in the order of their keys, to a copy. The caller saves the record.
-func (s *records) write(r *wire.CopyRecord, entries []*wire.Entry) {
-	s.spill(r, entries)
+func (s *records) write(r *wire.CopyRecord, d *wire.Delta) {
+	entries := d.Entries
+	replaced := r.Traits.GetStateBytes() + wire.SizeOf(entries).State - d.Traits.GetStateBytes() // which spares reading the table
+	mayHideMuch := d.Base != nil && replaced > maxHidden
 	var inlined kv.Batch
 	for i, e := range entries {
 		switch {
 		case isReceipt(e) && !r.MayHaveReceipts: // most Saves have a brief receipt, which comes as a delete of its slot
-		case e.Deleted || len(inlined)+len(e.Key)+len(e.Value) > maxInlined:
+		case e.Deleted || len(inlined)+len(e.Key)+len(e.Value) > maxInlined || mayHideMuch && !isInlined(r, e.Key):
 			s.states.Write(copyOf(r), entries[i:i+1]...)
 		default:
 			inlined.Add(kv.Put, e.Key, e.Value)
 		}
 	}
+	s.spill(r, entries)
 	r.Inlined = inlined
+}
+
+func isInlined(r *wire.CopyRecord, key []byte) (found bool) {
+	eachInlined(r, func(inlined, _ []byte) { found = found || bytes.Equal(inlined, key) })
+	return found
 }
 
 // spill empties a record of its entries. It moves them to the table, but for any that are about to be overwritten.
