@@ -51,5 +51,26 @@ The target is 50,000, and these are 17,600. All but the first row had the narrow
 | `6449cce0`, before its last rebase | `TestMixedFeatures` | 3300000 | 6,000 | 0 |
 | `9e55119e` | `TestStandbyWithMixedFeatures` | 3400000 | 1,800 | 0 |
 
-Seed 1103809597876 failed with "a quest has not ended". A slow reader finished its stream 8 s before the check's limit, and then repeated it as a call that calls its own actor, which takes its whole 10 s to fail.
-So the limit in `dismissAgents` seems not to allow for that. It has not been changed.
+Seed 1103809597876 failed with "a quest has not ended", and the check was wrong. A stream waited 9 s behind another, and its reader then took 25 s over it, which left 8 s of the check's 39. The client then repeated it as a plain call.
+The first guess was that this call hung because it calls its own actor. The trace shows that it never got that far: its handler pauses 25 times, for up to 3.2 s each, and timed out on time. Berth had delayed nothing.
+`dismissAgents` keeps its 39 s for every quest. A repeat, which begins only when its quest ends, must now end within one call's time of the last quest. With that, the seed passes at `b169a666`.
+
+## A second look at the faster copy
+
+The changes from `d367d6a2` to `ba91eb5b` were read against the guarantees, and each suspicion was tried in `internal/shard` or the hosts' transcripts.
+
+| Tried | Found |
+|---|---|
+| Whether a reply, a repeat, a failure, an ephemeral message, an alarm or a task's step of a replicated kind leaves before its copy, in both hosts | None does. Fences, stream parts, inner calls, posts and output were only read, and go by the same count or wait at the home. |
+| Whether Saves that run ahead are held up, or overrun a bound | Both: [a wait in TypeScript](bugs/replicated-save-waits-for-a-repeat.md), and [too many posts](bugs/saves-run-too-far-ahead.md) |
+| The wait for receipts after a move, an election at the holder, and a kind's becoming replicated | It is kept. |
+| A record's entries in pages of any size, and over older values | [A leak](bugs/inlined-entry-hides-a-large-one.md) |
+| A nearer standby that takes nothing | [Ten minutes with no copy](bugs/nearer-standby-has-no-room.md) |
+
+| Test that had changed | Verdict |
+|---|---|
+| `backupStage.write` adds a brief receipt | As strict. The old tests of the wait still wait, and a new one covers the Saves that do not. |
+| `TestAnActorThatCannotMoveIntoAListGoesOnServing` drops every frame that names the list | As strict for the fault that it models, and it also requires the move afterwards. A path that passes probes and loses every page would still stop the actor, as the guarantees allow of a move that a cut catches. |
+| `stores`, `isCopied`, `entries` and `copyContents` read a record's entries | As strict about what a copy says. None can see a value that a record hides, which is how the leak got past them. It now has a test of its own. |
+| P5's excuses | All are narrower. But a datacenter that was yet to be added counted as down, and so excused any wait for a recovery. `ec1ee6c2` mends that. |
+| `survival.test.js` waits for "Up to date" | That no longer showed that the strokes were copied, so a slow standby could fail the test by chance. It now asks only once they are older than the lag that those words allow. |

@@ -32,6 +32,18 @@ func TestOnlyACopyThatLacksRecentReceiptsWaits(t *testing.T) {
 			s.run(copyTime)
 			s.create(savedKey, keptSave)
 		}},
+		"a holder with a new leader": {waits: true, story: func(s *backupStage) {
+			s.create(savedKey, briefSave)
+			s.run(copyTime)
+			s.electOn(s.standbyOf(0), s.disk(s.standbyOf(0)))
+			s.create(savedKey, keptSave)
+		}},
+		"a kind that has since become replicated": {waits: true, story: func(s *backupStage) {
+			s.create(savedKey, briefSave)
+			s.run(copyTime)
+			s.leaders[0].sender.KeepsBrief = func(string) bool { return true }
+			s.create(savedKey, []*wire.Entry{receiptSlot(3, wire.BriefReceipts, "copied")})
+		}},
 		"a receipt in a state that went in pages": {waits: true, story: func(s *backupStage) {
 			s.dropDeltas()
 			s.create(savedKey, briefSave)
@@ -49,6 +61,32 @@ func TestOnlyACopyThatLacksRecentReceiptsWaits(t *testing.T) {
 			s.run(time.Second)
 			if err := s.tryCall(adopter, savedKey).Error; (err != nil) != c.waits {
 				t.Fatalf("wrong wait: a call gets %v", err)
+			}
+		})
+	}
+}
+
+// Either the old home's state, which it keeps as a copy, or the new standby's may be the one that is recovered.
+func TestAnActorThatIsLostAfterAMoveHasItsReceiptOrWaits(t *testing.T) {
+	for _, copiedAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("copiedAgain=", copiedAgain), func(t *testing.T) {
+			s := newCopiedStage(t, 0)
+			s.run(receiptsExpire)
+			s.create(savedKey, briefSave)
+			s.run(copyTime)
+			next := s.standbyOf(0)
+			if !copiedAgain {
+				s.dropDeltas()
+			}
+			if err := s.moveTo(next); err != nil {
+				t.Fatal(err)
+			}
+			s.run(copyTime)
+			s.destroyDatacenter(next, prologue)
+			s.run(time.Second)
+			err := s.tryCall(0, savedKey).Error
+			if has := entryOf(s.stored(savedKey), string(briefSave[0].Key)) != nil; has == copiedAgain || (err != nil) != copiedAgain {
+				t.Fatalf("wrong wait: has=%v, and a call gets %v", has, err)
 			}
 		})
 	}

@@ -25,10 +25,11 @@ const (
 
 // agents is what the checks know of them.
 type agents struct {
-	keys   []string
-	quests []*quest
-	open   int // quests that have not ended
-	runs   []*run
+	keys    []string
+	quests  []*quest
+	open    int // quests that have not ended
+	repeats int // how many of those only repeat one that has
+	runs    []*run
 
 	woken     map[generation]bool
 	warned    map[string]bool // the IDs whose hook for a destroy has started, or cannot

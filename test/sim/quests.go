@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/sdkcore/attempt"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/wire/stream"
@@ -140,8 +141,9 @@ func (c *client) embark(q *quest) {
 
 // repeat asks again for a stream that has succeeded and written. Its receipt must not pass for a stream that had no parts.
 func (c *client) repeat(q *quest, intent attempt.Intent) {
+	c.w.agents.repeats++
 	c.seek(intent, func(reply *wire.Reply, _ bool) {
-		switch {
+		switch c.w.agents.repeats--; {
 		case reply.Opened: // the actor has lost its state since
 			c.readers[reply.Seq].Cancel(stream.Broken("the caller has gone"))
 		case reply.Error == nil:
@@ -156,7 +158,8 @@ func (c *client) repeat(q *quest, intent attempt.Intent) {
 // One that failed with "no" is left alone, since it must then never be saved.
 func (c *client) salvage(intent attempt.Intent) {
 	intent.Stream = false
-	c.seek(intent, func(*wire.Reply, bool) {})
+	c.w.agents.repeats++
+	c.seek(intent, func(*wire.Reply, bool) { c.w.agents.repeats-- })
 }
 
 // open makes a reader for a stream that has been opened, or cancels it if nobody waits for it.
@@ -227,8 +230,15 @@ func (w *world) judge(q *quest) {
 // dismissAgents requires that every quest ends, and that every agent can then be destroyed.
 func (w *world) dismissAgents(alive []*datacenter) {
 	w.await(recoveryTime+w.agentKind().StreamTimeout, "no progress", func() string {
-		if w.agents.open > 0 {
+		if w.agents.open > w.agents.repeats {
 			return "a quest has not ended"
+		}
+		return ""
+	})
+	// A repeat begins only when its quest has ended, however late that is, and its handler may take all of a call's time.
+	w.await(clock.Outlast(wire.MaxTimeout), "no progress", func() string {
+		if w.agents.open > 0 {
+			return "the repeat of a quest has not ended"
 		}
 		return ""
 	})

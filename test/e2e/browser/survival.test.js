@@ -20,10 +20,13 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   await Promise.all([draw(ann, [...harbour.boat, ...harbour.sea]), draw(bob, harbour.lighthouse)]);
   await agree("harbour", ann, bob);
   const before = await inspect("harbour");
+  // "Up to date" allows a lag of 0.5 s, measured up to 0.25 s ago. Any sooner, it would not show that the strokes are copied.
+  const strokesAreOverdue = ann.waitForTimeout(750);
 
   const page = await open(browser, t, manifest().console);
   await click(page, `Destroy ${HOME}…`);
   await page.getByLabel("Token").fill(manifest().token);
+  await strokesAreOverdue;
   await Promise.all([page.waitForEvent("load"), click(page, "Sign in")]);
   await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
   await click(page, `Destroy ${HOME}…`);
