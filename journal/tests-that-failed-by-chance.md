@@ -92,3 +92,9 @@ The first whole run of `make test` with the standby copy failed twice, and both 
 - `TestAReplicatedCallNeedsItsNamespacesStandby` read the last column of `berth namespace list`, after which residency had added another. It now checks both.
 
 The stages took 7, 54, 289 and 1,106 s before the mutants, on 32 cores that other tests shared. The end-to-end tests are limited by their slots for clusters, and left more than half of the CPU idle when sampled: that is where to look for time.
+
+## A test that stopped its own clock
+
+`TestASlowClientGetsItsLastMessagesAndItsClose` once hung for 20 minutes. Its stacks showed two of its pings in one `net.Pipe`: the node's pong had lost its turn to a message, so the first was still unread.
+The second waited for the pipe's mutex, and `synctest` does not move the clock while any goroutine waits for a mutex. Berth did nothing wrong.
+The writes now take turns by a channel, at the same times as before. Asked for 3,000 runs, the old test hung, and the new one passed them all.

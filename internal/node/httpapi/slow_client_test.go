@@ -28,10 +28,18 @@ func TestASlowClientGetsItsLastMessagesAndItsClose(t *testing.T) {
 				a.client.Close(4000, "done")
 				want = append(want, finalBit|opcodeClose, 6, 4000>>8, 4000&0xff, 'd', 'o', 'n', 'e')
 
+				// A pipe has no buffer. Writes take turns by a channel, since a wait for the pipe's own mutex would stop the test's clock.
+				turn := make(chan struct{}, 1)
+				send := func() {
+					turn <- struct{}{}
+					_, _ = way.client.Write(meanwhile)
+					<-turn
+				}
+
 				var got []byte
 				for !bytes.HasSuffix(got, []byte("done")) {
 					if meanwhile != nil {
-						go func() { _, _ = way.client.Write(meanwhile) }() // a pipe has no buffer
+						go send()
 					}
 					time.Sleep(pause)
 					frame, err := nextFrame(way.client)
