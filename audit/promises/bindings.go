@@ -366,7 +366,7 @@ func (v *verdict) moves(all []*Attempt) {
 		}
 		return end
 	}
-	born := map[string]*Attempt{}
+	firstSent, firstDone := map[string]*Attempt{}, map[string]*Attempt{} // of the answers about an ID that no move explains
 	for _, a := range all {
 		if !a.ok() || !slices.Contains([]string{"auth", "get", "create", "inspect"}, a.Kind) {
 			continue
@@ -377,22 +377,38 @@ func (v *verdict) moves(all []*Attempt) {
 				last = m
 			}
 		}
-		orphanedBy := func(dc string, by T) bool { at, was := v.Lost[dc]; return was && v.Declared && at < by }
-		orphaned := func(dc string) bool { return orphanedBy(dc, a.Done) }
+		orphaned := func(dc string) bool { return v.orphanedBy(dc, a.Done) }
 		explained := slices.ContainsFunc(moves, func(m *Attempt) bool {
 			return m.Sent < a.Done && (m.Pin == "" || m.Pin == a.ID) && (!m.ok() || m.ID == a.ID) &&
 				(last == nil || over(m, a.ID) >= v.opSent(last)) && (m.To == a.Home || orphaned(m.To))
 		})
-		switch first := born[a.ID]; {
+		switch {
 		case explained:
 		case last != nil:
 			v.fail("A3", "an acknowledged move was undone", last, a)
-		case first == nil:
-			born[a.ID] = a
-		case first.Home != a.Home && !orphaned(first.Home) && !orphanedBy(a.Home, max(a.Done, first.Done)): // the first to be sent may be answered last
-			v.fail("E2", "an actor changed its home, though no move there can have taken effect", first, a)
+		default:
+			firstSent[a.ID] = cmp.Or(firstSent[a.ID], a)
+			for _, b := range []*Attempt{firstSent[a.ID], firstDone[a.ID]} {
+				if b != nil && !v.homesAgree(a, b) {
+					v.fail("E2", "an actor changed its home, though no move there can have taken effect", b, a)
+					break
+				}
+			}
+			if b := firstDone[a.ID]; b == nil || a.Done < b.Done {
+				firstDone[a.ID] = a
+			}
 		}
 	}
+}
+
+func (v *verdict) orphanedBy(dc string, by T) bool {
+	at, was := v.Lost[dc]
+	return was && v.Declared && at < by
+}
+
+// homesAgree says whether two answers name one home, or one of them came after the loss of the other's.
+func (v *verdict) homesAgree(a, b *Attempt) bool {
+	return a.Home == b.Home || v.orphanedBy(a.Home, b.Done) || v.orphanedBy(b.Home, a.Done)
 }
 
 const expired = "(expired in a frozen node)"

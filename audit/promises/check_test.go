@@ -392,13 +392,24 @@ func TestOnlyABusyActorOfADamagedShardWaitsForReceipts(t *testing.T) {
 	}
 }
 
-// Two reads are sent together. The second is answered by x at 2 s, and the first by y at 6 s.
+// The reads are sent together, in this order, and x is lost at 5 s.
 func TestAnAnswerFromANewHomeNeedsALossBeforeIt(t *testing.T) {
-	for lostAt, explained := range map[T]bool{3 * sec: true, 7 * sec: false} {
-		v := &verdict{Record: &Record{Declared: true, Lost: map[string]T{"x": lostAt}}, broken: map[string][]string{}}
-		v.moves([]*Attempt{{Kind: "get", Sent: sec, Done: 6 * sec, Outcome: "ok", ID: "A", Home: "y"}, {Kind: "get", Sent: sec, Done: 2 * sec, Outcome: "ok", ID: "A", Home: "x"}})
-		if (v.broken["E2"] == nil) != explained {
-			t.Errorf("with x lost at %v, E2 has %q", lostAt, v.broken["E2"])
+	read := func(home string, second int) *Attempt {
+		return &Attempt{Kind: "get", Done: T(second) * sec, Outcome: "ok", ID: "A", Home: home}
+	}
+	for _, c := range []struct {
+		reads     []*Attempt
+		explained bool
+	}{
+		{[]*Attempt{read("y", 9), read("x", 3)}, true},
+		{[]*Attempt{read("x", 3), read("y", 9)}, true},
+		{[]*Attempt{read("y", 4), read("x", 3)}, false},
+		{[]*Attempt{read("y", 3), read("x", 9)}, false},
+		{[]*Attempt{read("y", 9), read("x", 3), read("y", 4)}, false},
+	} {
+		v := &verdict{Record: &Record{Declared: true, Lost: map[string]T{"x": 5 * sec}}, broken: map[string][]string{}}
+		if v.moves(c.reads); (v.broken["E2"] == nil) != c.explained {
+			t.Errorf("%v: E2 has %q", c.reads, v.broken["E2"])
 		}
 	}
 }
