@@ -21,6 +21,30 @@ func TestACallIsRepeatedOnlyWhileItsCallerIsThere(t *testing.T) {
 	s.callerGets(outcome{code: wire.CodeTimeout, id: x, maybe: true})
 }
 
+func TestARecalledCallIsNotRepeatedForACallerWhoHasHungUp(t *testing.T) {
+	s := newStage(t)
+	client := &stageClient{stage: s}
+	s.g.Serve(s.now, call(), client)
+	s.leaderAnswers(runs(x, host1, 1))
+	takeSent[*wire.Request](s, host1)
+	s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Host: uint64(host1)}}) // the home finds it silent
+
+	client.gone = true
+	if s.leaderAnswers(runs(x, host1, 2)); len(s.sent) > 0 {
+		t.Fatalf("repeated a call for nobody: %v", s.sent)
+	}
+	s.callerGets(outcome{code: wire.CodeTimeout, id: x, maybe: true})
+	s.holdsNothing()
+}
+
+func TestACallGetsItsFirstAttemptThoughItsCallerHasHungUp(t *testing.T) {
+	s := newStage(t)
+	s.g.Serve(s.now, call(), &stageClient{stage: s, gone: true})
+	s.leaderAnswers(runs(x, host1, 1))
+	s.hostReplies(host1, nil)
+	s.callerGets(outcome{id: x})
+}
+
 type stageClient struct {
 	*stage
 	gone bool

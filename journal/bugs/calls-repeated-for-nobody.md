@@ -23,3 +23,28 @@ on a machine with seven times as much work as cores, and none of 9 timed out.
 
 A call whose client has hung up, and whose attempt was lost, no longer runs. Its client was already in doubt about it.
 Calls over HTTP, from hosts and from other datacenters are still repeated until their deadlines, as are those of a client that stays connected.
+
+## A second way to the same repeats
+
+The same read timed out again at c93e684a, under the race detector. The first suspects were the reuse of requests and the loop that wakes on packets, but b169a666 has the same fault without them.
+
+A log of every attempt showed it. The starved host answered under 100 of those calls a second, and had thousands to read, so its home found it silent and recalled them.
+The gateway asked whether a caller had gone only when an attempt's timer fired at a host. A recalled call went round that check, and was sent to the same host again, just ahead of the read.
+
+Now the gateway also checks before it sends a host any call that is in doubt. It still asks the home first, which so hears of a call that may have killed its host. A call's first attempt is still made.
+`TestARecalledCallIsNotRepeatedForACallerWhoHasHungUp` failed without this, and has a mutant.
+
+These figures are from the test's last part alone, with six reads in each of six rounds. Its 15 nodes ran under the race detector on three cores of a busy machine.
+
+| Build | Repeats sent to the host for nobody | The slowest read of each round, in seconds | Rounds with a timeout |
+|---|---|---|---|
+| b169a666 | 4,703 | 3.7, 4.6, 7.4, 7.8, 8.2, 8.2 | 0 |
+| b211b87d | 7,427 | 2.6, 3.9, 4.8, 9.2, 9.6, 10.2 | 2 |
+| With the fix | 0 | 2.0, 3.7, 4.1, 6.9, 7.1, 8.9 | 0 |
+
+So few rounds cannot tell the builds' times apart. Only the count of repeats is clear.
+
+## What remains
+
+The read still waits for the calls that the host was sent before their clients hung up, so a machine that is starved enough can still fail the test.
+A gateway prices a call by its request, not by its reply, and its limiters learn of a queue from replies, of which such a host drops most. So it sends that host up to a thousand new calls a second.
