@@ -98,3 +98,17 @@ The stages took 7, 54, 289 and 1,106 s before the mutants, on 32 cores that othe
 `TestASlowClientGetsItsLastMessagesAndItsClose` once hung for 20 minutes. Its stacks showed two of its pings in one `net.Pipe`: the node's pong had lost its turn to a message, so the first was still unread.
 The second waited for the pipe's mutex, and `synctest` does not move the clock while any goroutine waits for a mutex. Berth did nothing wrong.
 The writes now take turns by a channel, at the same times as before. Asked for 3,000 runs, the old test hung, and the new one passed them all.
+
+## A second reading of seven changed tests
+
+A model that wrote none of these changes asked of each whether the old test was wrong, and whether the new one is as strict.
+
+| Change | What was wrong | Verdict |
+|---|---|---|
+| `e44d6b88`: `dismissAgents` | A repeat that began in the last 10 s of the limit did not get a call's time. | Every quest keeps its 39 s. Only repeats get up to 10.5 s more, and their client ends them after 10 s in any case, so no hang is hidden. Read, and not run. |
+| `e44d6b88`: `survival.test.js` | "Up to date" allows a lag, so the test could destroy strokes that had no copy yet. | The assertions are the same. Its 750 ms assume that the leader's figure is at most 250 ms old, so a stalled leader could still fail it by chance, but not make it pass. Read, and not run. |
+| `ee8fe3e3`: the slow client | It could stop its own clock, as above. | The pauses, the frames and the assertions are the same. |
+| `2ab5adde`: the mutant `store_founds_with_one_founder` | It expected the words of a check that the test no longer reaches with that mutant. | The mutation and the test are the same. Both cases fail because the shard is founded again and repeats a term. The words depend on the seed's course, and may change again. |
+| `ec1ee6c2`: the checker's conditions | A datacenter that was yet to be added counted as down. | Stricter: it takes excuses away, and adds none. |
+| `1f929195`: the pipe's window, and the plan's requests | Two ported tests had each stopped checking something. | Stricter. The TypeScript one was read, and not run. |
+| `b211b87d`: `experiments/quorums` | It gave the consensus no voters. | Only its setup changes. All five vote, and the expected latencies are the same. |
