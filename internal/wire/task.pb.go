@@ -685,7 +685,8 @@ type Tail struct {
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The actor's.
-	Id   string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// If empty, it only has an orphan adopted, and is answered only if that fails.
 	Task string `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
 	// The first batch to send.
 	From uint64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`

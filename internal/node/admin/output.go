@@ -17,6 +17,8 @@ const (
 	unreadOverhead = 256
 	// While that room is full, a reader that takes this long over what it was given is hung up on. It goes on from its last event.
 	stalledAfter = 2 * time.Second
+	// A home that has shown a reader nothing for this long may have been declared lost.
+	suspectAfter = 2 * maxWait
 )
 
 // outputInboxes holds the frames that have come for each reader of a task's output.
@@ -143,17 +145,27 @@ func (r *outputReader) ask() {
 		}
 		return
 	}
+	suspect := r.actor != nil && time.Since(r.heardAt) >= suspectAfter
+	if suspect { // a lost home cannot say that the actor has another
+		r.actor, r.lookup = nil, wire.Op_LOOKUP
+	}
 	if r.actor == nil && !r.find(left) {
 		return
 	}
-	cfg := r.a.cfg
-	home, _ := cfg.View().Cluster().DC(r.actor.Home)
-	m := r.output.Ask(&wire.Tail{Seq: r.seq, Key: r.key, Id: r.actor.Id, Task: r.task})
-	if cfg.Transmit(wire.Frame{From: cfg.Self, To: wire.LeaderAddr(home), Shard: wire.ShardOf(r.key, cfg.Cluster.Shards), Body: m}) {
+	home, _ := r.a.cfg.View().Cluster().DC(r.actor.Home)
+	if here := r.a.cfg.Self.DC(); suspect && home != here {
+		r.send(here, &wire.Tail{Seq: r.seq, Key: r.key, Id: r.actor.Id}) // with no task, this only gets an orphan adopted
+	}
+	if r.send(home, r.output.Ask(&wire.Tail{Seq: r.seq, Key: r.key, Id: r.actor.Id, Task: r.task})) {
 		r.again.Reset(maxWait)
 	} else {
 		r.again.Reset(backoff)
 	}
+}
+
+func (r *outputReader) send(to wire.DC, m *wire.Tail) bool {
+	cfg := r.a.cfg
+	return cfg.Transmit(wire.Frame{From: cfg.Self, To: wire.LeaderAddr(to), Shard: wire.ShardOf(r.key, cfg.Cluster.Shards), Body: m})
 }
 
 // find looks the actor up. The home checks what it is told, so the local copy will do at first. Only a majority can say that there is none.
@@ -193,7 +205,7 @@ func (r *outputReader) take(frames []*wire.Tailed, show func([]stream.Event)) {
 
 func (r *outputReader) refused(err *wire.Error) {
 	switch r.refusal = err; err.Code {
-	case wire.CodeNotFound:
+	case wire.CodeNotFound, wire.CodeHeld:
 		r.failed = err
 	case wire.CodeStaleRoute:
 		r.actor = nil

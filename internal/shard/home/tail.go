@@ -77,7 +77,7 @@ func (k *Tails) read(b *wire.Binding, m *wire.Tail, f *follower) *wire.Tailed {
 	case c != nil && c.restore != nil, k.h.heldForRestore(b): // the task may come back
 		return &wire.Tailed{Error: k.h.errHeld(b)}
 	case k.h.stateLost(b) && k.h.states.Blank(own): // a part of a restore may have a task's record, and lack its result
-		return &wire.Tailed{Error: wire.NoSuchTask()}
+		return &wire.Tailed{Error: wire.Errorf(wire.CodeNotFound, "the actor has no such task: it has lost its state, and any tasks with that")}
 	}
 	stored := func(key string) []byte {
 		value, _ := k.h.states.StoredValue(own, key)
