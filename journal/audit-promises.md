@@ -565,7 +565,7 @@ Y4 and R8 held in all of them. But the two `again` lines had failed at a load av
 **E3 is still open with TypeScript on a busy machine.** Two calls to the destroyed datacenter's actors got `timeout` after 11.6 and 11.5 s, where the check allows 11.5 s. The client had them for 10.9 and 10.8 s.
 As their timers fell due, the bridge's loop lagged for 1.0 s, of which it waited 0.6 s for a core, and it then lagged for 0.7 s more. That explains the failure, and does not excuse it. No answer was wrong.
 
-H5 in `rebuild` and T2 in `copiedlosses 2` were not run again, and stay open.
+H5 in `rebuild` and T2 in `copiedlosses 2` were not run again. [Their causes](audit-tasks-and-growth.md#what-the-last-check-left) were found later.
 
 ### The tests that were changed
 
@@ -584,6 +584,10 @@ The same person read each change, and ran none of these for it.
 | `tokenOf`, the clock of `token-scope.test.ts`, and the commas in `docs_test.go` | Yes. | Yes. No assertion changed. |
 | Mutant `host_ends_a_context_before_the_state_is_copied` | No. Its test no longer reaches it, but it is still a bug: a context that is first used between `Return` and `Finish` would end before the reply is copied. | **No.** The new one ends every context at once. Nothing tests that interval. |
 | Mutant `httpapi_charges_a_message_as_waste` | Yes, for WebSockets. | Yes, for those. The old one's bound still protects chunked bodies, and has `TestABodyInOneChunkIsNotChargedAsWaste` but no mutant. |
+
+## Later runs
+
+[The next page](audit-tasks-and-growth.md) has the runs with tasks, the new sorts of message, growth and the faster call path.
 
 ## What the fixes gave up
 
@@ -626,4 +630,4 @@ or the handler starts on a superseded copy. It saves nothing and answers nobody.
 **D4, where no witness survives.** Take two runs. In one, a cut-off home acknowledges a write, and then its disks go back and its hosts die. In the other, the write was never sent, and the power failed.
 Every process and disk that remains is the same in both, so Berth must act alike. It could tell every actor after every power cut, which breaks D8, or acknowledge nothing in a cut, which breaks C1. The audit still fails D4 there.
 
-**Since that review,** the two changes that were not as strict have been mended. The old context mutant is back as `host_ends_a_late_context_before_the_reply_is_copied`, with a test of that interval, and the bound on chunks has its mutant again. D8 excuses a first call from outside a list only if it was sent before the actor was told, and no home was named in answer before the loss. A first try, which refused the excuse whenever an answer named a home, wrongly failed 23 actors in `resident 0`: a call that picks a home which has just died is answered after the declaration, by the standby. The other gaps in the table remain.
+**Since that review,** the two changes that were not as strict have been mended. The old context mutant is back as `host_ends_a_late_context_before_the_reply_is_copied`, with a test of that interval, and the bound on chunks has its mutant again. D8 excuses a first call from outside a list only if it was sent before the actor was told, and no home was named in answer before the loss. A first try, which refused the excuse whenever an answer named a home, wrongly failed 23 actors in `resident 0`: a call that picks a home which is already dead but unnoticed is answered after the declaration, by the standby. That excuse, the one of 35 s and `TestAudit` have [since been tightened](audit-tasks-and-growth.md#what-the-last-check-left).
