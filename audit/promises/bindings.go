@@ -366,7 +366,7 @@ func (v *verdict) moves(all []*Attempt) {
 		}
 		return end
 	}
-	firstSent, firstDone := map[string]*Attempt{}, map[string]*Attempt{} // of the answers about an ID that no move explains
+	firstDone := map[string][]*Attempt{} // for each home, of the answers about an ID that no move explains
 	for _, a := range all {
 		if !a.ok() || !slices.Contains([]string{"auth", "get", "create", "inspect"}, a.Kind) {
 			continue
@@ -387,15 +387,17 @@ func (v *verdict) moves(all []*Attempt) {
 		case last != nil:
 			v.fail("A3", "an acknowledged move was undone", last, a)
 		default:
-			firstSent[a.ID] = cmp.Or(firstSent[a.ID], a)
-			for _, b := range []*Attempt{firstSent[a.ID], firstDone[a.ID]} {
-				if b != nil && !v.homesAgree(a, b) {
+			first := firstDone[a.ID]
+			for _, b := range first {
+				if !v.homesAgree(a, b) {
 					v.fail("E2", "an actor changed its home, though no move there can have taken effect", b, a)
 					break
 				}
 			}
-			if b := firstDone[a.ID]; b == nil || a.Done < b.Done {
-				firstDone[a.ID] = a
+			if i := slices.IndexFunc(first, func(b *Attempt) bool { return b.Home == a.Home }); i < 0 {
+				firstDone[a.ID] = append(first, a)
+			} else if a.Done < first[i].Done {
+				first[i] = a
 			}
 		}
 	}

@@ -392,7 +392,7 @@ func TestOnlyABusyActorOfADamagedShardWaitsForReceipts(t *testing.T) {
 	}
 }
 
-// The reads are sent together, in this order, and x is lost at 5 s.
+// The reads are sent together, in this order, and x is lost at 5 s and z at 8 s.
 func TestAnAnswerFromANewHomeNeedsALossBeforeIt(t *testing.T) {
 	read := func(home string, second int) *Attempt {
 		return &Attempt{Kind: "get", Done: T(second) * sec, Outcome: "ok", ID: "A", Home: home}
@@ -406,8 +406,10 @@ func TestAnAnswerFromANewHomeNeedsALossBeforeIt(t *testing.T) {
 		{[]*Attempt{read("y", 4), read("x", 3)}, false},
 		{[]*Attempt{read("y", 3), read("x", 9)}, false},
 		{[]*Attempt{read("y", 9), read("x", 3), read("y", 4)}, false},
+		{[]*Attempt{read("y", 9), read("x", 3), read("z", 6)}, true},
+		{[]*Attempt{read("y", 9), read("x", 3), read("z", 6), read("y", 7)}, false},
 	} {
-		v := &verdict{Record: &Record{Declared: true, Lost: map[string]T{"x": 5 * sec}}, broken: map[string][]string{}}
+		v := &verdict{Record: &Record{Declared: true, Lost: map[string]T{"x": 5 * sec, "z": 8 * sec}}, broken: map[string][]string{}}
 		if v.moves(c.reads); (v.broken["E2"] == nil) != c.explained {
 			t.Errorf("%v: E2 has %q", c.reads, v.broken["E2"])
 		}
