@@ -10,7 +10,7 @@ The cluster has 15 nodes, 10 hosts and the delay proxy. CPU time is from `/proc/
 The machine was saturated by other work, which changed the result by a third from minute to minute. So both builds ran at the same time, on the same 16 cores.
 For the same reason `/proc/diskstats` was of no use.
 
-[Later, on a quiet 32-core machine](../docs/performance.md#latency-and-failover-on-one-machine), `282ff26` and `c3f3e024` each ran once, alone, and both used 0.67 of a core. We have not found out why the gain below did not show there.
+Later, on a quiet 32-core machine, `282ff26` and `c3f3e024` each ran once, alone, and both used 0.67 of a core. We have not found out why the gain below did not show there.
 Writes fell from 11.5 to 0.51 MB/s by `write_bytes`, and from 1.18 to 0.57 by `/proc/diskstats`. The table is from the saturated machine.
 
 | Load average | Cores before: nodes + proxy + hosts | Cores after | MB/s before | MB/s after |
@@ -93,4 +93,4 @@ Reaching 0.2 would take a mode in which an idle cluster detects failures more sl
 
 With [the new proxy](lighter-generator.md) and [the new loop](waking-on-packets.md), two idle clusters side by side on a busy machine used 0.60 cores before and 0.57 after. All of that gain is the proxy's.
 The nodes' profile is as flat as it was: 27% the scheduler, 12% the monitor thread, 22% packets, 12% the store and 8% timers. With no scheduler and no monitor at all, the cluster would still use about 0.38.
-So the target needs fewer messages, and is still missed.
+So the target needs fewer messages, and is still missed. [Three runs each on a quiet machine](speed-work-timed.md#idle) agree.

@@ -37,8 +37,11 @@ A gateway now calls an actor from which it has heard nothing for 3 s, with an ev
 | Quiet 32 cores, at `dd029bfb` | 11.1 to 13.4 ms | 18.1 to 29.8 ms | 2.56, 2.15, 2.19, 1.86, 1.86, 1.63 |
 | Three cores of a busy machine, just after that | 13.2 to 13.7 | 18.0 to 27.0 | 1.76, 2.00, 1.37 |
 | The same, after `3281a272` and the faster path for calls | 11.2 to 12.7 | 15.4 to 16.9 | 1.46, 1.37, 1.23 |
+| 32 cores, at `86d5c0d3`, under 68, 30 and 216 s of steal | 10.0 to 19.9 | 14.1 to 49.3 | 1.40, 1.35, 1.01; **4.07,** 1.46, **2.22; 2.24,** 1.30, 1.60 |
+| In turn with that, `1f929195`, under 78, 282 and 221 s | 10.8 to 14.0 | 16.1 to 34.9 | 1.57, 1.24, 1.59; **2.74,** 1.69, 1.84; 1.92, **2.49,** 1.86 |
 
-The last has not been measured on the quiet machine. In those 5.5 s and 7,500 moves, the home's nodes made 332 to 380 commits, and 332 to 349 while they were idle.
+In the last two rows the median ratio is 1.6, and five of 18 miss the target of 2. Berth's p99 was 30 to 484 ms, against 21 to 49. Each figure for steal covers 140 s, of which this test took 52.
+In the third row's 5.5 s and 7,500 moves, the home's nodes made 332 to 380 commits, and 332 to 349 while they were idle.
 
 The limit is the host's one thread. tldraw itself takes half of its busy time, in encoding and comparing each patch once for each user, and the thread is about 70% busy on either server. So small costs show as queueing.
 Generated code for sockets' events and ephemeral frames removed about 7% of that time. Generating it for connections' entries too made the random test fail, since the library checks those on loading, and accepts some that the generated code refuses.

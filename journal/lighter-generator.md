@@ -3,6 +3,7 @@
 
 At half of the peak the generator took 2.6 to 3 cores and the proxy 1 to 1.5, on the machine that they measure. The aim was under 4 for both at the whole peak, with no change to what is sent, timed or checked.
 **That is not shown, and is probably missed.** At half of the peak they still took 3.6 to 4.6 together, before the last two changes below. The whole peak did not fit the machine.
+With all the changes, [at a quarter of the peak](speed-work-timed.md), the generator takes 2.4 cores, as it did, and the proxy 1.3 in place of 1.5.
 
 ## The client and the generator
 

@@ -29,6 +29,29 @@ The home needed almost no change: a task that needs a host is "due in a second" 
 - **Ending tasks on older state is a write,** and an actor that has written can no longer be restored. The home now counts records, the due time and deletions of tasks' values as bookkeeping.
 - **The home's clock can be wrong too:** [the bug](bugs/task-put-off-by-a-fast-home.md).
 
+## A thousand agents
+
+`go run ./experiments/agents -agents 1000 -language go .berth/cluster.json` has each task emit 50 tokens a second to a reader in the next datacenter, for 10 timed seconds. Each run had a fresh `berth dev`, on a 32-core virtual machine that did nothing else.
+Odd runs are of `86d5c0d3`, and even ones of `1f929195`. Every token came, in order. Latency is in ms above the network's minimum.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Go: a token, p50 | 18.4 | 12.5 | 10.0 | 18.7 | 13.9 | 18.1 |
+| A token, p99 | 86 | 35 | 25.1 | 55 | 40 | 59 |
+| A call, p99 | 79 | 35 | 28 | 63 | 45 | 61 |
+| A cancel, p99 | 50 | 26 | 29 | 44 | 44 | 51 |
+| The last task to resume after a kill, s | **3.05** | 2.75 | 2.29 | 2.95 | 2.30 | 2.29 |
+| TypeScript: a token, p50 | 10.9 | 11.2 | 10.8 | 26.1 | 25.2 | 17.5 |
+| A token, p99 | 41 | 35 | 32 | 78 | 76 | 51 |
+| A call, p99 | 46 | 39 | 36 | 92 | 99 | 56 |
+| A cancel, p99 | 36 | 48 | 33 | 107 | 172 | 57 |
+| The last to resume, s | 2.32 | 2.90 | 2.93 | 2.68 | 2.77 | 2.69 |
+| Tokens a second from each | 45 | 45 | 45 | 40 | 40 | 43 |
+| Steal, s, in 140 s that also timed tldraw | 68 | 78 | 30 | 282 | 216 | 221 |
+
+**The target of 25 ms at p99 is missed in every run,** though narrowly in Go with the least steal. That of 3 s for resuming is met in eleven of twelve.
+The TypeScript agents emitted 10 to 20% fewer tokens than asked, so their load was lighter than Go's. We did not find out whether their timer or `emit` held them back.
+
 ## What it costs others
 
 `BenchmarkCall` in the Go host's core, twelve runs each in turn on a busy machine, before and after `c2c34ff1`: a read went from a median of 610 to 649 ns, and a write from 2,954 to 2,980 ns.

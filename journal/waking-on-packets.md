@@ -34,6 +34,20 @@ In a profile of one datacenter with four processors for each process, Go's sched
 
 ## What it gains
 
+`17abdaba` ran `docs/measure.sh load 0.1` on a quiet 32-core machine, alternately with a copy of itself that had the old loop put back. Nothing failed.
+
+| Three runs each; times in ms | The timer | Waking |
+|---|---|---|
+| Local read, p50 | 2.87, 2.58, 2.56 | 1.12, 1.16, 1.09 |
+| Local write, p50 | 7.14, 6.22, 6.12 | 3.10, 3.23, 2.90 |
+| Create, p50 | 9.7, 7.7, 7.5 | 6.7, 6.9, 6.1 |
+| Local read, p99 | 14.8, 12.4, 11.6 | 12.1, 12.1, 12.6 |
+| p99 overhead | 27.5, 28.2, 23.2 | 25.0, 21.0, 21.2 |
+| µs an operation | 373, 321, 307 | 397, 404, 391 |
+| Steal, s | 23, 1, 0 | 3, 3, 0 |
+
+So the loop by itself halves a call's median, for 24% more CPU time. It leaves a read's p99 as it was, which in both is higher than [another machine had at scale 0.25](speed-work-timed.md). We do not know why.
+
 | One run each | The timer | Waking |
 |---|---|---|
 | Scale 0.08 on a quiet 32-core machine: a read, a write and a create at p50, ms | 2.54, 6.24, 8.5 | 1.12, 3.14, 6.9 |
