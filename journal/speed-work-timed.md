@@ -6,7 +6,7 @@
 
 "Before" is `2fdfd314`, which has none of that work, but already reports reads and writes apart. The builds ran alternately on a 32-core virtual machine that did nothing else, and each cell has the three runs in order.
 Each build ran with its own [generator and proxy](lighter-generator.md), so these runs do not separate those from the servers. Compare only within a table, since the machine changed between most of them.
-Times are in ms above the network's minimum. Steal is how long the cores waited for physical ones. No run had a violation.
+Times are in ms. Those of local calls are whole, and the others are above the network's minimum. Steal is how long the cores waited for physical ones. No run had a violation.
 
 ## A quarter of the peak
 
@@ -76,6 +76,7 @@ So it cannot be compared with [the whole workload](heavy-writes.md#the-result-on
 | Local read, p50 | 3.70, 5.13, 3.40 | 2.37, 1.74, 1.85 | |
 | Local write, p50 | 10.2, 16.0, 9.5 | 7.9, 6.3, 7.4 | |
 | Local write, p99 | 108, 128, 106 | 105, 100, 349 | |
+| All operations, p99 | 261, 279, 258 | 258, 252, 363 | |
 | p99 overhead | 48, 112, 43 | 47, 93, **768** | 25 |
 | µs an operation | 753, 673, 709 | 726, 687, 663 | 250 |
 | Largest node, MiB | 844, 874, 890 | 1,023; 1,020; 1,089 | |
@@ -83,7 +84,7 @@ So it cannot be compared with [the whole workload](heavy-writes.md#the-result-on
 | Steal, s | 8, 91, 8 | 3, 4, 4 | |
 
 **The tail may have got worse.** The runs of 93 and 768 ms had little steal, and their generator was under 2 ms late, so the stalls were in the cluster or its disk. We have not found their cause.
-Nor do we know why local calls' p99 is above the p99 overhead in five runs.
+In five runs of both builds, the p99 of all operations is also far above the p99 overhead, which counts only calls and get-or-creates on awake, cold and new keys. We did not keep the rows that would show which others are slow.
 
 ## Idle
 
