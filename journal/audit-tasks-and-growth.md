@@ -6,8 +6,8 @@ It had four cores, which one cluster under the whole load keeps 80 to 95% busy. 
 
 ## The runs
 
-**50 of the plan's 252 lines were run, from 31 of its 101 scenarios.** That took 62 runs on commits from `adf6683f` on, with 2,470,138 requests, 1,744,456 runs of handlers and 2,119 faults, at load averages of 37 to 199 on 32 cores.
-48 runs passed. Of the 0 that had the last fix, `2dbca6e6`, 0 passed. There are [each run, with its commit and seed](results/promises-2dbca6e6.txt), and [the verdicts of each line's last run](results/promises-2dbca6e6-verdicts.txt).
+**55 of the plan's 252 lines were run, from 35 of its 101 scenarios.** That took 73 runs on commits from `adf6683f` on, with 2,967,154 requests, 2,082,288 runs of handlers and 2,311 faults, at load averages of 25 to 199 on 32 cores.
+57 runs passed. Of the 10 that had the last fix, `2dbca6e6`, 8 passed. There are [each run, with its commit and seed](results/promises-2dbca6e6.txt), and [the verdicts of each line's last run](results/promises-2dbca6e6-verdicts.txt).
 No run lost a write untold, forked an actor, or gave one caller another's bytes.
 
 | Failed | In | By |
@@ -16,11 +16,13 @@ No run lost a write untold, forked an actor, or gave one caller another's bytes.
 | R8, K9 | `minority 0` | **Unexplained.** After 23 of 25 nodes had been paused for 9 s, the links inside each datacenter came back, and those between datacenters did not, for the remaining 80 s. Three clusters and a build shared the four cores. The same seed passed alone. A suspect is the delay proxy of `berth dev`, whose one courier shares a lock with every connection that is being made. |
 | H5 | `cargo 0` | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md) |
 | T2; E3 | `copiedlosses 2`; `destroyed 1` with TypeScript | [See below](#what-the-last-check-left). |
-| Y12 | That run of `destroyed 1` | 15 of 60 orphans were served 2.0 to 2.8 s after the declaration, where 2 s is promised. The cause is not proven. |
+| Y12 | That run of `destroyed 1` | 15 of 60 orphans were served 2.0 to 2.8 s after the declaration, where 2 s is promised. The cause is not proven. That seed passed at `2dbca6e6`, E3 included. |
 | E3, W3; R8, Y8 | `rebuild`; `cargo 0` | Slow answers, closes with 1012 and refusals as `overloaded`. Each time, the audit had started other clusters on the same cores. |
 | E10 | `ghost` | The audit, beside `minority 0`. It dates a pause from its order, and the node still answered 0.8 s after that. |
 | E2 | `tasks 3` with TypeScript | [A wrong rule](#what-it-found) |
 | O4 | `tasks 0` and `1`, at `1241a2b2` | They ran before output had been built. |
+| R7 | `tasks 0` with TypeScript, in both of its runs | **Open.** 1 and then 11 probes were refused as `overloaded`, unexecuted, while hosts died and restarted. In the first run that was 1.8 s after a kill, the cores were 94% busy, and the two other hosts stood still for 0.2 s at a time. The scenario allows no refusal, and has not had more cores. |
+| C1 | `live 0` with TypeScript | **Open.** 3 of 1,236 probes were not served in time, while hosts died in a cut. The first was answered after 4.6 s, where 4 s is allowed. The cause is not proven. |
 
 ## What it found
 
@@ -28,9 +30,9 @@ No run lost a write untold, forked an actor, or gave one caller another's bytes.
 |---|--:|---|---|
 | `live 4`, with TypeScript | 1083617644 | W10, which that run called W2 | A new socket got [an ephemeral broadcast from before it was accepted](bugs/ephemeral-from-before-the-connect.md), ahead of its greeting. That was one socket of 325. |
 | `upgradetasks` | 1083615120 | U5 | Two actors with unfinished tasks [woke on a host of 0.1.0](bugs/task-reserved-on-an-old-host.md), on reservations that a later leader had inherited. Their tasks stood still until they slept again. |
-| `tasks 3`, with TypeScript | 1083617643 | O4 | A task started 0.4 s before its home was destroyed. Its two readers got neither an event nor an end for 150 s, since only a call had an orphan adopted. |
+| `tasks 3`, with TypeScript | 1083617643 | O4 | A task started 0.4 s before its home was destroyed. Its two readers got neither an event nor an end for 150 s, since [only a call had an orphan adopted](bugs/reader-of-an-orphan-waits.md). |
 
-All three were fixed, and each line was run again with the same seed. A seed fixes only the faults, so one pass does not prove a fix.
+All three were fixed, and each line then passed with the same seed. A seed fixes only the faults, so one pass does not prove a fix.
 
 **The checker missed the third.** It skipped the readers of a task whose start was lost. The bug showed only because that run's last reads came minutes late. Any reader that gets no end now fails O4. The earlier runs that passed kept no record, so they were not judged again.
 
