@@ -20,7 +20,7 @@ No run lost a write untold, forked an actor, or gave one caller another's bytes.
 | E3, W3; R8, Y8 | `rebuild`; `cargo 0` | Slow answers, closes with 1012 and refusals as `overloaded`. Each time, the audit had started other clusters on the same cores. |
 | E10 | `ghost` | The audit, beside `minority 0`. It dates a pause from its order, and the node still answered 0.8 s after that. |
 | E2 | `tasks 3` with TypeScript | [A wrong rule](#what-it-found) |
-| O4 | `tasks 0` and `1`, at `1241a2b2` | They ran before output had been built. |
+| O4 | `tasks 0` and `1`, at `1241a2b2` | They ran before output had been built. `tasks 0` with Go was not run again, so the verdicts show O4 as broken. |
 | R7 | `tasks 0` with TypeScript, in both of its runs | **Open.** 1 and then 11 probes were refused as `overloaded`, unexecuted, while hosts died and restarted. In the first run that was 1.8 s after a kill, the cores were 94% busy, and the two other hosts stood still for 0.2 s at a time. The scenario allows no refusal, and has not had more cores. |
 | C1 | `live 0` with TypeScript | **Open.** 3 of 1,236 probes were not served in time, while hosts died in a cut. The first was answered after 4.6 s, where 4 s is allowed. The cause is not proven. |
 
@@ -38,7 +38,7 @@ All three were fixed, and each line then passed with the same seed. A seed fixes
 
 **That run failed E2 by a wrong rule.** Two reads were sent together. The second was answered by the home, and the first by its successor after the declaration. The rule ordered them by their sending.
 Two answers may now name different homes only if one came after the loss of the other's. Another model checked the first replacement, agreed that the old rule was wrong, and found three reads for which the new one was looser.
-Each read is now also compared with the first to be answered, as it proposed, and its cases are tests. That last change has not been checked again.
+Each read is now also compared with the first to be answered, as it proposed, and its cases are tests. A second review found a gap with two losses, so each is compared with the first answer from every other home (`acf3958a`). No run had that last rule.
 
 ## How the new promises are checked
 
