@@ -8,12 +8,10 @@ import (
 	"testing"
 )
 
-// A bug is under the README's known issues for just as long as a test is expected to fail because of it.
+// A bug is a known issue for just as long as a test is expected to fail because of it.
 func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed := map[string]bool{}
-	for _, match := range regexp.MustCompile(`(?m)^- \[([a-z-]+)\]\((journal/[^)]+)\)`).FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile(`(?m)^- \[([a-z-]+)\]\(\.\./(journal/[^)]+)\)`).FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
 		listed[match[1]] = true
 		read(t, match[2])
 	}
