@@ -1115,7 +1115,10 @@ type LeaderReport struct {
 	CopiedWithin []*CopiedWithin `protobuf:"bytes,191,rep,name=copied_within,json=copiedWithin,proto3" json:"copied_within,omitempty"`
 	Voting       *Voting         `protobuf:"bytes,210,opt,name=voting,proto3" json:"voting,omitempty"`
 	// A bit for each added datacenter that has never been heard to serve.
-	Joining       uint32 `protobuf:"varint,211,opt,name=joining,proto3" json:"joining,omitempty"`
+	Joining uint32   `protobuf:"varint,211,opt,name=joining,proto3" json:"joining,omitempty"`
+	Closure *Closure `protobuf:"bytes,240,opt,name=closure,proto3" json:"closure,omitempty"`
+	// Set only in a datacenter that is closed.
+	Evacuation    *EvacuationReport `protobuf:"bytes,241,opt,name=evacuation,proto3" json:"evacuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1256,20 @@ func (x *LeaderReport) GetJoining() uint32 {
 		return x.Joining
 	}
 	return 0
+}
+
+func (x *LeaderReport) GetClosure() *Closure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetEvacuation() *EvacuationReport {
+	if x != nil {
+		return x.Evacuation
+	}
+	return nil
 }
 
 // StandbyReport says how far a shard's standby is behind.
@@ -1891,7 +1908,7 @@ var File_berth_v1_admin_proto protoreflect.FileDescriptor
 
 const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\x1a\x13berth/v1/task.proto\"Z\n" +
+	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x19berth/v1/evacuation.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\x1a\x13berth/v1/task.proto\"Z\n" +
 	"\x04List\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1982,7 +1999,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xad\x04\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x98\x05\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1999,7 +2016,11 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\tresidency\x18\xbe\x01 \x01(\v2\x19.berth.v1.ResidencyReportR\tresidency\x12<\n" +
 	"\rcopied_within\x18\xbf\x01 \x03(\v2\x16.berth.v1.CopiedWithinR\fcopiedWithin\x12)\n" +
 	"\x06voting\x18\xd2\x01 \x01(\v2\x10.berth.v1.VotingR\x06voting\x12\x19\n" +
-	"\ajoining\x18\xd3\x01 \x01(\rR\ajoining\"\xa2\x02\n" +
+	"\ajoining\x18\xd3\x01 \x01(\rR\ajoining\x12,\n" +
+	"\aclosure\x18\xf0\x01 \x01(\v2\x11.berth.v1.ClosureR\aclosure\x12;\n" +
+	"\n" +
+	"evacuation\x18\xf1\x01 \x01(\v2\x1a.berth.v1.EvacuationReportR\n" +
+	"evacuation\"\xa2\x02\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -2101,7 +2122,9 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Loss)(nil),             // 26: berth.v1.Loss
 	(*Suspect)(nil),          // 27: berth.v1.Suspect
 	(*Voting)(nil),           // 28: berth.v1.Voting
-	(Op)(0),                  // 29: berth.v1.Op
+	(*Closure)(nil),          // 29: berth.v1.Closure
+	(*EvacuationReport)(nil), // 30: berth.v1.EvacuationReport
+	(Op)(0),                  // 31: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	21, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
@@ -2128,13 +2151,15 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	19, // 21: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
 	18, // 22: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
 	28, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
-	29, // 24: berth.v1.Tally.op:type_name -> berth.v1.Op
-	20, // 25: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 24: berth.v1.LeaderReport.closure:type_name -> berth.v1.Closure
+	30, // 25: berth.v1.LeaderReport.evacuation:type_name -> berth.v1.EvacuationReport
+	31, // 26: berth.v1.Tally.op:type_name -> berth.v1.Op
+	20, // 27: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -2143,6 +2168,7 @@ func file_berth_v1_admin_proto_init() {
 		return
 	}
 	file_berth_v1_call_proto_init()
+	file_berth_v1_evacuation_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_link_proto_init()
 	file_berth_v1_record_proto_init()

@@ -79,7 +79,9 @@ type Binding struct {
 	// Set by an adoption, and cleared by the next move. Read it with directory.Adoption, since an older release leaves it set.
 	Adoption *Adoption `protobuf:"bytes,170,opt,name=adoption,proto3" json:"adoption,omitempty"`
 	// Only under the keys that decide the cluster's datacenters, and a shard's voters.
-	Roster        *Roster `protobuf:"bytes,210,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster *Roster `protobuf:"bytes,210,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Only under the key that decides which datacenters are evacuated.
+	Closure       *Closure `protobuf:"bytes,240,opt,name=closure,proto3" json:"closure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *Binding) GetAdoption() *Adoption {
 func (x *Binding) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
+	}
+	return nil
+}
+
+func (x *Binding) GetClosure() *Closure {
+	if x != nil {
+		return x.Closure
 	}
 	return nil
 }
@@ -536,7 +545,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\x9f\x06\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xcd\x06\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -568,7 +577,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\rsecond_copies\x18\xa0\x01 \x03(\x04R\fsecondCopies\x12$\n" +
 	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\x12/\n" +
 	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\x12)\n" +
-	"\x06roster\x18\xd2\x01 \x01(\v2\x10.berth.v1.RosterR\x06roster\"\xbc\x01\n" +
+	"\x06roster\x18\xd2\x01 \x01(\v2\x10.berth.v1.RosterR\x06roster\x12,\n" +
+	"\aclosure\x18\xf0\x01 \x01(\v2\x11.berth.v1.ClosureR\aclosure\"\xbc\x01\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -618,6 +628,7 @@ var file_berth_v1_binding_proto_goTypes = []any{
 	(*Stay)(nil),      // 3: berth.v1.Stay
 	(*Namespace)(nil), // 4: berth.v1.Namespace
 	(*Roster)(nil),    // 5: berth.v1.Roster
+	(*Closure)(nil),   // 6: berth.v1.Closure
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
 	2, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
@@ -625,11 +636,12 @@ var file_berth_v1_binding_proto_depIdxs = []int32{
 	3, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
 	1, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
 	5, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }

@@ -646,7 +646,9 @@ type Renew struct {
 	VotersKnown  uint64 `protobuf:"varint,210,opt,name=voters_known,json=votersKnown,proto3" json:"voters_known,omitempty"`
 	VotersPassed uint64 `protobuf:"varint,211,opt,name=voters_passed,json=votersPassed,proto3" json:"voters_passed,omitempty"`
 	// The holder's round trip to the nearest majority of the voters, in nanoseconds. Only a datacenter with no vote is told.
-	MajorityTrip  int64 `protobuf:"varint,212,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
+	MajorityTrip int64 `protobuf:"varint,212,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
+	// The version of the shard's Closure, once all that was in flight when the holder learned of it has been decided.
+	ClosureObeyed uint64 `protobuf:"varint,240,opt,name=closure_obeyed,json=closureObeyed,proto3" json:"closure_obeyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +791,13 @@ func (x *Renew) GetVotersPassed() uint64 {
 func (x *Renew) GetMajorityTrip() int64 {
 	if x != nil {
 		return x.MajorityTrip
+	}
+	return 0
+}
+
+func (x *Renew) GetClosureObeyed() uint64 {
+	if x != nil {
+		return x.ClosureObeyed
 	}
 	return 0
 }
@@ -1359,7 +1368,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
-	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x92\x04\n" +
+	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\xba\x04\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1380,7 +1389,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"lateLosses\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12$\n" +
 	"\rvoters_passed\x18\xd3\x01 \x01(\x04R\fvotersPassed\x12$\n" +
-	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\"?\n" +
+	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\x12&\n" +
+	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\"?\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\"\x99\x02\n" +

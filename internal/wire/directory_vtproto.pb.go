@@ -225,6 +225,7 @@ func (m *Renew) CloneVT() *Renew {
 	r.VotersKnown = m.VotersKnown
 	r.VotersPassed = m.VotersPassed
 	r.MajorityTrip = m.MajorityTrip
+	r.ClosureObeyed = m.ClosureObeyed
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1033,6 +1034,13 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClosureObeyed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosureObeyed))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MajorityTrip != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityTrip))
@@ -1915,6 +1923,9 @@ func (m *Renew) SizeVT() (n int) {
 	}
 	if m.MajorityTrip != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MajorityTrip))
+	}
+	if m.ClosureObeyed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClosureObeyed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3956,6 +3967,25 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MajorityTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosureObeyed", wireType)
+			}
+			m.ClosureObeyed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClosureObeyed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -400,6 +400,69 @@ func (x *Voting) GetNext() uint32 {
 	return 0
 }
 
+// Closure is one version of a shard's record of the datacenters that are evacuated. Both sets have a bit for each datacenter.
+type Closure struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// These are given no actors.
+	Closed uint32 `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Those of them that have found that they have none left.
+	Emptied       uint32 `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_berth_v1_roster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_roster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Closure) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Closure) GetClosed() uint32 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *Closure) GetEmptied() uint32 {
+	if x != nil {
+		return x.Emptied
+	}
+	return 0
+}
+
 // Members is which nodes hold a shard in one datacenter, as of an entry of its log.
 type Members struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +479,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_berth_v1_roster_proto_msgTypes[5]
+	mi := &file_berth_v1_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +491,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[5]
+	mi := &file_berth_v1_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +504,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Members) GetTerm() uint64 {
@@ -491,7 +554,7 @@ type Lineage_Life struct {
 
 func (x *Lineage_Life) Reset() {
 	*x = Lineage_Life{}
-	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	mi := &file_berth_v1_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +566,7 @@ func (x *Lineage_Life) String() string {
 func (*Lineage_Life) ProtoMessage() {}
 
 func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	mi := &file_berth_v1_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +633,11 @@ const file_berth_v1_roster_proto_rawDesc = "" +
 	"\x06Voting\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x02 \x01(\rR\x06voters\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\rR\x04next\"}\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\"U\n" +
+	"\aClosure\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\rR\x06closed\x12\x18\n" +
+	"\aemptied\x18\x03 \x01(\rR\aemptied\"}\n" +
 	"\aMembers\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -591,7 +658,7 @@ func file_berth_v1_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_berth_v1_roster_proto_goTypes = []any{
 	(Enlisted_Standing)(0),  // 0: berth.v1.Enlisted.Standing
 	(*Roster)(nil),          // 1: berth.v1.Roster
@@ -599,18 +666,19 @@ var file_berth_v1_roster_proto_goTypes = []any{
 	(*Enlisted)(nil),        // 3: berth.v1.Enlisted
 	(*AddedDatacenter)(nil), // 4: berth.v1.AddedDatacenter
 	(*Voting)(nil),          // 5: berth.v1.Voting
-	(*Members)(nil),         // 6: berth.v1.Members
-	(*Lineage_Life)(nil),    // 7: berth.v1.Lineage.Life
-	nil,                     // 8: berth.v1.Enlisted.AddressFromEntry
+	(*Closure)(nil),         // 6: berth.v1.Closure
+	(*Members)(nil),         // 7: berth.v1.Members
+	(*Lineage_Life)(nil),    // 8: berth.v1.Lineage.Life
+	nil,                     // 9: berth.v1.Enlisted.AddressFromEntry
 }
 var file_berth_v1_roster_proto_depIdxs = []int32{
 	3, // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
 	4, // 1: berth.v1.Roster.added:type_name -> berth.v1.AddedDatacenter
 	5, // 2: berth.v1.Roster.voting:type_name -> berth.v1.Voting
 	2, // 3: berth.v1.Roster.lineage:type_name -> berth.v1.Lineage
-	7, // 4: berth.v1.Lineage.lives:type_name -> berth.v1.Lineage.Life
+	8, // 4: berth.v1.Lineage.lives:type_name -> berth.v1.Lineage.Life
 	0, // 5: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
-	8, // 6: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
+	9, // 6: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name
@@ -629,7 +697,7 @@ func file_berth_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_roster_proto_rawDesc), len(file_berth_v1_roster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
