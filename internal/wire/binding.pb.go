@@ -81,7 +81,11 @@ type Binding struct {
 	// Only under the keys that decide the cluster's datacenters, and a shard's voters.
 	Roster *Roster `protobuf:"bytes,210,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Only under the key that decides which datacenters are evacuated.
-	Closure       *Closure `protobuf:"bytes,240,opt,name=closure,proto3" json:"closure,omitempty"`
+	Closure *Closure `protobuf:"bytes,240,opt,name=closure,proto3" json:"closure,omitempty"`
+	// If it is not 0, the actor fails over by itself, and runs only while its home holds the failover lease of this number.
+	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	// Only under the key that ends a home's failover leases. Each version ends the lease of that number.
+	Failover      *Failover `protobuf:"bytes,181,opt,name=failover,proto3" json:"failover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +302,20 @@ func (x *Binding) GetClosure() *Closure {
 	return nil
 }
 
+func (x *Binding) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
+	}
+	return 0
+}
+
+func (x *Binding) GetFailover() *Failover {
+	if x != nil {
+		return x.Failover
+	}
+	return nil
+}
+
 // Adoption names the binding that an adoption replaced, and the declaration that made its actor an orphan.
 type Adoption struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +326,11 @@ type Adoption struct {
 	FirstLife uint32 `protobuf:"varint,4,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	StateLost bool   `protobuf:"varint,5,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
 	// If not 0, the home's standby had no copy of the actor, and had all that it had saved before this time. See LostWatermarks.
-	SeededUntil   uint64 `protobuf:"varint,6,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
+	SeededUntil uint64 `protobuf:"varint,6,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
+	// As in the binding that was replaced.
+	FailoverLease uint64 `protobuf:"varint,7,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	// Nobody has declared that home lost, and only that lease has ended. Then first_life is a life in which it never held the lease.
+	Undeclared    bool `protobuf:"varint,8,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +405,20 @@ func (x *Adoption) GetSeededUntil() uint64 {
 		return x.SeededUntil
 	}
 	return 0
+}
+
+func (x *Adoption) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
+	}
+	return 0
+}
+
+func (x *Adoption) GetUndeclared() bool {
+	if x != nil {
+		return x.Undeclared
+	}
+	return false
 }
 
 // Destroy says which actor a destroy ended.
@@ -541,11 +577,84 @@ func (x *Stay) GetMarkedUntil() uint32 {
 	return 0
 }
 
+// Failover says when and why a home's failover lease was ended. See internal/shard/directory/failover.go.
+type Failover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The home has held that lease only in earlier lives.
+	FirstLife uint32 `protobuf:"varint,1,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// On the proposer's wall clock, in milliseconds since 1970.
+	At uint64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// The home was heard, but was rejoining or did not get the answers. Otherwise it was silent.
+	Heard bool `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
+	// How many actors had that lease.
+	Actors        int64 `protobuf:"varint,4,opt,name=actors,proto3" json:"actors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failover) Reset() {
+	*x = Failover{}
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failover) ProtoMessage() {}
+
+func (x *Failover) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failover.ProtoReflect.Descriptor instead.
+func (*Failover) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Failover) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
+func (x *Failover) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Failover) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
+}
+
+func (x *Failover) GetActors() int64 {
+	if x != nil {
+		return x.Actors
+	}
+	return 0
+}
+
 var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xcd\x06\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xa6\a\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -578,7 +687,9 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\x12/\n" +
 	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\x12)\n" +
 	"\x06roster\x18\xd2\x01 \x01(\v2\x10.berth.v1.RosterR\x06roster\x12,\n" +
-	"\aclosure\x18\xf0\x01 \x01(\v2\x11.berth.v1.ClosureR\aclosure\"\xbc\x01\n" +
+	"\aclosure\x18\xf0\x01 \x01(\v2\x11.berth.v1.ClosureR\aclosure\x12&\n" +
+	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12/\n" +
+	"\bfailover\x18\xb5\x01 \x01(\v2\x12.berth.v1.FailoverR\bfailover\"\x83\x02\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -589,7 +700,11 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"first_life\x18\x04 \x01(\rR\tfirstLife\x12\x1d\n" +
 	"\n" +
 	"state_lost\x18\x05 \x01(\bR\tstateLost\x12!\n" +
-	"\fseeded_until\x18\x06 \x01(\x04R\vseededUntil\"\x98\x01\n" +
+	"\fseeded_until\x18\x06 \x01(\x04R\vseededUntil\x12%\n" +
+	"\x0efailover_lease\x18\a \x01(\x04R\rfailoverLease\x12\x1e\n" +
+	"\n" +
+	"undeclared\x18\b \x01(\bR\n" +
+	"undeclared\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -606,7 +721,13 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"datacenter\x12\x17\n" +
 	"\acame_in\x18\x02 \x01(\rR\x06cameIn\x12\x17\n" +
 	"\aleft_in\x18\x03 \x01(\rR\x06leftIn\x12!\n" +
-	"\fmarked_until\x18\x04 \x01(\rR\vmarkedUntilB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\fmarked_until\x18\x04 \x01(\rR\vmarkedUntil\"g\n" +
+	"\bFailover\x12\x1d\n" +
+	"\n" +
+	"first_life\x18\x01 \x01(\rR\tfirstLife\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x14\n" +
+	"\x05heard\x18\x03 \x01(\bR\x05heard\x12\x16\n" +
+	"\x06actors\x18\x04 \x01(\x03R\x06actorsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_binding_proto_rawDescOnce sync.Once
@@ -620,28 +741,30 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_berth_v1_binding_proto_goTypes = []any{
 	(*Binding)(nil),   // 0: berth.v1.Binding
 	(*Adoption)(nil),  // 1: berth.v1.Adoption
 	(*Destroy)(nil),   // 2: berth.v1.Destroy
 	(*Stay)(nil),      // 3: berth.v1.Stay
-	(*Namespace)(nil), // 4: berth.v1.Namespace
-	(*Roster)(nil),    // 5: berth.v1.Roster
-	(*Closure)(nil),   // 6: berth.v1.Closure
+	(*Failover)(nil),  // 4: berth.v1.Failover
+	(*Namespace)(nil), // 5: berth.v1.Namespace
+	(*Roster)(nil),    // 6: berth.v1.Roster
+	(*Closure)(nil),   // 7: berth.v1.Closure
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
 	2, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
-	4, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	5, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
 	3, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
 	1, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
-	5, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
-	6, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
+	7, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
+	4, // 6: berth.v1.Binding.failover:type_name -> berth.v1.Failover
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -657,7 +780,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1184,7 +1184,9 @@ type Answer struct {
 	// As in Reply.
 	FirstLife uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// The new one that was asked for.
-	Ticket        *Ticket `protobuf:"bytes,162,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket *Ticket `protobuf:"bytes,162,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// If the actor's home is out of reach, it should soon have another.
+	MayFailOver   bool `protobuf:"varint,180,opt,name=may_fail_over,json=mayFailOver,proto3" json:"may_fail_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1319,13 @@ func (x *Answer) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *Answer) GetMayFailOver() bool {
+	if x != nil {
+		return x.MayFailOver
+	}
+	return false
+}
+
 var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
@@ -1441,7 +1450,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\x12\x1b\n" +
 	"\tlast_save\x18\x0e \x01(\fR\blastSave\x12\x1e\n" +
 	"\n" +
-	"named_home\x18\xaa\x01 \x01(\bR\tnamedHome\"\xc8\x03\n" +
+	"named_home\x18\xaa\x01 \x01(\bR\tnamedHome\"\xed\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1461,7 +1470,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tcandidate\x18Z \x01(\v2\x11.berth.v1.BindingR\tcandidate\x12\x1d\n" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12)\n" +
-	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket*\xd9\x01\n" +
+	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\x12#\n" +
+	"\rmay_fail_over\x18\xb4\x01 \x01(\bR\vmayFailOver*\xd9\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +

@@ -649,6 +649,10 @@ type Renew struct {
 	MajorityTrip int64 `protobuf:"varint,212,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
 	// The version of the shard's Closure, once all that was in flight when the holder learned of it has been decided.
 	ClosureObeyed uint64 `protobuf:"varint,240,opt,name=closure_obeyed,json=closureObeyed,proto3" json:"closure_obeyed,omitempty"`
+	// Left out while no actor of the shard fails over.
+	Failover *FailoverNews `protobuf:"bytes,180,opt,name=failover,proto3" json:"failover,omitempty"`
+	// The holder's standby has all that it had saved by the time that it knew of these seats and first_lives.
+	Copied        bool `protobuf:"varint,181,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,19 +806,107 @@ func (x *Renew) GetClosureObeyed() uint64 {
 	return 0
 }
 
+func (x *Renew) GetFailover() *FailoverNews {
+	if x != nil {
+		return x.Failover
+	}
+	return nil
+}
+
+func (x *Renew) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+// FailoverNews is the part of a Renew that concerns failover leases.
+type FailoverNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the lease that the sender asks for, or 0.
+	Lease uint64 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The sender has that lease now.
+	Held bool `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	// A bit for each home whose lease the sender would end, and the sum of the numbers of those leases.
+	Suspects        uint32 `protobuf:"varint,3,opt,name=suspects,proto3" json:"suspects,omitempty"`
+	SuspectedLeases uint64 `protobuf:"varint,4,opt,name=suspected_leases,json=suspectedLeases,proto3" json:"suspected_leases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FailoverNews) Reset() {
+	*x = FailoverNews{}
+	mi := &file_berth_v1_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoverNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoverNews) ProtoMessage() {}
+
+func (x *FailoverNews) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoverNews.ProtoReflect.Descriptor instead.
+func (*FailoverNews) Descriptor() ([]byte, []int) {
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FailoverNews) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *FailoverNews) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *FailoverNews) GetSuspects() uint32 {
+	if x != nil {
+		return x.Suspects
+	}
+	return 0
+}
+
+func (x *FailoverNews) GetSuspectedLeases() uint64 {
+	if x != nil {
+		return x.SuspectedLeases
+	}
+	return 0
+}
+
 // Newest is the highest version among a datacenter's hosts of one kind.
 type Newest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "namespace/name".
-	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	HostVersion   uint64 `protobuf:"varint,2,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	Kind        string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	HostVersion uint64 `protobuf:"varint,2,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	// All of those hosts ask for automatic failover.
+	FailsOver     bool `protobuf:"varint,3,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Newest) Reset() {
 	*x = Newest{}
-	mi := &file_berth_v1_directory_proto_msgTypes[8]
+	mi := &file_berth_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +918,7 @@ func (x *Newest) String() string {
 func (*Newest) ProtoMessage() {}
 
 func (x *Newest) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[8]
+	mi := &file_berth_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +931,7 @@ func (x *Newest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Newest.ProtoReflect.Descriptor instead.
 func (*Newest) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Newest) GetKind() string {
@@ -854,6 +946,13 @@ func (x *Newest) GetHostVersion() uint64 {
 		return x.HostVersion
 	}
 	return 0
+}
+
+func (x *Newest) GetFailsOver() bool {
+	if x != nil {
+		return x.FailsOver
+	}
+	return false
 }
 
 // Grant says: until asked_at + duration, every change to an actor homed here is in the feed
@@ -875,14 +974,21 @@ type Grant struct {
 	// The highest beat that the home has heard from the holder. See Seat.
 	Beat uint64 `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The head of the home's change log.
-	LogHead       uint64 `protobuf:"varint,20,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogHead uint64 `protobuf:"varint,20,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
+	// The number of the holder's failover lease. The sender takes no part in ending that until so long after asked_at.
+	FailoverGranted    uint64 `protobuf:"varint,180,opt,name=failover_granted,json=failoverGranted,proto3" json:"failover_granted,omitempty"`
+	FailoverGrantedFor int64  `protobuf:"varint,181,opt,name=failover_granted_for,json=failoverGrantedFor,proto3" json:"failover_granted_for,omitempty"`
+	// The number of the sender's own failover lease, which lasts until so long after asked_at.
+	// The promise covers an actor that fails over only if it has that lease, and only until then.
+	FailoverHeld    uint64 `protobuf:"varint,182,opt,name=failover_held,json=failoverHeld,proto3" json:"failover_held,omitempty"`
+	FailoverHeldFor int64  `protobuf:"varint,183,opt,name=failover_held_for,json=failoverHeldFor,proto3" json:"failover_held_for,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_berth_v1_directory_proto_msgTypes[9]
+	mi := &file_berth_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1000,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[9]
+	mi := &file_berth_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1013,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetTerm() uint64 {
@@ -987,6 +1093,34 @@ func (x *Grant) GetLogHead() uint64 {
 	return 0
 }
 
+func (x *Grant) GetFailoverGranted() uint64 {
+	if x != nil {
+		return x.FailoverGranted
+	}
+	return 0
+}
+
+func (x *Grant) GetFailoverGrantedFor() int64 {
+	if x != nil {
+		return x.FailoverGrantedFor
+	}
+	return 0
+}
+
+func (x *Grant) GetFailoverHeld() uint64 {
+	if x != nil {
+		return x.FailoverHeld
+	}
+	return 0
+}
+
+func (x *Grant) GetFailoverHeldFor() int64 {
+	if x != nil {
+		return x.FailoverHeldFor
+	}
+	return 0
+}
+
 // LossPoll asks whom a shard hears, on behalf of an operator who wants to declare a datacenter lost.
 // Any life may send it to any other, and a shard answers even while it rejoins.
 type LossPoll struct {
@@ -1003,7 +1137,7 @@ type LossPoll struct {
 
 func (x *LossPoll) Reset() {
 	*x = LossPoll{}
-	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	mi := &file_berth_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1149,7 @@ func (x *LossPoll) String() string {
 func (*LossPoll) ProtoMessage() {}
 
 func (x *LossPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	mi := &file_berth_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1162,7 @@ func (x *LossPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossPoll.ProtoReflect.Descriptor instead.
 func (*LossPoll) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LossPoll) GetTerm() uint64 {
@@ -1076,7 +1210,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	mi := &file_berth_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1222,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	mi := &file_berth_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1235,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LossReport) GetTerm() uint64 {
@@ -1157,7 +1291,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_berth_v1_directory_proto_msgTypes[12]
+	mi := &file_berth_v1_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1303,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[12]
+	mi := &file_berth_v1_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1316,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copy) GetBinding() *Binding {
@@ -1244,7 +1378,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_berth_v1_directory_proto_msgTypes[13]
+	mi := &file_berth_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1390,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[13]
+	mi := &file_berth_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1403,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copied) GetKey() string {
@@ -1368,7 +1502,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
-	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\xba\x04\n" +
+	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x88\x05\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1390,10 +1524,19 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12$\n" +
 	"\rvoters_passed\x18\xd3\x01 \x01(\x04R\fvotersPassed\x12$\n" +
 	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\x12&\n" +
-	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\"?\n" +
+	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\x123\n" +
+	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\x17\n" +
+	"\x06copied\x18\xb5\x01 \x01(\bR\x06copied\"\x7f\n" +
+	"\fFailoverNews\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
+	"\bsuspects\x18\x03 \x01(\rR\bsuspects\x12)\n" +
+	"\x10suspected_leases\x18\x04 \x01(\x04R\x0fsuspectedLeases\"^\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
-	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\"\x99\x02\n" +
+	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12\x1d\n" +
+	"\n" +
+	"fails_over\x18\x03 \x01(\bR\tfailsOver\"\xcb\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1a\n" +
@@ -1408,7 +1551,11 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"first_life\x18\t \x01(\rR\tfirstLife\x12\x12\n" +
 	"\x04beat\x18\n" +
 	" \x01(\x04R\x04beat\x12\x19\n" +
-	"\blog_head\x18\x14 \x01(\x04R\alogHead\"\x80\x01\n" +
+	"\blog_head\x18\x14 \x01(\x04R\alogHead\x12*\n" +
+	"\x10failover_granted\x18\xb4\x01 \x01(\x04R\x0ffailoverGranted\x121\n" +
+	"\x14failover_granted_for\x18\xb5\x01 \x01(\x03R\x12failoverGrantedFor\x12$\n" +
+	"\rfailover_held\x18\xb6\x01 \x01(\x04R\ffailoverHeld\x12+\n" +
+	"\x11failover_held_for\x18\xb7\x01 \x01(\x03R\x0ffailoverHeldFor\"\x80\x01\n" +
 	"\bLossPoll\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1f\n" +
@@ -1454,58 +1601,60 @@ func file_berth_v1_directory_proto_rawDescGZIP() []byte {
 	return file_berth_v1_directory_proto_rawDescData
 }
 
-var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_directory_proto_goTypes = []any{
-	(*Read)(nil),       // 0: berth.v1.Read
-	(*ReadResult)(nil), // 1: berth.v1.ReadResult
-	(*Decided)(nil),    // 2: berth.v1.Decided
-	(*Feed)(nil),       // 3: berth.v1.Feed
-	(*Pull)(nil),       // 4: berth.v1.Pull
-	(*Survey)(nil),     // 5: berth.v1.Survey
-	(*Surveyed)(nil),   // 6: berth.v1.Surveyed
-	(*Renew)(nil),      // 7: berth.v1.Renew
-	(*Newest)(nil),     // 8: berth.v1.Newest
-	(*Grant)(nil),      // 9: berth.v1.Grant
-	(*LossPoll)(nil),   // 10: berth.v1.LossPoll
-	(*LossReport)(nil), // 11: berth.v1.LossReport
-	(*Copy)(nil),       // 12: berth.v1.Copy
-	(*Copied)(nil),     // 13: berth.v1.Copied
-	(*Binding)(nil),    // 14: berth.v1.Binding
-	(*Seat)(nil),       // 15: berth.v1.Seat
-	(*Progress)(nil),   // 16: berth.v1.Progress
-	(*Vote)(nil),       // 17: berth.v1.Vote
-	(*Lineage)(nil),    // 18: berth.v1.Lineage
-	(*Loss)(nil),       // 19: berth.v1.Loss
-	(*Entry)(nil),      // 20: berth.v1.Entry
-	(*CopyOrigin)(nil), // 21: berth.v1.CopyOrigin
-	(*Error)(nil),      // 22: berth.v1.Error
+	(*Read)(nil),         // 0: berth.v1.Read
+	(*ReadResult)(nil),   // 1: berth.v1.ReadResult
+	(*Decided)(nil),      // 2: berth.v1.Decided
+	(*Feed)(nil),         // 3: berth.v1.Feed
+	(*Pull)(nil),         // 4: berth.v1.Pull
+	(*Survey)(nil),       // 5: berth.v1.Survey
+	(*Surveyed)(nil),     // 6: berth.v1.Surveyed
+	(*Renew)(nil),        // 7: berth.v1.Renew
+	(*FailoverNews)(nil), // 8: berth.v1.FailoverNews
+	(*Newest)(nil),       // 9: berth.v1.Newest
+	(*Grant)(nil),        // 10: berth.v1.Grant
+	(*LossPoll)(nil),     // 11: berth.v1.LossPoll
+	(*LossReport)(nil),   // 12: berth.v1.LossReport
+	(*Copy)(nil),         // 13: berth.v1.Copy
+	(*Copied)(nil),       // 14: berth.v1.Copied
+	(*Binding)(nil),      // 15: berth.v1.Binding
+	(*Seat)(nil),         // 16: berth.v1.Seat
+	(*Progress)(nil),     // 17: berth.v1.Progress
+	(*Vote)(nil),         // 18: berth.v1.Vote
+	(*Lineage)(nil),      // 19: berth.v1.Lineage
+	(*Loss)(nil),         // 20: berth.v1.Loss
+	(*Entry)(nil),        // 21: berth.v1.Entry
+	(*CopyOrigin)(nil),   // 22: berth.v1.CopyOrigin
+	(*Error)(nil),        // 23: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
-	14, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
-	14, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
-	14, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
-	14, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
-	15, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
-	16, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
-	14, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
-	17, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
-	14, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
-	9,  // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
-	18, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
-	15, // 11: berth.v1.Renew.seats:type_name -> berth.v1.Seat
-	8,  // 12: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	19, // 13: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
-	15, // 14: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
-	15, // 15: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
-	14, // 16: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	20, // 17: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	21, // 18: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	22, // 19: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
+	15, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
+	15, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
+	15, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
+	16, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
+	17, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
+	15, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
+	18, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
+	15, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
+	10, // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
+	19, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
+	16, // 11: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	9,  // 12: berth.v1.Renew.newest:type_name -> berth.v1.Newest
+	20, // 13: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
+	8,  // 14: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
+	16, // 15: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	16, // 16: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	15, // 17: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	21, // 18: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	22, // 19: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	23, // 20: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }
@@ -1525,7 +1674,7 @@ func file_berth_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_directory_proto_rawDesc), len(file_berth_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -226,6 +226,8 @@ func (m *Renew) CloneVT() *Renew {
 	r.VotersPassed = m.VotersPassed
 	r.MajorityTrip = m.MajorityTrip
 	r.ClosureObeyed = m.ClosureObeyed
+	r.Failover = m.Failover.CloneVT()
+	r.Copied = m.Copied
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -268,6 +270,26 @@ func (m *Renew) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *FailoverNews) CloneVT() *FailoverNews {
+	if m == nil {
+		return (*FailoverNews)(nil)
+	}
+	r := new(FailoverNews)
+	r.Lease = m.Lease
+	r.Held = m.Held
+	r.Suspects = m.Suspects
+	r.SuspectedLeases = m.SuspectedLeases
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FailoverNews) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Newest) CloneVT() *Newest {
 	if m == nil {
 		return (*Newest)(nil)
@@ -275,6 +297,7 @@ func (m *Newest) CloneVT() *Newest {
 	r := new(Newest)
 	r.Kind = m.Kind
 	r.HostVersion = m.HostVersion
+	r.FailsOver = m.FailsOver
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -301,6 +324,10 @@ func (m *Grant) CloneVT() *Grant {
 	r.FirstLife = m.FirstLife
 	r.Beat = m.Beat
 	r.LogHead = m.LogHead
+	r.FailoverGranted = m.FailoverGranted
+	r.FailoverGrantedFor = m.FailoverGrantedFor
+	r.FailoverHeld = m.FailoverHeld
+	r.FailoverHeldFor = m.FailoverHeldFor
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1063,6 +1090,30 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Copied {
+		i--
+		if m.Copied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Failover != nil {
+		size, err := m.Failover.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Newest) > 0 {
 		for iNdEx := len(m.Newest) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Newest[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1182,6 +1233,64 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *FailoverNews) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FailoverNews) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FailoverNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuspectedLeases != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedLeases))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Suspects != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspects))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Held {
+		i--
+		if m.Held {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Lease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lease))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Newest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1211,6 +1320,16 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailsOver {
+		i--
+		if m.FailsOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.HostVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostVersion))
@@ -1256,6 +1375,34 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailoverHeldFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverHeldFor))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.FailoverHeld != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverHeld))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.FailoverGrantedFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverGrantedFor))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.FailoverGranted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverGranted))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LogHead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogHead))
@@ -1915,6 +2062,13 @@ func (m *Renew) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Failover != nil {
+		l = m.Failover.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Copied {
+		n += 3
+	}
 	if m.VotersKnown != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersKnown))
 	}
@@ -1926,6 +2080,28 @@ func (m *Renew) SizeVT() (n int) {
 	}
 	if m.ClosureObeyed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClosureObeyed))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FailoverNews) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Lease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lease))
+	}
+	if m.Held {
+		n += 2
+	}
+	if m.Suspects != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Suspects))
+	}
+	if m.SuspectedLeases != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspectedLeases))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1943,6 +2119,9 @@ func (m *Newest) SizeVT() (n int) {
 	}
 	if m.HostVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
+	}
+	if m.FailsOver {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1989,6 +2168,18 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.LogHead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogHead))
+	}
+	if m.FailoverGranted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverGranted))
+	}
+	if m.FailoverGrantedFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverGrantedFor))
+	}
+	if m.FailoverHeld != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverHeld))
+	}
+	if m.FailoverHeldFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverHeldFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3914,6 +4105,62 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Failover == nil {
+				m.Failover = &FailoverNews{}
+			}
+			if err := m.Failover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Copied = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VotersKnown", wireType)
@@ -3986,6 +4233,134 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClosureObeyed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FailoverNews) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FailoverNews: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FailoverNews: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
+			}
+			m.Lease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
+			}
+			m.Suspects = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Suspects |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedLeases", wireType)
+			}
+			m.SuspectedLeases = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectedLeases |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4092,6 +4467,26 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailsOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailsOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4361,6 +4756,82 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogHead |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverGranted", wireType)
+			}
+			m.FailoverGranted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverGranted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverGrantedFor", wireType)
+			}
+			m.FailoverGrantedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverGrantedFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverHeld", wireType)
+			}
+			m.FailoverHeld = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverHeld |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverHeldFor", wireType)
+			}
+			m.FailoverHeldFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverHeldFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -274,8 +274,11 @@ type Lease struct {
 	TakesEphemeral bool `protobuf:"varint,63,opt,name=takes_ephemeral,json=takesEphemeral,proto3" json:"takes_ephemeral,omitempty"`
 	// The cluster's active version, in a lease with a duration. A node of release 0.1.0 sends none.
 	ClusterVersion uint32 `protobuf:"varint,120,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An actor whose State names a failover lease also needs this: it runs only under that number, and until so long after asked_at.
+	FailoverLease    uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	FailoverDuration int64  `protobuf:"varint,181,opt,name=failover_duration,json=failoverDuration,proto3" json:"failover_duration,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -353,6 +356,20 @@ func (x *Lease) GetTakesEphemeral() bool {
 func (x *Lease) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Lease) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
+	}
+	return 0
+}
+
+func (x *Lease) GetFailoverDuration() int64 {
+	if x != nil {
+		return x.FailoverDuration
 	}
 	return 0
 }
@@ -753,8 +770,10 @@ type State struct {
 	// Names the last Save that the state includes. A host only keeps the name, and gives it back.
 	LastSave []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	// See Witness. No Save that the state includes has a higher beat.
-	Beat          uint64 `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
-	Seal          uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	Beat uint64 `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
+	Seal uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	// See Lease. 0 if the actor does not fail over.
+	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +923,13 @@ func (x *State) GetBeat() uint64 {
 func (x *State) GetSeal() uint64 {
 	if x != nil {
 		return x.Seal
+	}
+	return 0
+}
+
+func (x *State) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
 	}
 	return 0
 }
@@ -1775,7 +1801,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
 	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\x12\x1f\n" +
 	"\vknows_tasks\x18y \x01(\bR\n" +
-	"knowsTasks\"\xe7\x01\n" +
+	"knowsTasks\"\xbd\x02\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
@@ -1783,7 +1809,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\bduration\x18\x04 \x01(\x03R\bduration\x12'\n" +
 	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\x12'\n" +
 	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
-	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\"\x89\x02\n" +
+	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
+	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
+	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\x89\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -1827,7 +1855,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"\xbe\x03\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\xe6\x03\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1849,7 +1877,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\tlast_save\x18L \x01(\fR\blastSave\x12\x12\n" +
 	"\x04beat\x18\n" +
 	" \x01(\x04R\x04beat\x12\x12\n" +
-	"\x04seal\x18F \x01(\x06R\x04seal\"\xc5\x01\n" +
+	"\x04seal\x18F \x01(\x06R\x04seal\x12&\n" +
+	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\"\xc5\x01\n" +
 	"\x05Trial\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

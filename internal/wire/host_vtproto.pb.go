@@ -75,6 +75,8 @@ func (m *Lease) CloneVT() *Lease {
 	r.Duration = m.Duration
 	r.TakesEphemeral = m.TakesEphemeral
 	r.ClusterVersion = m.ClusterVersion
+	r.FailoverLease = m.FailoverLease
+	r.FailoverDuration = m.FailoverDuration
 	if rhs := m.Quotas; rhs != nil {
 		tmpContainer := make([]*Quota, len(rhs))
 		for k, v := range rhs {
@@ -209,6 +211,7 @@ func (m *State) CloneVT() *State {
 	r.Crashes = m.Crashes
 	r.Beat = m.Beat
 	r.Seal = m.Seal
+	r.FailoverLease = m.FailoverLease
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -696,6 +699,20 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailoverDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverDuration))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.FailoverLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverLease))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -1103,6 +1120,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailoverLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverLease))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Crashes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Crashes))
@@ -2078,6 +2102,12 @@ func (m *Lease) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.FailoverLease != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverLease))
+	}
+	if m.FailoverDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverDuration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2274,6 +2304,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.Crashes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Crashes))
+	}
+	if m.FailoverLease != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverLease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3161,6 +3194,44 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverLease", wireType)
+			}
+			m.FailoverLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverLease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverDuration", wireType)
+			}
+			m.FailoverDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4461,6 +4532,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Crashes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverLease", wireType)
+			}
+			m.FailoverLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverLease |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1864,6 +1864,130 @@ func (x *Residency) GetDatacenters() uint32 {
 	return 0
 }
 
+// FailoverHome is what a shard keeps about one datacenter's actors that fail over.
+type FailoverHome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The live actors under each of its failover leases that has any, by rising number. Those of all ended leases are under 0.
+	Actors []*LeasedActors `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
+	// What could have cost copies, as a sum that only rises, when that home last said that it had all of its state copied.
+	Upsets uint64 `protobuf:"varint,2,opt,name=upsets,proto3" json:"upsets,omitempty"`
+	// The number of its lease then, and its first life that was not lost. That word does not hold for the actors of earlier ones.
+	CopiedFromLease uint64 `protobuf:"varint,3,opt,name=copied_from_lease,json=copiedFromLease,proto3" json:"copied_from_lease,omitempty"`
+	CopiedFromLife  uint32 `protobuf:"varint,4,opt,name=copied_from_life,json=copiedFromLife,proto3" json:"copied_from_life,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FailoverHome) Reset() {
+	*x = FailoverHome{}
+	mi := &file_berth_v1_record_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoverHome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoverHome) ProtoMessage() {}
+
+func (x *FailoverHome) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoverHome.ProtoReflect.Descriptor instead.
+func (*FailoverHome) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FailoverHome) GetActors() []*LeasedActors {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+func (x *FailoverHome) GetUpsets() uint64 {
+	if x != nil {
+		return x.Upsets
+	}
+	return 0
+}
+
+func (x *FailoverHome) GetCopiedFromLease() uint64 {
+	if x != nil {
+		return x.CopiedFromLease
+	}
+	return 0
+}
+
+func (x *FailoverHome) GetCopiedFromLife() uint32 {
+	if x != nil {
+		return x.CopiedFromLife
+	}
+	return 0
+}
+
+type LeasedActors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeasedActors) Reset() {
+	*x = LeasedActors{}
+	mi := &file_berth_v1_record_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeasedActors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeasedActors) ProtoMessage() {}
+
+func (x *LeasedActors) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeasedActors.ProtoReflect.Descriptor instead.
+func (*LeasedActors) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LeasedActors) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *LeasedActors) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 var File_berth_v1_record_proto protoreflect.FileDescriptor
 
 const file_berth_v1_record_proto_rawDesc = "" +
@@ -2044,7 +2168,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\tResidency\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03met\x18\x02 \x01(\bR\x03met\x12 \n" +
-	"\vdatacenters\x18\x03 \x01(\rR\vdatacentersB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\vdatacenters\x18\x03 \x01(\rR\vdatacenters\"\xac\x01\n" +
+	"\fFailoverHome\x12.\n" +
+	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
+	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
+	"\x11copied_from_lease\x18\x03 \x01(\x04R\x0fcopiedFromLease\x12(\n" +
+	"\x10copied_from_life\x18\x04 \x01(\rR\x0ecopiedFromLife\":\n" +
+	"\fLeasedActors\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05countB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_record_proto_rawDescOnce sync.Once
@@ -2058,7 +2190,7 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),       // 0: berth.v1.Record
 	(*Placement)(nil),    // 1: berth.v1.Placement
@@ -2079,13 +2211,15 @@ var file_berth_v1_record_proto_goTypes = []any{
 	(*Unsurveyed)(nil),   // 16: berth.v1.Unsurveyed
 	(*History)(nil),      // 17: berth.v1.History
 	(*Residency)(nil),    // 18: berth.v1.Residency
-	(*Binding)(nil),      // 19: berth.v1.Binding
-	(*Stay)(nil),         // 20: berth.v1.Stay
+	(*FailoverHome)(nil), // 19: berth.v1.FailoverHome
+	(*LeasedActors)(nil), // 20: berth.v1.LeasedActors
+	(*Binding)(nil),      // 21: berth.v1.Binding
+	(*Stay)(nil),         // 22: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	19, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	21, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	5,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	20, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	22, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
 	7,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
 	7,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
 	15, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
@@ -2093,11 +2227,12 @@ var file_berth_v1_record_proto_depIdxs = []int32{
 	10, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
 	12, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
 	16, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	20, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -2112,7 +2247,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1423,7 +1423,10 @@ type Found struct {
 	Announced *SeatWatermark   `protobuf:"bytes,9,opt,name=announced,proto3" json:"announced,omitempty"`
 	Partial   []*PartialHolder `protobuf:"bytes,10,rep,name=partial,proto3" json:"partial,omitempty"`
 	// For so long yet a call may be repeated whose receipt the copy lacks.
-	UnusableMs    uint64 `protobuf:"varint,11,opt,name=unusable_ms,json=unusableMs,proto3" json:"unusable_ms,omitempty"`
+	UnusableMs uint64 `protobuf:"varint,11,opt,name=unusable_ms,json=unusableMs,proto3" json:"unusable_ms,omitempty"`
+	// Only for an actor that had a failover lease. The holder has rejoined, or another datacenter has been declared lost, since
+	// the former home last had all of its state copied. So the newest copy may be gone.
+	Doubtful      bool `protobuf:"varint,180,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,6 +1536,13 @@ func (x *Found) GetUnusableMs() uint64 {
 		return x.UnusableMs
 	}
 	return 0
+}
+
+func (x *Found) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
 }
 
 // LostWatermarks passes on the last watermarks of homes that have been declared lost. Its sender has seen every orphan adopted
@@ -2148,7 +2158,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
-	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xa6\x03\n" +
+	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xc3\x03\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -2162,7 +2172,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\apartial\x18\n" +
 	" \x03(\v2\x17.berth.v1.PartialHolderR\apartial\x12\x1f\n" +
 	"\vunusable_ms\x18\v \x01(\x04R\n" +
-	"unusableMs\"\xc7\x01\n" +
+	"unusableMs\x12\x1b\n" +
+	"\bdoubtful\x18\xb4\x01 \x01(\bR\bdoubtful\"\xc7\x01\n" +
 	"\x0eLostWatermarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +
 	"\n" +

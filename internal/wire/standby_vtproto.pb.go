@@ -439,6 +439,7 @@ func (m *Found) CloneVT() *Found {
 	r.Seeded = m.Seeded.CloneVT()
 	r.Announced = m.Announced.CloneVT()
 	r.UnusableMs = m.UnusableMs
+	r.Doubtful = m.Doubtful
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1856,6 +1857,18 @@ func (m *Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Doubtful {
+		i--
+		if m.Doubtful {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnusableMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnusableMs))
 		i--
@@ -2922,6 +2935,9 @@ func (m *Found) SizeVT() (n int) {
 	}
 	if m.UnusableMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnusableMs))
+	}
+	if m.Doubtful {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6413,6 +6429,26 @@ func (m *Found) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubtful", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Doubtful = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
