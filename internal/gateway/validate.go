@@ -58,7 +58,7 @@ func validateOp(m *wire.Request) *wire.Error {
 		return badRequest("a method is " + nameRule)
 	case (m.Op == wire.Op_MOVE || m.Op == wire.Op_DECLARE_LOST) && m.Home == "":
 		return badRequest("the request must name a home")
-	case !wire.ValidIdempotencyKey(m.IdempotencyKey), !m.Aliases.Valid():
+	case !wire.ValidIdempotencyKey(m.IdempotencyKey), !wire.ValidIdempotencyKey(m.Family.GetKey()):
 		return badRequest("an idempotency key is at most 256 bytes of UTF-8")
 	case len(m.Chain) > wire.MaxChain+1 || slices.ContainsFunc(m.Chain, func(id string) bool { return !wire.ValidID(id) }):
 		return badRequest("that is not a chain of actors")

@@ -109,7 +109,7 @@ func (g *externalConn) refuse(f wire.Frame) {
 // rightFor is what an operation demands of an external connection. Any other is not theirs to ask for, whatever their token.
 func rightFor(op wire.Op) (_ auth.Right, ok bool) {
 	switch op {
-	case wire.Op_CALL, wire.Op_ALIASED_CALL, wire.Op_GET_OR_CREATE, wire.Op_LOOKUP, wire.Op_LOOKUP_AUTHORITATIVE, wire.Op_INQUEST:
+	case wire.Op_CALL, wire.Op_GET_OR_CREATE, wire.Op_LOOKUP, wire.Op_LOOKUP_AUTHORITATIVE, wire.Op_INQUEST:
 		return auth.Call, true
 	case wire.Op_DESTROY:
 		return auth.Destroy, true
@@ -150,7 +150,7 @@ func (n *node) allows(g *externalConn, shard wire.Shard, m *wire.Request) bool {
 		m.Subject = ""
 	} else {
 		g.pass.Confine(m)
-		m.Chain, m.Aliases = nil, nil // with those, a client could have a handler run and any of that handler's own calls fail
+		m.Chain, m.Family = nil, nil // with those, a client could have a handler run and any of that handler's own calls fail
 	}
 	return true
 }

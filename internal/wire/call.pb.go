@@ -48,8 +48,6 @@ const (
 	// Only in an Ask. The answer is `done` once the state that Ask.last_save names is on disk in a second datacenter too,
 	// or "stale_route" if that is not the actor's state here any more.
 	Op_AWAIT_COPY Op = 61
-	// A CALL that has Aliases.keys, on each hop. Release 0.1.0 would ignore those, and refuses this.
-	Op_ALIASED_CALL Op = 62
 )
 
 // Enum value maps for Op.
@@ -68,7 +66,6 @@ var (
 		10: "TICKET",
 		60: "LIST",
 		61: "AWAIT_COPY",
-		62: "ALIASED_CALL",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED":       0,
@@ -84,7 +81,6 @@ var (
 		"TICKET":               10,
 		"LIST":                 60,
 		"AWAIT_COPY":           61,
-		"ALIASED_CALL":         62,
 	}
 )
 
@@ -164,8 +160,8 @@ type Request struct {
 	Stream bool `protobuf:"varint,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Of a call by an actor: the IDs of all the actors that wait for it, outermost first. A client's is ignored.
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
-	// Of a call by an actor. A client's is ignored.
-	Aliases *Aliases `protobuf:"bytes,42,opt,name=aliases,proto3" json:"aliases,omitempty"`
+	// Of a call by an actor, unless its own key is that of its family. A client's is ignored.
+	Family *Family `protobuf:"bytes,42,opt,name=family,proto3" json:"family,omitempty"`
 	// An earlier attempt at the same operation was admitted, so an overloaded gateway has more room for this one.
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
@@ -369,9 +365,9 @@ func (x *Request) GetChain() []string {
 	return nil
 }
 
-func (x *Request) GetAliases() *Aliases {
+func (x *Request) GetFamily() *Family {
 	if x != nil {
-		return x.Aliases
+		return x.Family
 	}
 	return nil
 }
@@ -446,31 +442,31 @@ func (x *Request) GetFirstLife() uint32 {
 	return 0
 }
 
-// Aliases keep a deploy that gives a call an ID from making it twice. See "Calls between actors" in docs/host-protocol.md.
-type Aliases struct {
+// Family keeps a deploy that gives a call an ID from making it twice. See "Calls between actors" in docs/host-protocol.md.
+type Family struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The idempotency keys that the call could have had if it, or a call that waits for it, had no ID.
-	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Its handler has made the same call with an ID in this run, and means both.
-	BesideNamed   bool `protobuf:"varint,2,opt,name=beside_named,json=besideNamed,proto3" json:"beside_named,omitempty"`
+	// The idempotency key that the call would have if it, and each call that led to it, had no ID and the number 0.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// One bit for each of those calls that has an ID. The lowest is this call's.
+	Named         uint32 `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Aliases) Reset() {
-	*x = Aliases{}
+func (x *Family) Reset() {
+	*x = Family{}
 	mi := &file_berth_v1_call_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Aliases) String() string {
+func (x *Family) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Aliases) ProtoMessage() {}
+func (*Family) ProtoMessage() {}
 
-func (x *Aliases) ProtoReflect() protoreflect.Message {
+func (x *Family) ProtoReflect() protoreflect.Message {
 	mi := &file_berth_v1_call_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -482,23 +478,23 @@ func (x *Aliases) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Aliases.ProtoReflect.Descriptor instead.
-func (*Aliases) Descriptor() ([]byte, []int) {
+// Deprecated: Use Family.ProtoReflect.Descriptor instead.
+func (*Family) Descriptor() ([]byte, []int) {
 	return file_berth_v1_call_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Aliases) GetKeys() []string {
+func (x *Family) GetKey() string {
 	if x != nil {
-		return x.Keys
+		return x.Key
 	}
-	return nil
+	return ""
 }
 
-func (x *Aliases) GetBesideNamed() bool {
+func (x *Family) GetNamed() uint32 {
 	if x != nil {
-		return x.BesideNamed
+		return x.Named
 	}
-	return false
+	return 0
 }
 
 // Trace is W3C Trace Context's two headers. A gateway drops one that is long, or not printable ASCII.
@@ -1330,7 +1326,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xb0\a\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xad\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1361,8 +1357,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
-	"\x05chain\x18) \x03(\tR\x05chain\x12+\n" +
-	"\aaliases\x18* \x01(\v2\x11.berth.v1.AliasesR\aaliases\x12\x18\n" +
+	"\x05chain\x18) \x03(\tR\x05chain\x12(\n" +
+	"\x06family\x18* \x01(\v2\x10.berth.v1.FamilyR\x06family\x12\x18\n" +
 	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
 	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
@@ -1374,10 +1370,10 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"state_sent\x18K \x01(\bR\tstateSent\x12\x1d\n" +
 	"\n" +
-	"first_life\x18n \x01(\rR\tfirstLife\"@\n" +
-	"\aAliases\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\x12!\n" +
-	"\fbeside_named\x18\x02 \x01(\bR\vbesideNamed\"5\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\"0\n" +
+	"\x06Family\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05named\x18\x02 \x01(\rR\x05named\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\"\xfb\x03\n" +
@@ -1471,7 +1467,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12)\n" +
 	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\x12#\n" +
-	"\rmay_fail_over\x18\xb4\x01 \x01(\bR\vmayFailOver*\xd9\x01\n" +
+	"\rmay_fail_over\x18\xb4\x01 \x01(\bR\vmayFailOver*\xc7\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +
@@ -1490,8 +1486,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x12\b\n" +
 	"\x04LIST\x10<\x12\x0e\n" +
 	"\n" +
-	"AWAIT_COPY\x10=\x12\x10\n" +
-	"\fALIASED_CALL\x10>B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"AWAIT_COPY\x10=B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_call_proto_rawDescOnce sync.Once
@@ -1510,7 +1505,7 @@ var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_berth_v1_call_proto_goTypes = []any{
 	(Op)(0),         // 0: berth.v1.Op
 	(*Request)(nil), // 1: berth.v1.Request
-	(*Aliases)(nil), // 2: berth.v1.Aliases
+	(*Family)(nil),  // 2: berth.v1.Family
 	(*Trace)(nil),   // 3: berth.v1.Trace
 	(*Reply)(nil),   // 4: berth.v1.Reply
 	(*Error)(nil),   // 5: berth.v1.Error
@@ -1521,7 +1516,7 @@ var file_berth_v1_call_proto_goTypes = []any{
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
-	2,  // 1: berth.v1.Request.aliases:type_name -> berth.v1.Aliases
+	2,  // 1: berth.v1.Request.family:type_name -> berth.v1.Family
 	3,  // 2: berth.v1.Request.trace:type_name -> berth.v1.Trace
 	5,  // 3: berth.v1.Reply.error:type_name -> berth.v1.Error
 	9,  // 4: berth.v1.Reply.binding:type_name -> berth.v1.Binding

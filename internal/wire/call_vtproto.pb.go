@@ -44,7 +44,7 @@ func (m *Request) CloneVT() *Request {
 	r.Tombstone = m.Tombstone
 	r.DoubtedMs = m.DoubtedMs
 	r.Stream = m.Stream
-	r.Aliases = m.Aliases.CloneVT()
+	r.Family = m.Family.CloneVT()
 	r.Resumed = m.Resumed
 	r.Throttled = m.Throttled
 	r.Subject = m.Subject
@@ -76,17 +76,13 @@ func (m *Request) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Aliases) CloneVT() *Aliases {
+func (m *Family) CloneVT() *Family {
 	if m == nil {
-		return (*Aliases)(nil)
+		return (*Family)(nil)
 	}
-	r := new(Aliases)
-	r.BesideNamed = m.BesideNamed
-	if rhs := m.Keys; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Keys = tmpContainer
-	}
+	r := new(Family)
+	r.Key = m.Key
+	r.Named = m.Named
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -94,7 +90,7 @@ func (m *Aliases) CloneVT() *Aliases {
 	return r
 }
 
-func (m *Aliases) CloneMessageVT() proto.Message {
+func (m *Family) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -412,8 +408,8 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.Aliases != nil {
-		size, err := m.Aliases.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Family != nil {
+		size, err := m.Family.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -590,7 +586,7 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Aliases) MarshalVT() (dAtA []byte, err error) {
+func (m *Family) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -603,12 +599,12 @@ func (m *Aliases) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Aliases) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Family) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Aliases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Family) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -620,24 +616,17 @@ func (m *Aliases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BesideNamed {
-		i--
-		if m.BesideNamed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Named != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Named))
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Keys) > 0 {
-		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Keys[iNdEx])
-			copy(dAtA[i:], m.Keys[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keys[iNdEx])))
-			i--
-			dAtA[i] = 0xa
-		}
+	if len(m.Key) > 0 {
+		i -= len(m.Key)
+		copy(dAtA[i:], m.Key)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1485,8 +1474,8 @@ func (m *Request) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Aliases != nil {
-		l = m.Aliases.SizeVT()
+	if m.Family != nil {
+		l = m.Family.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Resumed {
@@ -1525,20 +1514,18 @@ func (m *Request) SizeVT() (n int) {
 	return n
 }
 
-func (m *Aliases) SizeVT() (n int) {
+func (m *Family) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Keys) > 0 {
-		for _, s := range m.Keys {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	l = len(m.Key)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.BesideNamed {
-		n += 2
+	if m.Named != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Named))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2363,7 +2350,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 42:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Aliases", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Family", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2390,10 +2377,10 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Aliases == nil {
-				m.Aliases = &Aliases{}
+			if m.Family == nil {
+				m.Family = &Family{}
 			}
-			if err := m.Aliases.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Family.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2645,7 +2632,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Aliases) UnmarshalVT(dAtA []byte) error {
+func (m *Family) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2668,15 +2655,15 @@ func (m *Aliases) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Aliases: wiretype end group for non-group")
+			return fmt.Errorf("proto: Family: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Aliases: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Family: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2704,13 +2691,13 @@ func (m *Aliases) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keys = append(m.Keys, string(dAtA[iNdEx:postIndex]))
+			m.Key = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BesideNamed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Named", wireType)
 			}
-			var v int
+			m.Named = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2720,12 +2707,11 @@ func (m *Aliases) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Named |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.BesideNamed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -43,22 +42,6 @@ func ScopeIdempotencyKey(scope string, m *Request) string {
 func WithoutFingerprint(idempotencyKey string) string {
 	key, _, _ := strings.Cut(idempotencyKey, fingerprintSeparator)
 	return key
-}
-
-// MaxAliases bounds Aliases.Keys, which multiply along a chain of named calls.
-const MaxAliases = 32
-
-// Valid reports whether a call may have these aliases.
-func (a *Aliases) Valid() bool {
-	return len(a.GetKeys()) <= MaxAliases && !slices.ContainsFunc(a.GetKeys(), func(key string) bool { return !ValidIdempotencyKey(key) })
-}
-
-// Op returns the operation as which a call with these aliases is sent.
-func (a *Aliases) Op() Op {
-	if len(a.GetKeys()) > 0 {
-		return Op_ALIASED_CALL
-	}
-	return Op_CALL
 }
 
 // tokenKeyBits is how many low bits of a change's token come from its idempotency key.

@@ -7,7 +7,7 @@ In a rolling deploy the two runs can also come in the other order. Giving calls 
 
 **Cause.** The ID takes the place of the call's number in its idempotency key.
 
-**The fix.** A named call carries *aliases*: the keys that it could have had with no ID. Its target refuses it if one of those has a receipt.
+**The first fix,** which [families have replaced](aliases-are-a-guess.md). A named call carries *aliases*: the keys that it could have had with no ID. Its target refuses it if one of those has a receipt.
 If the named call writes first, the target saves a *mark* for each alias, and refuses a call that comes later under a marked key. That also stops an old host's attempt that a gateway was still retrying.
 The refusal is `idempotency_key_reused` with `"maybe"`, and says to treat the call as done. A client's call pays nothing, an actor's unnamed call one lookup, and a named write five more receipts with no reply.
 Those add 340 bytes to its Save and to its namespace's receipts: 442 in all with a two-byte reply, against 102 for an unnamed call.
@@ -26,7 +26,7 @@ One case cannot be told from a deploy: such a handler makes only one of the two 
 **What the fix first broke.** A handler makes two identical calls, and dies between them. A deploy names only the first. That was refused as done, and the second then took its number and got its receipt: two successes, and one write.
 Now a call with no ID is refused after such a refusal, as after any other doubt. The advice to treat the call as done was also wrong for several identical named calls, since one write refuses up to five. It now says to ask the actor.
 
-**Limits.** A loop that wrote only on its sixth try or later is not recognised. A call has at most 32 aliases, which a chain of two named calls exceeds; those of first tries are kept. [That is still open](aliases-are-a-guess.md).
+**Limits.** A loop that wrote only on its sixth try or later is not recognised. A call has at most 32 aliases, which a chain of two named calls exceeds; those of first tries are kept. [That is why aliases were given up](aliases-are-a-guess.md).
 
 **Tests.** `TestADeployThatNamesACallDoesNotMakeItAgain` used to compare the two runs' keys, which no correct fix can make equal. It now gives both runs' calls to a real target and counts its writes, in both orders, through a relay, and before any Save.
 The conformance story `renamed` kills a host of one language between the runs, and reruns the handler in the other.

@@ -112,7 +112,7 @@ var (
 		},
 	}
 	whoMayAsk = map[wire.Op]string{
-		wire.Op_CALL: callers, wire.Op_ALIASED_CALL: callers, wire.Op_GET_OR_CREATE: callers, wire.Op_LOOKUP: callers, wire.Op_LOOKUP_AUTHORITATIVE: callers, wire.Op_INQUEST: callers,
+		wire.Op_CALL: callers, wire.Op_GET_OR_CREATE: callers, wire.Op_LOOKUP: callers, wire.Op_LOOKUP_AUTHORITATIVE: callers, wire.Op_INQUEST: callers,
 		wire.Op_DESTROY: changers, wire.Op_MOVE: changers, wire.Op_RESCHEDULE: changers,
 		wire.Op_LIST: listers,
 	}

@@ -193,7 +193,7 @@ const probe = actor({
             .actor<Self>(name, "sink")
             .call.note(text, named || (renamed && holdOn !== c.host) ? { id: text } : {})
             .catch((error) => {
-              if (renamed && error.message.includes("treat it as done")) return "refused";
+              if (renamed && error.message.includes("has not run it")) return "refused";
               throw error;
             }),
         );

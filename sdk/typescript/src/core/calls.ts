@@ -3,9 +3,9 @@ import { toMilliseconds } from "../wire/frame.js";
 import { newRequest } from "../wire/generated/codec.js";
 import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
-import { MADE_UNDER_ALIAS } from "./aliases.js";
 import { type Bytes, toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
+import { NAMED_OTHERWISE } from "./family.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
 import { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
@@ -161,7 +161,7 @@ export class Calls {
       }
       if (!call.stream?.end(call.outcome)) {
         for (const attempt of call.attempts)
-          this.#answer(attempt, call.outcome, call.outcome === MADE_UNDER_ALIAS, call);
+          this.#answer(attempt, call.outcome, call.outcome === NAMED_OTHERWISE, call);
       }
       this.#held.shift();
       this.#forget(call);

@@ -1,7 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { toNanoseconds } from "../wire/frame.js";
-import { type Reply, ReplySchema, type Request } from "../wire/messages.js";
-import { isCall } from "./aliases.js";
+import { Op, type Reply, ReplySchema, type Request } from "../wire/messages.js";
 import { ATTEMPT_LIFE, MAX_TIMEOUT } from "./host.js";
 import type { Shard } from "./shard.js";
 import type { Turn } from "./turn.js";
@@ -83,7 +82,7 @@ export class Outgoing {
     } else if ((pending.sentIn !== term || now >= pending.againAt) && pending.turn.maySpeak) {
       pending.request.timeoutMs = Math.max(Math.floor(pending.deadline - now - MARGIN), 1);
       pending.request.timeoutFrom = toNanoseconds(now);
-      pending.request.repeat ||= isCall(pending.request) && pending.sends > 0;
+      pending.request.repeat ||= pending.request.op === Op.CALL && pending.sends > 0;
       this.#shard.send(leader, pending.request);
       pending.sends++;
       pending.sentIn = term;
@@ -92,7 +91,7 @@ export class Outgoing {
   }
 
   #fail(pending: Pending, code: string, detail: string): void {
-    const maybe = pending.sends > 0 && isCall(pending.request);
+    const maybe = pending.sends > 0 && pending.request.op === Op.CALL;
     this.#finish(pending, create(ReplySchema, { error: { code, detail, maybe } }));
   }
 

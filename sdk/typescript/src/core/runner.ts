@@ -1,9 +1,9 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
-import { MADE_UNDER_ALIAS, madeUnderAlias } from "./aliases.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
 import { OutOfTurn } from "./early.js";
+import { isInner, NAMED_OTHERWISE, namedOtherwise } from "./family.js";
 import {
   Failure,
   Fenced,
@@ -164,7 +164,7 @@ export class Runner {
     // Only now that the call has no receipt, since an earlier host may have had the method, and saved this call.
     if (!ring && !transaction && !kind.methods.has(request.method))
       return new Failure("unknown_method", `${kind.name} has no method "${request.method}"`);
-    if (request.chain.length > 0 && madeUnderAlias(request, (key) => storage.remembers(key))) return MADE_UNDER_ALIAS;
+    if (isInner(request) && namedOtherwise(request, (key) => storage.remembers(key))) return NAMED_OTHERWISE;
     const fence = storage.fence(idempotencyKey);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);

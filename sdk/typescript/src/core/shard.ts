@@ -2,6 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { MAX_FRAME_AGE, type Message, toMilliseconds } from "../wire/frame.js";
 import {
   type Lease,
+  Op,
   type Order,
   Order_Kind,
   type Request,
@@ -10,7 +11,6 @@ import {
   WitnessSchema,
 } from "../wire/messages.js";
 import { Actor, type Generation } from "./actor.js";
-import { isCall } from "./aliases.js";
 import { BulkLine } from "./bulk.js";
 import { type Attempt, answer, Usage } from "./call.js";
 import { Drain } from "./drain.js";
@@ -234,8 +234,8 @@ export class Shard {
   }
 
   #onRequest(attempt: Attempt, m: Request): void {
-    const actor = isCall(m) ? this.#meet(m) : undefined;
-    const refusal = isCall(m) ? STALE_ROUTE : new Failure("bad_request", "a host takes only calls");
+    const actor = m.op === Op.CALL ? this.#meet(m) : undefined;
+    const refusal = m.op === Op.CALL ? STALE_ROUTE : new Failure("bad_request", "a host takes only calls");
     if (actor) actor.onRequest(attempt, m);
     else this.send(attempt.node, answer(this.host, m, attempt, refusal));
   }
