@@ -52,6 +52,8 @@ func CheckFromHost(body Message) *Error {
 		return m.check()
 	case *Load:
 		return atMost("the key at which a page starts", len(m.From), MaxEntryKey)
+	case *ReadPage:
+		return m.check()
 	case *Recall:
 		return atMost("an entry's key", len(m.EntryKey), MaxEntryKey)
 	case *Trial:

@@ -77,6 +77,58 @@ func (Order_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_berth_v1_host_proto_rawDescGZIP(), []int{4, 0}
 }
 
+// Which of the handlers' keys a load has. It always has the typed state.
+type State_Keys int32
+
+const (
+	// The host must keep them, since a leader may not know ReadPage.
+	State_ALL State_Keys = 0
+	// All, because they are few. The host may drop any, and read it again.
+	State_FEW  State_Keys = 1
+	State_NONE State_Keys = 2
+)
+
+// Enum value maps for State_Keys.
+var (
+	State_Keys_name = map[int32]string{
+		0: "ALL",
+		1: "FEW",
+		2: "NONE",
+	}
+	State_Keys_value = map[string]int32{
+		"ALL":  0,
+		"FEW":  1,
+		"NONE": 2,
+	}
+)
+
+func (x State_Keys) Enum() *State_Keys {
+	p := new(State_Keys)
+	*p = x
+	return p
+}
+
+func (x State_Keys) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (State_Keys) Descriptor() protoreflect.EnumDescriptor {
+	return file_berth_v1_host_proto_enumTypes[1].Descriptor()
+}
+
+func (State_Keys) Type() protoreflect.EnumType {
+	return &file_berth_v1_host_proto_enumTypes[1]
+}
+
+func (x State_Keys) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use State_Keys.Descriptor instead.
+func (State_Keys) EnumDescriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{6, 0}
+}
+
 // Heartbeat goes to every node, twice a second. Each shard that the node leads answers with a Lease.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -774,6 +826,10 @@ type State struct {
 	Seal uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// See Lease. 0 if the actor does not fail over.
 	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	// The same in every page of one load.
+	Keys State_Keys `protobuf:"varint,140,opt,name=keys,proto3,enum=berth.v1.State_Keys" json:"keys,omitempty"`
+	// Unless `keys` is ALL: the actor's size, which its host cannot add up.
+	StateBytes    int64 `protobuf:"varint,141,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +990,264 @@ func (x *State) GetFailoverLease() uint64 {
 	return 0
 }
 
+func (x *State) GetKeys() State_Keys {
+	if x != nil {
+		return x.Keys
+	}
+	return State_ALL
+}
+
+func (x *State) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+// ReadPage asks for some of the handlers' entries. The host has had every write in the range acknowledged.
+// It may come on any connection of the namespace's hosts, since `last_save` proves the right to the generation.
+type ReadPage struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Key        string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Id         string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The Page repeats it.
+	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// The range of entries' keys, without `to`.
+	From []byte `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
+	To   []byte `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
+	// Read from the end of the range.
+	Reverse bool `protobuf:"varint,8,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// The most that the entries may take, unless the page is one entry of up to 32 KiB at the very start of the range.
+	Bytes uint32 `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// If there are any, only the sizes of these entries are wanted. They are in order.
+	Measure [][]byte `protobuf:"bytes,10,rep,name=measure,proto3" json:"measure,omitempty"`
+	// The page must include this Save.
+	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPage) Reset() {
+	*x = ReadPage{}
+	mi := &file_berth_v1_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPage) ProtoMessage() {}
+
+func (x *ReadPage) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPage.ProtoReflect.Descriptor instead.
+func (*ReadPage) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadPage) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ReadPage) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReadPage) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ReadPage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReadPage) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ReadPage) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ReadPage) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *ReadPage) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *ReadPage) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ReadPage) GetMeasure() [][]byte {
+	if x != nil {
+		return x.Measure
+	}
+	return nil
+}
+
+func (x *ReadPage) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
+}
+
+// Page answers ReadPage. It is true whichever leader sends it, and however late it comes.
+type Page struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Number     uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// A part of the range that was asked for, and all of its entries, in the order of reading. It may be empty.
+	From    []byte   `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	To      []byte   `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The size of the entry that did not fit, if one did not.
+	NextBytes uint32 `protobuf:"varint,7,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	// For the first few keys of `measure`: how many they are, and the sum of their entries' sizes.
+	Measured      uint32 `protobuf:"varint,8,opt,name=measured,proto3" json:"measured,omitempty"`
+	MeasuredBytes int64  `protobuf:"varint,9,opt,name=measured_bytes,json=measuredBytes,proto3" json:"measured_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Page) Reset() {
+	*x = Page{}
+	mi := &file_berth_v1_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Page) ProtoMessage() {}
+
+func (x *Page) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Page.ProtoReflect.Descriptor instead.
+func (*Page) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Page) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Page) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Page) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Page) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Page) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Page) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Page) GetNextBytes() uint32 {
+	if x != nil {
+		return x.NextBytes
+	}
+	return 0
+}
+
+func (x *Page) GetMeasured() uint32 {
+	if x != nil {
+		return x.Measured
+	}
+	return 0
+}
+
+func (x *Page) GetMeasuredBytes() int64 {
+	if x != nil {
+		return x.MeasuredBytes
+	}
+	return 0
+}
+
 // Trial tells a leader that a suspect is about to run a handler, and that its host runs no other suspect's meanwhile.
 // The leader sends it back. If the host dies before the trial has ended, the actor is quarantined.
 type Trial struct {
@@ -956,7 +1270,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1282,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1295,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Trial) GetKey() string {
@@ -1052,7 +1366,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1378,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1391,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetKey() []byte {
@@ -1126,7 +1440,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1452,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1465,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Save) GetTerm() uint64 {
@@ -1250,7 +1564,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1576,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1589,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Saved) GetTerm() uint64 {
@@ -1347,7 +1661,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1673,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1686,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recall) GetKey() string {
@@ -1415,7 +1729,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1741,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1754,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Recalled) GetId() string {
@@ -1479,7 +1793,7 @@ type AwaitCopy struct {
 
 func (x *AwaitCopy) Reset() {
 	*x = AwaitCopy{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1805,7 @@ func (x *AwaitCopy) String() string {
 func (*AwaitCopy) ProtoMessage() {}
 
 func (x *AwaitCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1818,7 @@ func (x *AwaitCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCopy.ProtoReflect.Descriptor instead.
 func (*AwaitCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AwaitCopy) GetKey() string {
@@ -1547,7 +1861,7 @@ type CopyConfirmed struct {
 
 func (x *CopyConfirmed) Reset() {
 	*x = CopyConfirmed{}
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1873,7 @@ func (x *CopyConfirmed) String() string {
 func (*CopyConfirmed) ProtoMessage() {}
 
 func (x *CopyConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1886,7 @@ func (x *CopyConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyConfirmed.ProtoReflect.Descriptor instead.
 func (*CopyConfirmed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyConfirmed) GetId() string {
@@ -1619,7 +1933,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1945,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1958,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -1708,7 +2022,7 @@ type Stopped struct {
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[16]
+	mi := &file_berth_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +2034,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[16]
+	mi := &file_berth_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +2047,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stopped) GetKey() string {
@@ -1855,7 +2169,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"\xe6\x03\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\xd7\x04\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1878,7 +2192,42 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04beat\x18\n" +
 	" \x01(\x04R\x04beat\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12&\n" +
-	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\"\xc5\x01\n" +
+	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12)\n" +
+	"\x04keys\x18\x8c\x01 \x01(\x0e2\x14.berth.v1.State.KeysR\x04keys\x12 \n" +
+	"\vstate_bytes\x18\x8d\x01 \x01(\x03R\n" +
+	"stateBytes\"\"\n" +
+	"\x04Keys\x12\a\n" +
+	"\x03ALL\x10\x00\x12\a\n" +
+	"\x03FEW\x10\x01\x12\b\n" +
+	"\x04NONE\x10\x02\"\x89\x02\n" +
+	"\bReadPage\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04from\x18\x06 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\a \x01(\fR\x02to\x12\x18\n" +
+	"\areverse\x18\b \x01(\bR\areverse\x12\x14\n" +
+	"\x05bytes\x18\t \x01(\rR\x05bytes\x12\x18\n" +
+	"\ameasure\x18\n" +
+	" \x03(\fR\ameasure\x12\x1b\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\xff\x01\n" +
+	"\x04Page\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\fR\x02to\x12)\n" +
+	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12\x1d\n" +
+	"\n" +
+	"next_bytes\x18\a \x01(\rR\tnextBytes\x12\x1a\n" +
+	"\bmeasured\x18\b \x01(\rR\bmeasured\x12%\n" +
+	"\x0emeasured_bytes\x18\t \x01(\x03R\rmeasuredBytes\"\xc5\x01\n" +
 	"\x05Trial\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1975,44 +2324,49 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 	return file_berth_v1_host_proto_rawDescData
 }
 
-var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),       // 0: berth.v1.Order.Kind
-	(*Heartbeat)(nil),     // 1: berth.v1.Heartbeat
-	(*Lease)(nil),         // 2: berth.v1.Lease
-	(*Quota)(nil),         // 3: berth.v1.Quota
-	(*DiskLimit)(nil),     // 4: berth.v1.DiskLimit
-	(*Order)(nil),         // 5: berth.v1.Order
-	(*Load)(nil),          // 6: berth.v1.Load
-	(*State)(nil),         // 7: berth.v1.State
-	(*Trial)(nil),         // 8: berth.v1.Trial
-	(*Entry)(nil),         // 9: berth.v1.Entry
-	(*Save)(nil),          // 10: berth.v1.Save
-	(*Saved)(nil),         // 11: berth.v1.Saved
-	(*Recall)(nil),        // 12: berth.v1.Recall
-	(*Recalled)(nil),      // 13: berth.v1.Recalled
-	(*AwaitCopy)(nil),     // 14: berth.v1.AwaitCopy
-	(*CopyConfirmed)(nil), // 15: berth.v1.CopyConfirmed
-	(*Witness)(nil),       // 16: berth.v1.Witness
-	(*Stopped)(nil),       // 17: berth.v1.Stopped
-	(*Outbox)(nil),        // 18: berth.v1.Outbox
+	(State_Keys)(0),       // 1: berth.v1.State.Keys
+	(*Heartbeat)(nil),     // 2: berth.v1.Heartbeat
+	(*Lease)(nil),         // 3: berth.v1.Lease
+	(*Quota)(nil),         // 4: berth.v1.Quota
+	(*DiskLimit)(nil),     // 5: berth.v1.DiskLimit
+	(*Order)(nil),         // 6: berth.v1.Order
+	(*Load)(nil),          // 7: berth.v1.Load
+	(*State)(nil),         // 8: berth.v1.State
+	(*ReadPage)(nil),      // 9: berth.v1.ReadPage
+	(*Page)(nil),          // 10: berth.v1.Page
+	(*Trial)(nil),         // 11: berth.v1.Trial
+	(*Entry)(nil),         // 12: berth.v1.Entry
+	(*Save)(nil),          // 13: berth.v1.Save
+	(*Saved)(nil),         // 14: berth.v1.Saved
+	(*Recall)(nil),        // 15: berth.v1.Recall
+	(*Recalled)(nil),      // 16: berth.v1.Recalled
+	(*AwaitCopy)(nil),     // 17: berth.v1.AwaitCopy
+	(*CopyConfirmed)(nil), // 18: berth.v1.CopyConfirmed
+	(*Witness)(nil),       // 19: berth.v1.Witness
+	(*Stopped)(nil),       // 20: berth.v1.Stopped
+	(*Outbox)(nil),        // 21: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
-	3,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
-	4,  // 1: berth.v1.Quota.disk:type_name -> berth.v1.DiskLimit
+	4,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
+	5,  // 1: berth.v1.Quota.disk:type_name -> berth.v1.DiskLimit
 	0,  // 2: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
-	9,  // 3: berth.v1.State.entries:type_name -> berth.v1.Entry
-	3,  // 4: berth.v1.State.quota:type_name -> berth.v1.Quota
-	9,  // 5: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	18, // 6: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
-	3,  // 7: berth.v1.Saved.quota:type_name -> berth.v1.Quota
-	9,  // 8: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 3: berth.v1.State.entries:type_name -> berth.v1.Entry
+	4,  // 4: berth.v1.State.quota:type_name -> berth.v1.Quota
+	1,  // 5: berth.v1.State.keys:type_name -> berth.v1.State.Keys
+	12, // 6: berth.v1.Page.entries:type_name -> berth.v1.Entry
+	12, // 7: berth.v1.Save.entries:type_name -> berth.v1.Entry
+	21, // 8: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	4,  // 9: berth.v1.Saved.quota:type_name -> berth.v1.Quota
+	12, // 10: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_host_proto_init() }
@@ -2026,8 +2380,8 @@ func file_berth_v1_host_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   17,
+			NumEnums:      2,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,11 @@ func (r *termReader) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	r.check()
 }
 
+func (r *termReader) ScanBack(from, to []byte, visit func(key, value []byte) bool) {
+	ScanBack(r.data, from, to, func(key, value []byte) bool { return !r.over() && visit(key, value) })
+	r.check()
+}
+
 // Cursor checks only once, since a cursor keeps the moment at which it was opened.
 func (r *termReader) Cursor(from, to []byte) Cursor {
 	c := OpenCursor(r.data, from, to)

@@ -12,6 +12,7 @@
 //   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
 //   - load.go sends an actor its state, and state.go takes its Saves, each only after the last (sequence.go).
+//     pages.go serves the keys that are loaded on demand.
 //     witness.go shows no write before its host has heard of the commit.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
@@ -72,6 +73,7 @@ type Home struct {
 	remains  map[string]*remains
 	copier   copier
 	loader   loader
+	pages    *pageReads
 	ringer   ringer
 	suspects suspects
 	outboxes *outbox.Outboxes
@@ -158,6 +160,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	}
 	h.Replicated = newReplicatedKinds(h)
 	h.Tails = newTails(h)
+	h.pages = newPageReads(h)
 	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.Replicated.oncePublishable)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
@@ -182,6 +185,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onHeartbeat(from, m)
 	case *wire.Load:
 		h.onLoad(from, m)
+	case *wire.ReadPage:
+		h.pages.onRead(from, m)
 	case *wire.Save:
 		h.onSave(from, m)
 	case *wire.Recall:

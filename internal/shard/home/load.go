@@ -160,10 +160,13 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 		m.Restored, m.Accepted = note.Token != 0 || note.NewestCopy, note.Accepted || a.afresh
 		m.NewestCopy = note.NewestCopy && note.Token == 0
 	}
+	if m.Keys = keysToLoad(h.t, a); m.Keys != wire.State_ALL {
+		m.StateBytes = a.size.State
+	}
 	var last states.SaveNumber
 	if !blank {
 		last = h.states.StoredLast(a.binding.Id)
-		m.Entries, m.Next = withoutOutput(readLoadPage(h.states, a.binding, from))
+		m.Entries, m.Next = withoutOutput(readLoadPage(h.states, a.binding, from, m.Keys))
 	}
 	a.beforeSaves = h.states.Know(m.Id, last)
 	m.LastSave = h.nameSave(m.Id, m.Generation, last)
@@ -171,7 +174,10 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 }
 
 // readLoadPage is readPage for a host.
-func readLoadPage(table *states.Table, b *wire.Binding, from []byte) (entries []*wire.Entry, next []byte) {
+func readLoadPage(table *states.Table, b *wire.Binding, from []byte, keys wire.State_Keys) (entries []*wire.Entry, next []byte) {
+	if keys == wire.State_NONE {
+		return readWithoutKeys(table, b, from)
+	}
 	if len(from) > 0 && from[0] == wire.ReceiptPrefix {
 		return table.Page(states.Of(b), from, receiptPageBytes)
 	}

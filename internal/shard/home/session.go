@@ -46,6 +46,7 @@ type session struct {
 	witness   witness
 
 	knowsTasks bool
+	lazy       []string // the kinds whose keys are loaded on demand
 	replicated []string // the kinds that always wait for a second datacenter
 
 	listed   []string      // those of its methods that the catalog has
@@ -93,6 +94,8 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 			s.hooked = append(s.hooked, kind)
 		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodReplicated); ok {
 			s.replicated = append(s.replicated, kind)
+		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodLazy); ok {
+			s.lazy = append(s.lazy, kind)
 		}
 	}
 	h.Replicated.count(s, 1)

@@ -15,6 +15,7 @@ type view struct {
 	layers []layer // newest first
 	it     *pebble.Iterator
 	began  bool
+	back   bool // it is visited from its end: see backward.go
 }
 
 // layer is what one buffer held, and which of its entries are yet to be visited.
@@ -23,6 +24,7 @@ type layer struct {
 	left     []ordered
 	unsorted []stretch // all after those
 	helping  int
+	back     bool
 }
 
 // A scan that stops early, as one for a page of a large state does, must not pay to sort all that lies beyond.
@@ -32,7 +34,11 @@ const firstHelping = 256
 func (l *layer) refill() {
 	for len(l.left) == 0 && len(l.unsorted) > 0 {
 		l.helping = min(max(firstHelping, 2*l.helping), len(l.entries))
-		l.left, l.unsorted = l.take(l.unsorted, l.helping)
+		if l.back {
+			l.left, l.unsorted = l.takeLast(l.unsorted, l.helping)
+		} else {
+			l.left, l.unsorted = l.take(l.unsorted, l.helping)
+		}
 	}
 }
 
@@ -64,10 +70,10 @@ func (v *view) each(visit func(key, value []byte) bool) (finished bool, err erro
 		v.began = true
 		for i := range v.layers {
 			l := &v.layers[i]
-			l.unsorted = l.stretches(v.span)
+			l.unsorted, l.back = l.stretches(v.span), v.back
 			l.refill()
 		}
-		v.it.First()
+		v.start()
 	}
 	for {
 		if err := v.it.Error(); err != nil {
@@ -84,7 +90,7 @@ func (v *view) each(visit func(key, value []byte) bool) (finished bool, err erro
 				return false, nil
 			}
 		case erased:
-			v.it.SeekGE(appendKey(nil, v.shard, hidden.to))
+			v.skip(hidden)
 			continue
 		default:
 			if value, err := v.it.ValueAndErr(); err != nil || !visit(key, value) {
@@ -103,11 +109,11 @@ func (v *view) least() (key []byte, newest int) {
 		if len(l.left) == 0 {
 			continue
 		}
-		if next := l.next(); newest < 0 || bytes.Compare(next, key) < 0 {
+		if next := l.next(); newest < 0 || v.before(next, key) {
 			key, newest = next, i
 		}
 	}
-	if v.it.Valid() && (newest < 0 || bytes.Compare(v.it.Key()[prefixSize:], key) < 0) {
+	if v.it.Valid() && (newest < 0 || v.before(v.it.Key()[prefixSize:], key)) {
 		return v.it.Key()[prefixSize:], len(v.layers)
 	}
 	return key, newest
@@ -132,6 +138,6 @@ func (v *view) pass(key []byte) {
 		}
 	}
 	if v.it.Valid() && bytes.Equal(v.it.Key()[prefixSize:], key) {
-		v.it.Next()
+		v.step()
 	}
 }

@@ -37,6 +37,8 @@ const kinds = {
   31: wire.RecalledSchema,
   32: wire.AwaitCopySchema,
   33: wire.CopyConfirmedSchema,
+  34: wire.ReadPageSchema,
+  35: wire.PageSchema,
   63: wire.EphemeralSchema,
   70: wire.PartSchema,
   71: wire.FlowSchema,

@@ -1,0 +1,135 @@
+package home
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// An actor of a lazy kind wakes without its handlers' keys, and its host asks for pages of them as it needs them.
+// A page needs no commit and no proof of leadership: only its generation can write, and the request names the last Save that
+// matters. See journal/loading-on-demand.md.
+
+const (
+	// An actor of up to this size is sent whole. That costs less than the round trip for one page.
+	fewKeysBytes = 16 << 10
+
+	// A page costs the bytes that were read for it, and these for each seek and each entry. A byte is about a nanosecond,
+	// so one namespace's pages take at most about half of a leader's time, and 2 ms of one turn.
+	seekCost, entryCost            = 16 << 10, 256
+	pageCostPerSecond, pageReserve = 512 << 20, 2 << 20
+	// maxWaitingBytes bounds the requests of one namespace that wait for its budget. Hosts repeat any others.
+	maxWaitingBytes = 2 << 20
+)
+
+// keysToLoad says which of the handlers' keys an actor's load has.
+func keysToLoad(t *lead.Term, a *actor) wire.State_Keys {
+	switch {
+	case len(a.session.lazy) == 0 || !slices.Contains(a.session.lazy, wire.KindOf(a.binding.Key)):
+		return wire.State_ALL
+	case t.ClusterVersion() < wire.Version2: // the next leader might not know ReadPage
+		return wire.State_ALL
+	case a.size.State <= fewKeysBytes:
+		return wire.State_FEW
+	}
+	return wire.State_NONE
+}
+
+// readWithoutKeys reads a page of a load that leaves out the handlers' keys.
+func readWithoutKeys(table *states.Table, b *wire.Binding, from []byte) (entries []*wire.Entry, next []byte) {
+	scan, room := table.ScanRange(states.Of(b)), firstPageBytes
+	for _, part := range [...][2]string{{string(wire.RestorationKey[0] + 1), wire.FirstLazyKey}, {wire.LazyKeysEnd, string(wire.OutputPrefix)}} {
+		scan([]byte(max(part[0], string(from))), []byte(part[1]), false, func(key, value []byte) bool {
+			if room <= 0 {
+				next = bytes.Clone(key)
+				return false
+			}
+			entries = append(entries, &wire.Entry{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+			room -= len(key) + len(value) + wire.EntryCharge
+			return true
+		})
+		if next != nil {
+			break
+		}
+	}
+	return entries, next
+}
+
+// pageReads answers hosts' requests for pages, as fast as each namespace's budget allows.
+type pageReads struct {
+	h           *Home
+	byNamespace map[string]*pageQueue
+}
+
+// pageQueue is the requests of one namespace that wait for its budget. Dropping one would cost its handler 400 ms.
+type pageQueue struct {
+	budget  budget
+	waiting []pageRequest
+	bytes   int
+	timer   timer.Timer
+}
+
+type pageRequest struct {
+	from wire.Addr
+	read *wire.ReadPage
+}
+
+func (r pageRequest) bytes() int { return r.read.SizeVT() + 32*len(r.read.Measure) + 256 }
+
+func newPageReads(h *Home) *pageReads {
+	return &pageReads{h: h, byNamespace: map[string]*pageQueue{}}
+}
+
+func (p *pageReads) onRead(from wire.Addr, m *wire.ReadPage) {
+	namespace := wire.NamespaceOf(m.Key)
+	q := p.byNamespace[namespace]
+	if q == nil {
+		q = &pageQueue{budget: budget{perSecond: pageCostPerSecond, reserve: pageReserve}}
+		q.timer.Fire = func() { p.serve(q) }
+		p.byNamespace[strings.Clone(namespace)] = q
+	}
+	if r := (pageRequest{from, m}); q.bytes < maxWaitingBytes {
+		q.waiting, q.bytes = append(q.waiting, r), q.bytes+r.bytes()
+	}
+	p.serve(q)
+}
+
+func (p *pageReads) serve(q *pageQueue) {
+	for t := p.h.t; len(q.waiting) > 0; {
+		if due := q.budget.fullAt - q.budget.duration(pageReserve); t.Now < due {
+			t.Timers.Set(&q.timer, due)
+			return
+		}
+		r := q.waiting[0]
+		q.waiting[0], q.waiting, q.bytes = pageRequest{}, q.waiting[1:], q.bytes-r.bytes()
+		if a := p.reader(r.read); a != nil {
+			page, seeks, read := r.read.Answer(p.h.states.ScanRange(states.Of(a.binding)))
+			q.budget.charge(t.Now, seeks*seekCost+read+(len(page.Entries)+int(page.Measured))*entryCost)
+			t.SendNow(r.from, page)
+		}
+	}
+}
+
+// reader returns the actor that a request is for, if its generation is current and this leader has the Save that it names.
+// The state of a generation that has ended may have changed or been erased, and would look as if its keys were absent.
+func (p *pageReads) reader(m *wire.ReadPage) *actor {
+	h := p.h
+	s := h.sessions[m.Session]
+	if s == nil || !slices.Contains(s.lazy, wire.KindOf(m.Key)) || !h.gaveName(m.Id, m.Generation, m.LastSave) {
+		return nil
+	}
+	a := h.heardFrom(s.host, m.Key, m.Id, m.Generation, m.LastSave)
+	if a == nil || a.session != s {
+		return nil
+	}
+	if a.refused {
+		h.refuseSaves(a)
+		return nil
+	}
+	return a
+}
