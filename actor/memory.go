@@ -1,8 +1,10 @@
 package actor
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/base/memory"
@@ -13,6 +15,7 @@ import (
 type relief struct {
 	monitor *memory.Monitor
 	cycle   uint64 // of the last reading that it acted on
+	cache   int    // its budget, or 0 if no kind is lazy
 	full    bool   // as the homes were last told
 }
 
@@ -25,11 +28,40 @@ func (c *Config) completeMemory() error {
 	}
 	budget, err := memory.Choose(asked, memory.MinHost)
 	c.Memory = int64(budget)
-	return err
+	return cmp.Or(err, c.completeCache())
+}
+
+func (c *Config) completeCache() error {
+	asked := memory.Size(c.Cache)
+	if asked == 0 {
+		if err := asked.UnmarshalText([]byte(os.Getenv("BERTH_HOST_CACHE"))); err != nil {
+			return fmt.Errorf("BERTH_HOST_CACHE: %w", err)
+		}
+	}
+	if c.Cache = cmp.Or(int64(asked), c.Memory/4); c.Cache < 0 || c.Cache > c.Memory/2 {
+		return fmt.Errorf("the cache is %d bytes: want at most half of the host's memory, which is %v", c.Cache, memory.Size(c.Memory))
+	}
+	return nil
+}
+
+// shareCache divides the cache's budget among the shards, which have no lock in common. Each may have an equal part, and
+// keeps what it has beyond that until the others need it. So one large actor can use the whole.
+func (s *server) shareCache() {
+	shards, free := len(s.allShards()), s.cache
+	if free == 0 {
+		return
+	}
+	s.eachShard(func(core *host.Shard, _ time.Duration) { free -= core.CachedBytes() })
+	s.eachShard(func(core *host.Shard, _ time.Duration) {
+		core.LimitCache(max(s.cache/shards, core.CachedBytes()+min(free, free/shards)))
+	})
 }
 
 func (s *server) watchMemory(cfg Config) {
 	s.monitor = memory.Watch(memory.Config{Budget: memory.Size(cfg.Memory), TuneCollector: cfg.TuneCollector})
+	if slices.ContainsFunc(s.cfg.Kinds, func(k *host.Kind) bool { return k.Lazy }) {
+		s.cache = int(cfg.Cache)
+	}
 	s.cfg.OutOfMemory = func() bool { return s.monitor.Pressure() >= memory.Exhausted }
 	s.cfg.ShortOfMemory = func() bool { return s.monitor.Pressure() >= memory.High }
 }

@@ -51,6 +51,8 @@ type Config struct {
 	// sleep, then takes no new actors, and then refuses calls. If 0 it is $BERTH_HOST_MEMORY, such as "4GiB", or else three
 	// quarters of the cgroup's limit or of the machine's memory.
 	Memory int64
+	// Cache is how much of that the keys of lazy kinds may take: see [Spec.Lazy]. If 0 it is $BERTH_HOST_CACHE, or else a quarter.
+	Cache int64
 	// TuneCollector lets the host set the garbage collector's soft limit and pace from Memory, which saves CPU time.
 	// GOMEMLIMIT and GOGC still take precedence. Without it the host changes no setting, and only starts a collection near the budget.
 	// It is off by default because those settings apply to the whole program, and it spends memory. Turn it on if the process is only a host.
@@ -280,6 +282,7 @@ func (s *server) resumeTicks() {
 
 func (s *server) tick() {
 	s.relieveMemory()
+	s.shareCache()
 	receipts := 0
 	s.eachShard(func(core *host.Shard, now time.Duration) {
 		core.Tick(now)

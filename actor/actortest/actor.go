@@ -32,6 +32,7 @@ type Actor struct {
 	restored   bool
 	doomed     bool // it is being destroyed, and hears of no more closes
 	entries    map[string][]byte
+	sorted     []string // their keys and some that were deleted, or nil
 	saved      struct{ generation, seq uint64 }
 	held       []func() // calls that wait for a stop to end
 	conns      []*Conn

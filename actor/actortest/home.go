@@ -16,6 +16,9 @@ import (
 
 const datacenter = "test"
 
+// After a Save of more entries, an actor's keys are sorted afresh.
+const fewEntries = 256
+
 func (h *Host) receive(body wire.Message) {
 	switch m := body.(type) {
 	case *wire.Request: // a handler's
@@ -32,6 +35,9 @@ func (h *Host) receive(body wire.Message) {
 		h.actor(m.Key).onSave(m)
 	case *wire.Ephemeral:
 		h.actor(m.Key).post(m.Posts)
+	case *wire.ReadPage:
+		page, _, _ := m.Answer(h.actor(m.Key).scan)
+		h.tell(page)
 	case *wire.Recall:
 		entry := &wire.Entry{Key: m.EntryKey, Value: h.actor(m.Key).entries[string(m.EntryKey)]}
 		h.tell(&wire.Recalled{Id: m.Id, Generation: m.Generation, Entry: entry})
@@ -115,12 +121,40 @@ func (a *Actor) wake() {
 	}
 	a.awake, a.generation = true, a.generation+1
 	m := &wire.State{Term: term, Session: session, Key: a.key, Id: a.id, Generation: a.generation, Lost: a.lost, Restored: a.restored, Accepted: a.restored}
-	for _, key := range slices.Sorted(maps.Keys(a.entries)) {
-		if key[0] != wire.OutputPrefix {
+	var size wire.Size
+	lazy := slices.ContainsFunc(a.h.host.Kinds, func(k *host.Kind) bool { return k.Lazy && k.Name == wire.KindOf(a.key) })
+	if lazy {
+		m.Keys = wire.State_FEW
+	}
+	a.sorted = slices.Sorted(maps.Keys(a.entries))
+	for _, key := range a.sorted {
+		size.Add([]byte(key), a.entries[key])
+		if lazy && wire.FirstLazyKey <= key && key < wire.LazyKeysEnd {
+			m.Keys = wire.State_NONE
+		} else if key[0] != wire.OutputPrefix {
 			m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: a.entries[key]})
 		}
 	}
+	m.StateBytes = size.State
 	a.h.tell(m)
+}
+
+// scan is a wire.Scanner.
+func (a *Actor) scan(from, to []byte, reverse bool, visit func(key, value []byte) bool) {
+	if a.sorted == nil {
+		a.sorted = slices.Sorted(maps.Keys(a.entries))
+	}
+	start, _ := slices.BinarySearch(a.sorted, string(from))
+	end, _ := slices.BinarySearch(a.sorted, string(to))
+	keys := slices.All(a.sorted[start:end])
+	if reverse {
+		keys = slices.Backward(a.sorted[start:end])
+	}
+	for _, key := range keys {
+		if value, ok := a.entries[key]; ok && !visit([]byte(key), value) {
+			return
+		}
+	}
 }
 
 func (a *Actor) order(kind wire.Order_Kind, destroying bool) {
@@ -140,6 +174,11 @@ func (a *Actor) onSave(m *wire.Save) {
 	if m.Seq > a.saved.seq || m.Generation != a.saved.generation { // a slow test makes the host repeat itself
 		a.saved.seq, a.saved.generation = m.Seq, m.Generation
 		for _, e := range m.Entries {
+			if i, listed := slices.BinarySearch(a.sorted, string(e.Key)); !listed && a.sorted != nil && len(m.Entries) < fewEntries {
+				a.sorted = slices.Insert(a.sorted, i, string(e.Key))
+			} else if !listed {
+				a.sorted = nil
+			}
 			if a.entries[string(e.Key)] = e.Value; e.Deleted {
 				delete(a.entries, string(e.Key))
 			}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/examples/archive"
 	"berth.dev/berth/examples/counter"
 	"berth.dev/berth/examples/reminder"
 	"berth.dev/berth/examples/ticker"
@@ -63,7 +64,7 @@ func (c *hostCmd) Run(ctx context.Context) error {
 			config.Name = fmt.Sprintf("%s-%d", c.Name, n+1)
 		}
 		hosts.Go(func() error {
-			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), reminder.Kind(), ticker.Kind(), whiteboard.Kind(), testactor.Kind(), testactor.Board())
+			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), archive.Kind(), reminder.Kind(), ticker.Kind(), whiteboard.Kind(), testactor.Kind(), testactor.Board())
 		})
 	}
 	return hosts.Wait()

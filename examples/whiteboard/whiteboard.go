@@ -39,6 +39,7 @@ func markKey(i int) string { return fmt.Sprintf("mark/%08d", i) }
 func Kind() actor.Kind {
 	return actor.Spec[board]{
 		Name:        "whiteboard",
+		Lazy:        true,
 		OnConnect:   join,
 		OnMessage:   hear,
 		OnClose:     leave,

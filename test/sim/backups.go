@@ -298,7 +298,7 @@ func (w *world) restore(h *host, c *hosting.Call) {
 		if wrote := w.writerOf(r); wrote > h.config.Version {
 			w.failf("older host: %s is restored to version %d, and was written by %d", c.Request.Id, h.config.Version, wrote)
 		}
-	} else if _, _, has := c.Seek(""); has {
+	} else if _, _, has, _ := c.First(hosting.Range{To: shelfPrefix}); has {
 		w.failf("not told: the hook of %s finds state, and no backup's time", c.Request.Id)
 	}
 	r.lost = true

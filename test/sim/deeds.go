@@ -81,7 +81,7 @@ func (h *host) runSocketHook(c *hosting.Call, shard *hosting.Shard) {
 	if c.Event().Kind >= wire.SocketEvent_CLOSE {
 		takes += h.w.plan.closeHookDelay
 	}
-	h.after(takes, func() { shard.Finish(h.clock(), c, nil, err) })
+	h.after(takes, func() { h.finish(shard, c, nil, err) })
 }
 
 // keepsConnection reports whether the disk of a live actor's home has a connection.

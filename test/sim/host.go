@@ -77,7 +77,9 @@ func (h *host) onFrame(from *process, f wire.Frame) {
 	if m, ok := f.Body.(*wire.Request); ok && m.Method == wire.TaskMethod {
 		h.w.workers.ids[m.Id] = true
 	}
-	h.shards[f.Shard].Receive(h.clock(), f)
+	if !h.troublePage(f) {
+		h.shards[f.Shard].Receive(h.clock(), f)
+	}
 }
 
 func (h *host) tick() {
@@ -173,15 +175,24 @@ func (h *host) Run(c *hosting.Call) {
 		h.runAgent(c, shard)
 		return
 	}
+	if c.Kind().Lazy {
+		h.runLazily(shard, c, func() { h.runCounter(c, shard) })
+	} else {
+		h.runCounter(c, shard)
+	}
+}
+
+func (h *host) runCounter(c *hosting.Call, shard *hosting.Shard) {
+	w, request := h.w, c.Request
 	if c.Hook {
 		h.note("sim: restored lost state")
 		w.restore(h, c)
-		h.after(w.spread(10*time.Millisecond), func() { shard.Finish(h.clock(), c, nil, nil) })
+		h.after(w.spread(10*time.Millisecond), func() { h.finish(shard, c, nil, nil) })
 		return
 	}
 	if request.Method == hosting.AlarmMethod {
 		takes, err := h.runAlarm(shard, c)
-		h.after(takes, func() { shard.Finish(h.clock(), c, nil, err) })
+		h.after(takes, func() { h.finish(shard, c, nil, err) })
 		return
 	}
 	if queuedOf(c) != nil {
@@ -211,6 +222,7 @@ func (h *host) Run(c *hosting.Call) {
 	}
 	if writes {
 		w.useAlarms(shard, c)
+		w.restock(c)
 	}
 	var wrote uint32
 	if writes && !fails {
@@ -221,7 +233,7 @@ func (h *host) Run(c *hosting.Call) {
 		Host: h.number, Home: check.DC(h.dc.index), Wrote: wrote,
 	})
 	h.logf("runs operation %d on %s at generation %d", op.Number, request.Id, request.Generation)
-	h.after(op.takes, func() { shard.Finish(h.clock(), c, reply, err) })
+	h.after(op.takes, func() { h.finish(shard, c, reply, err) })
 }
 
 // released notes that a handler's result leaves. It may be an earlier generation's, from a receipt.

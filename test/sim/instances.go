@@ -119,7 +119,7 @@ func (h *host) runQueued(c *hosting.Call, shard *hosting.Shard) {
 		w.note(queuedFailed)
 		err = wire.Errorf(wire.CodeActorError, "the dice failed a transaction")
 	}
-	h.after(w.spread(5*time.Millisecond), func() { shard.Finish(h.clock(), c, nil, err) })
+	h.after(w.spread(5*time.Millisecond), func() { h.finish(shard, c, nil, err) })
 }
 
 // inspectEffect requires of something queued that has taken effect that every transaction before it is saved.

@@ -24,6 +24,7 @@
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with growthSeeds adds datacenters and changes the voters (growth.go);
+// one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim

@@ -40,8 +40,9 @@ type world struct {
 	instances *instances
 	alarms    alarms
 	deploys   deploys
-	agents    *agents   // nil unless the seed has agentSeeds
-	workers   *workers  // nil unless it has taskSeeds
+	agents    *agents  // nil unless the seed has agentSeeds
+	workers   *workers // nil unless it has taskSeeds
+	lazy      *lazyHosts
 	surge     *surge    // nil unless it has surgeSeeds
 	operator  *operator // nil unless it has restoreSeeds
 	admin     admin
@@ -97,7 +98,7 @@ type datacenter struct {
 }
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
-const features = taskSeeds | unsavedSeeds | boundSeeds |
+const features = lazySeeds | taskSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
 	shapeSeeds | growthSeeds
@@ -122,6 +123,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&handoverSeeds != 0 {
 		w.planHandovers()
+	}
+	if seed&lazySeeds != 0 {
+		w.planLazy()
 	}
 	if seed&agentSeeds != 0 {
 		w.hireAgents()

@@ -28,6 +28,7 @@ type actor struct {
 	generation uint64
 	kind       *Kind
 	state      *table // with every finished call's writes, saved or not
+	cache      *cache // which of its keys that has; nil if it has all
 	receipts   *receipts
 	sockets    *sockets
 	shared     *[]byte // see wire.SharedKey; nil if it has none
@@ -75,6 +76,7 @@ type work struct {
 	pace      pace
 
 	load    *load
+	page    *pageRead
 	backlog backlog    // for the next Save
 	saving  *wire.Save // in flight
 
@@ -154,10 +156,13 @@ func (s *Shard) advance(a *actor) {
 	if w.outcalls != nil {
 		s.pursue(w.outcalls)
 	}
+	if w.page != nil {
+		s.askForPage(w.page)
+	}
 	s.lineUp(a, a.bulkyQuestion())
 	s.ask(a)
 	if a.phase == serving {
-		if w.quiet() && a.tasks.quiet() {
+		if w.quiet() && a.tasks.quiet() && w.page == nil {
 			s.disengage(a)
 		}
 		s.arm(a)
@@ -261,6 +266,7 @@ func (s *Shard) evict(a *actor) {
 		s.turnAway(&w.recalling)
 		s.turnAway(&w.queued)
 		s.reportUnsavedCloses(a)
+		s.dropPageRead(w)
 		s.disengage(a)
 	}
 	s.leaveToRunaways(a)
@@ -268,6 +274,7 @@ func (s *Shard) evict(a *actor) {
 	s.dropLocals(a)
 	a.sockets.end(s)
 	a.setWatch(nil)
+	a.cache.close()
 	delete(s.alarms, a)
 	delete(s.trials.suspects, a)
 	a.phase, a.state, a.receipts, a.sockets = over, nil, nil, nil

@@ -9,7 +9,7 @@ import (
 
 // loadLoss finds out whether the hook for lost state is owed: the actor has nothing, or what it has is marked as older.
 func (a *actor) loadLoss(lastPage *wire.State, own []*wire.Entry) {
-	a.lost = lastPage.Lost && a.state.empty() && len(own) == 0 && !a.receipts.any() && a.tasks == nil
+	a.lost = lastPage.Lost && lastPage.Keys != wire.State_NONE && a.state.empty() && len(own) == 0 && !a.receipts.any() && a.tasks == nil
 	a.restored, a.onceLost = lastPage.Restored, lastPage.Lost
 	for _, e := range own {
 		if string(e.Key) == wire.OlderKey && len(e.Value) == 8 {

@@ -57,7 +57,7 @@ func (s *Shard) AddIdleness(now time.Duration, h *Idleness) {
 		if a.phase == over {
 			continue
 		}
-		bytes := a.size.State + actorOverhead
+		bytes := a.memory() + actorOverhead
 		h.total += bytes
 		switch {
 		case a.phase > serving || a.phase == serving && a.sleepAfter == 0:

@@ -44,13 +44,13 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 // chargeGrowth adds the writes of a handler that has succeeded to its actor's size, or returns the quota that refuses them.
 func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	a, waking := c.actor, c.Hook && c.Request.Method == HookWake
+	growth := c.growth()
 	if waking && s.hooksNeedRoom(a) {
-		c.writes = c.writes.changing(a.state) // one that puts back what is there then needs no room
+		c.writes = c.writes.changing(a) // one that puts back what is there then needs no room
 	}
 	if !c.wrote() {
 		return nil
 	}
-	growth := c.writes.growthOver(a.state)
 	if c.alarms != nil {
 		growth += c.alarms.writes.growthOver(s.alarms[a])
 	}
@@ -133,10 +133,10 @@ func (c *Call) exempt() bool {
 	return c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0 || c.actor.work.parting)
 }
 
-// changing returns those of the writes that would change a table.
-func (w *writes) changing(under *table) (changes writes) {
+// changing returns those of the writes that may change an actor.
+func (w *writes) changing(a *actor) (changes writes) {
 	for key, value := range w.all() {
-		if old, ok := under.get(key); ok != (value != nil) || !bytes.Equal(old, value) {
+		if old, ok := a.state.get(key); ok != (value != nil) || !bytes.Equal(old, value) || !a.cache.knows(key) {
 			changes.set(key, value)
 		}
 	}

@@ -246,7 +246,7 @@ func (a *actor) commitSockets(done *socketWrites) {
 		backlog.sockets = new(socketWrites)
 	}
 	a.size.Receipts += done.connections.growthOver(&a.sockets.connections)
-	a.sockets.connections.apply(&done.connections)
+	done.connections.applyTo(&a.sockets.connections)
 	backlog.sockets.connections.absorb(&done.connections)
 	for _, post := range done.posts {
 		post.Number = a.sockets.next

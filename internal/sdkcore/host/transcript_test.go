@@ -62,6 +62,7 @@ func replay(lines []string) (got []string) {
 		default:
 			for step := range strings.SplitSeq(line, ";") {
 				p.step(append(strings.Fields(step), "", "", "", ""))
+				p.resumeReads()
 			}
 			slices.SortStableFunc(p.said, func(a, b string) int { return cmp.Compare(strings.Fields(a)[0], strings.Fields(b)[0]) })
 			got, p.said = append(got, p.said...), nil
@@ -85,6 +86,7 @@ type player struct {
 	said            []string
 	instance        *Instance // that the program has got
 	taskPlayer
+	pagePlayer
 }
 
 func newPlayer() *player {
@@ -140,6 +142,7 @@ func (p *player) step(w []string) {
 	switch w[0] {
 	case "kind":
 		p.kind.BoundSockets, p.kind.Replicated = slices.Contains(w, "bound"), slices.Contains(w, "replicated")
+		p.kind.Lazy = slices.Contains(w, "lazy")
 		p.kind.Wakes, p.kind.Sleeps = slices.Contains(w, HookWake), slices.Contains(w, HookSleep)
 
 	case "lease":
@@ -158,6 +161,9 @@ func (p *player) step(w []string) {
 			if key[0] != wire.OutputPrefix {
 				m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: p.disk[key]})
 			}
+		}
+		if p.kind.Lazy {
+			leaveOutKeys(m)
 		}
 		p.hear(m)
 	case "saved":
@@ -198,9 +204,6 @@ func (p *player) handle(w []string) {
 		p.call.Put(w[1], []byte(w[2]))
 	case "delete":
 		p.call.Delete(w[1])
-	case "get":
-		value, _ := p.call.Get(w[1])
-		p.say("got %s", value)
 	case "alarm":
 		p.shard.SetAlarm(p.call, w[1], p.wall().Add(time.Duration(number(w[2]))*time.Millisecond), nil)
 	case "send":
@@ -221,12 +224,10 @@ func (p *player) handle(w []string) {
 		p.instance.Submit(p.now, &Transaction{Done: func(_ []byte, err *wire.Error) { p.say("done %s %s", w[1], err.GetCode()) }})
 	case "late":
 		p.shard.LoseSend(p.now, p.call, transcriptParty+w[1])
-	case "return":
-		p.shard.Finish(p.now, p.call, []byte(w[1]), nil)
 	case "fail":
 		p.shard.Finish(p.now, p.call, nil, wire.Errorf(wire.CodeActorError, "no"))
 	default:
-		if !p.playTask(w) {
+		if !p.playPages(w) && !p.playTask(w) {
 			panic("a transcript has the unknown step " + w[0])
 		}
 	}
@@ -272,6 +273,8 @@ func (p *player) Send(f wire.Frame) {
 		if ephemeral := m.Outbox.GetEphemeral(); len(ephemeral) > 0 {
 			p.say("Save %d carries %s", m.Seq, showPosts(ephemeral))
 		}
+	case *wire.ReadPage:
+		p.sayRead(m)
 	case *wire.Ephemeral:
 		p.say("Ephemeral %s", showPosts(m.Posts))
 	case *wire.Request:

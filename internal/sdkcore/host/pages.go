@@ -1,0 +1,281 @@
+package host
+
+import (
+	"cmp"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A read that its actor's cache cannot answer returns a Miss. The driver gives that to Fetch, waits, and reads again.
+//
+// An actor asks for one page at a time, and only of a gap between its spans. The question is dropped if a call commits before
+// the answer has come. So no key in a page can have been written since it was asked for, and all earlier writes there were
+// acknowledged by then. The page is therefore right, however late it is and whichever leader sent it.
+
+const (
+	firstRead = 4 << 10 // which doubles while each miss is where the last page ended
+	// No page is asked for while this much of a shard's is unanswered, or pages would queue ahead of leases and calls.
+	pageWindow = 512 << 10
+	// A longer wait for a page is Berth's fault, and is given back to the handler.
+	slowPage = 20 * time.Millisecond
+)
+
+// Miss is what a read lacks.
+type Miss struct {
+	gap     Range
+	measure []string // if there are any, it lacks only the sizes of these keys
+}
+
+// pageRead is an actor's open question.
+type pageRead struct {
+	Miss
+	message *wire.ReadPage
+	waiters []func()
+
+	evictions uint64 // as in its cache, when it was made
+
+	asked   bool   // it counts towards pageWindow
+	askedIn uint64 // a term
+	askAt   time.Duration
+	since   time.Duration // up to when the wait has been given back
+}
+
+// pageLine is a shard's open questions.
+type pageLine struct {
+	waiting []*actor // for room in the window; some may have ceased to wait
+	asked   int      // bytes
+	number  uint64
+}
+
+// replaced is the size of what a handler has overwritten without having read it. Quotas need that.
+type replaced struct {
+	unknown []string // the keys that are yet to be measured
+	bytes   int64
+	readTo  string // see Unmeasured
+}
+
+// Read returns a key's value, which must not be changed. If there is a Miss, the other results say nothing.
+func (c *Call) Read(key string) (value []byte, ok bool, _ *Miss) {
+	if value, written := c.writes.get(key); written {
+		return value, value != nil, nil
+	}
+	if k := c.actor.cache; k != nil && key != "" && len(key) < wire.MaxEntryKey {
+		if gap, known := k.reach(Range{From: key, To: endOfKeys}); !known {
+			return nil, false, &Miss{gap: gap}
+		}
+	}
+	value, ok = c.state.get(key)
+	return value, ok, nil
+}
+
+// First is Read for the first entry of a range, or the last if that is reversed. No range includes the typed state.
+func (c *Call) First(r Range) (key string, value []byte, ok bool, _ *Miss) {
+	r.From, r.To = max(storable(r.From), firstKey), cmp.Or(storable(r.To), endOfKeys)
+	for r.From < r.To {
+		part, known := r, true
+		if k := c.actor.cache; k != nil {
+			part, known = k.reach(r)
+		}
+		if !known {
+			return "", nil, false, &Miss{gap: part}
+		}
+		if key, value, ok = c.writes.firstOver(c.state, part); ok {
+			return key, value, true, nil
+		}
+		if r.Reverse {
+			r.To = part.From
+		} else {
+			r.From = part.To
+		}
+	}
+	return "", nil, false, nil
+}
+
+// Rest returns the part of a range that First had yet to search when it missed. A search that went back to the start
+// would never cross more deleted keys than the cache holds.
+func (m *Miss) Rest(r Range) Range {
+	if r.Reverse && m.gap.To != endOfKeys {
+		r.To = m.gap.To
+	} else if !r.Reverse {
+		r.From = m.gap.From
+	}
+	return r
+}
+
+// storable returns the first key at or after a bound that is short enough for a frame.
+func storable(bound string) string { return bound[:min(len(bound), wire.MaxEntryKey)] }
+
+// Unmeasured returns what a handler that has succeeded lacks before it can Finish, or nil. It follows Return.
+func (s *Shard) Unmeasured(c *Call) *Miss {
+	a, k := c.actor, c.actor.cache
+	if k == nil || !c.running() || c.err != nil || c.writes.empty() {
+		return nil
+	}
+	if c.replaced == nil {
+		c.replaced = new(replaced)
+	}
+	r := c.replaced
+	if r.readTo != endOfKeys {
+		// Where room is short, a hook for waking needs none for the values that it only puts back.
+		e, more := c.writes.after(r.readTo)
+		for ; more && c.Hook && c.Request.Method == HookWake && s.hooksNeedRoom(a); e, more = c.writes.after(e.key) {
+			if gap, known := k.reach(Range{From: e.key, To: endOfKeys}); !known {
+				return &Miss{gap: gap}
+			}
+			r.readTo = e.key
+		}
+		// The cache may change from here on, so what it knows is counted now.
+		for key := range c.writes.all() {
+			if !k.knows(key) {
+				r.unknown = append(r.unknown, key)
+			} else if old, ok := a.state.get(key); ok {
+				r.bytes += wire.EntrySize(len(key), len(old))
+			}
+		}
+		r.readTo = endOfKeys
+	}
+	if len(r.unknown) == 0 {
+		return nil
+	}
+	return &Miss{gap: Range{From: r.unknown[0], To: endOfKeys}, measure: r.unknown[:min(len(r.unknown), wire.MaxMeasured)]}
+}
+
+// growth returns how much larger the call's writes make its actor's keys.
+func (c *Call) growth() int64 {
+	if c.actor.cache == nil || c.writes.empty() {
+		return c.writes.growthOver(c.actor.state)
+	}
+	assert(c.replaced != nil && c.replaced.readTo == endOfKeys && len(c.replaced.unknown) == 0, "a lazy actor's writes are measured before they count")
+	return c.writes.growthOver(new(table)) - c.replaced.bytes
+}
+
+// Fetch has wake called once the read that missed is worth trying again. It must follow that read at once, and wake must not
+// block or call the Shard. It reports false if the generation has ended, so that the read can never be served.
+func (s *Shard) Fetch(now time.Duration, c *Call, miss *Miss, wake func()) bool {
+	s.setTime(now)
+	a := c.actor
+	if a.phase >= stopped {
+		return false
+	}
+	w := s.engage(a)
+	if w.page == nil {
+		s.pages.number++
+		w.page = &pageRead{Miss: *miss, message: a.readPage(miss, s.session, s.pages.number), since: now, evictions: a.cache.evictions}
+		s.pages.waiting = append(s.pages.waiting, a)
+	}
+	w.page.waiters = append(w.page.waiters, wake)
+	s.askForPages()
+	return true
+}
+
+func (a *actor) readPage(miss *Miss, session, number uint64) *wire.ReadPage {
+	m := &wire.ReadPage{
+		Session: session, Key: a.key, Id: a.id, Generation: a.generation, Number: number, LastSave: a.lastSave,
+		From: entryKey(miss.gap.From), To: entryKey(miss.gap.To), Reverse: miss.gap.Reverse, Bytes: firstRead,
+	}
+	if k := a.cache; miss.measure == nil && (m.Reverse && k.edge == miss.gap.To || !m.Reverse && k.edge == miss.gap.From) {
+		m.Bytes = uint32(k.ahead)
+	}
+	for _, key := range miss.measure {
+		if m.Bytes < wire.SmallEntry { // the question takes room in the window too
+			m.Measure, m.Bytes = append(m.Measure, entryKey(key)), m.Bytes+uint32(len(key))
+		}
+	}
+	return m
+}
+
+func entryKey(key string) []byte {
+	if key == endOfKeys {
+		return []byte(wire.LazyKeysEnd)
+	}
+	return append(append(make([]byte, 0, 1+len(key)), prefixUser), key...)
+}
+
+func handlersKey(entry []byte) string {
+	if string(entry) == wire.LazyKeysEnd {
+		return endOfKeys
+	}
+	return string(entry[min(1, len(entry)):])
+}
+
+// askForPages sends the questions whose turn has come.
+func (s *Shard) askForPages() {
+	for line := &s.pages; len(line.waiting) > 0 && line.asked < pageWindow; {
+		a := line.waiting[0]
+		line.waiting[0], line.waiting = nil, line.waiting[1:]
+		if w := a.work; w != nil && w.page != nil && !w.page.asked {
+			w.page.asked = true
+			line.asked += w.page.weight()
+			s.askForPage(w.page)
+		}
+	}
+}
+
+func (r *pageRead) weight() int { return max(int(r.message.Bytes), wire.SmallEntry/4) }
+
+// askForPage sends a question if it is new or overdue, or the leader is.
+func (s *Shard) askForPage(r *pageRead) {
+	if r.asked && (r.askedIn != s.term || s.now >= r.askAt) {
+		r.askedIn, r.askAt = s.term, s.now+question{bytes: r.weight()}.timeout()
+		s.send(s.leader, r.message)
+	}
+}
+
+// excuseWait keeps a slow page from counting against the running handler. Its overrun would be final, and would close a socket.
+func (s *Shard) excuseWait(w *work) {
+	c, waited := w.running, s.now-w.page.since
+	switch {
+	case c == nil || waited < slowPage:
+	case s.now >= c.Deadline: // it may have been told so, and have stopped halfway
+		c.hurried = true
+	default:
+		c.extend(waited)
+		w.page.since = s.now
+	}
+}
+
+func (s *Shard) onPage(m *wire.Page) {
+	a := s.find(m.Id, m.Generation)
+	if a == nil || a.work.page == nil || a.work.page.message.Number != m.Number {
+		return
+	}
+	w, k, from, to := a.work, a.cache, handlersKey(m.From), handlersKey(m.To)
+	s.excuseWait(w)
+	s.cache.trim(s.now)
+	if r := w.page; r.measure != nil {
+		done := w.running.replaced
+		done.unknown, done.bytes = done.unknown[m.Measured:], done.bytes+m.MeasuredBytes
+		// This was asked across spans, whose writes the home may lack. The gap at its start has had none,
+		// unless a span with writes has been evicted since.
+		gap, known := k.reach(Range{From: from, To: to})
+		if to = gap.To; known || r.evictions != k.evictions {
+			to = from
+		}
+	} else {
+		k.edge, k.ahead = to, max(min(2*int(r.message.Bytes), wire.PageBytes), int(m.NextBytes))
+		if r.gap.Reverse {
+			k.edge = from
+		}
+	}
+	if from < to {
+		k.fill(from, to, m.Entries, s.now)
+	}
+	s.dropPageRead(w)
+	s.advance(a)
+}
+
+// dropPageRead ends an actor's question, if it has one. Whoever waited for it reads again.
+func (s *Shard) dropPageRead(w *work) {
+	r := w.page
+	if r == nil {
+		return
+	}
+	if w.page = nil; r.asked {
+		s.pages.asked -= r.weight()
+	}
+	for _, wake := range r.waiters {
+		wake()
+	}
+	s.askForPages()
+}
