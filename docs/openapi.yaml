@@ -894,7 +894,7 @@ components:
         | Status | Code | Retryable | Meaning |
         |---|---|---|---|
         | 400 | `bad_request` | no | A name, key, ID, header, parameter or body is malformed. |
-        | 400 | `unknown_home` | no | No datacenter has that name, it has been declared lost, or it is not among the namespace's `datacenters`. |
+        | 400 | `unknown_home` | no | No datacenter has that name, it has been declared lost, or it is not among the namespace's `datacenters`. A call or a get-or-create gets this only if its key has no actor. |
         | 401 | `unauthenticated` | no | There is no token, or it is bad, has expired, or its key has been withdrawn. |
         | 403 | `forbidden` | no | The token does not allow this, or the web page is not among the origins. |
         | 403 | `quota_exceeded` | no | It would take the namespace or the actor past a quota. `detail` names the quota and the command that raises it. |

@@ -249,7 +249,7 @@ func TestBadInputGoesNoFurther(t *testing.T) {
 		{"malformed ID", wire.CodeBadRequest, func(m request) { m.Id = "x" }},
 		{"pinned lookup", wire.CodeBadRequest, func(m request) { m.Op, m.Id = wire.Op_LOOKUP, x }},
 		{"move to nowhere", wire.CodeBadRequest, func(m request) { m.Op = wire.Op_MOVE }},
-		{"unknown home", wire.CodeUnknownHome, func(m request) { m.Home = "atlantis" }},
+		{"unknown home", wire.CodeUnknownHome, func(m request) { m.Op, m.Home = wire.Op_MOVE, "atlantis" }},
 		{"long idempotency key", wire.CodeBadRequest, func(m request) { m.IdempotencyKey = long(wire.MaxIdempotencyKey) }},
 		{"idempotency key that is not UTF-8", wire.CodeBadRequest, func(m request) { m.IdempotencyKey = "\xff" }},
 		{"large body", wire.CodeTooLarge, func(m request) { m.Body = []byte(long(wire.MaxBody)) }},

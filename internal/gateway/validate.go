@@ -21,14 +21,7 @@ func (g *Gateway) validate(m *wire.Request) (wire.DC, *wire.Error) {
 			return 0, err
 		}
 	}
-	if m.Home == "" {
-		return g.Self.DC(), nil
-	}
-	home, ok := g.Cluster.DC(m.Home)
-	if !ok {
-		return 0, wire.Errorf(wire.CodeUnknownHome, "there is no datacenter named %.64q", m.Home)
-	}
-	return home, nil
+	return g.namedHome(m)
 }
 
 func (g *Gateway) validateKey(full string) *wire.Error {

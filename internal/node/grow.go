@@ -19,6 +19,9 @@ func (n *node) AddDatacenter(ctx context.Context, m *wire.AddDatacenter) (*clust
 	return n.nodes(), nil
 }
 
+// SureOfDatacenters implements httpapi.Growth.
+func (n *node) SureOfDatacenters() bool { return n.namespaces.Complete() && n.namespaces.Sure() }
+
 // ChangeVoters implements httpapi.Growth.
 func (n *node) ChangeVoters(ctx context.Context, names []string) (*status.VotersProgress, *wire.Error) {
 	return n.admin.ChangeVoters(ctx, names)

@@ -36,6 +36,7 @@ func (n *node) watchHealth(ctx context.Context) {
 		if n.store.Settled() {
 			n.measureHealth()
 		}
+		n.acceptCopyOnceReady()
 		n.store.SetSlow(n.view.Load().SlowNeighbours())
 	})
 }

@@ -40,6 +40,7 @@ func (n *node) takeVouch(v *wire.Vouch) {
 	n.log.Warn("an operator has vouched for this datacenter", "off", off, "cut_off", v.CutOff)
 	n.store.Vouch(v)
 	if v.CutOff {
+		go n.stamp.accept(n.nodes())
 		n.vouchedUntil.Store(int64(clock.Now() + store.VouchLasts))
 		for _, l := range n.leaders {
 			l.task.Wake()

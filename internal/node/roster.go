@@ -121,6 +121,9 @@ func (n *node) keepRoster(ctx context.Context, dir string, quit func(error)) {
 		if err := c.SaveRoster(dir); err != nil {
 			n.log.Error("cannot save the cluster's nodes, and will have to learn them again after a restart", "error", err)
 		}
+		if !hasSoleVoter(c) {
+			n.stamp.accept(c)
+		}
 		if c.Node(n.self).Standing == cluster.Removed {
 			quit(errRemoved)
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // forkedKey is created only in a history that the other datacenters do not inherit.
@@ -144,10 +143,98 @@ func TestAFounderRejoinsOnDisksFromItsOwnPast(t *testing.T) {
 }
 
 func TestAFounderThatGoesBackInACutCreatesNoSecondActor(t *testing.T) {
-	knownbug.Expect(t, "founder-goes-back-to-being-alone")
-	s, _ := forkInACut(t, 2)
-	if a, b := s.leaders[dcA].dir.Binding(grownKey), s.leaders[dcB].dir.Binding(grownKey); a != nil && a.Id != b.Id {
-		t.Fatalf("one key has two actors: {%v} and {%v}", a, b)
+	s := growthStage{newStageOf(t, "a", 1), t}
+	alone, old := s.cluster, s.copyDisk(dcA)
+	s.growAndCreate()
+	grown := s.cluster
+	s.cluster, s.drops = alone, func(wire.Frame) bool { return true }
+	s.run(2 * remote)
+	s.restartOn(dcA, old)
+	a := s.leaders[dcA]
+	a.t.OnCopiedDisks = func() bool { return true }
+	if s.run(2 * prologue); a.Waiting() == nil {
+		t.Fatal("forked: a serves as the whole cluster")
+	}
+	s.cluster, s.drops = grown, nil
+	a.Regroup(grown)
+	if s.run(2 * prologue); a.Waiting() != nil || a.dir.Binding(grownKey).GetHome() != dcB {
+		t.Fatalf("after the heal a has {%v}, and waits for %v", a.dir.Binding(grownKey), a.Waiting())
+	}
+}
+
+// The guarantees state this limit. If nothing shows the disks to be a copy, the founder must do as in a cluster that never grew.
+func TestAFounderOnAnExactImageServesAloneOnlyUntilTheHeal(t *testing.T) {
+	s, heal := forkInACut(t, 2)
+	alone := s.leaders[dcA].dir.Binding(grownKey)
+	if alone == nil {
+		t.Fatal("a lone datacenter does not serve after a power cut")
+	}
+	heal()
+	if s.run(2 * prologue); s.leaders[dcA].dir.Binding(grownKey).GetId() != alone.Id {
+		t.Fatal("what a confirmed alone is no longer on its disks")
+	}
+	s.wantFounderStopped()
+}
+
+// forkBeforeTheSecondVote has b learn grownKey from a, which then gets disks on which that key has another actor.
+func forkBeforeTheSecondVote(t *testing.T, bServes bool) growthStage {
+	s := growthStage{newStageOf(t, "a", 1), t}
+	old := s.copyDisk(dcA)
+	s.decideAlone()
+	abandoned := s.copyDisk(dcA)
+	s.restartOn(dcA, old)
+	s.run(prologue)
+	s.claim(dcA)
+	s.run(time.Second)
+	s.addWithNoVote(bServes)
+	s.restartOn(dcA, abandoned)
+	s.drops = nil
+	s.run(2 * prologue)
+	return s
+}
+
+// addWithNoVote lets b learn a's bindings, and drops the frames that would get it a vote.
+func (s growthStage) addWithNoVote(serves bool) {
+	var rejoining memory
+	s.after(time.Second, func() { rejoining = s.copyDisk(dcB) })
+	s.drops = func(f wire.Frame) bool {
+		_, asks := f.Body.(*wire.Survey)
+		return !asks && !answersASurvey(f)
+	}
+	if s.addDatacenter(); !serves {
+		s.restartOn(dcB, rejoining)
+	}
+}
+
+func TestAForkIsFoundBeforeTheSecondDatacenterVotes(t *testing.T) {
+	for name, stops := range map[string]wire.DC{"once it has served": dcA, "while it rejoins": dcB} {
+		t.Run(name, func(t *testing.T) {
+			s := forkBeforeTheSecondVote(t, stops == dcA)
+			if !s.leaders[stops].t.Progress.Forked || s.leaders[1-stops].t.Progress.Forked {
+				t.Fatalf("forked: a has {%v}, and b has {%v}", s.leaders[dcA].dir.Binding(grownKey), s.leaders[dcB].dir.Binding(grownKey))
+			}
+			kept := s.leaders[1-stops].dir.Binding(grownKey)
+			s.lead(t, stops, true)
+			if s.awaitVoters(oldVoters); s.leaders[stops].dir.Binding(grownKey).GetId() != kept.Id {
+				t.Fatalf("once it is emptied, it has {%v} and not {%v}", s.leaders[stops].dir.Binding(grownKey), kept)
+			}
+		})
+	}
+}
+
+func TestAFounderRejoinsOnItsOwnPastBeforeTheSecondDatacenterVotes(t *testing.T) {
+	for _, serves := range []bool{false, true} {
+		s := growthStage{newStageOf(t, "a", 1), t}
+		old := s.copyDisk(dcA)
+		s.decideAlone()
+		s.addWithNoVote(serves)
+		s.restartOn(dcA, old)
+		s.run(2 * prologue)
+		s.restart(dcA)
+		s.drops = nil
+		if s.awaitVoters(oldVoters); s.leaders[dcA].dir.Binding(grownKey) == nil {
+			t.Fatal("a has not learned back what it decided")
+		}
 	}
 }
 

@@ -316,9 +316,11 @@ type Namespaces struct {
 	// An older leader leaves it out, and is believed as it was before.
 	Staleness int64 `protobuf:"varint,7,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	// In the answer to a Census: the shard knows of no other voter.
-	SoleVoter     bool `protobuf:"varint,210,opt,name=sole_voter,json=soleVoter,proto3" json:"sole_voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SoleVoter bool `protobuf:"varint,210,opt,name=sole_voter,json=soleVoter,proto3" json:"sole_voter,omitempty"`
+	// In the answer to a Census: how many datacenters the shard knows to have been added.
+	AddedDatacenters uint32 `protobuf:"varint,211,opt,name=added_datacenters,json=addedDatacenters,proto3" json:"added_datacenters,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Namespaces) Reset() {
@@ -407,6 +409,13 @@ func (x *Namespaces) GetSoleVoter() bool {
 	return false
 }
 
+func (x *Namespaces) GetAddedDatacenters() uint32 {
+	if x != nil {
+		return x.AddedDatacenters
+	}
+	return 0
+}
+
 var File_berth_v1_auth_proto protoreflect.FileDescriptor
 
 const file_berth_v1_auth_proto_rawDesc = "" +
@@ -427,7 +436,7 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\x03sum\x18\x02 \x01(\x04R\x03sum\"-\n" +
 	"\aCanvass\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\x89\x02\n" +
+	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xb7\x02\n" +
 	"\n" +
 	"Namespaces\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
@@ -440,7 +449,8 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\rleads_nothing\x18\x06 \x01(\bR\fleadsNothing\x12\x1c\n" +
 	"\tstaleness\x18\a \x01(\x03R\tstaleness\x12\x1e\n" +
 	"\n" +
-	"sole_voter\x18\xd2\x01 \x01(\bR\tsoleVoterB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"sole_voter\x18\xd2\x01 \x01(\bR\tsoleVoter\x12,\n" +
+	"\x11added_datacenters\x18\xd3\x01 \x01(\rR\x10addedDatacentersB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_auth_proto_rawDescOnce sync.Once

@@ -122,6 +122,7 @@ func (m *Namespaces) CloneVT() *Namespaces {
 	r.LeadsNothing = m.LeadsNothing
 	r.Staleness = m.Staleness
 	r.SoleVoter = m.SoleVoter
+	r.AddedDatacenters = m.AddedDatacenters
 	if rhs := m.Namespaces; rhs != nil {
 		tmpContainer := make([]*Namespace, len(rhs))
 		for k, v := range rhs {
@@ -412,6 +413,13 @@ func (m *Namespaces) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AddedDatacenters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedDatacenters))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.SoleVoter {
 		i--
 		if m.SoleVoter {
@@ -604,6 +612,9 @@ func (m *Namespaces) SizeVT() (n int) {
 	}
 	if m.SoleVoter {
 		n += 3
+	}
+	if m.AddedDatacenters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddedDatacenters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1354,6 +1365,25 @@ func (m *Namespaces) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SoleVoter = bool(v != 0)
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedDatacenters", wireType)
+			}
+			m.AddedDatacenters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedDatacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -461,7 +461,7 @@ type Surveyed struct {
 	NextVote string `protobuf:"bytes,27,opt,name=next_vote,json=nextVote,proto3" json:"next_vote,omitempty"`
 	// As in Renew, at the time of progress.
 	VotersKnown uint64 `protobuf:"varint,210,opt,name=voters_known,json=votersKnown,proto3" json:"voters_known,omitempty"`
-	// On the first page: as in that record.
+	// On the first page: as in that record. Before there is one, the history from which the sender has its bindings.
 	Lineage       *Lineage `protobuf:"bytes,211,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

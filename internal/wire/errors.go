@@ -93,3 +93,13 @@ func Blocked(code string) bool { return code == CodeSuspended || code == CodeRev
 func Suspended(namespace string) *Error {
 	return Errorf(CodeSuspended, "an operator has suspended the namespace %s", namespace)
 }
+
+// UnknownDatacenter is the final refusal of a name. It needs a DenialLease.
+func UnknownDatacenter(name string) *Error {
+	return Errorf(CodeUnknownHome, "there is no datacenter named %.64q", name)
+}
+
+// UnheardDatacenter is the refusal of a name that may have been added without the node's knowing.
+func UnheardDatacenter(name string) *Error {
+	return Errorf(CodeUnavailable, "this node knows no datacenter named %.64q, but has not heard from most voters lately", name)
+}

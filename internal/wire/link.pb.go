@@ -672,8 +672,10 @@ type Status struct {
 	// If it leads the first shard: a bit for each datacenter that has been declared lost.
 	Lost uint32 `protobuf:"varint,93,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Absent until it has caught up after starting.
-	Health        *Health   `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
-	Versions      *Versions `protobuf:"bytes,95,opt,name=versions,proto3" json:"versions,omitempty"`
+	Health   *Health   `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Versions *Versions `protobuf:"bytes,95,opt,name=versions,proto3" json:"versions,omitempty"`
+	// Its data folder is a copy, made while its datacenter was the sole voter. See internal/node/copied.go.
+	Copied        bool `protobuf:"varint,211,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +778,13 @@ func (x *Status) GetVersions() *Versions {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *Status) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 // Health is how well a node has been running in the last few seconds. See internal/cluster/health.
@@ -1053,7 +1062,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\xa2\x02\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xbb\x02\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12%\n" +
 	"\x0ehears_by_index\x18\xd2\x01 \x03(\rR\fhearsByIndex\x12\x14\n" +
@@ -1064,7 +1073,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06roster\x18\\ \x01(\aR\x06roster\x12\x12\n" +
 	"\x04lost\x18] \x01(\rR\x04lost\x12(\n" +
 	"\x06health\x182 \x01(\v2\x10.berth.v1.HealthR\x06health\x12.\n" +
-	"\bversions\x18_ \x01(\v2\x12.berth.v1.VersionsR\bversions\"J\n" +
+	"\bversions\x18_ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x17\n" +
+	"\x06copied\x18\xd3\x01 \x01(\bR\x06copied\"J\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +

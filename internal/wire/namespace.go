@@ -27,6 +27,6 @@ func (m *Namespace) Claim() *Binding {
 }
 
 // DenialLease is how long a node may say for certain that a namespace or an origin does not exist, from when it had all the
-// records of a majority of the datacenters. An addition is acknowledged only once a majority has had it for that long.
+// records of a majority of the voters. An addition is acknowledged only once a majority has had it for that long.
 // Any two majorities meet, so no final refusal follows an acknowledged addition.
 const DenialLease = 3 * time.Second

@@ -547,7 +547,9 @@ type Lineage_Life struct {
 	// Random, since a disk that has gone back takes the same numbers for its lives again.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Where its change log ended.
-	LogHead       uint64 `protobuf:"varint,2,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
+	LogHead uint64 `protobuf:"varint,2,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
+	// The sum of the other datacenters' lives that it had met by then.
+	LivesMet      uint64 `protobuf:"varint,3,opt,name=lives_met,json=livesMet,proto3" json:"lives_met,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +598,13 @@ func (x *Lineage_Life) GetLogHead() uint64 {
 	return 0
 }
 
+func (x *Lineage_Life) GetLivesMet() uint64 {
+	if x != nil {
+		return x.LivesMet
+	}
+	return 0
+}
+
 var File_berth_v1_roster_proto protoreflect.FileDescriptor
 
 const file_berth_v1_roster_proto_rawDesc = "" +
@@ -605,12 +614,13 @@ const file_berth_v1_roster_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.berth.v1.EnlistedR\x05nodes\x12/\n" +
 	"\x05added\x18\x02 \x03(\v2\x19.berth.v1.AddedDatacenterR\x05added\x12(\n" +
 	"\x06voting\x18\x03 \x01(\v2\x10.berth.v1.VotingR\x06voting\x12+\n" +
-	"\alineage\x18\x04 \x01(\v2\x11.berth.v1.LineageR\alineage\"j\n" +
+	"\alineage\x18\x04 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x87\x01\n" +
 	"\aLineage\x12,\n" +
-	"\x05lives\x18\x01 \x03(\v2\x16.berth.v1.Lineage.LifeR\x05lives\x1a1\n" +
+	"\x05lives\x18\x01 \x03(\v2\x16.berth.v1.Lineage.LifeR\x05lives\x1aN\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
-	"\blog_head\x18\x02 \x01(\x04R\alogHead\"\xd1\x02\n" +
+	"\blog_head\x18\x02 \x01(\x04R\alogHead\x12\x1b\n" +
+	"\tlives_met\x18\x03 \x01(\x04R\blivesMet\"\xd1\x02\n" +
 	"\bEnlisted\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\rR\x04addr\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +

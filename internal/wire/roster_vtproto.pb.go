@@ -59,6 +59,7 @@ func (m *Lineage_Life) CloneVT() *Lineage_Life {
 	r := new(Lineage_Life)
 	r.Id = m.Id
 	r.LogHead = m.LogHead
+	r.LivesMet = m.LivesMet
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -309,6 +310,11 @@ func (m *Lineage_Life) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LivesMet != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LivesMet))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LogHead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogHead))
@@ -713,6 +719,9 @@ func (m *Lineage_Life) SizeVT() (n int) {
 	if m.LogHead != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogHead))
 	}
+	if m.LivesMet != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LivesMet))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1101,6 +1110,25 @@ func (m *Lineage_Life) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogHead |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LivesMet", wireType)
+			}
+			m.LivesMet = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LivesMet |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

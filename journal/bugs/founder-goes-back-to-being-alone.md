@@ -21,8 +21,40 @@ Nodes also pass namespaces' records to each other, where a higher version from a
 
 The list has the last 256 lives. An older disk is stopped, though it may be sound.
 
-**Still open.** While the cut lasts, such a founder serves as the whole cluster, and a key can have two actors. What it confirms meanwhile is lost when its disks are emptied.
-It cannot tell that run from one in which the cluster never grew: its disks, its files and all that it hears are the same.
-Nor is a fork found if no other datacenter has the voters' record, because all have lost their disks, or the second has yet to get its vote.
+That left three things open. Two are closed, and the third as far as any design can.
 
-**Tests.** `TestAFounderThatGoesBackInACutCreatesNoSecondActor` is expected to fail. The others in its file show the fix, as does `TestAFounderOnDisksFromWhenItWasAloneTellsNobodyItsNamespaces`.
+## A fork before the second vote
+
+With no record of the voters, nobody had a list to compare. Now the sole voter puts its list on the first page of each survey, and the newcomer saves that before it learns a binding.
+If the two lists later part, the founder stops. If the newcomer has never served, it stops instead, since it has confirmed nothing.
+
+- A newcomer goes on learning after it has saved the list, so a disk from just before they met had the same end of its change log, and passed. Each life now also counts the lives of others that it has met.
+- A founder on an old disk of the same history learns back what the newcomer has. It takes over the newcomer's list too, or its next survey would look like a fork.
+- A newcomer admits nothing from the founder's next life until it has surveyed that, and so has it in its list.
+
+If every other datacenter has lost its disks, there is only one history left, and nothing to disagree with. All the voters have then lost data, which the guarantees exclude.
+
+## What it confirmed alone
+
+The message used to say "empty the disks". A shard that stops erases nothing, so it now says to move the folders aside, and `berth backup salvage` reads them.
+Merging them by itself lost: both sides may have an actor for one key, and only their owner can say which is wanted.
+
+## Serving alone during the cut
+
+A sole voter's node keeps a file that holds its own time of birth, as the file system gives it (`node/copied.go`). Linux lets no program set that time, so no copy of the file matches.
+A shard that would rejoin with no answer from anyone then waits, if any node that it hears has such a copy. The heal ends the wait, or else `berth dc vouch`.
+
+| Option | Verdict |
+|---|---|
+| The inode's number | Rejected. ext4 gives a freed number to the next file. |
+| The time of the inode's last change | Rejected. `chown -R` changes it, and Kubernetes may run that at each start. |
+| Keep the file after the cluster has grown | Rejected. `rsync` would skip it as unchanged. |
+| Wait for an operator at every start | Rejected. It is the only complete fix, by the proof below, but no laptop or small cluster would then come back from a power cut by itself. |
+| Ask hosts and clients what they have seen | Not built. It helps only if one kept running while every node was put back, and a tenant's process would have to be believed about the whole cluster. |
+
+**What no design avoids.** Take two runs. In the first, a lone datacenter loses power at time T, and starts again a day later. In the second, an image of its disks is taken at T. The cluster grows, another datacenter creates the key K,
+and a day after T the founder is cut off and starts on that image. Every block of its disks, its clock and all that it hears are the same in both runs, so it does the same in both.
+In the first it must come back with no operator, and create K when asked. So it does in the second, and K has two actors. Only something outside the image could tell the runs apart, such as a counter in hardware or a person.
+The guarantees state exactly this. It also covers macOS and file systems with no time of birth, where a copy looks like an image.
+
+**Tests.** `TestAFounderOnAnExactImageServesAloneOnlyUntilTheHeal` holds that remainder. The others in its file show the fixes, as do `TestAFounderOnDisksFromWhenItWasAloneTellsNobodyItsNamespaces` and, on real processes, `TestAFounderOnACopiedFolderWaitsForAnOperator`.

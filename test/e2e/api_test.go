@@ -57,7 +57,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	}{
 		{201, "PUT " + listing + "/counter/k", `{"home": "eu-west"}`, nil},
 		{200, "PUT " + listing + "/counter/k", "", nil},
-		{400, "PUT " + listing + "/counter/k", `{"home": "nowhere"}`, nil},
+		{400, "PUT " + listing + "/counter/homeless", `{"home": "nowhere"}`, nil},
 		{200, "GET " + notesAt + "k?consistent=true", "", nil},
 		{404, "GET " + notesAt + "nobody", "", nil},
 		{400, "GET " + notesAt + "k?consistent=perhaps", "", nil},

@@ -8,7 +8,6 @@ import (
 
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestGrowth(t *testing.T) {
@@ -52,7 +51,6 @@ func TestNothingFailsWhileAClusterGrows(t *testing.T) {
 }
 
 func TestACutOffDatacenterServesItsOwnActorWhateverHomeACallNames(t *testing.T) {
-	knownbug.Expect(t, "cut-off-datacenter-lacks-a-new-home")
 	w := newWorld(growthSeeds, nil)
 	p := &w.plan
 	p.datacenters, p.faults, p.faultGap, p.quickHandlers, p.commitTime = 3, nil, time.Hour, true, time.Millisecond

@@ -206,6 +206,7 @@ func (m *Mesh) survey(now time.Duration) *View {
 		if via := v.Via(node); via != 0 && via.DC() != m.self.DC() && via.DC() != node.DC() {
 			v.noteRelays(node, m.relays(node))
 		}
+		v.neighbourIsCopy = v.neighbourIsCopy || node.DC() == m.self.DC() && m.links[node].status.GetCopied()
 		if node.DC() == m.self.DC() && m.slow(node) {
 			v.slowNeighbours = append(v.slowNeighbours, node)
 		}

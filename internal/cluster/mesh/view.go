@@ -17,6 +17,8 @@ type View struct {
 
 	slowNeighbours []wire.Addr
 	slowReason     string
+
+	neighbourIsCopy bool
 }
 
 type datacenter struct {
@@ -54,6 +56,9 @@ func (v *View) SlowNeighbours() []wire.Addr { return v.slowNeighbours }
 
 // SlowReason says why this node is slow. It is empty if the node is not.
 func (v *View) SlowReason() string { return v.slowReason }
+
+// NeighbourIsCopy reports whether another node of this datacenter says that its data folder is a copy.
+func (v *View) NeighbourIsCopy() bool { return v.neighbourIsCopy }
 
 // CutOff reports whether there has been no way to a datacenter for some seconds.
 func (v *View) CutOff(dc wire.DC) bool {
@@ -110,7 +115,7 @@ func (v *View) noteRelays(to wire.Addr, relays []wire.Addr) {
 }
 
 func (v *View) equal(other *View) bool {
-	if v.slowReason != other.slowReason || !slices.Equal(v.slowNeighbours, other.slowNeighbours) {
+	if v.neighbourIsCopy != other.neighbourIsCopy || v.slowReason != other.slowReason || !slices.Equal(v.slowNeighbours, other.slowNeighbours) {
 		return false
 	}
 	return v.cluster == other.cluster && slices.EqualFunc(v.datacenters, other.datacenters, func(a, b datacenter) bool {

@@ -185,3 +185,5 @@ func guarded(f testing.TB) (*auth.Gate, *namespace.Set, *auth.Signer) {
 func (*hostileBackend) Usage(string) wire.Use { return wire.Use{} }
 
 func (*hostileBackend) Cluster() *cluster.Cluster { return new(cluster.Cluster) }
+
+func (*hostileBackend) SureOfDatacenters() bool { return true }

@@ -21,6 +21,8 @@ const (
 // Growth is the part of a Backend that changes the cluster's datacenters.
 type Growth interface {
 	AddDatacenter(context.Context, *wire.AddDatacenter) (*cluster.Cluster, *wire.Error)
+	// SureOfDatacenters reports whether the node knows of every addition that has been acknowledged. Ask it before Cluster.
+	SureOfDatacenters() bool
 	// ChangeVoters only asks if names is nil.
 	ChangeVoters(ctx context.Context, names []string) (*status.VotersProgress, *wire.Error)
 }

@@ -123,10 +123,14 @@ func (h *handler) listDatacenters(record *wire.Namespace, names []string) *wire.
 	if names != nil {
 		record.DatacentersVersion = record.Version
 	}
+	sure := h.backend.SureOfDatacenters()
 	for _, name := range names {
 		dc, known := h.backend.Cluster().DC(name)
-		if !known {
-			return wire.Errorf(wire.CodeUnknownHome, "there is no datacenter named %.64q", name)
+		switch {
+		case !known && sure:
+			return wire.UnknownDatacenter(name)
+		case !known:
+			return wire.UnheardDatacenter(name)
 		}
 		record.Datacenters |= 1 << dc
 	}

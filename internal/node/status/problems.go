@@ -113,7 +113,7 @@ func (a *assembly) nearest(dc string) (trip float64) {
 	return trip
 }
 
-// diagnoseVoters is for when most datacenters answer. A shard that does not serve in one has no vote there.
+// diagnoseVoters is for when most voters answer. A shard that does not serve in one has no vote there.
 func (a *assembly) diagnoseVoters() {
 	serving := make([]quorum.Set, a.cluster.Shards)
 	for _, s := range a.Shards {
@@ -123,7 +123,7 @@ func (a *assembly) diagnoseVoters() {
 		}
 	}
 	if short := slices.DeleteFunc(serving, a.cluster.Voters().Quorum); len(short) > 0 {
-		a.report(Error, "", fmt.Sprintf("%d of the %d shards serve in no majority of the datacenters. Their keys' actors cannot be created, destroyed or moved anywhere.",
+		a.report(Error, "", fmt.Sprintf("%d of the %d shards serve in no majority of the voters. Their keys' actors cannot be created, destroyed or moved anywhere.",
 			len(short), a.cluster.Shards), "Mend the other errors.")
 	}
 }

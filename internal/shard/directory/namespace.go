@@ -43,6 +43,7 @@ func (n *namespaces) put(record *wire.Namespace) {
 // before all that has been written is durable.
 func (d *Directory) Census(m *wire.Census) *wire.Namespaces {
 	answer := &wire.Namespaces{Seq: m.Seq, Sum: d.namespaces.sum, SoleVoter: d.consensus.Alone()}
+	answer.AddedDatacenters = uint32(len(d.Datacenters().GetAdded()))
 	if m.Sum != answer.Sum {
 		for _, name := range slices.Sorted(maps.Keys(d.namespaces.records)) {
 			answer.Namespaces = append(answer.Namespaces, d.namespaces.records[name])

@@ -110,7 +110,7 @@ func (d *Directory) restartSurveys() {
 func (d *Directory) Waiting() error {
 	switch {
 	case d.t.Progress.Forked:
-		return errForked
+		return d.Voters.lineage.whyStopped()
 	case d.gone():
 		return errDeclaredLost
 	case d.Serving() && !d.founded():
@@ -172,6 +172,9 @@ func (d *Directory) obstacle() error {
 		return fmt.Errorf("waits to hear from %s", strings.Join(d.unanswered(), ", "))
 	case !d.enoughWitnesses():
 		return errNoWitnesses
+	case d.Voters.lineage.mayBeOutgrown():
+		return fmt.Errorf("is on a data folder that was copied while %[1]s was the only voter. If a datacenter has been added since, "+
+			"let this one reach it. If none has, run `berth dc vouch %[1]s`", d.name(d.t.DC()))
 	case d.leasesMayHold():
 		return errors.New("waits for the leases of its last life to lapse")
 	}
@@ -260,6 +263,7 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 	}
 
 	d.fenceEveryKey()
+	d.Voters.lineage.onRejoined()
 	d.beginLife(lostData)
 	if !servedAsHome {
 		d.t.Progress.HostBase, d.t.Progress.Sessions = uint64(d.own().Life)<<32, 0
