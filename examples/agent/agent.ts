@@ -23,6 +23,7 @@ interface State {
 export const agentWith = (model: LanguageModel, tools: Tools) =>
   actor({
     name: "agent",
+    lazy: true, // a conversation may grow without end, and only its last entries are read
     state: { entries: 0, answering: null } as State,
     tasks: { answer: (t) => answer(t, model, tools) },
     methods: {

@@ -28,7 +28,7 @@ var stories = map[string]func(*story){
 	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries, "fields": tellFields,
 	"abandon": tellAbandon, "reuse": tellReuse, "fence": tellFence,
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
-	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
+	"lazy": tellLazy, "overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"tasks": tellTasks, "task-ends": tellTaskEnds,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
 	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "renamed": tellRenamed, "wait": tellWait, "bound": tellBound, "shared": tellShared, "carry": tellCarry,

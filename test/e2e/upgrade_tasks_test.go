@@ -10,7 +10,9 @@ import (
 func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	w := startOld(t, releases.Last(), 1)
 	s := &story{world: w.world, kind: "worker", dc: usEast}
-	newer := s.host(buildProbes(t)[1], usEast, "PROBE_TASKS=1")
+	languages := buildProbes(t)
+	lazyAfterwards := w.lazyAcrossTheUpgrade(languages)
+	newer := s.host(languages[1], usEast, "PROBE_TASKS=1")
 	s.serves(newer, usEast, "k")
 	const order = `{"task": "work", "input": ""}`
 	refused := func() {
@@ -24,6 +26,8 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	refused()
 	w.finishUpgrade()
 	s.until("a task starts", func() bool { return s.try("k", "start", order).Status == http.StatusOK })
+
+	lazyAfterwards()
 
 	older := s.host(w.oldProbes()[0], usEast)
 	s.serves(older, usEast, "k")

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { readSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ActorDefinition, actor, BerthError, type Context, local, serve } from "@berth/sdk";
+import { lazy } from "./lazy.js";
 import { live } from "./live.js";
 import { worker } from "./tasks.js";
 
@@ -303,6 +304,7 @@ const sharing = actor({
 
 const variants = {
   PROBE_TASKS: worker,
+  PROBE_LAZY: lazy,
   PROBE_LIVE: live,
   PROBE_NEWER: newer,
   PROBE_TRAILING: trailing,

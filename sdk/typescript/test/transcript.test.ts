@@ -11,13 +11,16 @@ import { Failure, type Hook, type Host, type Kind, NO_REPLY, type Outcome, TICK_
 import type { Instance } from "../src/core/instance.js";
 import { MAX_MESSAGE, pieceOf } from "../src/core/large.js";
 import { Pacer } from "../src/core/pacer.js";
+import { growthOf } from "../src/core/quota.js";
 import { Shard } from "../src/core/shard.js";
 import * as sockets from "../src/core/sockets.js";
 import type { Job, Turn } from "../src/core/turn.js";
 import { compile } from "../src/host/kind.js";
 import { actor } from "../src/index.js";
+import { leaveOutKeys } from "../src/testing/pages.js";
 import { type Message, toNanoseconds } from "../src/wire/frame.js";
 import * as wire from "../src/wire/messages.js";
+import { PagePlayer } from "./transcript-pages.js";
 import { TaskPlayer } from "./transcript-tasks.js";
 
 const FOLDER = new URL("../../../../test/transcripts/", import.meta.url);
@@ -43,6 +46,7 @@ class Player implements Host {
   #time = 3_600_000;
   readonly #shard = new Shard(this, 0);
   readonly #tasks = new TaskPlayer();
+  readonly #pages = new PagePlayer();
   #generation = 0n;
   #seq = 0n;
   #save = create(wire.SaveSchema);
@@ -79,6 +83,8 @@ class Player implements Host {
       this.#save = m;
       this.#say(`Save ${m.seq}: ${m.entries.map(showEntry).sort().join(" ")} ${showPosts(m.outbox?.posts ?? [])}`);
       if (m.outbox?.ephemeral.length) this.#say(`Save ${m.seq} carries ${showPosts(m.outbox.ephemeral)}`);
+    } else if (m.$typeName === "berth.v1.ReadPage") {
+      this.#say(this.#pages.describe(m));
     } else if (m.$typeName === "berth.v1.Ephemeral") {
       this.#say(`Ephemeral ${showPosts(m.posts)}`);
     } else if (m.$typeName === "berth.v1.Reply") {
@@ -93,6 +99,7 @@ class Player implements Host {
     switch (verb) {
       case "kind":
         return Object.assign(this.#kind, {
+          lazy: words.includes("lazy"),
           boundSockets: words.includes("bound"),
           replicated: words.includes("replicated"),
           hooks: new Set(words.filter((word) => word.startsWith("$")) as Hook[]),
@@ -164,8 +171,6 @@ class Player implements Host {
         return turn.write(`u${a}` as Bytes, b as Bytes);
       case "delete":
         return turn.write(`u${a}` as Bytes, null);
-      case "get":
-        return this.#say(`got ${turn.draft.get(`u${a}` as Bytes) ?? ""}`);
       case "alarm":
         return setAlarm(turn, a, this.#time + Number(b), NO_REPLY);
       case "send":
@@ -197,20 +202,19 @@ class Player implements Host {
         return this.#finish(Buffer.from(a));
       case "fail":
         return this.#finish(new Failure("actor_error", "no"));
-      default:
-        return this.#tasks.play(
-          {
-            kind: this.#kind,
-            disk: this.#disk,
-            turn,
-            save: this.#save,
-            time: this.#time,
-            hear: (m) => this.#hear(m),
-            request: (r) => this.#request(r),
-            say: (line) => this.#say(line),
-          },
-          words,
-        );
+      default: {
+        const stage: Parameters<TaskPlayer["play"]>[0] = {
+          kind: this.#kind,
+          disk: this.#disk,
+          turn,
+          save: this.#save,
+          time: this.#time,
+          hear: (m) => this.#hear(m),
+          request: (r) => this.#request(r),
+          say: (line) => this.#say(line),
+        };
+        return this.#pages.play(stage, words) || this.#tasks.play(stage, words);
+      }
     }
   }
 
@@ -219,7 +223,11 @@ class Player implements Host {
   }
 
   #hear(message: Message): void {
-    this.#shard.receive(1, message);
+    const lazy = message.$typeName === "berth.v1.State" && this.#kind.lazy;
+    const sizes = lazy
+      ? [...this.#disk].map(([key, value]) => (key[0] === "u" ? growthOf(key, undefined, fromArray(value)) : 0))
+      : [];
+    this.#shard.receive(1, lazy ? leaveOutKeys(message, BigInt(sizes.reduce((a, b) => a + b, 0))) : message);
   }
 
   #lease(): void {

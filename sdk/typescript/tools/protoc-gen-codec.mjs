@@ -13,7 +13,7 @@ import {
 
 /** @import { DescField, DescMessage } from "@bufbuild/protobuf" */
 
-const MESSAGES = ["Request", "Reply", "Save", "Saved", "State", "SocketEvent", "Ephemeral"];
+const MESSAGES = ["Request", "Reply", "Save", "Saved", "State", "SocketEvent", "Ephemeral", "ReadPage", "Page"];
 const [VARINT, FIXED64, BYTES] = [0, 1, 2];
 
 /**

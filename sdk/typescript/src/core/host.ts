@@ -10,6 +10,8 @@
 // Any handler may block the event loop for any time. So a reading of the clock is never kept: each check of a lease takes its own.
 
 import type { Message } from "../wire/frame.js";
+import type { Page, ReadPage } from "../wire/messages.js";
+import type { CacheBudget } from "./cache.js";
 import type { Pacer } from "./pacer.js";
 import type { Pauses } from "./pauses.js";
 import type { Allowance } from "./receipts.js";
@@ -26,6 +28,8 @@ export interface Host {
   readonly kinds: ReadonlyMap<string, Kind>;
   readonly pacer: Pacer;
   readonly receipts: Allowance;
+  /** Without it, lazy actors keep no key for longer than they must. */
+  readonly cache?: CacheBudget;
   /** Without it, suspects run like any other actor, and so are never quarantined. */
   readonly trials?: Trials;
   /** Without it, all the time that passes counts against handlers. */
@@ -40,6 +44,8 @@ export interface Host {
   wall(): number;
   /** Sends a message to a node, or loses it. It must not call back. */
   send(node: number, shard: number, message: Message): void;
+  /** Blocks until a node has answered, unless that takes too long. The page lasts until the next. */
+  readNow?(node: number, shard: number, message: ReadPage): Page | undefined;
   /** Asks for a heartbeat ahead of time, because a shard has a new leader. */
   heartbeat(): void;
 }
@@ -59,6 +65,8 @@ export interface Kind {
   readonly boundSockets: boolean;
   /** It lets out nothing before its state is in a second datacenter. */
   readonly replicated: boolean;
+  /** Its keys are loaded on demand. */
+  readonly lazy: boolean;
   readonly tasks: KindTasks;
   /** Runs the turn's handler. It never rejects. */
   run(turn: Turn): Promise<Outcome>;

@@ -23,6 +23,11 @@ export class Queue<T> {
     this.#tail = link;
   }
 
+  unshift(item: T): void {
+    this.#head = { item, next: this.#head };
+    this.#tail ??= this.#head;
+  }
+
   shift(): T | undefined {
     const item = this.first;
     this.#head = this.#head?.next;

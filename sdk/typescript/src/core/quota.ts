@@ -86,6 +86,12 @@ export class Quotas {
     return (limitsHooks && waking.growth > hookRoom) || pausesHook(known, waking, shard.host.now());
   }
 
+  /** Whether what an actor's hooks write draws on a tolerance. */
+  hooksNeedRoom(key: string): boolean {
+    const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;
+    return quota !== undefined && (quota.limitsHooks || quota.disk !== undefined);
+  }
+
   /** Whether an actor's namespace has little room for receipts. */
   shortOfRoom(key: string): boolean {
     const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;

@@ -1,4 +1,6 @@
+import type { Bytes } from "./bytes.js";
 import type { Shard } from "./shard.js";
+import { USER } from "./storage.js";
 
 /** About what an awake actor takes besides its state. */
 const ACTOR_OVERHEAD = 3 << 10;
@@ -10,7 +12,9 @@ export function sleepLeastRecentlyUsed(shards: readonly Shard[], fraction: numbe
   for (const shard of shards) {
     for (const actor of shard.actors) {
       if (actor.phase === "over") continue;
-      const bytes = actor.storage.stateBytes + ACTOR_OVERHEAD;
+      const { pages, storage } = actor;
+      const state = pages ? pages.cache.bytes + (storage.entries.get(USER as Bytes)?.length ?? 0) : storage.stateBytes;
+      const bytes = state + ACTOR_OVERHEAD;
       wanted += fraction * bytes;
       if (actor.leaving) wanted -= bytes;
       else if (!shard.busy.has(actor)) idle.push({ actor, bytes, lastUsed: actor.calls.lastUsed });

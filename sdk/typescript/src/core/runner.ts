@@ -16,7 +16,8 @@ import {
   STALE_ROUTE,
   tooLarge,
 } from "./host.js";
-import { asHandler, failHost } from "./origin.js";
+import { measureWrites } from "./keys.js";
+import { asHandler, asHost, failHost } from "./origin.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
 import { answerTaskCall, TASK_METHOD } from "./task-calls.js";
@@ -40,6 +41,8 @@ export class Runner {
   readonly #actor: Actor;
   #turn: Turn | undefined;
   #deferred = false;
+  /** A handler is to be run again once a page has come. */
+  #starved = false;
   /** Its hook for waking has succeeded, or a handler has run that needed none. */
   #awake = false;
   /** The hook that it owes before it has stopped. */
@@ -49,6 +52,10 @@ export class Runner {
 
   constructor(actor: Actor) {
     this.#actor = actor;
+  }
+
+  get turn(): Turn | undefined {
+    return this.#turn;
   }
 
   get running(): boolean {
@@ -73,6 +80,8 @@ export class Runner {
       return false;
     }
     if (!kind || storage.clogged || calls.clogged) return false;
+    this.#starved &&= this.#actor.pages?.waiting === true;
+    if (this.#starved) return false;
     if (phase === "stopping") return this.#sayFarewell(kind);
     const call = calls.queued.first;
     return phase === "serving" && call !== undefined && shard.leased && this.#paced() && this.#take(call, kind);
@@ -100,6 +109,24 @@ export class Runner {
       this.#abandon(turn);
       this.#settle(turn, overrun, overrun);
     }
+  }
+
+  /** Gives up on a handler that is in the middle of a read. It is run again once the page has come, unless it has a stream. */
+  runAgain(turn: Turn, why: Failure): void {
+    const [{ call }, { job }, { calls, phase }] = [turn, turn.task, this.#actor];
+    this.#starved = true;
+    this.#abandon(turn);
+    this.#end(turn, why);
+    if (call?.stream || (call && phase !== "serving")) calls.drop(call, call.stream ? why : STALE_ROUTE);
+    else if (call) calls.queued.unshift(call);
+    else if (job.type === "hook" && (job.name === "$sleep" || job.name === "$destroy")) this.#farewell = job.name;
+  }
+
+  /** Fails a handler that is in the middle of a read. The next may not start inside its code. */
+  fail(turn: Turn, failure: Failure): void {
+    this.#abandon(turn);
+    this.#settle(turn, failure);
+    asHost(() => queueMicrotask(() => this.#actor.advance()));
   }
 
   #paced(): boolean {
@@ -219,7 +246,13 @@ export class Runner {
   #start(kind: Kind, turn: Turn): void {
     void asHandler(turn, () => kind.run(turn)).then((outcome) => {
       try {
-        this.#onReturn(turn, outcome);
+        turn.returned = true;
+        if (!this.#actor.pages || !turn.timelyWrites || turn.failure || outcome instanceof Failure)
+          this.#onReturn(turn, outcome);
+        else
+          measureWrites(turn)
+            .then(() => this.#onReturn(turn, outcome))
+            .catch(failHost);
       } catch (error) {
         failHost(error);
       }
@@ -227,7 +260,6 @@ export class Runner {
   }
 
   #onReturn(turn: Turn, outcome: Outcome): void {
-    turn.returned = true;
     const { over } = turn;
     if (over) this.#actor.shard.runaways.returned(turn);
     else this.#settle(turn, outcome);
@@ -269,6 +301,7 @@ export class Runner {
     const { storage, calls, shard } = this.#actor;
     const { task, call, draft } = turn;
     turn.dropLateWrites();
+    this.#actor.pages?.cache.release();
     storage.receipts?.expire(shard.host.now());
     const replyBytes = returned instanceof Failure ? 0 : returned.length;
     if (overrun) this.#actor.kind?.overran(turn, overrun);
@@ -351,6 +384,7 @@ export class Runner {
     if (turn.call) this.#actor.calls.pace.end(this.#actor.shard.host.now());
     this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
+    this.#actor.pages?.drop(); // its writes could make that page stale
     this.#actor.locals?.endTurn(failure !== undefined);
     turn.call?.stream?.wakeWriter();
     this.#actor.shard.outgoing.abandon(turn);

@@ -5,6 +5,8 @@ import {
   Op,
   type Order,
   Order_Kind,
+  type Page,
+  type ReadPage,
   type Request,
   StoppedSchema,
   type Witness,
@@ -17,6 +19,7 @@ import { Drain } from "./drain.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
 import { LossReports } from "./loss-reports.js";
 import { Outgoing } from "./outgoing.js";
+import { ShardPages } from "./pages.js";
 import type { Progress } from "./question.js";
 import { Quotas } from "./quota.js";
 import { Runaways } from "./runaways.js";
@@ -50,6 +53,7 @@ export class Shard {
   readonly runaways = new Runaways(this);
   readonly lossReports = new LossReports(this);
   readonly tasks = new ShardTasks(this);
+  readonly pages: ShardPages;
   readonly timers: Timers;
   /** What its actors' sockets share: the last term whose leader takes ephemeral messages, and the memory of large ones. */
   readonly sockets = { ephemeralTerm: 0n, largeBytes: 0 };
@@ -70,6 +74,7 @@ export class Shard {
     index: number,
   ) {
     this.#index = index;
+    this.pages = new ShardPages(host);
     this.timers = new Timers(host.now());
   }
 
@@ -115,6 +120,10 @@ export class Shard {
     this.host.send(node, this.#index, message);
   }
 
+  readNow(message: ReadPage): Page | undefined {
+    return this.host.readNow?.(this.leader, this.#index, message);
+  }
+
   receive(from: number, message: Message): void {
     const term = this.term;
     if ("term" in message) {
@@ -148,6 +157,7 @@ export class Shard {
     this.tasks.tick();
     for (const actor of [...this.busy]) actor.expire();
     this.runaways.dropState();
+    this.pages.budget.trim(this.host.now());
     this.#drain?.stopDue();
     // Without a lease, an outage would leave every actor asking to sleep, over and over.
     if (this.leased) this.timers.run(this.host.now());
@@ -195,6 +205,9 @@ export class Shard {
         break;
       case "berth.v1.CopyConfirmed":
         this.#find(m)?.onCopyConfirmed(m);
+        break;
+      case "berth.v1.Page":
+        this.#find(m)?.pages?.onPage(m);
         break;
       case "berth.v1.Recalled":
         this.#find(m)?.onRecalled(m);

@@ -7,6 +7,20 @@ export interface Entries {
   ceiling(from: Bytes): Bytes | undefined;
 }
 
+/** The keys from one up to, and not including, another. */
+export interface Range {
+  from: Bytes;
+  to: Bytes;
+  /** It is read from its end. */
+  readonly reverse: boolean;
+}
+
+/** Entries that can be read in either order. */
+interface Reversible extends Entries {
+  /** The last key before the given one. */
+  before(to: Bytes): Bytes | undefined;
+}
+
 /** Yields the entries that have a prefix, in order. Keys that are written ahead of it are seen. */
 export function* scan(entries: Entries, prefix: string, from = prefix): Generator<[key: Bytes, value: Bytes]> {
   let key = entries.ceiling((from > prefix ? from : prefix) as Bytes);
@@ -36,8 +50,16 @@ export class Table<V> {
   }
 
   ceiling(from: Bytes): Bytes | undefined {
+    return this.#inOrder().ceiling(from);
+  }
+
+  before(to: Bytes): Bytes | undefined {
+    return this.#inOrder().before(to);
+  }
+
+  #inOrder(): SortedKeys {
     this.#sorted ??= new SortedKeys([...this.#values.keys()].sort());
-    return this.#sorted.ceiling(from);
+    return this.#sorted;
   }
 
   /** In no particular order. */
@@ -62,6 +84,12 @@ class SortedKeys {
   ceiling(from: Bytes): Bytes | undefined {
     const page = this.#pages[this.#find(from)];
     return page?.[rank(page, from)];
+  }
+
+  before(to: Bytes): Bytes | undefined {
+    const at = this.#find(to);
+    const page = this.#pages[at] ?? [];
+    return page[rank(page, to) - 1] ?? this.#pages[at - 1]?.at(-1);
   }
 
   add(key: Bytes): void {
@@ -92,7 +120,7 @@ class SortedKeys {
 }
 
 /** How many of the keys come before this one. */
-function rank(sorted: readonly Bytes[], key: Bytes): number {
+export function rank(sorted: readonly Bytes[], key: Bytes): number {
   let [low, high] = [0, sorted.length];
   while (low < high) {
     const middle = (low + high) >>> 1;
@@ -116,10 +144,10 @@ export class Writes extends Table<Bytes | null> {
   }
 }
 
-/** What a read throws once a hung handler's state has been freed. */
+/** What a read throws once a hung handler's state has been freed, or a key cannot be loaded in time. */
 export class StateFreed extends DOMException {
-  constructor() {
-    super("the handler was given up on, and its host has freed the state that it could read", "AbortError");
+  constructor(message = "the handler was given up on, and its host has freed the state that it could read") {
+    super(message, "AbortError");
   }
 }
 
@@ -157,6 +185,20 @@ export class Draft implements Entries {
     if (!this.#entries) return;
     this.writes ??= new Writes();
     this.writes.set(key, value);
+  }
+
+  /** Returns the entry at which the reading of a range starts, with the writes laid over some entries. */
+  first({ from, to, reverse }: Range, under: Reversible = this.#base): [key: Bytes, value: Bytes] | undefined {
+    for (let [start, end] = [from, to]; ; ) {
+      const old = reverse ? under.before(end) : under.ceiling(start);
+      const own = reverse ? this.writes?.before(end) : this.writes?.ceiling(start);
+      const key = own === undefined || (old !== undefined && old < own !== reverse) ? old : own;
+      if (key === undefined || key < start || key >= end) return undefined;
+      const value = key === own ? this.writes?.get(key) : under.get(key);
+      if (value !== null) return [key, value as Bytes];
+      if (reverse) end = key;
+      else start = successor(key);
+    }
   }
 
   ceiling(start: Bytes): Bytes | undefined {

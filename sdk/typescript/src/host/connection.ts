@@ -74,7 +74,7 @@ export class Connection {
     this.#encoder.add(shard, message);
     if (this.#flushDue) return;
     this.#flushDue = true;
-    asHost(() => setImmediate(() => this.#flush()));
+    asHost(() => setImmediate(() => this.flush()));
   }
 
   /** Ends the connection if the node has been silent for too long. */
@@ -84,7 +84,7 @@ export class Connection {
 
   close(): void {
     if (this.#phase === "closed") return;
-    this.#flush();
+    this.flush();
     this.#phase = "closed";
     this.#socket.end();
     clearTimeout(this.#timer);
@@ -96,7 +96,8 @@ export class Connection {
     this.#socket.destroy(new Error(why));
   }
 
-  #flush(): void {
+  /** Writes what has been sent, and a ping if one is due. */
+  flush(): void {
     this.#flushDue = false;
     if (this.#phase !== "open") return;
     this.#pings.addTo(this.#encoder, now());

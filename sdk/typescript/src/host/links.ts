@@ -24,6 +24,8 @@ export interface LinksOptions {
   /** Hears of each new connection, and returns the first message to send on it. */
   introduce(welcome: Welcome): Message;
   received(node: number, frame: Frame): void;
+  /** Hears of the token that a node has been shown, at each connection and each refresh. */
+  admitted(node: number, address: string, token: string): void;
   disconnected(node: number): void;
   warn(message: string): void;
 }
@@ -76,7 +78,7 @@ export class Links {
 
   /** Stays connected to an address, for as long as that may be a node's own. */
   async #keep(address: string): Promise<void> {
-    const { tls, tokens, addr, introduce, received, disconnected, warn } = this.#options;
+    const { tls, tokens, addr, introduce, received, admitted, disconnected, warn } = this.#options;
     let backoff = MIN_REDIAL;
     let warned = false;
     this.#byAddress.set(address, undefined);
@@ -100,7 +102,11 @@ export class Links {
           node = Number(welcome.addr);
           this.#byNode.set(node, connection);
           connection.send(0, introduce(welcome));
-          stopRefreshing = tokens?.follow(token ?? "", (token) => connection.send(0, create(RefreshSchema, { token })));
+          admitted(node, address, token ?? "");
+          stopRefreshing = tokens?.follow(token ?? "", (token) => {
+            connection.send(0, create(RefreshSchema, { token }));
+            admitted(node, address, token);
+          });
         },
       });
       this.#byAddress.set(address, connection);

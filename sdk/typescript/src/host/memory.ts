@@ -20,16 +20,27 @@ const REST_FACTOR = 4;
 
 /** Returns the budget in bytes: the one that was given, or else three quarters of the cgroup's limit or of the machine. */
 export function chooseBudget(bytes: number | undefined, text: string | undefined): number {
-  const asked = bytes || (text ? parseSize(text) : 0);
+  const asked = bytes || (text ? parseSize("BERTH_HOST_MEMORY", text) : 0);
   if (!asked) return Math.max(0.75 * Math.min(totalmem(), process.constrainedMemory() || totalmem()), LEAST_BUDGET);
   if (asked < LEAST_BUDGET) throw new Error(`a memory budget of ${asked} bytes is too small: want at least 256MiB`);
   return asked;
 }
 
-function parseSize(text: string): number {
+/** What a budget leaves for the heap, or V8's own limit if that is less. The fifth is for fragmentation, and for what malloc keeps. */
+const heapLimit = (budget: number): number =>
+  Math.min(0.8 * (budget - RUNTIME_BYTES), getHeapStatistics().heap_size_limit);
+
+/** Returns the budget of the keys that are loaded on demand: the one that was given, or else a quarter of the heap. */
+export function chooseCache(bytes: number | undefined, text: string | undefined, budget: number): number {
+  const [asked, most] = [bytes || (text ? parseSize("BERTH_HOST_CACHE", text) : 0), Math.floor(heapLimit(budget) / 2)];
+  if (asked >= 0 && asked <= most) return asked || most / 2;
+  throw new Error(`the cache is ${asked} bytes: want at most ${most}, which is half of the host's heap`);
+}
+
+function parseSize(variable: string, text: string): number {
   const [, amount, unit = ""] = /^([\d.]+)([MGT]iB)$/.exec(text) ?? [];
   const bytes = Number(amount) * (UNITS[unit] ?? Number.NaN);
-  if (Number.isNaN(bytes)) throw new Error(`BERTH_HOST_MEMORY is "${text}": want an amount such as 4GiB or 512MiB`);
+  if (Number.isNaN(bytes)) throw new Error(`${variable} is "${text}": want an amount such as 4GiB or 512MiB`);
   return bytes;
 }
 
@@ -52,8 +63,7 @@ export class Memory {
   });
 
   constructor(budget: number) {
-    // The fifth is for the heap's fragmentation, and for what malloc keeps.
-    this.limit = Math.min(0.8 * (budget - RUNTIME_BYTES), getHeapStatistics().heap_size_limit);
+    this.limit = heapLimit(budget);
     this.#observer.observe({ entryTypes: ["gc"] });
   }
 

@@ -4,7 +4,7 @@ import { hostname } from "node:os";
 import { createSecureContext, type SecureContext } from "node:tls";
 import { type TokenSource, Tokens } from "../token.js";
 import { parseAddress } from "./connection.js";
-import { chooseBudget } from "./memory.js";
+import { chooseBudget, chooseCache } from "./memory.js";
 
 /** How soon a token under a new key replaces one that has long to live, in milliseconds. */
 const LONGEST_REST = 60_000;
@@ -49,6 +49,8 @@ export interface ServeOptions {
    * else three quarters of the cgroup's limit or of the machine's memory.
    */
   readonly memory?: number;
+  /** How many bytes of that the keys of lazy kinds may take. If left out, $BERTH_HOST_CACHE, or else a quarter of the heap. */
+  readonly cache?: number;
   /** Called once every shard can place actors here. A rolling deploy should wait for that. */
   readonly ready?: () => void;
   /** Ends the host, in good order. If left out, SIGINT or SIGTERM does, and the process exits within 5 s more, unless it listens for that itself. */
@@ -61,12 +63,15 @@ export interface Settings {
   readonly name: string;
   readonly nodes: readonly string[];
   readonly tls: () => SecureContext;
+  /** Those that `tls` last went by. */
+  readonly roots: () => string;
   readonly rootWithdrawn: () => boolean;
   readonly tokens: Tokens | undefined;
   readonly version: bigint;
   readonly grace: number;
   readonly lease: number;
   readonly memory: number;
+  readonly cache: number;
   readonly ready: () => void;
   readonly log: Log;
 }
@@ -106,17 +111,19 @@ export function settle(options: ServeOptions): Settings {
   const token =
     options.token ?? (BERTH_TOKEN || (BERTH_TOKEN_FILE && (() => readFileSync(BERTH_TOKEN_FILE, "utf8").trim())));
   const readRoots = () => Buffer.from(options.ca ?? readFileSync(BERTH_CA as string));
+  const memory = chooseBudget(options.memory, BERTH_HOST_MEMORY);
   return {
     name: options.name || BERTH_HOST_NAME || hostname(),
     nodes,
-    tls: trusting(readRoots),
+    ...trusting(readRoots),
     rootWithdrawn: watchRoots(readRoots),
     tokens: token ? new Tokens(token, LONGEST_REST) : undefined,
     version: parseVersion(String(options.version || BERTH_HOST_VERSION || 0)),
     grace:
       options.grace || (BERTH_HOST_GRACE && parseTime("BERTH_HOST_GRACE", BERTH_HOST_GRACE, "20s")) || DEFAULT_GRACE,
     lease: chooseLease(options.lease, BERTH_HOST_LEASE),
-    memory: chooseBudget(options.memory, BERTH_HOST_MEMORY),
+    memory,
+    cache: chooseCache(options.cache, process.env.BERTH_HOST_CACHE, memory),
     ready: options.ready ?? (() => {}),
     log: options.log ?? console,
   };
@@ -147,14 +154,16 @@ function watchRoots(read: () => Buffer): () => boolean {
 }
 
 /** Reads the roots again for each connection, and goes by the last good ones if that fails. */
-function trusting(read: () => Buffer): () => SecureContext {
+function trusting(read: () => Buffer): Pick<Settings, "tls" | "roots"> {
+  let roots = "";
   const load = () => {
     const ca = read();
     new X509Certificate(ca); // throws, where a context would quietly trust nobody
+    roots = String(ca);
     return createSecureContext({ ca, minVersion: "TLSv1.3" });
   };
   let context = load();
-  return () => {
+  const tls = () => {
     try {
       context = load();
     } catch {
@@ -162,4 +171,5 @@ function trusting(read: () => Buffer): () => SecureContext {
     }
     return context;
   };
+  return { tls, roots: () => roots };
 }

@@ -1,6 +1,7 @@
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
+import { CacheBudget } from "../core/cache.js";
 import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
@@ -10,7 +11,7 @@ import { Shard } from "../core/shard.js";
 import { Trials } from "../core/trials.js";
 import type { ActorDefinition } from "../definition.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
-import { type Heartbeat, HeartbeatSchema, type Welcome } from "../wire/messages.js";
+import { type Heartbeat, HeartbeatSchema, type Page, type ReadPage, type Welcome } from "../wire/messages.js";
 import { now } from "./clock.js";
 import { runUntilEnded } from "./ending.js";
 import { compile } from "./kind.js";
@@ -18,6 +19,7 @@ import { Links } from "./links.js";
 import { Memory } from "./memory.js";
 import { type ServeOptions, type Settings, settle } from "./options.js";
 import { pausedTime } from "./paused-time.js";
+import { BlockingReader } from "./reader.js";
 import { containHandlerErrors } from "./uncaught.js";
 
 const HEARTBEAT_EVERY = 500;
@@ -50,6 +52,7 @@ class Server implements Host {
   datacenter = "";
   readonly pacer = new Pacer(now);
   readonly receipts: { left: number };
+  readonly cache: CacheBudget;
   readonly trials = new Trials(now);
   readonly pauses = new Pauses(now, cpuTime, pausedTime);
   readonly now = now;
@@ -58,6 +61,8 @@ class Server implements Host {
   readonly #settings: Settings;
   readonly #links: Links;
   readonly #memory: Memory;
+  /** Only if a kind is lazy. */
+  readonly #reader: BlockingReader | undefined;
   readonly #ticker = setInterval(() => this.#tick(), TICK_EVERY);
   /** Made at the first welcome, which says how many. */
   #shards: Shard[] = [];
@@ -76,17 +81,25 @@ class Server implements Host {
     this.#settings = settings;
     this.#memory = new Memory(settings.memory);
     this.receipts = { left: Math.floor(this.#memory.limit / HEAP_PER_RECEIPT) };
+    this.cache = new CacheBudget(settings.cache);
+    const warn = (message: string) => settings.log.warn(`berth: ${message}`);
+    if ([...kinds.values()].some((kind) => kind.lazy)) this.#reader = new BlockingReader(warn);
     this.#links = new Links(settings.nodes, {
       tls: settings.tls,
       rootWithdrawn: settings.rootWithdrawn,
       tokens: settings.tokens,
       addr: randomBytes(8).readBigUInt64BE() | (1n << 63n),
       introduce: (welcome) => this.#introduce(welcome),
-      received: (node, { shard, message }) => this.#shards[shard]?.receive(node, message),
+      received: (node, { shard, message }) => {
+        if (message.$typeName === "berth.v1.Page") this.#reader?.heardFrom(node);
+        this.#shards[shard]?.receive(node, message);
+      },
+      admitted: (node, address, token) => this.#reader?.follow(node, { address, token, roots: settings.roots() }),
       disconnected: (node) => {
+        this.#reader?.follow(node, undefined);
         for (const shard of this.#shards) shard.disconnected(node);
       },
-      warn: (message) => settings.log.warn(`berth: ${message}`),
+      warn,
     });
   }
 
@@ -100,6 +113,10 @@ class Server implements Host {
 
   send(node: number, shard: number, message: Message): void {
     this.#links.send(node, shard, message);
+  }
+
+  readNow(node: number, shard: number, message: ReadPage): Page | undefined {
+    return this.#reader?.read(node, shard, message);
   }
 
   /** Many shards get a new leader at once, and one heartbeat does for all. */
@@ -125,7 +142,7 @@ class Server implements Host {
     this.#sendBeat(false);
     clearInterval(this.#ticker);
     this.#memory.close();
-    await this.#links.close();
+    await Promise.all([this.#links.close(), this.#reader?.close()]);
   }
 
   get #awake(): number {
@@ -183,8 +200,9 @@ class Server implements Host {
       this.datacenter = datacenter;
       this.#shards = Array.from({ length: shards }, (_, index) => new Shard(this, index));
     }
-    const methods = [...this.kinds.values()].flatMap(({ name, methods, hooks, replicated }) => {
+    const methods = [...this.kinds.values()].flatMap(({ name, methods, lazy, hooks, replicated }) => {
       const marks = [...(hooks.has("$destroy") ? ["$destroy"] : []), ...(replicated ? ["$replicated"] : [])];
+      if (lazy) marks.push("$lazy");
       return [...methods, ...marks].map((method) => `${name}/${method}`);
     });
     const { version, lease } = this.#settings;

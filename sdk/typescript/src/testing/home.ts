@@ -10,6 +10,7 @@ import { Shard } from "../core/shard.js";
 import { OUTPUT } from "../core/task.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
 import * as wire from "../wire/messages.js";
+import { leaveOutKeys, readPage } from "./pages.js";
 
 const NODE = 1;
 const TERM = 1n;
@@ -25,6 +26,8 @@ export interface ActorRecord {
   awake: boolean;
   lost: boolean;
   restored: boolean;
+  /** As its last Save declared. */
+  stateBytes: bigint;
   readonly entries: Map<Bytes, Bytes>;
   /** Hear what it posts. A close with `forgotten` is not its own: it no longer has the connection, and runs no hook. */
   readonly listeners: Set<(post: wire.Post, forgotten?: boolean) => void>;
@@ -83,6 +86,11 @@ export class Home implements Host {
     queueMicrotask(() => this.#receive(message));
   }
 
+  readNow(_node: number, _shard: number, message: wire.ReadPage): wire.Page | undefined {
+    const record = this.#current(message);
+    return record && readPage(record.entries, message);
+  }
+
   tell(message: Message): void {
     this.shard.receive(NODE, message);
   }
@@ -95,6 +103,7 @@ export class Home implements Host {
       awake: false,
       lost: false,
       restored: false,
+      stateBytes: 0n,
       entries: new Map(),
       listeners: new Set(),
     };
@@ -113,7 +122,9 @@ export class Home implements Host {
         .map(([key, value]) => ({ key: toArray(key), value: toArray(value) }));
       const generation = ++record.generation;
       const loss = { lost, restored, accepted: restored };
-      this.tell(create(wire.StateSchema, { term: TERM, session: 1n, key, id, generation, entries, ...loss }));
+      const state = create(wire.StateSchema, { term: TERM, session: 1n, key, id, generation, entries, ...loss });
+      const lazy = this.kinds.get(key.split("/", 2).join("/"))?.lazy;
+      this.tell(lazy ? leaveOutKeys(state, record.stateBytes) : state);
     }
     return { key, id, generation: record.generation };
   }
@@ -185,6 +196,11 @@ export class Home implements Host {
       case "berth.v1.Ephemeral":
         this.#post(m, m.posts);
         break;
+      case "berth.v1.ReadPage": {
+        const record = this.#current(m);
+        if (record) this.tell(readPage(record.entries, m));
+        break;
+      }
       case "berth.v1.Recall": {
         const value = this.#current(m)?.entries.get(fromArray(m.entryKey));
         const entry = value === undefined ? undefined : { key: m.entryKey, value: toArray(value) };
@@ -202,7 +218,7 @@ export class Home implements Host {
     }
   }
 
-  #current({ key, id, generation }: wire.Save | wire.Ephemeral | wire.Recall | wire.Stopped): ActorRecord | undefined {
+  #current({ key, id, generation }: Pick<wire.Save, "key" | "id" | "generation">): ActorRecord | undefined {
     const record = this.records.get(key);
     return record?.awake && record.id === id && record.generation === generation ? record : undefined;
   }
@@ -218,6 +234,7 @@ export class Home implements Host {
     const record = this.#current(save);
     if (!record) return;
     this.saves++;
+    record.stateBytes = save.stateBytes;
     for (const { key, value, deleted } of entries) {
       if (deleted) record.entries.delete(fromArray(key));
       else record.entries.set(fromArray(key), fromArray(value));

@@ -1,0 +1,99 @@
+// A handler's read is synchronous, and Node.js has no synchronous sockets. So a second thread keeps connections of its own
+// to the nodes, and this one sleeps until that has put the page into shared memory. See journal/loading-on-demand.md.
+
+import { Worker } from "node:worker_threads";
+import { asHost } from "../core/origin.js";
+import { Decoder, Encoder } from "../wire/frame.js";
+import type { Page, ReadPage } from "../wire/messages.js";
+import { now } from "./clock.js";
+
+/** The longest that the event loop stops for one page, and for the pages of one of its turns. A lease must outlast two of those. */
+const [LONGEST_MISS, LONGEST_RUN] = [100, 200];
+/** More than a page with the largest value. */
+const PAGE_ROOM = 3 << 20;
+
+/** What the thread is started with. */
+export interface Shared {
+  /** The ticket of the last request that it has answered, and the length of that frame, which is 0 if it has none. */
+  readonly status: Int32Array;
+  readonly frame: Uint8Array;
+}
+
+/** How to reach a node. */
+export interface Route {
+  readonly address: string;
+  readonly roots: string;
+  readonly token: string;
+}
+
+export type Command =
+  | { readonly node: number; readonly route: Route | undefined }
+  | { readonly node: number; readonly ticket: number; readonly frame: string };
+
+export class BlockingReader {
+  readonly #shared: Shared = {
+    status: new Int32Array(new SharedArrayBuffer(8)),
+    frame: new Uint8Array(new SharedArrayBuffer(PAGE_ROOM)),
+  };
+  /** The nodes that have let a page be late, and sent none since. A dead leader must not stop the host once for each actor. */
+  readonly #silent = new Set<number>();
+  readonly #encoder = new Encoder();
+  #thread: Worker | undefined;
+  #ticket = 0;
+  #runEnds: number | undefined;
+
+  constructor(warn: (message: string) => void) {
+    const lose = (error: unknown) => {
+      this.#thread = undefined;
+      warn(`cannot run reader-thread.js, so each key that is not in memory will have its handler run again: ${error}`);
+    };
+    try {
+      // It must not load the modules that the program's options name.
+      const options = { workerData: this.#shared, execArgv: [], env: {} };
+      this.#thread = new Worker(new URL("./reader-thread.js", import.meta.url), options);
+      this.#thread.on("error", lose).unref();
+    } catch (error) {
+      lose(error);
+    }
+  }
+
+  /** Has the thread stay connected to a node, or with no route hang up. */
+  follow(node: number, route: Route | undefined): void {
+    this.#tell({ node, route });
+  }
+
+  heardFrom(node: number): void {
+    this.#silent.delete(node);
+  }
+
+  /** Returns a page, unless that would take too long. */
+  read(node: number, shard: number, message: ReadPage): Page | undefined {
+    const began = now();
+    if (this.#runEnds === undefined) {
+      this.#runEnds = began + LONGEST_RUN;
+      asHost(() => setImmediate(() => (this.#runEnds = undefined)));
+    }
+    if (!this.#thread || began >= this.#runEnds || this.#silent.has(node)) return undefined;
+    const { status, frame } = this.#shared;
+    this.#ticket = (this.#ticket + 1) | 0;
+    this.#encoder.add(shard, message);
+    this.#tell({ node, ticket: this.#ticket, frame: this.#encoder.take().toString("latin1") });
+
+    const limit = Math.min(began + LONGEST_MISS, this.#runEnds + LONGEST_MISS / 2);
+    for (let answered = Atomics.load(status, 0); answered !== this.#ticket; answered = Atomics.load(status, 0)) {
+      if (Atomics.wait(status, 0, answered, limit - now()) !== "timed-out") continue;
+      this.#silent.add(node);
+      return undefined;
+    }
+    const [page] = new Decoder().frames(Buffer.from(frame.buffer, 0, status[1]));
+    return page?.message as Page | undefined;
+  }
+
+  async close(): Promise<void> {
+    await this.#thread?.terminate();
+  }
+
+  #tell(command: Command): void {
+    this.#thread?.postMessage(command);
+  }
+}
