@@ -641,6 +641,22 @@ paths:
           content:
             application/json: {schema: {type: object}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/evacuate:
+    post:
+      operationId: evacuate
+      summary: Begin to empty a datacenter, or let it take actors again
+      description: It answers once every shard has decided. The status shows the progress. See docs/operations/datacenters.md.
+      tags: [operator]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Evacuate"}}
+      responses:
+        "200":
+          description: What was asked.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Evacuate"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/voters:
     get:
       operationId: voters
@@ -947,6 +963,12 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
 
   schemas:
+    Evacuate:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        cancel: {type: boolean}
     VotersProgress:
       type: object
       required: [voters, shards, shards_done]
@@ -1130,6 +1152,18 @@ components:
                 description: Degraded if a problem is about it or it reaches no majority, unreachable if none of its nodes answered, and lost if an operator has declared that.
               voter: {type: boolean, description: "It counts toward the majority that a create, destroy or move needs."}
               joining: {type: boolean, description: "It has been added, and some shard has yet to hear it serve."}
+              evacuation:
+                type: object
+                description: From when an operator asks for one until it is cancelled.
+                required: [done, shards_done, actors_left, copies_left, copies_kept, copies_set_aside, progress]
+                properties:
+                  done: {type: boolean, description: "It is home to no actor, and holds no copy that another datacenter could hold."}
+                  shards_done: {type: integer}
+                  actors_left: {type: integer}
+                  copies_left: {type: integer}
+                  copies_kept: {type: integer, description: Those that no other datacenter may hold.}
+                  copies_set_aside: {type: integer, description: "Those that only `berth backup salvage` reads."}
+                  progress: {type: string, description: "The same for people, with whatever is in the way."}
               rebalancing: {type: boolean, description: "Replicas or leaders are moving between its nodes, or are about to."}
               copied_until:
                 type: string

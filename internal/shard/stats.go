@@ -19,6 +19,8 @@ type Stats struct {
 	Joining      uint32
 	CopiedUntil  []uint64
 	CopiedWithin []*wire.CopiedWithin
+	Closure      *wire.Closure
+	Evacuation   *wire.EvacuationReport
 	Residency    *wire.ResidencyReport
 	Standby      *wire.StandbyReport // nil if no namespace is copied
 }
@@ -32,6 +34,7 @@ func (l *Leader) Stats() *Stats {
 	}
 	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
+	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if len(settings.EverListed()) == 0 {

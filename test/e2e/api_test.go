@@ -99,6 +99,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{400, "DELETE /v1/admin/nodes/us-east-node-1", "", nil},
 		{400, "POST /v1/admin/datacenters", `{"name": "us-east", "nodes": []}`, nil},
 		{400, "POST /v1/admin/voters", `{"voters": ["us-east"]}`, nil},
+		{400, "POST /v1/admin/evacuate", `{"name": "mars"}`, nil},
 		{200, "GET /v1/admin/voters", "", nil},
 		{401, "GET /v1/admin/voters", "", []string{"Authorization", "Bearer nothing"}},
 		{101, "GET /v1/frames", "", upgrade},
@@ -232,6 +233,10 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	a.expect(200, node, "PUT "+namespaces+"/default", `{"version": 1, "datacenters": ["eu-west", "eu-central"]}`)
 	w.until("the status has an obstacle", func() bool {
 		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"obstacle"`)
+	})
+	a.expect(200, node, "POST /v1/admin/evacuate", `{"name": "us-west"}`)
+	w.until("the status has an evacuation", func() bool {
+		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"evacuation"`)
 	})
 	w.isolate(usWest)
 	w.until("the status has a datacenter that is unconfirmed", func() bool {

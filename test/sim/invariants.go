@@ -58,6 +58,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectToken(v, b)
 		w.inspectBirth(v, b)
 		w.inspectHome(b)
+		w.inspectEvacuation(g, b)
 		w.inspectGrowth(g, v, b)
 	case !same(first, b):
 		w.failf("two decisions: %s commits {%v} after {%v}", dc.name, b, first)
@@ -148,7 +149,7 @@ func (w *world) inspectBirth(v version, b *wire.Binding) {
 			home = op.To
 		}
 		creates := in.Op == wire.Op_GET_OR_CREATE || in.Op == wire.Op_CALL && in.Pin == "" && !in.NoCreate
-		rehomed := !op.Has(check.Placed) && w.everInstead(wire.DC(home), b.Home)
+		rehomed := (!op.Has(check.Placed) || w.everClosed(wire.DC(home))) && w.everInstead(wire.DC(home), b.Home)
 		return creates && in.Key == b.Key && (home == check.DC(b.Home) || rehomed) && (op.Answered == 0 || op.Code != check.OK)
 	}
 	agentWants := func(dc *datacenter) bool {

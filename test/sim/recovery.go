@@ -201,6 +201,7 @@ func (w *world) healAll() {
 	}
 	w.awaitCopies(alive)
 	w.dismissOperator(alive)
+	w.finishEvacuation(alive)
 	w.require(func(e errands) {
 		for _, k := range w.keys {
 			for _, dc := range alive {

@@ -177,21 +177,21 @@ func hasState(body wire.Message) bool {
 // inside returns a datacenter if it is in the list, and otherwise the first that is, and is not lost.
 func (w *world) inside(dc *datacenter) *datacenter {
 	for _, other := range w.datacenters {
-		if within := w.residency.within; !within.Allows(dc.index) && within.Allows(other.index) && other.loss == nil {
+		if within := w.residency.within; (!within.Allows(dc.index) || w.everClosed(dc.index)) && within.Allows(other.index) && other.loss == nil && !w.everClosed(other.index) {
 			return other
 		}
 	}
 	return dc
 }
 
-// everOutside reports whether some list so far has left a datacenter out.
+// everOutside reports whether some list so far, or an evacuation, has left a datacenter out.
 func (w *world) everOutside(dc wire.DC) bool {
-	return slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(dc) })
+	return w.everClosed(dc) || slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(dc) })
 }
 
-// everInstead reports whether some list so far has left one datacenter out, and had another.
+// everInstead reports whether some list so far, or an evacuation, has left one datacenter out, and had another.
 func (w *world) everInstead(outside, inside wire.DC) bool {
-	return slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(outside) && within.Allows(inside) })
+	return w.everClosed(outside) || slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(outside) && within.Allows(inside) })
 }
 
 // noteMoveIn puts in the history a move that the operator has asked for by changing the list.

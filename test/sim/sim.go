@@ -25,6 +25,7 @@
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with growthSeeds adds datacenters and changes the voters (growth.go);
 // one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
+// one with evacuationSeeds empties a datacenter (evacuation.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim
@@ -107,6 +108,7 @@ func (w *world) play() (err error) {
 	}
 	w.troubleStandby()
 	w.troubleResidency()
+	w.troubleEvacuation()
 	w.grow()
 	w.offerAlarms()
 	w.operate()
@@ -123,7 +125,7 @@ func (w *world) play() (err error) {
 	w.undoFaults()
 	w.finishDeploy()
 	w.mendClocks()
-	if w.plan.quorumFirst {
+	if w.plan.quorumFirst && !w.evacuation.used { // which may be moving any actor to a datacenter that is then cut off
 		w.healQuorum()
 	}
 	w.healAll()

@@ -49,6 +49,7 @@ type world struct {
 
 	standbySetting standbySetting
 	residency      residency
+	evacuation     evacuation
 	growth         growth
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	receiptsSaved  map[string]time.Duration // see noteReceipts
@@ -99,7 +100,7 @@ type datacenter struct {
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
 const features = lazySeeds | taskSeeds | unsavedSeeds | boundSeeds |
-	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
+	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
 	shapeSeeds | growthSeeds
 
@@ -169,6 +170,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&standbySeeds != 0 && seed&residencySeeds != 0 && w.plan.datacenters > 2 {
 		w.planResidency()
 	}
+	w.evacuation.used = seed&evacuationSeeds != 0 && w.plan.datacenters > 1
 	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}

@@ -20,6 +20,11 @@ export const overview = (cluster) =>
     problems(cluster),
   );
 
+function emptying(evacuation) {
+  if (!evacuation) return "";
+  return evacuation.done ? ", evacuated" : `, ${integer(evacuation.actors_left)} actors to evacuate`;
+}
+
 function datacenters(cluster) {
   const { status, dev } = cluster;
   const key = (shape, text) => h("span.key", h("i.pip", { class: shape }), text);
@@ -27,9 +32,9 @@ function datacenters(cluster) {
   if (!status) return card(props, skeleton(5));
   const names = status.datacenters.map((dc) => dc.name);
   const [nodes, hosts] = [nodesOf(cluster), hostsOf(cluster)];
-  const row = ({ name, state, voter }) => {
+  const row = ({ name, state, voter, evacuation }) => {
     const here = (p) => p.dc === name;
-    const role = voter === false ? ", no vote" : "";
+    const role = (voter === false ? ", no vote" : "") + emptying(evacuation);
     const rate = sum(nodes.filter(here), (node) => rateAt(node.name) ?? 0);
     return h(
       "li",

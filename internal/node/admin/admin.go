@@ -85,7 +85,7 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Canvass:
+		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Evacuating, *wire.Canvass:
 		return true
 	}
 	return false

@@ -66,6 +66,10 @@ func (b *hostileBackend) ChangeVoters(context.Context, []string) (*status.Voters
 	return nil, b.refuse(operated)
 }
 
+func (b *hostileBackend) Evacuate(context.Context, string, bool) *wire.Error {
+	return b.refuse(operated)
+}
+
 func (b *hostileBackend) Amend(context.Context, *wire.Amend) (*cluster.Cluster, *wire.Error) {
 	return nil, b.refuse(operated)
 }

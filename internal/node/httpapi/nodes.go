@@ -17,6 +17,7 @@ const NodesPath = "/v1/admin/nodes"
 // Roster is the part of a Backend that knows its datacenter's nodes.
 type Roster interface {
 	Growth
+	Evacuator
 	// Amend adds a node or has one leave, and returns the cluster that results.
 	Amend(context.Context, *wire.Amend) (*cluster.Cluster, *wire.Error)
 	// Neighbours lists all that the datacenter has, or has had.

@@ -36,6 +36,7 @@ func (a *assembly) diagnose() {
 		}
 	}
 	a.diagnoseChangeOfVoters()
+	a.diagnoseEvacuations()
 	a.diagnoseVersions()
 	a.diagnoseHold()
 	slices.SortStableFunc(a.Problems, func(p, q Problem) int { return cmp.Compare(p.Severity, q.Severity) }) // "error" sorts first

@@ -72,6 +72,8 @@ type Datacenter struct {
 	Voter bool `json:"voter"`
 	// Joining is true from when it is added until every shard has heard it serve.
 	Joining bool `json:"joining,omitempty"`
+	// Evacuation is set from when an operator asks for one until it is cancelled.
+	Evacuation *Evacuation `json:"evacuation,omitempty"`
 	// Rebalancing is true while replicas or leaders are moving between its nodes, or are about to.
 	Rebalancing bool `json:"rebalancing"`
 	// CopiedUntil is set only while it is silent. Other datacenters have every write that it answered before this time,

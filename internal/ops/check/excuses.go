@@ -15,7 +15,7 @@ func (l List) during(op *Op) bool { return l.From <= op.Answered && op.Sent <= l
 
 // refusedByAList reports whether an operation was refused for naming a home that a list in force left out.
 func (k *key) refusedByAList(op *Op) bool {
-	return op.Has(HomeRefused) && slices.ContainsFunc(k.Lists, func(l List) bool { return l.during(op) && !l.Has(op.To) })
+	return op.Has(HomeRefused) && slices.ContainsFunc(slices.Concat(k.Lists, k.Evacuations), func(l List) bool { return l.during(op) && !l.Has(op.To) })
 }
 
 // recoveryMayWait reports whether an operation met one of the two things for which a recovery may wait: receipts that its copy

@@ -17,6 +17,8 @@ type Run struct {
 	Voters []Voters
 	// Lists has each list of datacenters that the namespace has had. A create from outside one may pick any home inside.
 	Lists []List
+	// Evacuations has the datacenters that were open during each. It differs from a list in that a create which names another gets one of those.
+	Evacuations []List
 	// Skew is the most by which the clocks of any two recorders differ; 0 if one process recorded everything.
 	// One event counts as before another only if it is earlier by more than this.
 	Skew time.Duration

@@ -137,6 +137,16 @@ func (s spans) overlap(from, to time.Duration) bool {
 
 // homesFor returns where an operation may create an actor.
 func (k *key) homesFor(op *Op) DCs {
+	homes := k.homesIfOpen(op)
+	for _, open := range k.Evacuations {
+		if open.during(op) && homes&^open.DCs != 0 {
+			homes |= open.DCs
+		}
+	}
+	return homes
+}
+
+func (k *key) homesIfOpen(op *Op) DCs {
 	if op.Has(Placed) {
 		return SetOf(op.To)
 	}

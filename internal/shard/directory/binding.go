@@ -83,7 +83,7 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	// A decision goes in the feed of whoever made it. A home's feed also has every change to its actors, whoever decided it: its
 	// leases rest on that. Namespaces, holds and voters go in every feed, since nobody ever asks a majority for them, and they
 	// would otherwise be lost with the datacenter that decided them.
-	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey || b.Roster != nil) {
+	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey || b.Key == closedKey || b.Roster != nil) {
 		d.publish(b)
 	}
 	switch {
@@ -91,6 +91,8 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 		d.namespaces.put(b.Namespace)
 	case b.Key == holdKey:
 		d.hold = b.CloneVT()
+	case b.Key == closedKey:
+		d.Closure.adopt(b.Closure)
 	case b.Key == votersKey:
 		d.Voters.adopt(b.Roster)
 	}

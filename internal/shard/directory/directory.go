@@ -21,6 +21,7 @@
 //     afterloss.go makes up for its feed.
 //   - grow.go takes in a datacenter that is added. voters.go and barrier.go change which ones vote.
 //     lineage.go stops a founder whose disks hold decisions that it made alone, and that the others never inherited.
+//   - closure.go says which datacenters are being evacuated, and residency.go where else an actor may go.
 //   - hold.go says which actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
@@ -47,6 +48,8 @@ type Directory struct {
 	Rejoined func(lostData bool)
 	// Newest says which versions of hosts there are here, for the other datacenters to know.
 	Newest func() []*wire.Newest
+	// HasHost reports whether a kind has one here.
+	HasHost func(kind string) bool
 	// LateLosses lists the losses that every datacenter must hear of, and HeardOfLosses is given another's list.
 	LateLosses    func() []*wire.Loss
 	HeardOfLosses func([]*wire.Loss)
@@ -55,7 +58,8 @@ type Directory struct {
 	// SeededUntil gives the field of that name for the Adoption of an orphan.
 	SeededUntil func(orphan *wire.Binding) uint64
 
-	Voters *Voters
+	Voters  *Voters
+	Closure *Closure
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -102,6 +106,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadChangeLog()
 	d.loadLosses()
 	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)
+	d.Closure = &Closure{d: d, record: d.Binding(closedKey).GetClosure()}
 	d.loadNamespaces()
 	d.loadCreateFences()
 	if t.Suspect || t.Progress.Rejoining {

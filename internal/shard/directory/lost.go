@@ -169,13 +169,13 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 // Only those in the namespace's list count.
 func (d *Directory) homeForOrphan(key string) (home wire.DC, found bool) {
 	within := d.t.StandbyOf(wire.NamespaceOf(key)).Within
-	if within.Allows(d.t.DC()) && d.NeedMethod(d.t.DC(), key, "") == nil {
+	if within.Allows(d.t.DC()) && !d.Closure.Closed(d.t.DC()) && d.NeedMethod(d.t.DC(), key, "") == nil {
 		return d.t.DC(), true
 	}
 	ranks := d.consensus.Ranks
 	for _, p := range d.peers {
 		runsKind := d.Hears(p.dc) && d.NeedMethod(p.dc, key, "") == nil
-		if runsKind && within.Allows(p.dc) && (!found || ranks[p.dc] > ranks[home]) {
+		if runsKind && within.Allows(p.dc) && !d.Closure.Closed(p.dc) && (!found || ranks[p.dc] > ranks[home]) {
 			home, found = p.dc, true
 		}
 	}

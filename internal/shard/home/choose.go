@@ -107,7 +107,7 @@ func (h *Home) newest(kind string) uint64 {
 func (h *Home) Newest() (all []*wire.Newest) {
 	bytes := 0
 	for kind := range h.dir.Kinds {
-		if version := h.newest(kind); version > 0 {
+		if version := h.newest(kind); version > 0 || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
 			all = append(all, &wire.Newest{Kind: kind, HostVersion: version})
 			bytes += len(kind) + newestOverhead
 		}

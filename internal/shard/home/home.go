@@ -161,6 +161,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	h.Replicated = newReplicatedKinds(h)
 	h.Tails = newTails(h)
 	h.pages = newPageReads(h)
+	dir.HasHost = func(kind string) bool { return len(h.byKind[kind]) > 0 }
 	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.Replicated.oncePublishable)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage

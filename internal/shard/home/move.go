@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -139,9 +140,10 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	if i < 0 {
 		return
 	}
-	if m.Refusal != nil { // a page is unanswered, so the move has not been proposed, and can still be given up
+	// A page is unanswered, so the move has not been proposed, and can still be given up. The next home may have taken it before it was closed.
+	if refusal := cmp.Or(m.Refusal, h.dir.Closure.NeedOpen(c.Target)); refusal != nil {
 		h.dir.Unmark(c.Binding.Key)
-		h.finish(c, func() { c.Failed(m.Refusal) })
+		h.finish(c, func() { c.Failed(refusal) })
 		return
 	}
 	if out.life != h.t.Life(c.Target) {

@@ -127,11 +127,11 @@ func (k *Keeper) takeStep() {
 // finished its search, since another may have proposed it before it knew the list.
 func (k *Keeper) OnBinding(old, next *wire.Binding) {
 	namespace := wire.NamespaceOf(next.Key)
+	delete(k.moving, next.Key)
 	r := k.t.Residency(namespace)
 	if r == nil {
 		return
 	}
-	delete(k.moving, next.Key)
 	within := wire.Within(r.Datacenters)
 	outside := next.Live() && !within.Allows(next.Home)
 	if outside && r.Met {
@@ -153,12 +153,23 @@ func (k *Keeper) OnBinding(old, next *wire.Binding) {
 // move begins to move one of this home's actors inside, and tells failed what keeps it from that.
 // It reports false if it cannot tell yet, and must be called again.
 func (k *Keeper) move(b *wire.Binding, within wire.Within, failed func(*wire.Error)) bool {
-	if _, begun := k.moving[b.Key]; begun || k.dir.InFlight(b.Key) {
-		return true
-	}
 	target, err := k.dir.NearestHome(within, b.Key, "")
 	if err != nil {
 		failed(err)
+		return true
+	}
+	return k.Move(b, target, within, failed)
+}
+
+// Moving reports whether a move that Move began has yet to end.
+func (k *Keeper) Moving(key string) bool {
+	_, begun := k.moving[key]
+	return begun
+}
+
+// Move is move with a given target. An evacuation uses it too.
+func (k *Keeper) Move(b *wire.Binding, target wire.DC, within wire.Within, failed func(*wire.Error)) bool {
+	if k.Moving(b.Key) || k.dir.InFlight(b.Key) {
 		return true
 	}
 	if open, pending := k.probes.check(k.t, path{target, within}); pending {

@@ -17,8 +17,8 @@ const (
 	streamSilence = 5 * time.Second
 	// maxSuspects bounds the keys that wait to be asked about. The sweep finds any others.
 	maxSuspects = 1 << 14
-	// maxSpares is how many copies a shard asks about at each tick.
-	maxSpares = 256
+	// MaxSpares is how many copies a shard asks about at each tick.
+	MaxSpares = 256
 )
 
 // Keep turns the state of an actor that has left this home into a copy, and reports whether it has. Otherwise the caller
@@ -120,7 +120,7 @@ func (s *spares) spare(key string, r *wire.CopyRecord) bool {
 	}
 	within := s.t.StandbyOf(wire.NamespaceOf(key)).Within
 	silent := s.t.Now-max(s.began, s.streamedAt[source{r.Home, within}]) >= streamSilence
-	return (silent || !within.Allows(s.t.DC())) && s.dir.Hears(r.Home)
+	return (silent || !s.dir.Closure.Standbys(r.Home, within).Has(s.t.DC())) && s.dir.Hears(r.Home)
 }
 
 // Shed gives up the pages that have come of a copy which this datacenter may not hold, and asks for the release of the rest.
@@ -144,15 +144,24 @@ func (s *spares) ask() {
 	if len(s.suspects) == 0 {
 		return
 	}
-	byHome := make([]wire.SpareCopies, len(s.t.Cluster.Datacenters))
-	n := min(len(s.suspects), maxSpares)
-	for _, key := range s.suspects[:n] {
+	keys := s.suspects[:min(len(s.suspects), MaxSpares)]
+	s.suspects = s.suspects[len(keys):]
+	for _, key := range keys {
 		delete(s.suspected, key)
+	}
+	s.askAbout(keys)
+}
+
+// AskToRelease asks at once about up to MaxSpares copies, for a caller that sets its own pace.
+func (h *Holder) AskToRelease(keys []string) { h.spares.askAbout(keys) }
+
+func (s *spares) askAbout(keys []string) {
+	byHome := make([]wire.SpareCopies, len(s.t.Cluster.Datacenters))
+	for _, key := range keys {
 		if r := s.records.get(key); s.spare(key, r) {
 			byHome[r.Home].Copies = append(byHome[r.Home].Copies, &wire.CopyVersion{Key: key, Id: r.Id, Revision: r.Revision, Beat: r.Beat})
 		}
 	}
-	s.suspects = s.suspects[n:]
 	for i := range byHome {
 		switch home, m := wire.DC(i), &byHome[i]; {
 		case len(m.Copies) == 0:

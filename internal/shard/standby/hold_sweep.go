@@ -42,7 +42,7 @@ func (s *sweeper) step() {
 		s.settings, s.beganAt, s.found = s.t.StandbySettings(), s.t.Now, false
 	}
 	var keys []string
-	s.next = s.records.scan(s.next, maxSpares, func(key string, r *wire.CopyRecord) {
+	s.next = s.records.scan(s.next, MaxSpares, func(key string, r *wire.CopyRecord) {
 		if s.off(key, r) || s.spares.spare(key, r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
 			keys = append(keys, key)
 		}

@@ -32,7 +32,7 @@ func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Senders, local 
 
 // OnSpare takes a holder's question. It leaves out what cannot be released yet, and the holder asks again.
 func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
-	for _, spare := range m.Copies[:min(len(m.Copies), maxSpares)] {
+	for _, spare := range m.Copies[:min(len(m.Copies), MaxSpares)] {
 		if standby, has := r.sender.Standby(spare.Key); !has || standby == holder {
 			continue
 		}
@@ -53,7 +53,7 @@ func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
 
 func (r *Releaser) send() {
 	for i, copies := range r.confirmed {
-		holder, now := wire.DC(i), copies[:min(len(copies), maxSpares)]
+		holder, now := wire.DC(i), copies[:min(len(copies), MaxSpares)]
 		if r.confirmed[i] = copies[len(now):]; len(r.confirmed[i]) > 0 {
 			r.t.Timers.Set(&r.sending, r.t.Now+time.Millisecond)
 		}

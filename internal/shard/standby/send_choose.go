@@ -32,7 +32,7 @@ type choice struct {
 
 // allowed reports whether a datacenter may hold this sender's copies.
 func (s *sender) allowed(dc wire.DC) bool {
-	return dc != s.t.DC() && s.within.Allows(dc) && s.dir.Lost()&(1<<dc) == 0
+	return s.dir.Closure.Standbys(s.t.DC(), s.within).Has(dc)
 }
 
 // savedStream returns the stream that the shard has saved for this sender's list, or nil if it has none that may go on.

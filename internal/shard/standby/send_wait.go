@@ -164,7 +164,7 @@ func (s *sender) closeDetour() {
 func (s *sender) reviewWaiters() {
 	switch d := s.detour; {
 	case d == nil:
-	case !d.open() || d.noRoom:
+	case !d.open() || d.noRoom || !s.allowed(d.to):
 		s.waits.failed |= 1 << d.to
 		s.closeDetour()
 	case len(d.all) == 0:

@@ -1,0 +1,93 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+
+	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/wire"
+)
+
+// Evacuation says how far a datacenter has been emptied. The counts are those of its shards that answered.
+type Evacuation struct {
+	// Done says that every shard has decided that it has no actor there, and no copy that could be elsewhere.
+	Done       bool   `json:"done"`
+	ShardsDone int    `json:"shards_done"`
+	ActorsLeft uint64 `json:"actors_left"`
+	CopiesLeft uint64 `json:"copies_left"`
+	// These stay: the copies that no other datacenter may hold, and those that are set aside.
+	CopiesKept     uint64 `json:"copies_kept"`
+	CopiesSetAside uint64 `json:"copies_set_aside"`
+	// Progress says all that, and what is in the way, in a sentence or two.
+	Progress string `json:"progress"`
+}
+
+// evacuation returns nil unless some leader takes the datacenter for closed.
+func (a *assembly) evacuation(dc wire.DC) *Evacuation {
+	if !a.anyLeader(func(l *wire.LeaderReport) bool { return l.Waiting == "" && quorum.Set(l.Closure.GetClosed()).Has(dc) }) {
+		return nil
+	}
+	e, closed := new(Evacuation), 0
+	for _, record := range a.latestClosures() {
+		if quorum.Set(record.GetClosed()).Has(dc) {
+			closed++
+		}
+		if quorum.Set(record.GetEmptied()).Has(dc) {
+			e.ShardsDone++
+		}
+	}
+	var (
+		counting bool
+		awaited  quorum.Set
+		obstacle string
+	)
+	for _, leader := range latestLeaders(a.cluster, dc, a.reports) {
+		r := leader.GetEvacuation()
+		e.ActorsLeft, e.CopiesLeft = e.ActorsLeft+r.GetActors(), e.CopiesLeft+r.GetCopies()
+		e.CopiesKept, e.CopiesSetAside = e.CopiesKept+r.GetKept(), e.CopiesSetAside+r.GetSetAside()
+		counting, awaited, obstacle = counting || r == nil || r.Counting, awaited|quorum.Set(r.GetAwaited()), cmp.Or(obstacle, r.GetObstacle())
+	}
+	name := a.dcName(dc)
+	e.Done = e.ShardsDone == a.cluster.Shards && e.ActorsLeft+e.CopiesLeft == 0
+	e.Progress = fmt.Sprintf("%s is being evacuated: %d actors and %d copies are left", name, e.ActorsLeft, e.CopiesLeft)
+	switch {
+	case e.Done:
+		e.Progress = name + " is evacuated, and takes no actors"
+	case closed < a.cluster.Shards:
+		e.Progress = fmt.Sprintf("%s is being evacuated in only %d of %d shards", name, closed, a.cluster.Shards)
+	case !a.reached(dc):
+		e.Progress = name + " cannot be evacuated while none of its nodes answers"
+	case counting:
+		e.Progress = name + " is being evacuated: its shards are counting their actors"
+	case obstacle != "":
+		e.Progress += ". Some cannot leave for now: " + obstacle
+	case awaited != 0 && e.ActorsLeft == 0:
+		e.Progress += ". It waits for " + list(a.cluster.NamesOf(awaited))
+	}
+	return e
+}
+
+// latestClosures returns the highest version of each shard's record that any leader knows.
+func (a *assembly) latestClosures() []*wire.Closure {
+	latest := make([]*wire.Closure, a.cluster.Shards)
+	for _, report := range a.reports {
+		for _, l := range report.Leaders {
+			if int(l.Shard) < len(latest) && l.Closure.GetVersion() > latest[l.Shard].GetVersion() {
+				latest[l.Shard] = l.Closure
+			}
+		}
+	}
+	return latest
+}
+
+func (a *assembly) diagnoseEvacuations() {
+	for _, d := range a.Datacenters {
+		switch e := d.Evacuation; {
+		case e == nil || d.State == Lost:
+		case e.Done:
+			a.report(Warning, d.Name, e.Progress+".", fmt.Sprintf("`berth dc evacuate %s --cancel` lets it take actors again.", d.Name))
+		default:
+			a.report(Warning, d.Name, e.Progress+".", fmt.Sprintf("`berth dc evacuate %s` sees it through, and --cancel calls it off.", d.Name))
+		}
+	}
+}

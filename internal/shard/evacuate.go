@@ -1,0 +1,11 @@
+package shard
+
+import "berth.dev/berth/internal/wire"
+
+func (l *Leader) onEvacuate(from wire.Addr, m *wire.Evacuate) {
+	err := l.unavailable()
+	if err == nil {
+		err = l.dir.Closure.Change(m)
+	}
+	l.t.Send(from, &wire.Evacuating{Seq: m.Seq, Error: err, Closure: l.dir.Closure.Record()})
+}

@@ -1,0 +1,34 @@
+# Evacuating a datacenter
+<!-- topic: The standby copy -->
+
+An operator who wanted a datacenter empty had to list its actors and move each, while first calls made more. Nothing at all could move the copies that it held for other homes.
+The design that this began from was two sentences: a flag that stops creates, moves, adoptions and copies, and a task that moves the actors. It left out where the flag lives, and when the command may say that it is done.
+
+## Where the flag lives
+
+| Option | |
+|---|---|
+| Take the datacenter out of every namespace's list | Residency already moves actors and sheds copies. But a list also forbids relaying, and gives every home a new sender, so all five would seed their standbys again. A list of one is refused. |
+| A record in the first shard, spread as namespaces are | Each shard must then save it too, or a new leader on a node that missed it would forget it. |
+| A field of the record of voters | Its barrier is the right one, but a change of voters and an evacuation would wait for each other. |
+| **A key that each shard decides** | It is a binding, so it is saved, fed to the others and regained after a loss of disks with no new code. The command must ask every shard, and the status says so if it was stopped half way. |
+
+## When it is done
+
+Only proposers obey the record, since a voter that refused a claim would leave its version hanging. So a claim from before may be decided at any later time.
+Each leader notes the versions that are in flight when it learns of the record, and says in its `Renew` once they have all been decided.
+
+That is not enough. P makes a claim, and Q, which has not heard of it, says that it obeys. Q then finishes P's claim, P learns the decision and says that it obeys, and the decision is only in Q's feed.
+So the closed datacenter also waits until it has read every feed to its end, *after* the last has said so. A search that begins then, and finds nothing, is final.
+A move needs one more check, just before it is proposed: its target may have taken the pages before it was closed.
+
+The shard then decides that the datacenter is *emptied*, in the same record. So the answer outlasts the datacenter: the command succeeds again when that is switched off, and retiring it can rest on a decision and not on a report.
+
+## What gives way
+
+- **A create that names the closed home gets another.** A refusal would fail the calls of every program that names homes, and the actor would have been moved a moment later anyway. A move is refused, since it asks for nothing else.
+- **The closed datacenter stays the standby if there is no other,** as with a list of two. Otherwise that state would have one copy, and every replicated call would fail. Those copies are counted, and do not hold the command up.
+- **Copies that are set aside stay.** Waiting would take a week, and erasing them might erase the only place that has some writes.
+- **The catalog is not enough to choose a home.** It lists what a datacenter has ever run, so actors would go where their hosts stopped last year. While something is closed, each `Renew` lists the kinds that have a host now.
+
+An emptied datacenter that is switched off still holds up recoveries, since a home asks every datacenter for its copy. Leaving it out needs proof that the evacuation has not been cancelled since, and that is not built. The command says so.

@@ -1,0 +1,15 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestEvacuation(t *testing.T) {
+	const copied = standbySeeds
+	cover(t, seedsToRun(4), inTurn(evacuationSeeds, 0, copied, copied|linkSeeds, copied|residencySeeds, alarmSeeds, copied|longSeeds, SocketSeeds, copied|replicatedKindSeeds),
+		append(notesInSource(t, "internal/shard/evacuation"), required(t, aboutEvacuation)...))
+}
+
+// aboutEvacuation tells the notes of corePackages that TestEvacuation must reach.
+func aboutEvacuation(note string) bool { return strings.Contains(note, "evacuat") }
