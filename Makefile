@@ -60,8 +60,10 @@ test:
 SLOWEST := ./internal/store ./audit
 UNITS = $$(go list ./... | grep -v -e /test/sim$$ -e /test/e2e$$)
 
+# Under the race detector pools drop what they are given, so allocations are counted without it.
 test-units:
 	$(TEST) $(RACE) $(SHARE) $(SLOWEST) $$(echo "$(UNITS)" | grep -v /internal/shard)
+	$(TEST) -run Allocat $$(grep -rl --include='*_test.go' AllocsPerRun ./actor ./client ./internal | xargs -n1 dirname | sort -u)
 
 # These start no goroutine, as test/layers checks, so the race detector would only slow them.
 test-pure:

@@ -139,7 +139,8 @@ type checker struct {
 	ringsOf    map[setting][]*execution
 	calledOff  map[setting]moment // when a run first cancelled or replaced it
 	worlds     map[*execution]world
-	firstHeard map[string]moment // by run: when a client first heard something that it had sent
+	resumes    map[*execution]bool // it is the first run on state that came through a loss, of an actor with no hook
+	firstHeard map[string]moment   // by run: when a client first heard something that it had sent
 
 	violations []violation
 	judged     map[string]int // how many cases each rule had that could have broken it
@@ -153,7 +154,7 @@ func check(r *record, timed bool) *checker {
 		record: r, timed: timed, byKey: map[string][]*op{}, byRun: map[string]*execution{}, lives: map[string]*life{},
 		witness: map[*execution]*op{}, next: map[*execution]*execution{}, checked: map[string]int{}, judged: map[string]int{},
 		changes: map[string][]*op{}, runsOf: map[int][]*execution{}, hooksOf: map[string][]*execution{}, ringsOf: map[setting][]*execution{},
-		calledOff: map[setting]moment{}, worlds: map[*execution]world{},
+		calledOff: map[setting]moment{}, resumes: map[*execution]bool{}, worlds: map[*execution]world{},
 	}
 	c.index()
 	c.indexLive()
@@ -169,8 +170,9 @@ func check(r *record, timed bool) *checker {
 			homes := c.checkHomes(l)
 			c.checkGenerations(l, homes)
 			c.checkHooks(l, homes)
-			// The rules for sockets and alarms follow one line of writes, which neither of these leaves.
-			if !c.lostUnwitnessed(l) && !c.checkState(l, homes) {
+			if !c.lostUnwitnessed(l) {
+				c.findResumptions(l, homes)
+				c.checkState(l, homes)
 				c.checkLive(l, homes)
 			}
 			if in(key, emigrant) {

@@ -1,6 +1,10 @@
 package main
 
-import "time"
+import (
+	"time"
+
+	"berth.dev/berth/client"
+)
 
 // rollBack notes that the home's disks went back to just after the first write, and returns that write and the fault.
 func (t *tale) rollBack() (*op, *fault) {
@@ -46,13 +50,30 @@ func (t *tale) accept(kind string) *fault {
 	first, f := t.rollBack()
 	f.Accepted, t.state = t.now, first.Run
 	t.call(add)
+	t.rename(kind)
+	return f
+}
+
+func (t *tale) rename(kind string) {
 	for _, o := range t.Ops {
 		o.Key = kind + "/board"
 	}
 	for _, e := range t.Executions {
 		e.Key = kind + "/board"
 	}
-	return f
+}
+
+// recoverBare loses the home of an actor with no hook, a socket and an alarm. It goes on from its copy, once that has been doctored.
+func (t *tale) recoverBare(doctor func()) {
+	t.open()
+	t.set("a", 60)
+	t.fault(lost, "east", "")
+	t.closes(client.CloseLost, time.Second)
+	f := t.Faults[0]
+	f.Kept, f.Accepted, t.home, t.generation = f.Start, t.now, "west", t.generation+1e9
+	doctor()
+	t.call(add)
+	t.rename(bare)
 }
 
 // holdAndRelease has an actor refused as held after a rollback, and told of it after a release.
@@ -117,6 +138,7 @@ var diskDoctorings = []doctoring{
 	}},
 	{"a slow handler's write is lost within the unwitnessed window", "", func(t *tale) { t.loseSlowMessage(2900 * time.Millisecond) }},
 	{"an actor with no hook serves older state that was accepted", "", func(t *tale) { t.accept(bare) }},
+	{"a copy has its alarms, and no connections", "", func(t *tale) { t.recoverBare(func() { clear(t.conns) }) }},
 	{"older state is held until its release", "", func(t *tale) { t.holdAndRelease() }},
 	{"it serves in time", "", func(t *tale) { t.expectService(8 * time.Second) }},
 	{"it refuses, and says why", "", func(t *tale) { t.expectRefusal() }},
@@ -138,6 +160,8 @@ var diskDoctorings = []doctoring{
 		f.MustHold = true
 		t.tell(&olderState{Last: first.Run, AsOf: f.Kept})
 	}},
+	{"a connection outlives its home", connsKept, func(t *tale) { t.recoverBare(func() {}) }},
+	{"a copy lacks an alarm", alarmsKept, func(t *tale) { t.recoverBare(func() { clear(t.conns); clear(t.pending) }) }},
 	{"a release skips the hook", noLostEdits, func(t *tale) { t.accept(hooked) }},
 	{"accepted state lacks what the disks kept", olderIsKept, func(t *tale) { f := t.accept(bare); f.Kept = f.Start }},
 	{"a loss from before the unwitnessed window is untold", noLostEdits, func(t *tale) { t.loseUnwitnessed().Unwitnessed += 200 * time.Millisecond }},

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -95,8 +96,7 @@ func (p place) compare(q place) int {
 }
 
 // checkState checks that the writes that got out form one line, which every later call continues.
-// It reports whether the actor went on from older state that an operator had accepted.
-func (c *checker) checkState(l *life, homes stays) (accepted bool) {
+func (c *checker) checkState(l *life, homes stays) {
 	type request struct {
 		restart *execution
 		first   int
@@ -141,7 +141,7 @@ func (c *checker) checkState(l *life, homes stays) (accepted bool) {
 			c.violate(noLostEdits, "two writes to one state both got out", other, c.witness[other], e, c.witness[e])
 		}
 		next[e.Prev] = e
-		if prev := c.byRun[e.Prev]; prev != nil {
+		if prev := c.byRun[e.Prev]; prev != nil && !c.resumes[e] { // no socket hears across a loss
 			c.next[prev] = e
 		}
 		c.judge(noLostEdits)
@@ -177,7 +177,32 @@ func (c *checker) checkState(l *life, homes stays) (accepted bool) {
 			break
 		}
 	}
-	return resumed != nil
+}
+
+// findResumptions marks the runs that must find the alarms of the state that they go on from, and none of its connections.
+// An actor keeps its connections only if the loss may have spared it: it may have moved away in time, or be in a shard that lost nothing.
+func (c *checker) findResumptions(l *life, homes stays) {
+	for _, e := range l.executions {
+		f := c.acceptedBetween(l, homes, c.byRun[e.Prev], e)
+		if f == nil {
+			continue
+		}
+		spared := f.Kind != lost || slices.ContainsFunc(c.changes[l.key], func(o *op) bool {
+			return o.Kind == move && o.To != f.DC && o.Start < f.Accepted && (o.Maybe || o.ok() && o.End > c.byRun[e.Prev].At)
+		}) || c.byRun[e.Prev].DC != f.DC
+		c.resumes[e] = !spared || !c.keptAConnection(l, f.Accepted)
+		if c.resumes[e] && c.witness[e] != nil {
+			c.checked["runs on state that came through a loss, with no hook"]++
+		}
+	}
+}
+
+// keptAConnection reports whether an actor knew, after some moment, of a connection from before it.
+func (c *checker) keptAConnection(l *life, at moment) bool {
+	old := func(conn string) bool { return len(c.hooksOf[conn]) > 0 && c.hooksOf[conn][0].At < at }
+	return slices.ContainsFunc(l.executions, func(e *execution) bool {
+		return e.At > at && (old(e.Conn) || slices.ContainsFunc(slices.Collect(maps.Keys(e.Conns)), old))
+	})
 }
 
 // acceptedBetween returns a loss that an operator accepted between two runs of an actor with no hook. The release stands in for the hook.

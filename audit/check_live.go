@@ -108,7 +108,9 @@ func (c *checker) left(run string) world {
 	}
 	found := c.left(e.Prev)
 	w = world{map[string]connection{}, map[string]setting{}}
-	maps.Copy(w.conns, found.conns)
+	if !c.resumes[e] {
+		maps.Copy(w.conns, found.conns)
+	}
 	maps.Copy(w.alarms, found.alarms)
 	c.replayConns(e, w.conns)
 	c.replayAlarms(e, w.alarms)
