@@ -199,7 +199,9 @@ func (c *checker) findResumptions(l *life, homes stays) {
 
 // keptAConnection reports whether an actor knew, after some moment, of a connection from before it.
 func (c *checker) keptAConnection(l *life, at moment) bool {
-	old := func(conn string) bool { return len(c.hooksOf[conn]) > 0 && c.hooksOf[conn][0].At < at }
+	old := func(conn string) bool {
+		return slices.ContainsFunc(c.hooksOf[conn], func(e *execution) bool { return e.Method == connect && e.At < at })
+	}
 	return slices.ContainsFunc(l.executions, func(e *execution) bool {
 		return e.At > at && (old(e.Conn) || slices.ContainsFunc(slices.Collect(maps.Keys(e.Conns)), old))
 	})
