@@ -21,6 +21,9 @@ func (k *key) refusedByAList(op *Op) bool {
 // recoveryMayWait reports whether an operation met one of the two things for which a recovery may wait: receipts that its copy
 // lacks, or a datacenter that is neither in the home's reach nor declared lost. Any other takes a few round trips, and fails no call.
 func (k *key) recoveryMayWait(op *Op, c *conditions) bool {
+	if op.Kind == Lookup || op.Kind == LookupAuth || op.Kind == GetOrCreate { // these need no state
+		return false
+	}
 	if op.Has(MetReceiptWait) {
 		return true
 	}

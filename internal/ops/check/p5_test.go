@@ -36,6 +36,9 @@ func TestP5(t *testing.T) {
 		{"a recovery that needs a datacenter which is cut off", recovering, script{cut, wiped, outside, recovery}},
 		{"one that can go round the cut", amongMajority, script{fault(Cut, 60, 100, euWest).to(usEast), wiped, outside, recovery}},
 		{"one that waits for receipts", recovering, script{fault(Cut, 60, 100, euWest).to(usEast), wiped, outside, recovery.with(MetReceiptWait)}},
+		{"one with no loss", amongMajority, script{cut, outside, recovery}},
+		{"a lookup during one", amongMajority, script{fault(Cut, 60, 100, euWest).to(usEast), wiped, outside,
+			do(99, LookupAuth, 0).fails(Recovering).from(usWest).with(MetReceiptWait)}},
 		{"a replicated call in a cut", noStandby, script{cut, inside, uncopied}},
 		{"with one link cut", ownActor, script{partial, inside, uncopied}},
 		{"with a node dead in each standby", ownActor, script{partial, fault(Kill, 40, 60, 1, 3, 4), inside, uncopied}},
@@ -108,15 +111,22 @@ func TestP5(t *testing.T) {
 
 func TestAListExcusesOnlyItsOwnRefusalsWhileItIsInForce(t *testing.T) {
 	refused := move(50, a, usWest).fails(Unavailable)
+	without, with := SetOf(usEast)|SetOf(euWest), SetOf(usEast)|SetOf(usWest)
 	for _, c := range []struct {
-		until   time.Duration
+		list    List
 		op      scripted
 		excused int
-	}{{Forever, refused.with(HomeRefused), 1}, {Forever, refused, 0}, {40 * time.Second, refused.with(HomeRefused), 0}} {
+	}{
+		{List{without, 0, Forever}, refused.with(HomeRefused), 1},
+		{List{without, 0, Forever}, refused, 0},
+		{List{with, 0, Forever}, refused.with(HomeRefused), 0},
+		{List{without, 0, 40 * time.Second}, refused.with(HomeRefused), 0},
+		{List{without, 60 * time.Second, Forever}, refused.with(HomeRefused), 0},
+	} {
 		history := script{Actor{ID: a, Home: usEast}, c.op}.history()
-		history.Run.Lists = []List{{DCs: SetOf(usEast) | SetOf(euWest), Until: c.until}}
+		history.Run.Lists = []List{c.list}
 		if got := Check(history).Failures; got.Excused != c.excused {
-			t.Errorf("until %v, with the flags %b: %v", c.until, c.op.Flags, got.Reasons)
+			t.Errorf("%+v, with the flags %b: %v", c.list, c.op.Flags, got.Reasons)
 		}
 	}
 }
