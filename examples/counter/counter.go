@@ -22,6 +22,13 @@ func Replicated() actor.Kind {
 	return s
 }
 
+// Failover returns default/failover-counter. It is replicated, and goes on in another datacenter if its home dies or is cut off.
+func Failover() actor.Kind {
+	s := spec()
+	s.Name, s.Durability, s.AutoFailover = "failover-counter", actor.Replicated, true
+	return s
+}
+
 func spec() actor.Spec[state] {
 	return actor.Spec[state]{
 		Name:        "counter",

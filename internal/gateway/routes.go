@@ -17,14 +17,15 @@ const (
 
 // route is where a key's calls last went. It holds no pointers, so the garbage collector skips the cache.
 type route struct {
-	id         [wire.IDLength]byte
-	home       wire.DC
-	woke       bool // the question that it answers woke the actor
-	version    uint64
-	host       wire.Addr // 0 if the home is abroad
-	generation uint64
-	settledAt  time.Duration // the key has had no other actor since
-	check      uint64        // the key's other hash
+	id          [wire.IDLength]byte
+	home        wire.DC
+	woke        bool // the question that it answers woke the actor
+	mayFailOver bool
+	version     uint64
+	host        wire.Addr // 0 if the home is abroad
+	generation  uint64
+	settledAt   time.Duration // the key has had no other actor since
+	check       uint64        // the key's other hash
 }
 
 // routes is a bounded cache by two hashes of the key, one of them secret.

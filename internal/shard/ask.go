@@ -168,7 +168,7 @@ func (a *ask) tellRoute(r directory.Result, route home.Route) {
 	t := a.l.t
 	answer := &wire.Answer{
 		Seq: a.Seq, Error: r.Err, Binding: r.Binding, Created: r.Created, SettledMs: r.SettledMs,
-		Host: uint64(route.Host), Generation: route.Generation, Woke: route.Woke,
+		Host: uint64(route.Host), Generation: route.Generation, Woke: route.Woke, MayFailOver: a.l.dir.Failover.Expected(r.Binding),
 	}
 	send := func() { t.SendNow(a.from, answer) }
 	if route.Host != 0 {

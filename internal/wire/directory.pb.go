@@ -636,7 +636,7 @@ type Renew struct {
 	Seats []*Seat `protobuf:"bytes,9,rep,name=seats,proto3" json:"seats,omitempty"`
 	// As in Progress.
 	FirstLives []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
-	// Left out for a kind whose hosts declare none.
+	// Left out for a kind whose hosts declare none, unless it fails over.
 	Newest []*Newest `protobuf:"bytes,100,rep,name=newest,proto3" json:"newest,omitempty"`
 	// See Seat. The home may trim its change log up to here.
 	SurveySince uint64 `protobuf:"varint,20,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
@@ -651,8 +651,9 @@ type Renew struct {
 	ClosureObeyed uint64 `protobuf:"varint,240,opt,name=closure_obeyed,json=closureObeyed,proto3" json:"closure_obeyed,omitempty"`
 	// Left out while no actor of the shard fails over.
 	Failover *FailoverNews `protobuf:"bytes,180,opt,name=failover,proto3" json:"failover,omitempty"`
-	// The holder's standby has all that it had saved by the time that it knew of these seats and first_lives.
-	Copied        bool `protobuf:"varint,181,opt,name=copied,proto3" json:"copied,omitempty"`
+	// If not 0, the holder's standby has all that it had saved by the time that it knew of these seats and first_lives.
+	// It is the number of the holder's failover lease.
+	CopiedUnder   uint64 `protobuf:"varint,181,opt,name=copied_under,json=copiedUnder,proto3" json:"copied_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,11 +814,11 @@ func (x *Renew) GetFailover() *FailoverNews {
 	return nil
 }
 
-func (x *Renew) GetCopied() bool {
+func (x *Renew) GetCopiedUnder() uint64 {
 	if x != nil {
-		return x.Copied
+		return x.CopiedUnder
 	}
-	return false
+	return 0
 }
 
 // FailoverNews is the part of a Renew that concerns failover leases.
@@ -1502,7 +1503,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
-	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x88\x05\n" +
+	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x93\x05\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1525,8 +1526,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rvoters_passed\x18\xd3\x01 \x01(\x04R\fvotersPassed\x12$\n" +
 	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\x12&\n" +
 	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\x123\n" +
-	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\x17\n" +
-	"\x06copied\x18\xb5\x01 \x01(\bR\x06copied\"\x7f\n" +
+	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\"\n" +
+	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\x7f\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +

@@ -227,7 +227,7 @@ func (m *Renew) CloneVT() *Renew {
 	r.MajorityTrip = m.MajorityTrip
 	r.ClosureObeyed = m.ClosureObeyed
 	r.Failover = m.Failover.CloneVT()
-	r.Copied = m.Copied
+	r.CopiedUnder = m.CopiedUnder
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1090,13 +1090,8 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.Copied {
-		i--
-		if m.Copied {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.CopiedUnder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedUnder))
 		i--
 		dAtA[i] = 0xb
 		i--
@@ -2066,8 +2061,8 @@ func (m *Renew) SizeVT() (n int) {
 		l = m.Failover.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Copied {
-		n += 3
+	if m.CopiedUnder != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedUnder))
 	}
 	if m.VotersKnown != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersKnown))
@@ -4143,9 +4138,9 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 181:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedUnder", wireType)
 			}
-			var v int
+			m.CopiedUnder = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4155,12 +4150,11 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.CopiedUnder |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Copied = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VotersKnown", wireType)

@@ -31,6 +31,9 @@ const MethodReplicated = "$replicated"
 // MethodLazy is listed in the same way for each kind whose keys are loaded on demand.
 const MethodLazy = "$lazy"
 
+// MethodFailover is listed for each replicated kind that also fails over by itself. Its host respects Lease.FailoverLease.
+const MethodFailover = "$failover"
+
 // IDLength is the length of every actor ID: 100 random bits in base 32.
 const IDLength = 20
 

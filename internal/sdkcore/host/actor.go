@@ -41,6 +41,8 @@ type actor struct {
 	changedIn  uint64    // see wire.ChangedKey
 	waking     need      // of its hook for waking
 
+	failoverLease uint64 // the number that came with its state, or 0
+
 	lastUsed   time.Duration
 	sleepAfter time.Duration
 	doubtUntil time.Duration // an earlier run of a handler, here or on another host, may have calls on their way until then

@@ -94,7 +94,7 @@ func (q *ephemeralQueue) addTo(m *wire.Outbox) (bytes int) {
 func (q *ephemeralQueue) release(s *Shard, a *actor) {
 	for len(q.waiting) > 0 && q.waiting[0].after <= a.saved {
 		batch := q.pop()
-		if s.leased() && s.sockets.ephemeralTerm == s.term {
+		if s.leasedFor(a) && s.sockets.ephemeralTerm == s.term {
 			s.send(s.leader, &wire.Ephemeral{Key: a.key, Id: a.id, Generation: a.generation, Posts: batch.posts})
 		}
 	}

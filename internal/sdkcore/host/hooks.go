@@ -93,7 +93,7 @@ func (s *Shard) bidFarewell(a *actor) {
 	switch {
 	case w.running != nil, w.backlog.size() >= maxBacklog:
 	case w.farewell == sleepOwed:
-		if w.farewell = nothingOwed; a.woken && s.leased() {
+		if w.farewell = nothingOwed; a.woken && s.leasedFor(a) {
 			s.runHook(a, HookSleep, s.now+wire.MaxTimeout, nil)
 		}
 	case w.farewell != destroyOwed:
@@ -101,9 +101,9 @@ func (s *Shard) bidFarewell(a *actor) {
 		w.farewell = nothingOwed
 	case !a.kind.Destroys || a.garbled || a.lost && !a.kind.Restores:
 		w.farewell = readyToDestroy
-	case s.leased() && s.needsTrial(a, nil):
+	case s.leasedFor(a) && s.needsTrial(a, nil):
 		s.awaitTrial(a, HookDestroy, s.now+destroyLimit)
-	case s.leased():
+	case s.leasedFor(a):
 		hook := a.prelude()
 		if w.parting = true; hook == "" {
 			hook = HookDestroy

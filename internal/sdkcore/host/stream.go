@@ -81,9 +81,9 @@ func (s *Shard) offerStream(c *Call) {
 // not yet the actor's, so any that are unsaved are earlier calls'.
 func (s *Shard) mayAct(a *actor) bool {
 	if a.tasks != nil { // which may never stop writing
-		return s.leased() && a.saved >= a.tasks.turnsIn
+		return s.leasedFor(a) && a.saved >= a.tasks.turnsIn
 	}
-	return s.leased() && a.saved == a.latestSave()
+	return s.leasedFor(a) && a.saved == a.latestSave()
 }
 
 // pour sends what a running handler has emitted, if it may.
@@ -163,7 +163,7 @@ func (s *Shard) onFlow(from wire.Addr, m *wire.Flow) {
 		if o.wakeWaiters(); !o.started {
 			o.stalled = 0 // the way there and back was not the reader's doing
 		}
-		if !s.leased() {
+		if !s.leasedFor(c.actor) {
 			return
 		}
 		if !o.started && c.running() {
@@ -179,7 +179,7 @@ func (s *Shard) onFlow(from wire.Addr, m *wire.Flow) {
 func (s *Shard) watchStream(c *Call) {
 	o := c.stream
 	blocked := o.full() && len(o.unsent) == 0
-	unanswered := o.opened && !o.started && s.leased()
+	unanswered := o.opened && !o.started && s.leasedFor(c.actor)
 	if (blocked || unanswered) && c.actor.work.queued.head != nil {
 		o.stalled += TickEvery
 	}

@@ -313,7 +313,7 @@ func (s *Shard) ringTasks(a *actor, m *wire.Ring) (only bool) {
 	if k == nil || !k.serving() {
 		return false
 	}
-	if s.leased() {
+	if s.leasedFor(a) {
 		k.rungAt = min(m.Now, wire.Millis(s.cfg.Wall()))
 		for _, t := range k.open {
 			k.ring(t)

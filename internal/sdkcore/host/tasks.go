@@ -354,7 +354,7 @@ func (s *Shard) advanceTasks(a *actor) {
 
 func (k *tasks) next() (do func()) {
 	switch running := k.a.work.running; {
-	case len(k.forSave) > 0 && k.forSave[0].save <= k.a.saved && k.s.leased():
+	case len(k.forSave) > 0 && k.forSave[0].save <= k.a.saved && k.s.leasedFor(k.a):
 		do, k.forSave[0].then, k.forSave = k.forSave[0].then, nil, k.forSave[1:]
 	case !k.hasRoom():
 	case len(k.forRoom) > 0:

@@ -3,7 +3,9 @@ package directory
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
@@ -19,6 +21,8 @@ type barrier struct {
 	d       *Directory
 	version uint64 // of the record that began the change
 	passed  bool
+	// A failover lease that only the old voters back has run out by then. The new voters could end it while it ran.
+	leasesEnd time.Duration
 
 	answered  quorum.Set
 	undecided map[string]uint64 // by key: a version that was in flight here, or in an answer
@@ -29,6 +33,7 @@ type barrier struct {
 
 func newBarrier(d *Directory, version uint64) *barrier {
 	b := &barrier{d: d, version: version, undecided: map[string]uint64{}, oldMarks: map[*mark]bool{}}
+	b.leasesEnd = d.t.Now + clock.Outlast(FailoverLease)
 	for key, v := range d.open {
 		b.undecided[key] = v.number()
 	}
@@ -51,6 +56,9 @@ func (b *barrier) advance() {
 	maps.DeleteFunc(b.undecided, func(key string, version uint64) bool {
 		return key == votersKey || d.Binding(key).GetVersion() >= version
 	})
+	if d.t.Now < b.leasesEnd && d.Failover.asks() {
+		return
+	}
 	b.passed = owed == 0 && len(b.undecided) == 0 && !slices.ContainsFunc(d.marks, func(m *mark) bool { return b.oldMarks[m] })
 }
 

@@ -8,7 +8,7 @@ import (
 // Binding returns the last version of a key that is known here to be decided, or nil.
 func (d *Directory) Binding(key string) *wire.Binding { return d.record(key).Binding }
 
-// Owns reports whether b is a live actor of this datacenter.
+// Owns reports whether b is a live actor of this datacenter. One whose failover lease has ended still is, though it may not run.
 func (d *Directory) Owns(b *wire.Binding) bool { return b.Live() && b.Home == d.t.DC() && !d.orphan(b) }
 
 // record returns a key's record, whose Binding is nil if it has none.
@@ -60,7 +60,7 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	}
 	// A lost home that still runs may hear of an adoption before the declaration. If it went on without that actor,
 	// it would tell its standby that the copies are complete up to a time after the actor's last writes.
-	if a := Adoption(b); a != nil {
+	if a := Adoption(b); a != nil && !a.Undeclared {
 		d.learnLoss(a.Home, a.FirstLife)
 	}
 	stored := &wire.Record{Binding: b.CloneVT(), VacatedAt: record.VacatedAt}
@@ -73,6 +73,7 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	value := wire.Marshal(stored)
 	d.t.PutValue(lead.Bindings, b.Key, value)
 	d.countBinding(old, b)
+	d.Failover.onBinding(old, b)
 	d.logChange(b)
 	d.cache.Drop(b.Key)       // Put ignores a record that is too long, and the old one must not outlive it
 	d.cache.Put(b.Key, value) // a key that has just been created or moved is likely to be used soon
@@ -81,9 +82,9 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	}
 
 	// A decision goes in the feed of whoever made it. A home's feed also has every change to its actors, whoever decided it: its
-	// leases rest on that. Namespaces, holds and voters go in every feed, since nobody ever asks a majority for them, and they
+	// leases rest on that. Namespaces, holds, voters and failovers go in every feed, since nobody ever asks a majority for them, and they
 	// would otherwise be lost with the datacenter that decided them.
-	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey || b.Key == closedKey || b.Roster != nil) {
+	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey || b.Key == closedKey || b.Roster != nil || b.Failover != nil) {
 		d.publish(b)
 	}
 	switch {

@@ -19,6 +19,8 @@
 //   - founding.go checks that a shard whose disks say that it is new has never run before.
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //     afterloss.go makes up for its feed.
+//   - failover.go is the lease without which an actor that fails over does not run. failover_end.go says when to end one, and
+//     failover_homes.go counts those actors, and knows when a copy of their state may be missing.
 //   - grow.go takes in a datacenter that is added. voters.go and barrier.go change which ones vote.
 //     lineage.go stops a founder whose disks hold decisions that it made alone, and that the others never inherited.
 //   - closure.go says which datacenters are being evacuated, and residency.go where else an actor may go.
@@ -58,8 +60,9 @@ type Directory struct {
 	// SeededUntil gives the field of that name for the Adoption of an orphan.
 	SeededUntil func(orphan *wire.Binding) uint64
 
-	Voters  *Voters
-	Closure *Closure
+	Voters   *Voters
+	Closure  *Closure
+	Failover *Failover
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -107,6 +110,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadLosses()
 	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)
 	d.Closure = &Closure{d: d, record: d.Binding(closedKey).GetClosure()}
+	d.Failover = newFailover(d)
 	d.loadNamespaces()
 	d.loadCreateFences()
 	if t.Suspect || t.Progress.Rejoining {

@@ -53,7 +53,12 @@ func (h Holds) Orphan(b *wire.Binding) bool {
 // Losses names the last loss that took all of an actor's state, and the earlier ones unless those are released.
 // Otherwise a release that names the last would not start the actor afresh, for a loss that was dealt with long ago.
 func (h Holds) Losses(b *wire.Binding) []uint32 {
-	earlier := b.LostLives
+	known := b.LostLives
+	// The recovery of an actor that has failed over may have waited for its former home, until that was declared lost.
+	if a := Adoption(b); a.GetUndeclared() && int(a.Home) < len(h.firstLife) && a.HomeLife < h.firstLife[a.Home] {
+		known = wire.WithLife(known, a.Home, h.firstLife[a.Home])
+	}
+	earlier := known
 	if h.Decided.Releases(earlier) {
 		earlier = nil
 	}
@@ -63,7 +68,7 @@ func (h Holds) Losses(b *wire.Binding) []uint32 {
 	if b.Home == h.here && b.HomeLife < h.emptiedIn {
 		return wire.WithLife(earlier, b.Home, h.emptiedIn)
 	}
-	return b.LostLives
+	return known
 }
 
 // Unreleased reports whether an operator has yet to release one of those.

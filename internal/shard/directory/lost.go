@@ -99,8 +99,11 @@ func (d *Directory) gone() bool { return d.t.Progress.Forked || d.buried(d.t.DC(
 
 func (d *Directory) orphan(b *wire.Binding) bool { return b.Live() && b.HomeLife < d.firstLife[b.Home] }
 
-// Orphan reports whether b is a live actor whose home has been declared lost.
-func (d *Directory) Orphan(b *wire.Binding) bool { return d.orphan(b) }
+// Orphan reports whether b is a live actor whose home has been declared lost, or whose failover lease has ended.
+func (d *Directory) Orphan(b *wire.Binding) bool { return d.orphan(b) || d.Failover.Ended(b) }
+
+// DeclaredSince reports whether the former home of an adoption has been declared lost by now.
+func (d *Directory) DeclaredSince(a *wire.Adoption) bool { return a.HomeLife < d.firstLife[a.Home] }
 
 // EverDeclared reports whether any datacenter that has had a seat has been declared lost.
 func (d *Directory) EverDeclared(dc wire.DC) bool { return d.firstLife[dc] > 0 }
@@ -120,7 +123,7 @@ func Adoption(b *wire.Binding) *wire.Adoption {
 
 // adopts reports whether a query needs an orphan to have a home.
 func (d *Directory) adopts(q *Query, b *wire.Binding) bool {
-	return d.orphan(b) && (q.Need == Current || q.Need == Routable && (q.ID == "" || q.ID == b.Id))
+	return d.Orphan(b) && (q.Need == Current || q.Need == Routable && (q.ID == "" || q.ID == b.Id))
 }
 
 // adopt proposes a new home for an orphan, with its ID. That home recovers the state, if any datacenter has a copy.
@@ -128,6 +131,17 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	if err := d.NeedMajority(); err != nil {
 		q.fail(err)
 		return
+	}
+	b := record.Binding
+	if !d.orphan(b) {
+		if d.Failover.staysHome(b) {
+			d.renewInPlace(q, record)
+			return
+		}
+		if err := d.Failover.needCopies(b); err != nil {
+			q.fail(err)
+			return
+		}
 	}
 	if err := d.NeedAllowed(d.t.DC(), q.Key); err != nil && (q.AdoptHere || err.Retryable()) {
 		q.fail(err)
@@ -140,15 +154,23 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	home, found := d.homeForOrphan(q.Key)
 	if !found {
 		// The actor exists, so its name is not unknown. The call can succeed once a host for it starts.
-		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home was declared lost, and no datacenter in reach that may hold it runs %s", wire.KindOf(q.Key)))
+		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home is gone, and no datacenter in reach that may hold it runs %s", wire.KindOf(q.Key)))
 		return
 	}
 	if err := d.MayPropose(q.Key); err != nil {
 		q.fail(err)
 		return
 	}
+	firstLife := d.firstLife[b.Home]
+	if !d.orphan(b) {
+		if home == b.Home {
+			d.renewInPlace(q, record)
+			return
+		}
+		d.t.Note("adopted an actor whose failover lease had ended")
+		firstLife = d.Failover.firstLifeAfter(b)
+	}
 	d.t.Note("adopted an orphan")
-	b := record.Binding
 	claim := Successor(b)
 	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
 	claim.LostLives = d.Holds().Losses(b)
@@ -157,11 +179,24 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		claim.Stays = nil
 	}
 	claim.NoteDeparture(b.Home, d.t.Wall()) // or the replacement's next backup would lack it, and yet be whole
-	claim.Generation = GenerationFloor(b, d.firstLife[b.Home])
+	claim.Generation = GenerationFloor(b, firstLife)
+	claim.FailoverLease = d.Failover.LeaseAfter(b, home)
 	claim.Adoption = &wire.Adoption{
-		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: d.firstLife[b.Home],
-		SeededUntil: d.SeededUntil(b),
+		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: firstLife,
+		SeededUntil: d.SeededUntil(b), FailoverLease: b.FailoverLease, Undeclared: !d.orphan(b),
 	}
+	d.propose(record, claim, []*Query{q})
+}
+
+// renewInPlace leaves an actor whose failover lease has ended with its home and its state, under that home's next lease.
+func (d *Directory) renewInPlace(q *Query, record *wire.Record) {
+	if err := d.MayPropose(q.Key); err != nil {
+		q.fail(err)
+		return
+	}
+	d.t.Note("left an orphan with a home that had come back")
+	claim := Successor(record.Binding)
+	claim.FailoverLease, claim.Token = d.Failover.LeaseAfter(claim, claim.Home), record.Binding.Token
 	d.propose(record, claim, []*Query{q})
 }
 

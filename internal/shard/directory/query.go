@@ -89,7 +89,7 @@ func (d *Directory) advance(q *Query) {
 		d.adopt(q, record)
 	case q.verified || d.suffices(q, b):
 		q.Done(Result{Binding: b, Created: b.Live() && b.Id == q.claimed, SettledMs: d.Since(record.VacatedAt)})
-	case d.Owns(b):
+	case d.Owns(b) && d.Failover.Covers(b):
 		d.t.Note("confirmed its lead before answering")
 		d.t.Confirm(func() { d.advance(q) }) // only this leader's own lease is missing
 	default:
@@ -120,7 +120,7 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 		return true
 	case d.Owns(b):
 		// Only the home proposes a successor, and a later leader of it first waits out this lease.
-		return d.t.Lease(leaseLength) > 0
+		return d.t.Lease(leaseLength) > 0 && d.Failover.Covers(b)
 	}
 	return q.Need == Current && d.peer(b.Home).held.covers(b, d.t.Now)
 }
@@ -153,7 +153,7 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 	q.claimed = wire.NewID(d.t.Random)
 	claim := &wire.Binding{
 		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: home, HomeLife: d.t.Life(home),
-		Token: record.Binding.GetToken(), Destroys: record.Binding.GetDestroys(),
+		Token: record.Binding.GetToken(), Destroys: record.Binding.GetDestroys(), FailoverLease: d.Failover.leaseForNew(home, q.Key),
 	}
 	d.propose(record, claim, []*Query{q})
 }

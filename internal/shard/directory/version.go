@@ -196,6 +196,9 @@ func (d *Directory) onConsensus(from *peer, m *wire.Consensus) {
 			}
 			return
 		}
+		if !d.Failover.mayVote(m.Key) {
+			return
+		}
 		v = d.openVersion(m.Key, record, nil)
 	}
 	out := v.instance.Step(from.dc, m)

@@ -236,8 +236,9 @@ func (d *Directory) checkWitness(p *peer, first *wire.Surveyed) {
 
 // checkForgottenChange is for a version that is in flight at a peer, and of which this shard knows nothing. Only the home
 // proposes the successor of a live binding, and it saves its vote first. So if the actor is homed here, that vote was lost.
+// But anyone may propose it once the actor's failover lease has ended.
 func (d *Directory) checkForgottenChange(key string) {
-	if !d.Owns(d.Binding(key)) {
+	if b := d.Binding(key); !d.Owns(b) || d.Failover.Ended(b) {
 		return
 	}
 	life := d.servedLife() // the earliest about which some peer has yet to be asked

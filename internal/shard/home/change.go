@@ -63,6 +63,8 @@ type change struct {
 	within wire.Within // the datacenters that may relay the copy
 	// restore is nil unless the change is one.
 	restore *incoming
+	// togglesLease says that it only gives the actor a failover lease, or takes that away. See enrol.go.
+	togglesLease bool
 
 	hostVersion uint64 // that a moving actor takes along
 	askedOf     uint64 // the last generation that was asked, within the stage's time, to run its hook for a destroy
@@ -115,6 +117,13 @@ func (h *Home) Change(request Change) {
 	if err := h.Recovery.Need(request.Binding); err != nil {
 		request.Failed(err)
 		return
+	}
+	// A destroy's hook and a reschedule wake the actor, and its binding cannot change in the middle of those.
+	if request.Op != wire.Op_MOVE && request.Binding.FailoverLease != 0 {
+		if err := h.Failover.enroller.beforeWake(request.Binding); err != nil {
+			request.Failed(err)
+			return
+		}
 	}
 	if h.reusesKey(request) {
 		request.Failed(wire.KeyReused())
@@ -281,6 +290,8 @@ func (h *Home) stop(c *change) {
 		h.NoteOverdue(c.Binding, a.generation, h.timeInStage(c))
 	case c.restore != nil:
 		h.startFilling(c)
+	case c.togglesLease:
+		h.Failover.enroller.propose(c)
 	case c.Op == wire.Op_MOVE && c.Target == h.t.DC():
 		h.t.Note("moved an actor to where it was")
 		h.propose(c, c.successor())
@@ -291,7 +302,7 @@ func (h *Home) stop(c *change) {
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
 		tombstone.LostLives, tombstone.PastLosses, tombstone.SecondCopies, tombstone.Leftover = nil, nil, nil, false
-		tombstone.Adoption = nil
+		tombstone.Adoption, tombstone.FailoverLease = nil, 0
 		if c.KeepToken {
 			tombstone.Destroys = h.destroysAfter(c.Change)
 		}

@@ -143,6 +143,9 @@ func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
 
 // place finds a host for a sleeping actor.
 func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
+	if s, err := h.Failover.place(b, last, avoid); s != nil || err != nil {
+		return s, err
+	}
 	if s, err := placeWithTasks(h, b, last, avoid); s != nil || err != nil {
 		return s, err
 	}

@@ -47,6 +47,9 @@ type Home struct {
 	// Replicated holds back what shows the state of a replicated kind.
 	Replicated *ReplicatedKinds
 
+	// Failover keeps the actors that fail over to hosts that respect their lease.
+	Failover *FailoverKinds
+
 	// Tails sends tasks' output to its readers.
 	Tails *Tails
 
@@ -159,6 +162,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
 	h.Replicated = newReplicatedKinds(h)
+	h.Failover = newFailoverKinds(h)
 	h.Tails = newTails(h)
 	h.pages = newPageReads(h)
 	dir.HasHost = func(kind string) bool { return len(h.byKind[kind]) > 0 }
@@ -243,6 +247,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 	asleep := a == nil || a.inherited
 	if asleep && h.dir.Outdated() { // the loss has only just shown, and the actor would not be told of it
 		return Route{}, wire.Errorf(wire.CodeUnavailable, "the actor's home has lost data, and must rejoin")
+	}
+	if err := h.Failover.mayRoute(b, a == nil); err != nil {
+		return Route{}, err
 	}
 	if a != nil && a.refused {
 		h.refuseSaves(a)
@@ -448,9 +455,10 @@ func (h *Home) retireRoute(a *actor) {
 func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	old := was.Binding
 	stays := h.dir.Owns(next) && next.Id == old.GetId() && next.Generation == old.Generation
+	h.Failover.onBinding(old, next, stays)
 	if h.dir.Owns(old) && !stays {
 		a, last := h.placement(old)
-		if a != nil { // only if this home was wrongly declared lost, or an earlier leader ignored its own reservation
+		if a != nil { // only after a failover, or if this home was wrongly declared lost, or an earlier leader ignored its own reservation
 			h.order(wire.Order_EVICT, a)
 		}
 		if a != nil && !a.inherited {

@@ -76,10 +76,10 @@ func (h *Home) renew(s *session, patient bool) {
 // grant sends a lease. The host's clock read askedAt before its heartbeat came, so the lease ends before s.leaseEnd.
 func (h *Home) grant(s *session, askedAt int64, length time.Duration, patient bool) {
 	duration := min(length, h.t.Lease(h.horizonOf(s)))
-	f := h.t.Frame(s.host, &wire.Lease{
+	f := h.t.Frame(s.host, h.Failover.passOn(s, &wire.Lease{
 		Term: h.t.Number(), Session: s.number, AskedAt: askedAt, Duration: int64(duration), Quotas: h.quotas(s),
 		ClusterVersion: h.t.ClusterVersion(), TakesEphemeral: true,
-	})
+	}))
 	f.Lazy = patient
 	h.t.Transmit(f)
 }

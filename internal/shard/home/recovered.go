@@ -83,6 +83,10 @@ type copyWriter struct {
 
 func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 	h, b := w.h, w.binding
+	if w.copy.Complete && last && len(entries) == 0 && w.size == (wire.Size{}) {
+		// An actor that has had another home, and has no entry at all, is taken to have lost its state.
+		entries = []*wire.Entry{{Key: []byte{wire.AgeKey}, Value: []byte(lead.Number(0))}}
+	}
 	h.states.Write(states.Of(b), entries...)
 	h.auditor.allow(b.Key, weigh(entries))
 	w.size = w.size.Plus(wire.SizeOf(entries))
@@ -91,7 +95,7 @@ func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 		case key == wire.DueKey:
 			w.due = slices.Clone(entries[i : i+1])
 		case key == wire.OlderKey && len(e.Value) == timeLength:
-			w.asOf = min(w.asOf, max(1, lead.ParseNumber(e.Value)))
+			w.asOf, w.copy.Complete = min(w.asOf, max(1, lead.ParseNumber(e.Value))), false
 		}
 	}
 	if last {
@@ -105,11 +109,16 @@ func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 func (w *copyWriter) finish() {
 	h, b, own := w.h, w.binding, states.Of(w.binding)
 	h.countSave() // or a host that loads this state would be no witness of its loss
-	h.states.Put(own, wire.OlderKey, []byte(lead.Number(w.asOf)))
-	h.states.PutNote(own, &wire.Restoration{
+	note := &wire.Restoration{
 		Revision: w.copy.Revision, WrittenUntil: w.copy.WrittenUntil, AsOf: w.asOf,
 		LostLives: livesOfLosses(h.losses, b), Accepted: w.copy.Accepted, NewestCopy: true,
-	})
+	}
+	if w.copy.Complete { // no hook is told, and no backup may replace it
+		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), w.copy.Revision
+	} else {
+		h.states.Put(own, wire.OlderKey, []byte(lead.Number(w.asOf)))
+	}
+	h.states.PutNote(own, note)
 	h.saveAlarm(b, w.due)
 	// The placement says that the state needs no mark, which would have the date of the disks that were lost.
 	_, last := h.placement(b)

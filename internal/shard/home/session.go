@@ -48,6 +48,7 @@ type session struct {
 	knowsTasks bool
 	lazy       []string // the kinds whose keys are loaded on demand
 	replicated []string // the kinds that always wait for a second datacenter
+	failsOver  []string // and those of them that fail over
 
 	listed   []string      // those of its methods that the catalog has
 	relistAt time.Duration // when the others are tried again, or 0 if there are none
@@ -96,6 +97,8 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 			s.replicated = append(s.replicated, kind)
 		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodLazy); ok {
 			s.lazy = append(s.lazy, kind)
+		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodFailover); ok {
+			h.Failover.add(s, kind)
 		}
 	}
 	h.Replicated.count(s, 1)
@@ -226,6 +229,7 @@ func (h *Home) endSession(s *session) {
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
 	h.Replicated.count(s, -1)
+	h.Failover.remove(s)
 	h.dir.Release(s.listed)
 	s.listed = nil
 	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })

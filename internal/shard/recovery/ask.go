@@ -19,6 +19,7 @@ const (
 type search struct {
 	query    *wire.CopyQuery
 	answered uint32 // a bit for each datacenter, this one included
+	doubtful uint32 // and for each that has said wire.Found.Doubtful
 
 	best          *wire.Found   // the copy with the highest revision, or nil
 	holder        wire.DC       // of that
@@ -55,7 +56,7 @@ func (r *Recoverer) source(b *wire.Binding) (_ *wire.Adoption, adopted bool) {
 // until this one loses data, since the replacement may have been the standby by then.
 func (r *Recoverer) mustAnswer(b *wire.Binding) uint32 {
 	bits := (1<<len(r.t.Cluster.Datacenters) - 1) &^ r.dir.Lost()
-	if source, adopted := r.source(b); adopted {
+	if source, adopted := r.source(b); adopted && !r.awaitsFormerHome(b) {
 		bits &^= 1 << source.Home
 	}
 	return bits | 1<<r.t.DC()
@@ -138,6 +139,9 @@ func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
 	s := &j.search
 	s.answered, s.seeded = s.answered|1<<from, max(s.seeded, found.SeededUntil)
 	s.watermark, s.announced = later(s.watermark, found.Seeded), later(s.announced, found.Announced)
+	if found.Doubtful {
+		s.doubtful |= 1 << from
+	}
 	s.partial = append(s.partial, found.Partial...)
 	switch record := found.Record; {
 	case record.GetId() != j.binding.Id:
@@ -188,12 +192,16 @@ func (r *Recoverer) choose(j *job) {
 		s.seeded = 0
 	}
 	s.seeded = max(s.seeded, source.SeededUntil)
+	complete := r.complete(b, s)
+	if !complete && r.askFormerHome(j) {
+		return
+	}
 	usableAt := min(s.usableAt, s.savedBy+wire.BriefReceiptLife) // another holder may have had that revision for longer
 	switch {
-	case s.best == nil && own == nil && source.Generation == 0 && !s.released && s.seeded > 0:
+	case s.best == nil && own == nil && source.Generation == 0 && !s.released && (s.seeded > 0 || complete):
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
 		r.t.Note("recovered an actor that had no state")
-		r.home.Replace(b, Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted})(nil, true)
+		r.home.Replace(b, Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete})(nil, true)
 		r.commit(j)
 	case s.best == nil || s.best.Record.Revision.Compare(own) <= 0:
 		r.keep(j, s.best != nil)
@@ -207,7 +215,7 @@ func (r *Recoverer) choose(j *job) {
 	default:
 		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
 		j.fetch = fetch{holder: s.holder, copy: Copy{
-			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: adopted,
+			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: adopted, Complete: complete,
 			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)),
 		}}
 		best := s.best

@@ -60,6 +60,8 @@ type Copy struct {
 	Traits                      *wire.CopyTraits
 	// Accepted says that an operator has agreed to the loss of later writes, by declaring the former home lost.
 	Accepted bool
+	// Complete says that it has every write that was ever answered. See complete.go.
+	Complete bool
 }
 
 // Writer takes a state's pages in order. The state counts as none until the last, which ends the recovery.
@@ -105,6 +107,8 @@ type job struct {
 	timer   timer.Timer
 	giveUp  time.Duration
 	readyAt time.Duration // the end of the stage expiring
+
+	incomplete bool // see awaitsFormerHome
 
 	search search
 	fetch  fetch

@@ -59,6 +59,13 @@ type cause struct {
 	settings     *wire.StandbySettings
 }
 
+// declarations returns a number that rises whenever actors become orphans, by an operator's word or by a failover.
+func (r *Recoverer) declarations() uint64 { return r.dir.Declarations() + r.dir.Failover.Endings() }
+
+func (r *Recoverer) hasOrphans(home wire.DC) bool {
+	return r.dir.EverDeclared(home) || r.dir.Failover.Orphans(home) > 0
+}
+
 // sum is 0 if no actor can need the sweep, and otherwise differs from that of any other cause.
 func (c cause) sum() uint64 {
 	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.On()) == 0 {
@@ -111,7 +118,7 @@ func (s *sweep) open(r *Recoverer) {
 // watch begins a pass when there is a new cause, and saves when the last has been dealt with.
 func (s *sweep) watch() {
 	r := s.r
-	now := cause{r.home.LossLife(), r.dir.Declarations(), r.t.StandbySettings()}
+	now := cause{r.home.LossLife(), r.declarations(), r.t.StandbySettings()}
 	if !r.dir.Serving() || !now.settings.Known() {
 		return
 	}
@@ -252,8 +259,8 @@ func (s *sweep) readRecords() (touched bool) {
 			s.next = keys[i]
 			return true
 		}
-		touched = touched || r.dir.EverDeclared(record.Home) && record.HasState()
-		if r.dir.EverDeclared(record.Home) && record.HasState() && s.comesFirst(record) {
+		touched = touched || r.hasOrphans(record.Home) && record.HasState()
+		if r.hasOrphans(record.Home) && record.HasState() && s.comesFirst(record) {
 			s.take(r.dir.Binding(keys[i]))
 		}
 	}

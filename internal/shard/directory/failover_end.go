@@ -1,0 +1,161 @@
+package directory
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/wire"
+)
+
+// Nothing in this file is needed for safety. It decides when to end a lease: once every other datacenter has said that it
+// suspects the home. A recovery needs an answer from each of them, so a failover without one would only stop the actors for longer.
+const (
+	// A home is suspected once it has sent no Renew for suspectSilent, which outlasts any grant. One that is heard gets longer
+	// to show that it has a lease, since its first Renew after a short cut says that it has none.
+	suspectSilent, suspectLeaseless = 3 * time.Second, 6 * time.Second
+	// suspicionLasts is how long another datacenter's word counts.
+	suspicionLasts = 2 * renewEvery
+)
+
+// leaseWatch is what this leader has heard from one home.
+type leaseWatch struct {
+	renewedAt time.Duration // its last Renew
+	heldAt    time.Duration // when it last had its lease, or no actor that needed one
+	holds     uint64        // the number of that lease
+	backAt    time.Duration // the end of its last silence
+	suspects  quorum.Set
+	kinds     map[string]bool // that fail over there
+}
+
+func (f *Failover) hear(from *failoverLease, news *wire.FailoverNews) {
+	w, now := &from.watch, f.d.t.Now
+	if now-max(w.renewedAt, f.d.listeningSince) >= silence {
+		w.backAt = now
+	}
+	if w.renewedAt = now; news.GetHeld() {
+		w.heldAt, w.holds = now, news.Lease
+	}
+	if w.suspects = quorum.Set(news.GetSuspects()); f.sumOfNumbers(w.suspects) != news.GetSuspectedLeases() {
+		w.suspects = 0 // it means other leases
+	}
+	if w.suspects|f.suspects != 0 {
+		f.d.t.Timers.Set(&f.review, now)
+	}
+}
+
+func (w *leaseWatch) noteKinds(newest []*wire.Newest) {
+	clear(w.kinds)
+	for _, n := range newest {
+		if !n.FailsOver {
+			continue
+		}
+		if w.kinds == nil {
+			w.kinds = map[string]bool{}
+		}
+		w.kinds[n.Kind] = true
+	}
+}
+
+// suspectAt returns when a home becomes a suspect, unless it is heard.
+//
+// Time counts only since this shard has been listening, and the others have been in reach. After a cut or a pause of this very
+// datacenter, or of all, the home that is heard last would otherwise lose its actors.
+func (f *Failover) suspectAt(home *peer) time.Duration {
+	d, w := f.d, &f.of(home.dc).watch
+	since := max(d.listeningSince, d.t.ResumedAt())
+	for _, p := range d.peers {
+		if p != home {
+			since = max(since, f.of(p.dc).watch.backAt)
+		}
+	}
+	return min(max(since, w.renewedAt)+suspectSilent, max(since, w.heldAt)+suspectLeaseless)
+}
+
+// hinders returns the datacenters because of which a home's actors could not be recovered now, as far as this shard knows.
+func (f *Failover) hinders(home wire.DC) quorum.Set {
+	d := f.d
+	missing := d.peersThat(func(p *peer) bool { return p.dc != home && !d.lost(p) && !d.hears(p) })
+	if f.of(home).saved.Upsets != f.upsets(home) {
+		return missing.With(d.t.DC())
+	}
+	return missing
+}
+
+// mayEnd reports whether a home's lease could end without that home.
+func (f *Failover) mayEnd(home wire.DC) bool {
+	d := f.d
+	others := d.peersThat(func(p *peer) bool { return p.dc != home && !d.lost(p) }).With(d.t.DC())
+	return d.consensus.Voters.Quorum(others) && f.hinders(home) == 0
+}
+
+// Expected reports whether an actor of another home should soon run elsewhere, if that home is out of reach.
+func (f *Failover) Expected(b *wire.Binding) bool {
+	if b.GetFailoverLease() == 0 {
+		return false
+	}
+	// Some other datacenter may have a reason to hold back. Callers are then refused at once, like those of any cut-off home.
+	home := f.d.peer(b.Home)
+	return home != nil && f.mayEnd(b.Home) && f.d.t.Now < f.suspectAt(home)+wire.MaxTimeout
+}
+
+// reviewSuspects runs twice a second, and whenever it may find something new.
+func (f *Failover) reviewSuspects() {
+	d, told, next := f.d, f.suspects, f.d.t.Now+renewEvery
+	f.suspects = 0
+	for _, p := range d.peers {
+		l := f.of(p.dc)
+		if l.actorsUnder(l.number()) == 0 || d.lost(p) {
+			l.watch.heldAt = d.t.Now
+			continue
+		}
+		at := f.suspectAt(p)
+		if d.t.Now >= at && f.mayEnd(p.dc) {
+			f.suspects, at = f.suspects.With(p.dc), l.grantedUntil
+			f.proposeEnd(p)
+		}
+		if d.t.Now < at && at < next {
+			next = at
+			d.t.Timers.Set(&f.review, at)
+		}
+	}
+	if f.suspects != told {
+		d.t.SaveProgress()
+		d.renewEach()
+	}
+}
+
+func (f *Failover) proposeEnd(home *peer) {
+	d, l := f.d, f.of(home.dc)
+	dissenters := d.peersThat(func(p *peer) bool {
+		w := &f.of(p.dc).watch
+		return p != home && !d.lost(p) && (!w.suspects.Has(home.dc) || d.t.Now-w.renewedAt > suspicionLasts)
+	})
+	if dissenters != 0 || d.InFlight(l.key) || !f.mayVote(l.key) || !d.consensus.Voters.All().Has(d.t.DC()) {
+		return
+	}
+	d.t.Note("proposed the end of a failover lease")
+	d.Propose(&wire.Binding{Key: l.key, Version: l.number(), Destroyed: true, Home: home.dc, Failover: &wire.Failover{
+		FirstLife: max(home.seat.Life+1, l.ending.GetFailover().GetFirstLife()),
+		At:        wire.Millis(d.t.Wall()), Heard: d.t.Now-home.spokeAt < suspicionLasts, Actors: l.actorsUnder(l.number()),
+	}})
+}
+
+// staysHome reports whether an orphan's home is back, so that the orphan needs only that home's next lease.
+func (f *Failover) staysHome(b *wire.Binding) bool {
+	d, w := f.d, &f.of(b.Home).watch
+	return b.Home == d.t.DC() || w.holds == f.of(b.Home).number() && d.t.Now-w.renewedAt <= suspicionLasts
+}
+
+// needCopies returns an error unless an orphan's state could be recovered now. Its home may still have that state, so
+// it is better left there.
+func (f *Failover) needCopies(b *wire.Binding) *wire.Error {
+	d, why := f.d, ""
+	if missing := f.hinders(b.Home) &^ quorum.Of(d.t.DC()); missing != 0 {
+		why = "the newest copy of its state may be in " + d.t.Cluster.List(wire.Within(missing)) + ", which cannot be reached either"
+	} else if !d.t.StandbyOf(wire.NamespaceOf(b.Key)).On {
+		why = "its namespace has no standby"
+	} else {
+		return nil
+	}
+	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the actor's home, " + d.name(b.Home) + ", cannot be reached, and " + why, CutOff: true}
+}

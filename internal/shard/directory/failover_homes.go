@@ -1,0 +1,115 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// For each home a shard saves how many actors are under its leases, and whether any copy of their state may have gone missing.
+//
+// A failover has no operator's consent, so it must lose no answered write. Such a write is in its home and in one other datacenter.
+// If that other has since rejoined, or been declared lost, the newest copy that is left may be an older one, and look no different.
+// So each of those *upsets* puts the home's copies in doubt, until the home says that it has copied everything again.
+
+func (f *Failover) load(l *failoverLease) { f.d.t.Get(lead.Progress, l.key, &l.saved) }
+func (f *Failover) save(l *failoverLease) { f.d.t.Put(lead.Progress, l.key, &l.saved) }
+
+// onBinding is part of the batch that saves any binding. The old one may be nil.
+func (f *Failover) onBinding(old, next *wire.Binding) {
+	f.count(old, -1)
+	f.count(next, 1)
+	if next.Failover != nil {
+		f.onEnded(next)
+	}
+}
+
+func (f *Failover) count(b *wire.Binding, actors int64) {
+	if b.GetFailoverLease() != 0 && b.Live() {
+		l := f.of(b.Home)
+		l.add(b.FailoverLease, actors)
+		f.save(l)
+	}
+}
+
+func (l *failoverLease) find(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(l.saved.Actors, number, func(a *wire.LeasedActors, n uint64) int { return cmp.Compare(a.Lease, n) })
+}
+
+func (l *failoverLease) add(number uint64, actors int64) {
+	if number < l.number() {
+		number = 0
+	}
+	i, found := l.find(number)
+	if !found {
+		l.saved.Actors = slices.Insert(l.saved.Actors, i, &wire.LeasedActors{Lease: number})
+	}
+	if l.saved.Actors[i].Count += actors; l.saved.Actors[i].Count == 0 {
+		l.saved.Actors = slices.Delete(l.saved.Actors, i, i+1)
+	}
+}
+
+func (l *failoverLease) actorsUnder(number uint64) int64 {
+	if i, found := l.find(number); found {
+		return l.saved.Actors[i].Count
+	}
+	return 0
+}
+
+func (f *Failover) countAsEnded(l *failoverLease) {
+	counts := l.saved.Actors
+	l.saved.Actors = nil
+	for _, a := range counts {
+		l.add(a.Lease, a.Count)
+	}
+	f.save(l)
+}
+
+// Orphans counts the actors of a home whose lease has ended, and that have yet to get another binding.
+func (f *Failover) Orphans(home wire.DC) int64 { return f.of(home).actorsUnder(0) }
+
+// upsets returns a number that rises whenever this shard may have lost copies of a home's actors, or another datacenter has.
+func (f *Failover) upsets(home wire.DC) uint64 {
+	return uint64(f.d.own().Life) + sumOf(f.d.firstLife) - uint64(f.d.firstLife[home])
+}
+
+// copiedState is how far this home has come with copying its state since the last upset anywhere.
+type copiedState struct {
+	upsets, beat uint64
+	done         bool
+}
+
+func (f *Failover) allCopied() bool {
+	upsets := 1 + sumOf(f.d.firstLife) + sumOf(f.d.consensus.Lives) // never 0, so a new leader starts over
+	if upsets != f.copied.upsets {
+		f.copied = copiedState{upsets: upsets, beat: f.d.t.OwnBeat()}
+	}
+	f.copied.done = f.copied.done || f.Home.CopiedPast(f.copied.beat)
+	return f.copied.done
+}
+
+// noteCopied takes a Renew that was admitted, and whose sender therefore knew of this shard's life.
+func (f *Failover) noteCopied(home wire.DC, m *wire.Renew) {
+	l := f.of(home)
+	if m.CopiedUnder == 0 || l.saved.Upsets == f.upsets(home) || sumOf(m.FirstLives) != sumOf(f.d.firstLife) {
+		return
+	}
+	l.saved.Upsets, l.saved.CopiedFromLease, l.saved.CopiedFromLife = f.upsets(home), max(m.CopiedUnder, l.number()), f.d.firstLife[home]
+	f.save(l)
+}
+
+// Doubts is wire.Found.Doubtful, for the actor of an adoption. The former home doubts only its own disks.
+func (f *Failover) Doubts(a *wire.Adoption) bool {
+	d := f.d
+	switch {
+	case a.GetFailoverLease() == 0:
+		return false
+	case a.Home == d.t.DC():
+		_, unsurveyed := d.Unsurveyed()
+		return unsurveyed || a.HomeLife < max(d.t.Progress.IntactSince, d.firstLife[a.Home])
+	}
+	saved := &f.of(a.Home).saved
+	return saved.Upsets != f.upsets(a.Home) || a.FailoverLease < saved.CopiedFromLease || a.HomeLife < saved.CopiedFromLife
+}

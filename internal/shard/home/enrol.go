@@ -1,0 +1,181 @@
+package home
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// To *enrol* an actor is to give it a binding with a failover lease. That is a move to its own home: the actor is stopped first,
+// since its host knows of no lease, and its state is copied, since a failover takes the copy to have every answered write.
+// The same change takes the lease away again.
+//
+// An actor is enrolled before it wakes. A pass over each kind's bindings finds the rest, whose alarms must ring after a failover too.
+const (
+	enrolEvery = 250 * time.Millisecond
+	// A step reads so many bindings, and at most so many changes are under way for a pass.
+	enrolPage, maxEnrolling = 512, 128
+	// enrolledKeys begins the key, in the table Progress, which says that all of a kind's actors here are enrolled.
+	enrolledKeys = "enrolled/"
+)
+
+type enroller struct {
+	k *FailoverKinds
+	// done has the kinds that are saved as enrolled.
+	done map[string]bool
+
+	kind     string // of the pass, or empty between two
+	lastKind string
+	next     string
+	missed   bool // the pass has met an actor that was not enrolled, so another must follow
+	underWay int
+}
+
+func (e *enroller) open(k *FailoverKinds) {
+	e.k, e.done = k, map[string]bool{}
+	k.h.t.Scan(lead.Progress, enrolledKeys, nil, func(kind, _ []byte) bool {
+		e.done[string(kind)] = true
+		return true
+	})
+	k.h.t.Every(enrolEvery, e.step)
+}
+
+// onBinding sees that a pass will find an actor which has come without a lease.
+func (e *enroller) onBinding(b *wire.Binding) {
+	if len(e.done) == 0 && e.kind == "" || b.FailoverLease != 0 || !e.k.h.dir.Owns(b) {
+		return
+	}
+	kind := wire.KindOf(b.Key)
+	if e.missed = e.missed || kind == e.kind; e.done[kind] {
+		delete(e.done, kind)
+		e.k.h.t.Delete(lead.Progress, enrolledKeys+kind)
+	}
+}
+
+// beforeWake returns an error if a sleeping actor must get another binding first, and begins that change if it can.
+func (e *enroller) beforeWake(b *wire.Binding) *wire.Error {
+	h, kind := e.k.h, wire.KindOf(b.Key)
+	switch {
+	case h.changes[b.Key] != nil || h.Recovery.Awaits(b):
+		return nil
+	case b.FailoverLease != 0:
+		if _, last := h.placement(b); len(e.k.byKind[kind].from(last.hostVersion)) > 0 || len(h.byKind[kind].from(last.hostVersion)) == 0 {
+			return nil
+		}
+	case !e.k.FailsOver(kind):
+		return nil
+	}
+	if err := e.begin(b, func() {}); err != nil {
+		return err
+	}
+	return errBetweenHosts()
+}
+
+// begin starts the change that gives an actor a lease, or takes it away. It calls ended when that has been proposed, or has failed.
+func (e *enroller) begin(b *wire.Binding, ended func()) *wire.Error {
+	h := e.k.h
+	request := Change{Op: wire.Op_MOVE, Binding: b, Target: h.t.DC(), Token: h.t.Random() | 1, Failed: func(*wire.Error) { ended() }, Retry: ended}
+	if b.FailoverLease == 0 {
+		if err := e.mayEnrol(b.Key); err != nil {
+			return err
+		}
+	}
+	if h.dir.InFlight(b.Key) {
+		return errBetweenHosts()
+	}
+	if err := h.refuse(request); err != nil {
+		return err
+	}
+	c := &change{Change: request, togglesLease: true}
+	h.begin(c)
+	h.enter(c, marking)
+	h.dir.Mark(b.Key, func() { h.stop(c) })
+	return nil
+}
+
+func (e *enroller) mayEnrol(key string) *wire.Error {
+	if err := e.k.h.dir.Failover.NeedVoters(); err != nil {
+		return err
+	}
+	return e.k.h.Replicated.mayRun(key)
+}
+
+// propose follows the stop of the actor.
+func (e *enroller) propose(c *change) {
+	h, next := e.k.h, directory.Successor(c.Binding)
+	if next.FailoverLease != 0 {
+		next.FailoverLease = 0
+		h.propose(c, next)
+		return
+	}
+	h.enter(c, committing)
+	h.Replicated.Standby.Await(c.Binding, func(copied bool) {
+		if copied && h.changes[next.Key] == c { // or else the change is rolled back in time
+			h.t.Note("enrolled an actor for failover")
+			next.FailoverLease, _ = h.dir.Failover.Lease()
+			h.propose(c, next)
+		}
+	})
+}
+
+func (e *enroller) step() {
+	h := e.k.h
+	switch {
+	case len(e.k.byKind) == 0 || !h.dir.Serving() || h.t.Congested():
+	case e.kind == "":
+		e.beginPass()
+	case !e.k.FailsOver(e.kind):
+		e.kind = ""
+	case e.next != "":
+		e.readPage()
+	}
+}
+
+// beginPass takes the kinds in turn.
+func (e *enroller) beginPass() {
+	kinds := slices.Sorted(maps.Keys(e.k.byKind))
+	after, _ := slices.BinarySearch(kinds, e.lastKind+"\x00")
+	for _, kind := range slices.Concat(kinds[after:], kinds[:after]) {
+		if !e.done[kind] && e.k.FailsOver(kind) && e.mayEnrol(kind+"/") == nil {
+			e.kind, e.lastKind, e.next, e.missed = kind, kind, "", false
+			e.k.h.t.Then(func() { e.next = e.kind + "/" }) // a pass sees only what is durable
+			return
+		}
+	}
+}
+
+func (e *enroller) readPage() {
+	h := e.k.h
+	var keys []string
+	read, over := 0, false
+	next := h.dir.ScanLive([]byte(e.next), func(b *wire.Binding) bool {
+		over, read = !strings.HasPrefix(b.Key, e.kind+"/"), read+1
+		if !over && b.FailoverLease == 0 && h.dir.Owns(b) {
+			keys = append(keys, b.Key)
+		}
+		return !over && read < enrolPage
+	})
+	for _, key := range keys {
+		if e.underWay >= maxEnrolling {
+			e.next = key
+			return
+		}
+		e.missed = true
+		b := h.dir.Binding(key)
+		if b.FailoverLease == 0 && h.dir.Owns(b) && h.changes[key] == nil && !h.Recovery.Awaits(b) && e.begin(b, func() { e.underWay-- }) == nil {
+			e.underWay++
+		}
+	}
+	if e.next = string(next); over || next == nil {
+		if !e.missed {
+			e.done[e.kind] = true
+			h.t.PutValue(lead.Progress, enrolledKeys+e.kind, []byte{})
+		}
+		e.kind = ""
+	}
+}

@@ -1,0 +1,132 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/wire"
+)
+
+// An actor fails over if its binding names a failover lease (directory/failover.go). The home passes that lease on to its hosts,
+// and places such an actor only on a host that has announced its kind as failing over, since any other would ignore the lease.
+//
+// Hosts say what a kind should do, and bindings what each actor does. After a deploy that turns the option on or off they differ,
+// and the home gives each actor a new binding in place (enrol.go). It does so only while all of the kind's hosts agree.
+
+// shortLease is too little of the home's lease for its hosts to wait until their next heartbeats.
+const shortLease = directory.FailoverLease / 2
+
+// FailoverKinds is the home's part in the kinds that fail over by themselves. It implements directory.FailoverHome.
+type FailoverKinds struct {
+	h        *Home
+	byKind   map[string]hosts // those that have announced it as failing over
+	enroller enroller
+}
+
+func newFailoverKinds(h *Home) *FailoverKinds {
+	k := &FailoverKinds{h: h, byKind: map[string]hosts{}}
+	k.enroller.open(k)
+	return k
+}
+
+func (k *FailoverKinds) add(s *session, kind string) {
+	if !k.byKind[kind].has(s) && k.h.byKind[kind].has(s) { // the catalog may have had no room for it
+		k.byKind[kind], s.failsOver = k.byKind[kind].with(s), append(s.failsOver, kind)
+	}
+}
+
+func (k *FailoverKinds) remove(s *session) {
+	for _, kind := range s.failsOver {
+		if k.byKind[kind] = slices.DeleteFunc(k.byKind[kind], func(other *session) bool { return other == s }); len(k.byKind[kind]) == 0 {
+			delete(k.byKind, kind)
+		}
+	}
+}
+
+// Wanted reports whether some host runs a kind that fails over.
+func (k *FailoverKinds) Wanted() bool { return len(k.byKind) > 0 }
+
+// FailsOver reports whether a kind has hosts, and all of them say that it fails over.
+func (k *FailoverKinds) FailsOver(kind string) bool {
+	n := len(k.byKind[kind])
+	return n > 0 && n == len(k.h.byKind[kind]) && k.h.t.ClusterVersion() >= wire.Version2
+}
+
+// CopiedPast reports whether the standby has all that was saved up to a beat.
+func (k *FailoverKinds) CopiedPast(beat uint64) bool { return k.h.Replicated.Standby.CopiedPast(beat) }
+
+// Extended tells hosts of a lease that had run out, or nearly.
+func (k *FailoverKinds) Extended(left time.Duration) {
+	if left >= shortLease {
+		return
+	}
+	var waiting hosts
+	for _, s := range k.h.sessions {
+		if len(s.failsOver) > 0 && s.askedAt != 0 && !s.suspended() {
+			waiting = append(waiting, s)
+		}
+	}
+	slices.SortFunc(waiting, compareHosts)
+	for _, s := range waiting {
+		k.h.renew(s, false)
+	}
+}
+
+// passOn adds the home's lease to a host's. The host's clock read AskedAt before s.heardAt, so its lease ends first.
+func (k *FailoverKinds) passOn(s *session, m *wire.Lease) *wire.Lease {
+	if len(s.failsOver) > 0 {
+		number, until := k.h.dir.Failover.Lease()
+		m.FailoverLease, m.FailoverDuration = number, int64(max(0, until-s.heardAt))
+	}
+	return m
+}
+
+// mayRoute returns an error unless an actor may run under its binding. One that is asleep first gets the binding that its hosts want.
+func (k *FailoverKinds) mayRoute(b *wire.Binding, asleep bool) *wire.Error {
+	if b.FailoverLease == 0 && len(k.byKind) == 0 {
+		return nil
+	}
+	if asleep {
+		if err := k.enroller.beforeWake(b); err != nil {
+			return err
+		}
+	}
+	return k.h.dir.Failover.NeedLease(b)
+}
+
+// place is Home.place for an actor that fails over.
+func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
+	kind := wire.KindOf(b.Key)
+	if b.FailoverLease == 0 || len(k.byKind[kind]) == len(k.h.byKind[kind]) {
+		return nil, nil // any host will do
+	}
+	if s := k.h.choose(kind, k.byKind[kind].from(last.hostVersion), avoid); s != nil {
+		return s, nil
+	}
+	return nil, wire.Errorf(wire.CodeNoHost, "the actor fails over by itself, and no host of %s that can take it has that option", kind)
+}
+
+// suits reports whether a host would respect an actor's lease.
+func (k *FailoverKinds) suits(s *session, b *wire.Binding) bool {
+	return b.FailoverLease == 0 || k.byKind[wire.KindOf(b.Key)].has(s)
+}
+
+// onBinding comes before the home clears away what a key's new version leaves behind.
+func (k *FailoverKinds) onBinding(old, next *wire.Binding, stays bool) {
+	h := k.h
+	k.enroller.onBinding(next)
+	switch {
+	case old.GetFailoverLease() == 0 || !h.dir.Owns(old):
+	case !stays:
+		// Unless this home made the change, the actor has gone on without the posts that were yet to be copied.
+		if next.Version > old.Version+1 || directory.Adoption(next) != nil {
+			h.outboxes.Erase(old)
+		}
+	case next.FailoverLease != old.FailoverLease:
+		if a, _ := h.placement(next); a != nil { // its host waits for a lease that has ended
+			h.t.Note("ended a generation whose failover lease had ended")
+			h.refuseSaves(a)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package recovery
+
+import (
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/wire"
+)
+
+// An actor that had a failover lease has answered nothing that was not in a second datacenter. So unless a copy has gone missing,
+// the newest is *complete*, and the actor goes on as it would after the death of its host. If one may have, nobody has consented
+// to a loss. The recovery then waits for the former home, until that is back or is declared lost.
+
+// complete reports whether a search has found all that an actor's callers have been told of.
+func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
+	source, adopted := r.source(b)
+	if !adopted || source.FailoverLease == 0 {
+		return false
+	}
+	former := uint32(1) << source.Home
+	formerVouches := s.answered&^s.doubtful&former != 0
+	if s.best == nil {
+		return source.Generation == 0 && !s.released && (formerVouches || s.doubtful&^former == 0 && s.seeded > 0)
+	}
+	// While the standby was off, holders may have erased newer copies than one that was left by a holder which never heard of that.
+	sameSetting := s.seeded > 0 || s.best.Record.Setting == s.query.Setting
+	return s.doubtful&^former == 0 && sameSetting || formerVouches && s.best.Record.Revision.Arrival == source.Generation
+}
+
+// awaitsFormerHome reports whether a job has found too little without the home that its actor has failed over from.
+func (r *Recoverer) awaitsFormerHome(b *wire.Binding) bool {
+	j := r.jobs[b.Key]
+	return j != nil && j.incomplete && !r.dir.DeclaredSince(directory.Adoption(j.binding))
+}
+
+// askFormerHome reports whether a search that is not complete must go on.
+func (r *Recoverer) askFormerHome(j *job) bool {
+	source, adopted := r.source(j.binding)
+	if !adopted || r.dir.DeclaredSince(source) || j.search.answered&(1<<source.Home) != 0 {
+		return false
+	}
+	r.t.Note("waited for the former home of an actor that had failed over")
+	j.incomplete = true
+	r.t.Timers.Set(&j.timer, r.t.Now)
+	return true
+}
