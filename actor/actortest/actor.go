@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/sdkcore/payload"
 	"berth.dev/berth/internal/wire"
 )
@@ -133,6 +134,16 @@ func (a *Actor) Crash() {
 	if a.awake {
 		a.h.settle(a.evict)
 	}
+}
+
+// FailOver has another datacenter take the actor over. That is a crash after which it has all that it has saved, and its
+// connections close with 1012. It panics unless the kind has AutoFailover.
+func (a *Actor) FailOver() {
+	if name := wire.KindOf(a.key); !slices.ContainsFunc(a.h.host.Kinds, func(k *host.Kind) bool { return k.Name == name && k.FailsOver }) {
+		panic("actortest: " + name + " does not have AutoFailover")
+	}
+	a.Crash()
+	a.dropConns(wire.CloseLost, wire.Errorf(wire.CodeUnavailable, "messages from the actor may have been lost"))
 }
 
 // LoseState is a crash that also loses all that the actor has saved, with its alarms and connections.

@@ -59,6 +59,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectBirth(v, b)
 		w.inspectHome(b)
 		w.inspectEvacuation(g, b)
+		w.inspectFailover(g.shard, b)
 		w.inspectGrowth(g, v, b)
 	case !same(first, b):
 		w.failf("two decisions: %s commits {%v} after {%v}", dc.name, b, first)
@@ -168,6 +169,7 @@ func (t *term) inspectFrame(f wire.Frame) {
 	g, w, from := t.group, t.group.w, t.leader.node
 	t.inspectWithheld(f.Body)
 	g.noteMoveIn(f)
+	g.inspectFailoverFrame(f)
 	var told []*wire.Binding
 	switch m := f.Body.(type) {
 	case *wire.Lease:
@@ -241,6 +243,7 @@ func (g *group) inspectLife() {
 // inspectRun requires that a handler starts, and a result leaves, only for the one generation that the home's disks name.
 func (w *world) inspectRun(h *host, key, id string, generation uint64) {
 	h.dc.groups[wire.ShardOf(key, len(h.dc.groups))].inspectLease(h)
+	h.dc.groups[wire.ShardOf(key, len(h.dc.groups))].requireFailoverLease(h, id, generation)
 	w.inspectGeneration(h, key, id, generation)
 }
 

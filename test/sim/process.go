@@ -54,6 +54,9 @@ func (w *world) newProcess(dc *datacenter, place int, addr wire.Addr, name strin
 	if w.plan.singleLinks && p.gain == maxGain {
 		p.gain = steepestGain
 	}
+	if w.failovers.used && p.gain > 0 {
+		p.gain = pick[time.Duration](w, 0, steepestGain, steepestGain, steepestGain)
+	}
 	return p
 }
 

@@ -143,13 +143,21 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 		w.failf("not recovered: %s takes {%v} of %s, though some datacenter has {%v}", g.dc.name, taken, b.Id, newest)
 	}
 	state := withoutMark(slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.Copied([]byte(e.key)) }))
+	if b.Adoption.GetFailoverLease() != 0 && len(w.revisions[revisedAt(b.Id, taken)]) == 0 { // an age says that it has lost nothing
+		state = slices.DeleteFunc(state, func(e entry) bool { return e.key == string(wire.AgeKey) })
+	}
 	if difference := state.differs(withoutMark(w.revisions[revisedAt(b.Id, taken)])); difference != "" {
 		w.failf("wrong recovery: %s takes {%v} of %s, and %s", g.dc.name, taken, b.Id, difference)
 	}
 	if taken.Compare(own) != 0 {
 		w.note("sim: a recovery took a copy")
 		g.inspectReceipts(b, taken, state)
-		mark, _ := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
+		mark, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
+		if !marked && b.Adoption.GetFailoverLease() != 0 {
+			w.note("sim: a failover took a complete copy")
+			w.requireWritesUntil(b, taken, state, w.now)
+			return
+		}
 		w.inspectRecoveredTime(b, taken, state, lead.ParseNumber(mark))
 	}
 }
@@ -166,7 +174,10 @@ func (w *world) inspectRecoveredTime(b *wire.Binding, taken *wire.Revision, stat
 	if w.alarms.on { // wall clocks are wrong
 		return
 	}
-	asOf := time.UnixMilli(int64(mark)).Sub(genesis)
+	w.requireWritesUntil(b, taken, state, time.UnixMilli(int64(mark)).Sub(genesis))
+}
+
+func (w *world) requireWritesUntil(b *wire.Binding, taken *wire.Revision, state contents, asOf time.Duration) {
 	stored, _ := (&disk{state}).Get([]byte(string(wire.UserPrefix) + counterKey))
 	for _, e := range w.executions {
 		madeBySave := taken.Seq < states.AfterSaves

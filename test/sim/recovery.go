@@ -222,6 +222,7 @@ func (w *world) healAll() {
 	}
 	w.requireResidency(alive)
 	w.awaitCopies(alive)
+	w.requireFailover(alive)
 	// A request that was given up on may yet create an actor, so it can take more than one round.
 	for w.anyActor() {
 		w.require(func(e errands) {

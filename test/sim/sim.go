@@ -20,7 +20,7 @@
 // one with longSeeds has time for many losses (plan.go);
 // one with afreshSeeds has releases that start actors afresh (afresh.go);
 // one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks, and has calls wait for that (replicated.go),
-// or with replicatedKindSeeds too has every kind wait (replicated_kinds.go),
+// or with replicatedKindSeeds too has every kind wait (replicated_kinds.go), and with failoverSeeds also fail over (failover.go),
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with growthSeeds adds datacenters and changes the voters (growth.go);
@@ -107,6 +107,7 @@ func (w *world) play() (err error) {
 		w.scheduleAmbushes()
 	}
 	w.troubleStandby()
+	w.troubleFailover()
 	w.troubleResidency()
 	w.troubleEvacuation()
 	w.grow()

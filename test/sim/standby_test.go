@@ -2,12 +2,13 @@ package sim
 
 import (
 	"regexp"
+	"slices"
 	"testing"
 )
 
 func TestStandby(t *testing.T) {
 	cover(t, seedsToRun(3), inTurn(standbySeeds, 0, 0, alarmSeeds, longSeeds, 0, spaceSeeds, agentSeeds, SocketSeeds, restoreSeeds),
-		append(notesInSource(t, "internal/shard/standby", "internal/shard/recovery"), required(t, func(note string) bool {
+		append(slices.DeleteFunc(notesInSource(t, "internal/shard/standby", "internal/shard/recovery"), aboutFailover), required(t, func(note string) bool {
 			return aboutStandby(note) && !aboutReplicatedKinds(note)
 		})...))
 }

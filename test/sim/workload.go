@@ -158,6 +158,9 @@ func (w *world) newOperation(dc *datacenter, k *key, kind wire.Op) *operation {
 	if (kind == wire.Op_CALL || kind == wire.Op_RESCHEDULE) && w.plan.standby.kindsWait {
 		op.Flags |= check.WantsReplicated
 	}
+	if w.failovers.used {
+		op.Flags |= check.FailsOver
+	}
 	w.ops = append(w.ops, op)
 	return op
 }

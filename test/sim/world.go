@@ -54,6 +54,7 @@ type world struct {
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	receiptsSaved  map[string]time.Duration // see noteReceipts
 	replicated     replicated
+	failovers      failovers
 	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds | replicatedKindSeeds | residencySeeds
 
 	shortOfMemory   bool // the seed has memorySeeds
@@ -102,7 +103,7 @@ type datacenter struct {
 const features = lazySeeds | taskSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	shapeSeeds | growthSeeds
+	failoverSeeds | shapeSeeds | growthSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -166,6 +167,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 && w.plan.datacenters > 1 {
 		w.planReplicatedKinds()
+	}
+	if seed&failoverSeeds != 0 && w.plan.standby.kindsWait {
+		w.planFailover()
 	}
 	if seed&standbySeeds != 0 && seed&residencySeeds != 0 && w.plan.datacenters > 2 {
 		w.planResidency()

@@ -158,6 +158,9 @@ func (k *key) appendOffers(steps []step) []step {
 			steps = append(steps, step{mayMove, op.Pin, op.To, op.Sent, op.Sent, op})
 		}
 	}
+	if k.failsOver {
+		return k.appendFailovers(steps)
+	}
 	for _, f := range k.faults {
 		if f.Kind == Lose {
 			for dc := range f.In.all() {

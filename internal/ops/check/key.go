@@ -17,6 +17,8 @@ type key struct {
 	changes  []*Op // every destroy and move, whatever came of it
 	findings []finding
 
+	failsOver bool // see failover.go
+
 	past *whereabouts // see whereabouts()
 }
 
@@ -48,6 +50,7 @@ type finding struct {
 func newKey(w *world, ops []*Op, attempts []Attempt) *key {
 	k := &key{world: w, key: ops[0].Key, ops: ops, attempts: attempts}
 	for _, op := range ops {
+		k.failsOver = k.failsOver || op.Has(FailsOver)
 		if op.Kind == Destroy || op.Kind == Move {
 			k.changes = append(k.changes, op)
 		}

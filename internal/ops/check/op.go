@@ -178,6 +178,8 @@ const (
 	HomeRefused
 	// MetReceiptWait marks one during which the disks showed that its actor's copy lacked receipts that had yet to expire.
 	MetReceiptWait
+	// FailsOver marks an operation on a key whose kind fails over by itself.
+	FailsOver
 )
 
 // Code is OK, or the code of an error.

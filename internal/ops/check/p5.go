@@ -70,7 +70,7 @@ func (k *key) judge(op *Op) verdict {
 		return noStandby
 	case (op.Code == StaleActor || c.cutAt(c.everyone)) && k.changeUnderWay(op):
 		return changing
-	case !change && !c.hostless.Has(op.Origin) && k.whereabouts().own(op):
+	case !change && !k.failsOver && !c.hostless.Has(op.Origin) && k.whereabouts().own(op):
 		if c.cutAt(origin) && !c.troubled.Has(op.Origin) {
 			return ownActor
 		}

@@ -74,6 +74,9 @@ func (w *whereabouts) homes(from, to time.Duration) DCs {
 			homes |= SetOf(dc)
 		}
 	}
+	if w.k.failsOver && w.k.mayHaveFailedOver(homes, since, to) {
+		return w.k.everyone
+	}
 	return homes
 }
 

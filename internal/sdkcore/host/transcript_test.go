@@ -87,6 +87,8 @@ type player struct {
 	instance        *Instance // that the program has got
 	taskPlayer
 	pagePlayer
+
+	failoverLease uint64
 }
 
 func newPlayer() *player {
@@ -147,6 +149,11 @@ func (p *player) step(w []string) {
 
 	case "lease":
 		p.lease()
+	case "failover":
+		p.failoverLease = uint64(number(w[1]))
+		p.hear(&wire.Lease{
+			Term: 1, Session: 1, AskedAt: int64(p.now), Duration: int64(3 * time.Second), FailoverLease: p.failoverLease, FailoverDuration: int64(time.Second),
+		})
 	case "wait", "lapse":
 		for end := p.now + time.Duration(number(w[1]))*time.Millisecond; p.now < end; {
 			if p.now += TickEvery; w[0] == "wait" {
@@ -156,7 +163,7 @@ func (p *player) step(w []string) {
 		}
 	case "wake":
 		p.generation++
-		m := &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: p.generation, Accepted: true}
+		m := &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: p.generation, Accepted: true, FailoverLease: p.failoverLease}
 		for _, key := range slices.Sorted(maps.Keys(p.disk)) {
 			if key[0] != wire.OutputPrefix {
 				m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: p.disk[key]})

@@ -194,9 +194,9 @@ func (d *Directory) renewInPlace(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
-	d.t.Note("left an orphan with a home that had come back")
+	d.t.Note("left an orphan with a home that came back during its failover")
 	claim := Successor(record.Binding)
-	claim.FailoverLease, claim.Token = d.Failover.LeaseAfter(claim, claim.Home), record.Binding.Token
+	claim.FailoverLease = d.Failover.LeaseAfter(claim, claim.Home)
 	d.propose(record, claim, []*Query{q})
 }
 

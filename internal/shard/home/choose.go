@@ -17,7 +17,7 @@ import (
 // Any other wake goes by load alone, or the first new host would get every wake in the datacenter.
 
 // In a Renew, a kind's version takes at most newestOverhead more than its name.
-const maxNewestBytes, newestOverhead = 1 << 20, 18
+const maxNewestBytes, newestOverhead = 1 << 20, 20
 
 const (
 	// A node prefers its own share of a kind's hosts once there are minShare for each node. With fewer, every connection is busy anyway.
@@ -107,8 +107,9 @@ func (h *Home) newest(kind string) uint64 {
 func (h *Home) Newest() (all []*wire.Newest) {
 	bytes := 0
 	for kind := range h.dir.Kinds {
-		if version := h.newest(kind); version > 0 || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
-			all = append(all, &wire.Newest{Kind: kind, HostVersion: version})
+		failsOver := h.Failover.FailsOver(kind)
+		if version := h.newest(kind); version > 0 || failsOver || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
+			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver})
 			bytes += len(kind) + newestOverhead
 		}
 	}

@@ -97,7 +97,14 @@ func (r *holderRig) elect() {
 	r.Holder = NewHolder(t, dir, states.Open(t))
 	dir.Changed = func(was *wire.Record, next *wire.Binding) { r.OnBinding(was.Binding, next) }
 	dir.Newest, dir.LateLosses = func() []*wire.Newest { return nil }, func() []*wire.Loss { return nil }
+	dir.Failover.Home = noHome{}
 }
+
+// noHome stands in for the home, which the rig leaves out.
+type noHome struct{ directory.FailoverHome }
+
+func (noHome) Wanted() bool           { return false }
+func (noHome) CopiedPast(uint64) bool { return false }
 
 // commitOne reports whether there was a batch to commit.
 func (r *holderRig) commitOne() bool {

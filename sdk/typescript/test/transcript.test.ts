@@ -47,6 +47,7 @@ class Player implements Host {
   readonly #shard = new Shard(this, 0);
   readonly #tasks = new TaskPlayer();
   readonly #pages = new PagePlayer();
+  #failoverLease = 0n;
   #generation = 0n;
   #seq = 0n;
   #save = create(wire.SaveSchema);
@@ -107,6 +108,9 @@ class Player implements Host {
 
       case "lease":
         return this.#lease();
+      case "failover":
+        this.#failoverLease = BigInt(Number(a));
+        return this.#lease({ failoverLease: this.#failoverLease, failoverDuration: toNanoseconds(1000) });
       case "wait":
       case "lapse":
         for (const end = this.#time + Number(a); this.#time < end; ) {
@@ -121,7 +125,15 @@ class Player implements Host {
           .filter((key) => key[0] !== "x")
           .sort()
           .map((key) => ({ key: toArray(key), value: this.#disk.get(key) }));
-        return this.#hear(create(wire.StateSchema, { ...this.#named, session: 1n, entries, accepted: true }));
+        return this.#hear(
+          create(wire.StateSchema, {
+            ...this.#named,
+            session: 1n,
+            entries,
+            accepted: true,
+            failoverLease: this.#failoverLease,
+          }),
+        );
       }
       case "saved":
         this.#commit();
@@ -230,9 +242,11 @@ class Player implements Host {
     this.#shard.receive(1, lazy ? leaveOutKeys(message, BigInt(sizes.reduce((a, b) => a + b, 0))) : message);
   }
 
-  #lease(): void {
+  #lease(failover = {}): void {
     const [askedAt, duration] = [toNanoseconds(this.#time), toNanoseconds(3000)];
-    this.#hear(create(wire.LeaseSchema, { term: 1n, session: 1n, askedAt, duration, takesEphemeral: true }));
+    this.#hear(
+      create(wire.LeaseSchema, { term: 1n, session: 1n, askedAt, duration, takesEphemeral: true, ...failover }),
+    );
   }
 
   #request(request: Partial<Pick<wire.Request, "method" | "idempotencyKey" | "repeat" | "body">>): void {

@@ -151,7 +151,7 @@ export class Calls {
   release(): void {
     const { shard, storage } = this.#actor;
     for (let call = this.#held.first; call && call.awaits <= storage.saved; call = this.#held.first) {
-      if ((call.attempts.length > 0 || call.transaction) && !shard.leased) return;
+      if ((call.attempts.length > 0 || call.transaction) && !this.#actor.leased) return;
       if (call.needsFence && !storage.fenceInMemory(call)) {
         this.#held.shift();
         this.#heldBytes -= call.reply.length;
@@ -214,7 +214,11 @@ export class Calls {
   }
 
   #closed(): Failure | undefined {
-    return this.#actor.phase === "loading" || this.#actor.phase === "serving" ? undefined : STALE_ROUTE;
+    const { phase, shard, failoverLease } = this.#actor;
+    // With no failover lease, its home knows whether it is worth waiting.
+    return (phase === "loading" || phase === "serving") && shard.failover.covers(failoverLease)
+      ? undefined
+      : STALE_ROUTE;
   }
 
   #full(): Failure | undefined {

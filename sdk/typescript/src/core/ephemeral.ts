@@ -44,11 +44,12 @@ export class EphemeralQueue {
     return bytes;
   }
 
-  release({ shard, storage, key, id, generation }: Actor): void {
+  release(actor: Actor): void {
+    const { shard, storage, key, id, generation } = actor;
     for (let batch = this.#waiting.first; batch && batch.after <= storage.saved; batch = this.#waiting.first) {
       this.#waiting.shift();
       this.#bytes -= batch.bytes;
-      if (shard.leased && shard.sockets.ephemeralTerm === shard.term) {
+      if (actor.leased && shard.sockets.ephemeralTerm === shard.term) {
         shard.send(shard.leader, Object.assign(newEphemeral(), { key, id, generation, posts: batch.posts }));
       }
     }

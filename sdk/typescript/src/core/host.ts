@@ -67,6 +67,8 @@ export interface Kind {
   readonly replicated: boolean;
   /** Its keys are loaded on demand. */
   readonly lazy: boolean;
+  /** Besides, it goes to another datacenter when its home is out of reach. */
+  readonly failsOver?: boolean;
   readonly tasks: KindTasks;
   /** Runs the turn's handler. It never rejects. */
   run(turn: Turn): Promise<Outcome>;

@@ -84,7 +84,7 @@ export class Runner {
     if (this.#starved) return false;
     if (phase === "stopping") return this.#sayFarewell(kind);
     const call = calls.queued.first;
-    return phase === "serving" && call !== undefined && shard.leased && this.#paced() && this.#take(call, kind);
+    return phase === "serving" && call !== undefined && this.#actor.leased && this.#paced() && this.#take(call, kind);
   }
 
   /** Hears that the generation has started stopping. */
@@ -214,10 +214,12 @@ export class Runner {
   #sayFarewell(kind: Kind): boolean {
     const { shard } = this.#actor;
     const last = this.#farewell;
-    if (!last || (last === "$destroy" && !shard.leased)) return false;
+    if (!last || (last === "$destroy" && !this.#actor.leased)) return false;
     const hook = (last === "$destroy" && this.#owedHook(kind)) || last;
     const runs =
-      !this.#actor.storage.garbled && kind.hooks.has(hook) && (last === "$destroy" || (this.#awake && shard.leased));
+      !this.#actor.storage.garbled &&
+      kind.hooks.has(hook) &&
+      (last === "$destroy" || (this.#awake && this.#actor.leased));
     if (runs && !this.#paced()) return false;
     const { suspect } = this.#actor;
     if (runs && last === "$destroy" && suspect && shard.host.trials?.admits(suspect) === false) return false;

@@ -16,6 +16,7 @@ import { Actor, type Generation } from "./actor.js";
 import { BulkLine } from "./bulk.js";
 import { type Attempt, answer, Usage } from "./call.js";
 import { Drain } from "./drain.js";
+import { FailoverLease } from "./failover.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
 import { LossReports } from "./loss-reports.js";
 import { Outgoing } from "./outgoing.js";
@@ -55,6 +56,7 @@ export class Shard {
   readonly tasks = new ShardTasks(this);
   readonly pages: ShardPages;
   readonly timers: Timers;
+  readonly failover: FailoverLease;
   /** What its actors' sockets share: the last term whose leader takes ephemeral messages, and the memory of large ones. */
   readonly sockets = { ephemeralTerm: 0n, largeBytes: 0 };
 
@@ -75,6 +77,7 @@ export class Shard {
   ) {
     this.#index = index;
     this.pages = new ShardPages(host);
+    this.failover = new FailoverLease(host);
     this.timers = new Timers(host.now());
   }
 
@@ -271,7 +274,7 @@ export class Shard {
     this.#lapsedTicks = 0;
     this.tasks.allowed ||= m.clusterVersion >= 2;
     this.#leasedUntil = Math.max(this.#leasedUntil, toMilliseconds(m.askedAt + m.duration));
-    if (lapsed) this.#advanceAll();
+    if (this.failover.extend(m) || lapsed) this.#advanceAll();
   }
 
   #onOrder(m: Order): void {

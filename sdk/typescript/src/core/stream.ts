@@ -101,7 +101,7 @@ export class Stream {
     this.#call.expires = this.#now() + READER_SILENCE;
     if (this.#emitted - this.#taken < WINDOW) this.wakeWriter();
     if (!this.started) this.#stalled = 0; // the way there and back was not the reader's doing
-    if (!actor.shard.leased) return;
+    if (!actor.leased) return;
     const start = this.#start;
     if (start && !this.#turn.over) {
       this.#start = undefined;
@@ -116,7 +116,7 @@ export class Stream {
   trouble(): Failure | undefined {
     const now = this.#now();
     const { actor } = this.#turn;
-    const unanswered = this.opened && !this.started && actor.shard.leased;
+    const unanswered = this.opened && !this.started && actor.leased;
     if ((this.#wakeWriter || unanswered) && !actor.calls.queued.empty) this.#stalled += now - this.#lastChecked;
     this.#lastChecked = now;
     if (this.#cancelled) return new Failure("stream_broken", "the reader has gone");

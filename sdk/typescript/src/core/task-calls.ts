@@ -37,7 +37,7 @@ export class TaskCalls implements Origin {
   }
 
   get maySpeak(): boolean {
-    return this.actor.shard.leased;
+    return this.actor.leased;
   }
 
   get signal(): AbortSignal {

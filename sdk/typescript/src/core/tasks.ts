@@ -58,8 +58,12 @@ export class ShardTasks {
 
   /** Stops the tasks of a host that is cut off, which would otherwise go on working, and paying, for nothing. */
   tick(): void {
-    if (this.running.size === 0 || this.shard.leaseLeft > -LEASE_GONE) return;
+    if (this.running.size === 0) return;
+    const { leaseLeft, failover } = this.shard;
+    const cutOff = leaseLeft <= -LEASE_GONE;
+    if (!failover.takeLapse() && !cutOff) return;
     for (const task of this.running) {
+      if (!cutOff && failover.covers(task.all.actor.failoverLease)) continue; // or else it may be about to resume elsewhere
       task.interrupt();
       this.shard.busy.add(task.all.actor);
     }
@@ -201,7 +205,7 @@ export class Tasks {
   ring({ now }: wire.Ring): boolean {
     const { shard, storage } = this.actor;
     if (!this.serving) return false;
-    if (shard.leased) {
+    if (this.actor.leased) {
       this.rungAt = earliest(now, BigInt(Math.floor(shard.host.wall())));
       for (const task of this.open) {
         task.ring();
@@ -245,9 +249,9 @@ export class Tasks {
   }
 
   #next(lookedAt: boolean): (() => void) | undefined {
-    const { storage, shard } = this.actor;
+    const { storage } = this.actor;
     const waiter = this.#forSave.first;
-    if (waiter && waiter.save <= storage.saved && shard.leased) return this.#forSave.shift()?.next;
+    if (waiter && waiter.save <= storage.saved && this.actor.leased) return this.#forSave.shift()?.next;
     if (!storage.hasRoomForTasks) return undefined;
     return this.#forRoom.shift() ?? (lookedAt ? undefined : this.#forTurn.shift());
   }

@@ -200,8 +200,9 @@ class Server implements Host {
       this.datacenter = datacenter;
       this.#shards = Array.from({ length: shards }, (_, index) => new Shard(this, index));
     }
-    const methods = [...this.kinds.values()].flatMap(({ name, methods, lazy, hooks, replicated }) => {
+    const methods = [...this.kinds.values()].flatMap(({ name, methods, lazy, hooks, replicated, failsOver }) => {
       const marks = [...(hooks.has("$destroy") ? ["$destroy"] : []), ...(replicated ? ["$replicated"] : [])];
+      if (failsOver) marks.push("$failover");
       if (lazy) marks.push("$lazy");
       return [...methods, ...marks].map((method) => `${name}/${method}`);
     });

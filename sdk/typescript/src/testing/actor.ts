@@ -138,6 +138,20 @@ export class TestActor<D extends ActorDefinition> {
     if (this.#record?.awake) this.#home.evict(this.#record);
   }
 
+  /**
+   * Has another datacenter take it over, which needs `autoFailover`. That is a crash after which it has all that it has saved,
+   * less its connections, which close with 1012. No hook runs.
+   */
+  failOver(): void {
+    const name = this.#key.split("/", 2).join("/");
+    if (!this.#home.kinds.get(name)?.failsOver) throw new Error(`${name} does not have autoFailover`);
+    const record = this.#record;
+    if (!record) return;
+    this.crash();
+    for (const key of record.entries.keys()) if (key[0] === CONNECTION) record.entries.delete(key);
+    hangUp(record, 1012, "unavailable");
+  }
+
   /** Loses all that it has saved, as the loss of its home does. */
   loseState(): void {
     const record = this.#home.getOrCreate(this.#key);
