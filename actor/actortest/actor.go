@@ -137,13 +137,18 @@ func (a *Actor) Crash() {
 }
 
 // FailOver has another datacenter take the actor over. That is a crash after which it has all that it has saved, and its
-// connections close with 1012. It panics unless the kind has AutoFailover.
+// connections close with 1012, for which OnClose runs. It panics unless the kind has AutoFailover.
 func (a *Actor) FailOver() {
 	if name := wire.KindOf(a.key); !slices.ContainsFunc(a.h.host.Kinds, func(k *host.Kind) bool { return k.Name == name && k.FailsOver }) {
 		panic("actortest: " + name + " does not have AutoFailover")
 	}
 	a.Crash()
+	conns := slices.Clone(a.conns)
 	a.dropConns(wire.CloseLost, wire.Errorf(wire.CodeUnavailable, "messages from the actor may have been lost"))
+	for _, c := range conns {
+		event := &wire.SocketEvent{Kind: wire.SocketEvent_CLOSE, Code: wire.CloseLost, Reason: c.reason}
+		a.h.settle(func() { a.send(c.request(event), func(*wire.Reply) {}) })
+	}
 }
 
 // LoseState is a crash that also loses all that the actor has saved, with its alarms and connections.

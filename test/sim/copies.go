@@ -145,7 +145,7 @@ func (g *group) noteRevision(b *wire.Binding) {
 	if revision == nil {
 		return
 	}
-	state := slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.Copied([]byte(e.key)) })
+	state := slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.CopiedFor(b, []byte(e.key)) })
 	at := revisedAt(b.Id, revision)
 	if earlier, known := g.w.revisions[at]; !known {
 		g.w.revisions[at] = state

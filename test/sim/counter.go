@@ -54,7 +54,7 @@ func (w *world) counterKind() *hosting.Kind {
 		Name: namespace + "/" + actorName, Methods: []string{method, wire.SocketMethod},
 		SleepAfter: w.plan.sleepAfter, CallTimeout: w.plan.callTimeout, Restores: w.plan.restores, Replicated: w.plan.standby.kindsWait,
 		BoundSockets: w.instances != nil, Lazy: w.lazy != nil,
-		FailsOver:    w.failovers.used && !w.failovers.optionOff,
+		FailsOver: w.failovers.used && !w.failovers.optionOff,
 	}
 }
 

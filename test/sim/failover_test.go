@@ -1,20 +1,6 @@
 package sim
 
-import (
-	"regexp"
-	"slices"
-	"testing"
-)
+import "regexp"
 
-const allFailOver = standbySeeds | replicatedKindSeeds | failoverSeeds
-
-func TestFailover(t *testing.T) {
-	seeds := inTurn(allFailOver, 0, SocketSeeds, agentSeeds, alarmSeeds, linkSeeds, longSeeds, taskSeeds, growthSeeds, shapeSeeds, longSeeds)
-	inRecovery := slices.DeleteFunc(notesInSource(t, "internal/shard/recovery"), func(note string) bool { return !aboutFailover(note) })
-	cover(t, seedsToRun(5), seeds, append(inRecovery, required(t, aboutFailover)...))
-}
-
-// aboutFailover tells the notes that TestFailover must reach.
+// aboutFailover tells the notes that only seeds with failoverSeeds reach.
 var aboutFailover = regexp.MustCompile(`failover|failed over`).MatchString
-
-func TestFailoverWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(15), mixed(allFailOver), nil) }

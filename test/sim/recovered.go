@@ -162,8 +162,9 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	}
 }
 
+// withoutMark also leaves out connections. Only a failover keeps those, and deeds.go requires their close hooks.
 func withoutMark(state contents) contents {
-	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key == wire.OlderKey })
+	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key == wire.OlderKey || e.key[0] == wire.ConnectionPrefix })
 }
 
 // inspectRecoveredTime goes by when a host let each result go, which is before its caller had it.

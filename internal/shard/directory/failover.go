@@ -241,8 +241,10 @@ func (f *Failover) NeedVoters() *wire.Error {
 	if f.d.consensus.Voters.Each(func(voters quorum.Set) bool { return voters.Len() >= MinFailoverVoters }) {
 		return nil
 	}
-	return wire.Errorf(wire.CodeBadRequest, "the actor's kind asks for automatic failover, which needs %d voting datacenters: add some with `berth dc add` and `berth dc voters`",
+	err := wire.Errorf(wire.CodeUnavailable, "the actor's kind asks for automatic failover, which needs %d voting datacenters: add some with `berth dc add` and `berth dc voters`",
 		MinFailoverVoters)
+	err.CutOff = true // so that its caller hears at once
+	return err
 }
 
 // leaseForNew returns the lease of an actor that is created in a home. If that is a wrong guess, the home mends it.

@@ -117,16 +117,31 @@ func (k *FailoverKinds) onBinding(old, next *wire.Binding, stays bool) {
 	h := k.h
 	k.enroller.onBinding(next)
 	switch {
-	case old.GetFailoverLease() == 0 || !h.dir.Owns(old):
+	case !h.dir.Owns(old):
 	case !stays:
 		// Unless this home made the change, the actor has gone on without the posts that were yet to be copied.
-		if next.Version > old.Version+1 || directory.Adoption(next) != nil {
+		if old.FailoverLease != 0 && (next.Version > old.Version+1 || directory.Adoption(next) != nil) {
 			h.outboxes.Erase(old)
 		}
 	case next.FailoverLease != old.FailoverLease:
 		if a, _ := h.placement(next); a != nil { // its host waits for a lease that has ended
 			h.t.Note("ended a generation whose failover lease had ended")
 			h.refuseSaves(a)
+		} else if next.FailoverLease == 0 || old.FailoverLease == 0 {
+			k.recopyConnections(next)
 		}
 	}
+}
+
+// recopyConnections has a sleeping actor sent whole, if it has connections that its copy must now gain or lose.
+// State that may have gone back in time must not get a new number, with which it would pass for the newest.
+func (k *FailoverKinds) recopyConnections(b *wire.Binding) {
+	h := k.h
+	if _, unsurveyed := h.dir.Unsurveyed(); unsurveyed || !h.outboxes.HasParties(b.Key) || h.Recovery.Withholds(b) {
+		return
+	}
+	h.markIfOlder(b)
+	_, last := h.placement(b)
+	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: last.hostVersion}, last.size)
+	h.states.Renumber(b, last.generation)
 }

@@ -79,6 +79,8 @@ type copyWriter struct {
 	asOf uint64 // the copy may be marked as older still
 	size wire.Size
 	due  []*wire.Entry
+
+	parties []string // that have connections
 }
 
 func (w *copyWriter) write(entries []*wire.Entry, last bool) {
@@ -87,11 +89,18 @@ func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 		// An actor that has had another home, and has no entry at all, is taken to have lost its state.
 		entries = []*wire.Entry{{Key: []byte{wire.AgeKey}, Value: []byte(lead.Number(0))}}
 	}
+	if !w.copy.Complete { // the hook for lost state stands for their close hooks
+		entries = slices.DeleteFunc(slices.Clone(entries), func(e *wire.Entry) bool { return e.Key[0] == wire.ConnectionPrefix })
+	}
 	h.states.Write(states.Of(b), entries...)
 	h.auditor.allow(b.Key, weigh(entries))
 	w.size = w.size.Plus(wire.SizeOf(entries))
 	for i, e := range entries {
 		switch key := string(e.Key); {
+		case key[0] == wire.ConnectionPrefix:
+			if party := wire.PartyOf(key[1:]); len(w.parties) == 0 || w.parties[len(w.parties)-1] != party {
+				w.parties = append(w.parties, party)
+			}
 		case key == wire.DueKey:
 			w.due = slices.Clone(entries[i : i+1])
 		case key == wire.OlderKey && len(e.Value) == timeLength:
@@ -114,12 +123,15 @@ func (w *copyWriter) finish() {
 		LostLives: livesOfLosses(h.losses, b), Accepted: w.copy.Accepted, NewestCopy: true,
 	}
 	if w.copy.Complete { // no hook is told, and no backup may replace it
-		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), w.copy.Revision
+		note.AsOf, note.Accepted, note.ChangedAt, note.ChangedIn = 0, false, wire.Millis(h.t.Wall()), w.copy.Revision
 	} else {
 		h.states.Put(own, wire.OlderKey, []byte(lead.Number(w.asOf)))
 	}
 	h.states.PutNote(own, note)
 	h.saveAlarm(b, w.due)
+	if len(w.parties) > 0 {
+		h.outboxes.Abandon(b, w.parties)
+	}
 	// The placement says that the state needs no mark, which would have the date of the disks that were lost.
 	_, last := h.placement(b)
 	h.charge(b.Key, last.size, w.size)

@@ -417,6 +417,24 @@ func (o *Outboxes) Arrive(b *wire.Binding, postBytes int) {
 	}
 }
 
+// HasParties reports whether a key's actor has connections.
+func (o *Outboxes) HasParties(key string) bool {
+	x := o.boxes[key]
+	return x != nil && len(x.stored.Parties) > 0
+}
+
+// Abandon has the connections closed that an actor has brought from a home that is out of reach. Their posts were not copied,
+// so the outbox gets a new epoch, which no gateway can follow.
+func (o *Outboxes) Abandon(b *wire.Binding, parties []string) {
+	o.states.Write(states.Of(b), &wire.Entry{Key: []byte{wire.OutboxKey}, Value: wire.Marshal(&wire.Outbox{Epoch: b.Generation, Parties: parties})})
+	x := o.box(b)
+	o.setParties(x, parties)
+	for party := range x.absent {
+		x.absent[party] -= sweepAfter
+	}
+	o.t.Timers.Set(&x.sweeping, o.t.Now)
+}
+
 // Depart tells an actor's followers that it has moved or been destroyed, after all that it posted here.
 func (o *Outboxes) Depart(next *wire.Binding) {
 	if x := o.boxes[next.Key]; x != nil {

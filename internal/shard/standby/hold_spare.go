@@ -51,7 +51,7 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	h.t.Note("kept a copy of an actor that had left")
 	h.records.retire(r, revision, recoveredFrom(h.states, old, last))
 	h.records.dropTransfer(r)
-	h.states.EraseUncopied(own)
+	h.states.EraseUncopied(old)
 	due, has := h.states.Read(own, wire.DueKey)
 	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)
 	// This home may just have confirmed that very revision, to release an earlier copy here. That must not release this one.

@@ -43,7 +43,7 @@ func (l *lists) write(b *wire.Binding, save states.Save) {
 	}
 	l.scratch = append(l.scratch[:0], save.To.Encode()...)
 	for _, e := range save.Entries {
-		if states.Copied(e.Key) {
+		if states.CopiedFor(b, e.Key) {
 			l.scratch = append(binary.AppendUvarint(l.scratch, uint64(len(e.Key))), e.Key...)
 		}
 		if len(l.scratch) > wire.PageBytes {

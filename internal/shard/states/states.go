@@ -47,6 +47,12 @@ func ActorOfKey(key []byte) (id string) {
 // Copied reports whether an entry's key is among those that another datacenter keeps. They are the ones that a backup has.
 func Copied(key []byte) bool { return wire.BackedUpEntry(key) }
 
+// CopiedFor is Copied for one actor. One that fails over has its connections copied too, since no hook for lost state will
+// tell it that they are gone. Its next home runs their close hooks.
+func CopiedFor(b *wire.Binding, key []byte) bool {
+	return Copied(key) || b.FailoverLease != 0 && len(key) > 0 && key[0] == wire.ConnectionPrefix
+}
+
 // Observer hears of each new revision of a state that this home runs from, when that is written and before it is durable.
 type Observer interface {
 	Saved(b *wire.Binding, save Save)
@@ -191,9 +197,12 @@ func (s *Table) EraseRestorable(c Copy) {
 }
 
 // EraseUncopied removes the entries that are not Copied.
-func (s *Table) EraseUncopied(c Copy) {
+func (s *Table) EraseUncopied(b *wire.Binding) {
+	c := Of(b)
 	s.EraseRange(c, "", string([]byte{wire.RestorationKey[0] + 1}))
-	s.ErasePrefix(c, wire.ConnectionPrefix)
+	if b.FailoverLease == 0 {
+		s.ErasePrefix(c, wire.ConnectionPrefix)
+	}
 	s.Delete(c, string(rune(wire.OutboxKey)))
 }
 

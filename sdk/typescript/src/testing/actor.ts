@@ -140,16 +140,23 @@ export class TestActor<D extends ActorDefinition> {
 
   /**
    * Has another datacenter take it over, which needs `autoFailover`. That is a crash after which it has all that it has saved,
-   * less its connections, which close with 1012. No hook runs.
+   * and its connections close with 1012, for which `onClose` runs.
    */
-  failOver(): void {
+  async failOver(): Promise<void> {
     const name = this.#key.split("/", 2).join("/");
     if (!this.#home.kinds.get(name)?.failsOver) throw new Error(`${name} does not have autoFailover`);
     const record = this.#record;
     if (!record) return;
     this.crash();
-    for (const key of record.entries.keys()) if (key[0] === CONNECTION) record.entries.delete(key);
-    hangUp(record, 1012, "unavailable");
+    const closed = { kind: wire.SocketEvent_Kind.CLOSE, code: 1012, reason: "unavailable" };
+    hangUp(record, closed.code, closed.reason);
+    for (const key of [...record.entries.keys()].filter((key) => key[0] === CONNECTION)) {
+      const body = toBinary(
+        wire.SocketEventSchema,
+        create(wire.SocketEventSchema, { ...closed, connection: key.slice(1) }),
+      );
+      await this.#call({ method: SOCKET_METHOD, body });
+    }
   }
 
   /** Loses all that it has saved, as the loss of its home does. */
