@@ -48,6 +48,8 @@ type actorCmd struct {
 	Move       moveArgs   `cmd:"" help:"Rehome an actor, with its ID and state."`
 	Reschedule actionArgs `cmd:"" help:"Restart an actor on another host of its home."`
 	Destroy    actionArgs `cmd:"" help:"End an actor and delete its state, for good."`
+	Export     exportArgs `cmd:"" help:"Write an actor's state, as of one moment, to the standard output."`
+	Import     importArgs `cmd:"" help:"Make a new actor from an export, or from a backup, on the standard input."`
 }
 
 type keyArgs struct {
@@ -128,6 +130,10 @@ func (c *actorCmd) run(ctx context.Context, s *cli.Session, verb string) error {
 		return s.Reschedule(ctx, c.action(c.Reschedule))
 	case "destroy":
 		return s.Destroy(ctx, c.action(c.Destroy))
+	case "export":
+		return c.Export.run(ctx, s, c.actor(c.Export.keyArgs))
+	case "import":
+		return c.Import.run(ctx, s, c.actor(c.Import.keyArgs))
 	default:
 		return errors.New("say what to do: `berth actor --help` lists the commands")
 	}

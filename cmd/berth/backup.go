@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -56,7 +58,11 @@ type restoreCmd struct {
 		Actors float64  `default:"10000" help:"At most so many actors a second."`
 
 		Overwrite []string `sep:"none" placeholder:"NAMESPACE/NAME/KEY" help:"Restore only this actor, and discard whatever state it has now. It may be repeated."`
-	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter, and fail if it has never had a host of their kind. One that already has a new home is restored there. This is the default."`
+
+		AsNew bool              `help:"Treat a backup of this cluster like another's: make a new actor for each of its keys that has none."`
+		Home  map[string]string `placeholder:"OLD=NEW" help:"Make the new actors of the backup of OLD in the datacenter NEW. It may be repeated. Default: the node's datacenter."`
+		Yes   bool              `help:"Do not ask before making new actors."`
+	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter, and fail if it has never had a host of their kind. One that already has a new home is restored there. The actors of another cluster become new ones. This is the default."`
 	// The hold on older state keeps actors from writing, which would shut out a newer backup. It is off by default because they then serve
 	// nobody until an operator acts. Leave it on if that is better than going on from older state. The gain was not measured
 	// (journal/backup.md, journal/bugs/hold-comes-too-late.md).
@@ -78,11 +84,20 @@ func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 		return errNoRate
 	case len(c.From.Overwrite) > 0 && len(c.From.Files) > 1:
 		return errors.New("--overwrite takes one file")
+	case len(c.From.Overwrite) > 0 && (c.From.AsNew || len(c.From.Home) > 0):
+		return errors.New("--overwrite makes no new actors, so it takes neither --as-new nor --home")
 	}
 	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = cli.MaxOffers // or most would need a new connection
 	pace := cli.Pace{Megabytes: c.From.Rate, Actors: c.From.Actors}
 	if len(c.From.Overwrite) > 0 {
 		return s.End(s.Overwrite(ctx, c.From.Files[0], c.From.Overwrite, pace))
 	}
-	return s.End(s.Restore(ctx, c.From.Files, pace))
+	return s.End(s.Restore(ctx, c.From.Files, pace, cli.AsNew{Always: c.From.AsNew, Homes: c.From.Home, Confirm: c.confirm}))
+}
+
+// confirm asks only a person, who may have named the wrong cluster. Nothing that exists is at risk.
+func (c *restoreCmd) confirm(cluster string) error {
+	flags := vouchFlags{Yes: c.From.Yes || c.From.AsNew || !isTerminal(os.Stdin)}
+	return flags.confirm("restore", "The backup is of another cluster, "+strings.ReplaceAll(cluster, "%", "%%")+
+		". If you %[1]s it, each of its keys that has no actor here gets a new one, whose alarms will ring.")
 }

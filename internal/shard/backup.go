@@ -84,8 +84,12 @@ func (l *Leader) onRestore(from wire.Addr, m *wire.Restore) {
 		}
 		l.t.Confirm(func() { l.t.SendNow(from, answer) })
 	})
+	restore := l.restore
+	if m.Import {
+		restore = l.importPiece
+	}
 	for i, piece := range m.Pieces {
-		l.restore(m, piece, func(v *wire.Verdict) {
+		restore(m, piece, func(v *wire.Verdict) {
 			verdicts[i] = v
 			finished()
 		})
@@ -102,9 +106,9 @@ func (l *Leader) refuseRestore(m *wire.Restore) *wire.Error {
 		written += p.RestoreSize()
 	}
 	switch {
-	case m.Backup.GetCluster() != l.t.Cluster.ID:
+	case m.Backup.GetCluster() != l.t.Cluster.ID && !m.Import:
 		return wire.Errorf(wire.CodeBadRequest, "the backup is of cluster %.64q, and this is %q", m.Backup.GetCluster(), l.t.Cluster.ID)
-	case m.Token == 0 || len(m.Pieces) == 0 || len(m.Pieces) > wire.MaxBundle || written > wire.MaxRestore || slices.ContainsFunc(m.Pieces, malformed):
+	case m.Backup == nil || m.Token == 0 || len(m.Pieces) == 0 || len(m.Pieces) > wire.MaxBundle || written > wire.MaxRestore || slices.ContainsFunc(m.Pieces, malformed):
 		return wire.Errorf(wire.CodeBadRequest, "that is no part of a backup of shard %d", l.t.Shard)
 	case l.t.DiskSpace().RefusesGrowth():
 		return l.t.DiskSpace().Refusal()

@@ -45,21 +45,24 @@ const (
 	Verdict_WRITTEN_SINCE Verdict_Kind = 8
 	// Nothing shows whether the backup or what the actor has is the newer, so the actor is left as it is.
 	Verdict_UNORDERED Verdict_Kind = 9
+	// Of an import: the key has an actor that was not made for this state.
+	Verdict_TAKEN Verdict_Kind = 10
 )
 
 // Enum value maps for Verdict_Kind.
 var (
 	Verdict_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "MORE",
-		2: "ELSEWHERE",
-		3: "RESTORED",
-		4: "RESTORED_BEFORE",
-		5: "INTACT",
-		6: "NEWER",
-		7: "DESTROYED",
-		8: "WRITTEN_SINCE",
-		9: "UNORDERED",
+		0:  "KIND_UNSPECIFIED",
+		1:  "MORE",
+		2:  "ELSEWHERE",
+		3:  "RESTORED",
+		4:  "RESTORED_BEFORE",
+		5:  "INTACT",
+		6:  "NEWER",
+		7:  "DESTROYED",
+		8:  "WRITTEN_SINCE",
+		9:  "UNORDERED",
+		10: "TAKEN",
 	}
 	Verdict_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -72,6 +75,7 @@ var (
 		"DESTROYED":        7,
 		"WRITTEN_SINCE":    8,
 		"UNORDERED":        9,
+		"TAKEN":            10,
 	}
 )
 
@@ -111,7 +115,9 @@ type BackupHeader struct {
 	// When the backup began, in milliseconds since 1970. It has all that was acknowledged before.
 	Taken uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
 	// How many the cluster has.
-	Shards        uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The file has just one actor, which was exported.
+	Export        bool `protobuf:"varint,210,opt,name=export,proto3" json:"export,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +180,13 @@ func (x *BackupHeader) GetShards() uint32 {
 	return 0
 }
 
+func (x *BackupHeader) GetExport() bool {
+	if x != nil {
+		return x.Export
+	}
+	return false
+}
+
 // Bundle is the whole states of some of one shard's actors, or else one part of one large actor's. It is every later record of the file.
 type Bundle struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -184,8 +197,10 @@ type Bundle struct {
 	// Actors that the backup must read from another home. A file has none of these.
 	Elsewhere []*Location `protobuf:"bytes,4,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// With actors: the datacenter that it was read in, and that shard's beat just afterwards. It has no write from a later beat.
-	Home          string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
-	Beat          uint64 `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`
+	Home string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
+	Beat uint64 `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`
+	// Actors that have saved nothing. Only an import has a use for them, and release 0.1.0 ignores them.
+	Blank         []*ActorState `protobuf:"bytes,210,rep,name=blank,proto3" json:"blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +275,13 @@ func (x *Bundle) GetBeat() uint64 {
 		return x.Beat
 	}
 	return 0
+}
+
+func (x *Bundle) GetBlank() []*ActorState {
+	if x != nil {
+		return x.Blank
+	}
+	return nil
 }
 
 type Omission struct {
@@ -942,7 +964,13 @@ type Restore struct {
 	Token  uint64   `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
 	Pieces []*Piece `protobuf:"bytes,6,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	// The operator has named these actors, whose state is to be replaced whatever it is.
-	Overwrite     bool `protobuf:"varint,20,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	Overwrite bool `protobuf:"varint,20,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	// Make a new actor for each piece whose key has none. The backup may be of any cluster.
+	Import bool `protobuf:"varint,210,opt,name=import,proto3" json:"import,omitempty"`
+	// With import: even if the key's last actor was made from the same state, by another command, and has been destroyed.
+	Again bool `protobuf:"varint,211,opt,name=again,proto3" json:"again,omitempty"`
+	// Instead of all that, only have the node say which cluster this is.
+	Identify      bool `protobuf:"varint,212,opt,name=identify,proto3" json:"identify,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1050,27 @@ func (x *Restore) GetPieces() []*Piece {
 func (x *Restore) GetOverwrite() bool {
 	if x != nil {
 		return x.Overwrite
+	}
+	return false
+}
+
+func (x *Restore) GetImport() bool {
+	if x != nil {
+		return x.Import
+	}
+	return false
+}
+
+func (x *Restore) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+func (x *Restore) GetIdentify() bool {
+	if x != nil {
+		return x.Identify
 	}
 	return false
 }
@@ -1159,7 +1208,10 @@ type Restored struct {
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// One for each piece.
-	Verdicts      []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// With Restore.identify: the cluster's ID, and how many shards it has.
+	Cluster       string `protobuf:"bytes,210,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Shards        uint32 `protobuf:"varint,211,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1265,20 @@ func (x *Restored) GetVerdicts() []*Verdict {
 		return x.Verdicts
 	}
 	return nil
+}
+
+func (x *Restored) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Restored) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 type Verdict struct {
@@ -1601,21 +1667,23 @@ var File_berth_v1_backup_proto protoreflect.FileDescriptor
 
 const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"v\n" +
+	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\x8f\x01\n" +
 	"\fBackupHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
 	"datacenter\x18\x02 \x01(\tR\n" +
 	"datacenter\x12\x14\n" +
 	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x16\n" +
-	"\x06shards\x18\x04 \x01(\rR\x06shards\"\xd4\x01\n" +
+	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x17\n" +
+	"\x06export\x18\xd2\x01 \x01(\bR\x06export\"\x81\x02\n" +
 	"\x06Bundle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x06actors\x18\x02 \x03(\v2\x14.berth.v1.ActorStateR\x06actors\x12,\n" +
 	"\aomitted\x18\x03 \x03(\v2\x12.berth.v1.OmissionR\aomitted\x120\n" +
 	"\telsewhere\x18\x04 \x03(\v2\x12.berth.v1.LocationR\telsewhere\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\tR\x04home\x12\x12\n" +
-	"\x04beat\x18\x06 \x01(\x04R\x04beat\"4\n" +
+	"\x04beat\x18\x06 \x01(\x04R\x04beat\x12+\n" +
+	"\x05blank\x18\xd2\x01 \x03(\v2\x14.berth.v1.ActorStateR\x05blank\"4\n" +
 	"\bOmission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x80\x01\n" +
@@ -1681,7 +1749,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\askipped\x18\f \x03(\v2\x16.berth.v1.SkippedBeatsR\askipped\x12\x12\n" +
 	"\x04beat\x18\r \x01(\x04R\x04beat\x12!\n" +
 	"\fconfirmed_at\x18\x0e \x01(\x04R\vconfirmedAtJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xde\x01\n" +
+	"\"\xab\x02\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1691,7 +1759,10 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x04 \x01(\v2\x16.berth.v1.BackupHeaderR\x06backup\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12'\n" +
 	"\x06pieces\x18\x06 \x03(\v2\x0f.berth.v1.PieceR\x06pieces\x12\x1c\n" +
-	"\toverwrite\x18\x14 \x01(\bR\toverwrite\"\xd9\x02\n" +
+	"\toverwrite\x18\x14 \x01(\bR\toverwrite\x12\x17\n" +
+	"\x06import\x18\xd2\x01 \x01(\bR\x06import\x12\x15\n" +
+	"\x05again\x18\xd3\x01 \x01(\bR\x05again\x12\x1b\n" +
+	"\bidentify\x18\xd4\x01 \x01(\bR\bidentify\"\xd9\x02\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -1704,16 +1775,18 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05stays\x18\t \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
 	"\rsecond_copies\x18\n" +
 	" \x03(\x04R\fsecondCopies\x12.\n" +
-	"\brevision\x18\v \x01(\v2\x12.berth.v1.RevisionR\brevision\"r\n" +
+	"\brevision\x18\v \x01(\v2\x12.berth.v1.RevisionR\brevision\"\xa6\x01\n" +
 	"\bRestored\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12-\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\"\xad\x02\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\x12\x19\n" +
+	"\acluster\x18\xd2\x01 \x01(\tR\acluster\x12\x17\n" +
+	"\x06shards\x18\xd3\x01 \x01(\rR\x06shards\"\xb8\x02\n" +
 	"\aVerdict\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.berth.v1.Verdict.KindR\x04kind\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xa0\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xab\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\r\n" +
@@ -1725,7 +1798,9 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05NEWER\x10\x06\x12\r\n" +
 	"\tDESTROYED\x10\a\x12\x11\n" +
 	"\rWRITTEN_SINCE\x10\b\x12\r\n" +
-	"\tUNORDERED\x10\t\"\x8b\x03\n" +
+	"\tUNORDERED\x10\t\x12\t\n" +
+	"\x05TAKEN\x10\n" +
+	"\"\x8b\x03\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -1799,33 +1874,34 @@ var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
 	3,  // 1: berth.v1.Bundle.omitted:type_name -> berth.v1.Omission
 	4,  // 2: berth.v1.Bundle.elsewhere:type_name -> berth.v1.Location
-	17, // 3: berth.v1.Location.stays:type_name -> berth.v1.Stay
-	18, // 4: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
-	17, // 5: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
-	6,  // 6: berth.v1.ActorState.revision:type_name -> berth.v1.Revision
-	4,  // 7: berth.v1.Backup.wanted:type_name -> berth.v1.Location
-	8,  // 8: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
-	19, // 9: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	20, // 10: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
-	1,  // 11: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
-	11, // 12: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	18, // 13: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	17, // 14: berth.v1.Piece.stays:type_name -> berth.v1.Stay
-	6,  // 15: berth.v1.Piece.revision:type_name -> berth.v1.Revision
-	19, // 16: berth.v1.Restored.error:type_name -> berth.v1.Error
-	13, // 17: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 18: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	19, // 19: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	6,  // 20: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
-	6,  // 21: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
-	21, // 22: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	19, // 23: berth.v1.Held.error:type_name -> berth.v1.Error
-	21, // 24: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 3: berth.v1.Bundle.blank:type_name -> berth.v1.ActorState
+	17, // 4: berth.v1.Location.stays:type_name -> berth.v1.Stay
+	18, // 5: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
+	17, // 6: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
+	6,  // 7: berth.v1.ActorState.revision:type_name -> berth.v1.Revision
+	4,  // 8: berth.v1.Backup.wanted:type_name -> berth.v1.Location
+	8,  // 9: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
+	19, // 10: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	20, // 11: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
+	1,  // 12: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
+	11, // 13: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
+	18, // 14: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	17, // 15: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	6,  // 16: berth.v1.Piece.revision:type_name -> berth.v1.Revision
+	19, // 17: berth.v1.Restored.error:type_name -> berth.v1.Error
+	13, // 18: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 19: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	19, // 20: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	6,  // 21: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
+	6,  // 22: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
+	21, // 23: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	19, // 24: berth.v1.Held.error:type_name -> berth.v1.Error
+	21, // 25: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }

@@ -85,7 +85,9 @@ type Binding struct {
 	// If it is not 0, the actor fails over by itself, and runs only while its home holds the failover lease of this number.
 	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	// Only under the key that ends a home's failover leases. Each version ends the lease of that number.
-	Failover      *Failover `protobuf:"bytes,181,opt,name=failover,proto3" json:"failover,omitempty"`
+	Failover *Failover `protobuf:"bytes,181,opt,name=failover,proto3" json:"failover,omitempty"`
+	// Set if an import made the actor. It stays through moves, and in the tombstone.
+	Import        *Import `protobuf:"bytes,211,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,68 @@ func (x *Binding) GetFailover() *Failover {
 	return nil
 }
 
+func (x *Binding) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
+// Import says where a new actor is to get its state from. See internal/shard/home/import.go.
+type Import struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the ID of the actor that was backed up, and of the backup's time. It is never 0.
+	State uint64 `protobuf:"fixed64,1,opt,name=state,proto3" json:"state,omitempty"`
+	// As in Restore.
+	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Import) GetState() uint64 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *Import) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 // Adoption names the binding that an adoption replaced, and the declaration that made its actor an orphan.
 type Adoption struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +401,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	mi := &file_berth_v1_binding_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +413,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	mi := &file_berth_v1_binding_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +426,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{1}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Adoption) GetHome() uint32 {
@@ -437,7 +501,7 @@ type Destroy struct {
 
 func (x *Destroy) Reset() {
 	*x = Destroy{}
-	mi := &file_berth_v1_binding_proto_msgTypes[2]
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +513,7 @@ func (x *Destroy) String() string {
 func (*Destroy) ProtoMessage() {}
 
 func (x *Destroy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[2]
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +526,7 @@ func (x *Destroy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destroy.ProtoReflect.Descriptor instead.
 func (*Destroy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Destroy) GetToken() uint64 {
@@ -521,7 +585,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +597,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +610,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stay) GetDatacenter() uint32 {
@@ -594,7 +658,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	mi := &file_berth_v1_binding_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +670,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	mi := &file_berth_v1_binding_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +683,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Failover) GetFirstLife() uint32 {
@@ -654,7 +718,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xa6\a\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xd1\a\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -689,7 +753,11 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x06roster\x18\xd2\x01 \x01(\v2\x10.berth.v1.RosterR\x06roster\x12,\n" +
 	"\aclosure\x18\xf0\x01 \x01(\v2\x11.berth.v1.ClosureR\aclosure\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12/\n" +
-	"\bfailover\x18\xb5\x01 \x01(\v2\x12.berth.v1.FailoverR\bfailover\"\x83\x02\n" +
+	"\bfailover\x18\xb5\x01 \x01(\v2\x12.berth.v1.FailoverR\bfailover\x12)\n" +
+	"\x06import\x18\xd3\x01 \x01(\v2\x10.berth.v1.ImportR\x06import\"4\n" +
+	"\x06Import\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\x06R\x05state\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\x83\x02\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -741,30 +809,32 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_berth_v1_binding_proto_goTypes = []any{
 	(*Binding)(nil),   // 0: berth.v1.Binding
-	(*Adoption)(nil),  // 1: berth.v1.Adoption
-	(*Destroy)(nil),   // 2: berth.v1.Destroy
-	(*Stay)(nil),      // 3: berth.v1.Stay
-	(*Failover)(nil),  // 4: berth.v1.Failover
-	(*Namespace)(nil), // 5: berth.v1.Namespace
-	(*Roster)(nil),    // 6: berth.v1.Roster
-	(*Closure)(nil),   // 7: berth.v1.Closure
+	(*Import)(nil),    // 1: berth.v1.Import
+	(*Adoption)(nil),  // 2: berth.v1.Adoption
+	(*Destroy)(nil),   // 3: berth.v1.Destroy
+	(*Stay)(nil),      // 4: berth.v1.Stay
+	(*Failover)(nil),  // 5: berth.v1.Failover
+	(*Namespace)(nil), // 6: berth.v1.Namespace
+	(*Roster)(nil),    // 7: berth.v1.Roster
+	(*Closure)(nil),   // 8: berth.v1.Closure
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
-	2, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
-	5, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
-	3, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
-	1, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
-	6, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
-	7, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
-	4, // 6: berth.v1.Binding.failover:type_name -> berth.v1.Failover
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
+	6, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	4, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
+	2, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
+	7, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
+	8, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
+	5, // 6: berth.v1.Binding.failover:type_name -> berth.v1.Failover
+	1, // 7: berth.v1.Binding.import:type_name -> berth.v1.Import
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -780,7 +850,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

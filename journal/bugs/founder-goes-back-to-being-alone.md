@@ -36,7 +36,7 @@ If every other datacenter has lost its disks, there is only one history left, an
 
 ## What it confirmed alone
 
-The message used to say "empty the disks". A shard that stops erases nothing, so it now says to move the folders aside, and `berth backup salvage` reads them.
+The message used to say "empty the disks". A shard that stops erases nothing, so it now says to move the folders aside, and `berth backup salvage` reads them. [An import](../importing.md) brings back the actors that only it had.
 Merging them by itself lost: both sides may have an actor for one key, and only their owner can say which is wanted.
 
 ## Serving alone during the cut

@@ -42,4 +42,8 @@ func TestAFounderOnACopiedFolderWaitsForAnOperator(t *testing.T) {
 	w.each(w.Start, founder)
 	w.add(usEast, "both", 2)
 	w.run(0, "backup salvage "+aside+" --to "+salvaged)
+	files, err := filepath.Glob(filepath.Join(salvaged, "*"))
+	w.must(err)
+	w.run(0, "restore --as-new "+strings.Join(files, " "))
+	w.add(usWest, "forked", 2)
 }

@@ -47,6 +47,9 @@ func (w *world) startHost(dc *datacenter, index int) {
 	if w.workers != nil {
 		h.config.Kinds = append(h.config.Kinds, w.workerKind())
 	}
+	if w.imports != nil {
+		h.config.Kinds = append(h.config.Kinds, w.parcelKind())
+	}
 	for shard := range wire.Shard(w.cluster.Shards) {
 		h.shards = append(h.shards, hosting.NewShard(&h.config, shard, h))
 	}
@@ -71,7 +74,7 @@ func hostNumber(name string) (number uint16) {
 func (h *host) onFrame(from *process, f wire.Frame) {
 	f.From = from.addr
 	h.w.instances.noteFrame(f.Body)
-	if m, ok := f.Body.(*wire.State); ok && m.Accepted {
+	if m, ok := f.Body.(*wire.State); ok && m.Accepted && !isParcel(m.Key) {
 		h.w.noteAccepted(m)
 	}
 	if m, ok := f.Body.(*wire.Request); ok && m.Method == wire.TaskMethod {
@@ -169,6 +172,10 @@ func (h *host) Run(c *hosting.Call) {
 	shard := h.shards[wire.ShardOf(request.Key, len(h.shards))]
 	if isWorker(request.Key) {
 		h.runWorker(c, shard)
+		return
+	}
+	if isParcel(request.Key) {
+		h.runParcel(c, shard)
 		return
 	}
 	if isAgent(request.Key) {

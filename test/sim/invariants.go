@@ -156,7 +156,8 @@ func (w *world) inspectBirth(v version, b *wire.Binding) {
 	agentWants := func(dc *datacenter) bool {
 		return w.agents != nil && w.agents.wanted[birth{b.Key, dc.index}] > 0 && (dc.index == b.Home || w.everInstead(dc.index, b.Home))
 	}
-	if !slices.ContainsFunc(w.ops, wants) && !slices.ContainsFunc(w.datacenters, agentWants) {
+	importWants := b.Import != nil && !w.imports.ended[b.Import.Token]
+	if !importWants && !slices.ContainsFunc(w.ops, wants) && !slices.ContainsFunc(w.datacenters, agentWants) {
 		w.failf("unwanted actor: {%v} is created, though all who asked for one have been answered", b)
 	}
 }

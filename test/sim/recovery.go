@@ -211,6 +211,7 @@ func (w *world) healAll() {
 		}
 	})
 	w.requireReplicated(alive)
+	w.dismissParcels(alive)
 	if w.plan.sockets {
 		w.settleSockets(alive)
 	}

@@ -26,6 +26,7 @@
 // one with growthSeeds adds datacenters and changes the voters (growth.go);
 // one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
 // one with evacuationSeeds empties a datacenter (evacuation.go);
+// one with importSeeds imports actors of another cluster (imports.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim
@@ -113,6 +114,7 @@ func (w *world) play() (err error) {
 	w.grow()
 	w.offerAlarms()
 	w.operate()
+	w.offerImports()
 	w.watchHolds()
 	if w.plan.sockets {
 		w.offerSockets()

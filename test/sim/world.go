@@ -45,6 +45,7 @@ type world struct {
 	lazy      *lazyHosts
 	surge     *surge    // nil unless it has surgeSeeds
 	operator  *operator // nil unless it has restoreSeeds
+	imports   *imports  // nil unless it has importSeeds
 	admin     admin
 
 	standbySetting standbySetting
@@ -139,6 +140,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.plan.largeReplies, w.plan.longKeys, w.plan.conditions = seed%3 == 2, seed%7 == 6, seed&conditionSeeds != 0
 	if seed&restoreSeeds != 0 {
 		w.hireOperator()
+	}
+	if seed&importSeeds != 0 && w.operator == nil {
+		w.planImports()
 	}
 	if seed&afreshSeeds != 0 {
 		w.planAfresh()

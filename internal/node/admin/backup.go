@@ -25,18 +25,39 @@ func (a *Admin) Backup(ctx context.Context, m *wire.Backup) (*wire.BackedUp, *wi
 
 // Restore passes a question on to a shard's leader. If that is known to be out of reach, no piece is worth repeating.
 func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *wire.Error) {
+	if m.Identify {
+		return &wire.Restored{Cluster: a.cfg.Cluster.ID, Shards: uint32(a.cfg.Cluster.Shards)}, nil
+	}
+	if err := a.mayImport(m); err != nil {
+		return nil, err
+	}
 	if dc, known := a.cluster().DC(m.Datacenter); known && a.cfg.View().CutOff(dc) {
 		err := wire.Errorf(wire.CodeUnknownHome, "its home, %s, cannot be reached; if that is lost, declare it so", m.Datacenter)
 		return &wire.Restored{Verdicts: slices.Repeat([]*wire.Verdict{{Error: err}}, len(m.Pieces))}, nil
 	}
 	restored, err := relay[*wire.Restored](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
-		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: m.Pieces, Overwrite: m.Overwrite}
+		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: m.Pieces, Overwrite: m.Overwrite, Import: m.Import, Again: m.Again}
 	})
 	// A full disk may have refused only a repeat.
 	if code := err.GetCode(); code == wire.CodeUnavailable || code == wire.CodeDiskFull {
 		err.Maybe = true // the question may have arrived, and only its answer been lost
 	}
 	return restored, err
+}
+
+func (a *Admin) mayImport(m *wire.Restore) *wire.Error {
+	if !m.Import {
+		return nil
+	}
+	if !a.cfg.Namespaces.Complete() {
+		return wire.Errorf(wire.CodeUnavailable, "the node has yet to hear which namespaces there are")
+	}
+	for _, p := range m.Pieces {
+		if err := a.cfg.Namespaces.Need(wire.NamespaceOf(p.Key)); err != nil {
+			return err
+		}
+	}
+	return a.NeedVersion(wire.Version2, "an import")
 }
 
 type refusable interface {

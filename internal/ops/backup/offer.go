@@ -13,8 +13,10 @@ import (
 type Offer struct {
 	// File is where to read the parts of actors that have PartOffsets, one for each question.
 	File io.ReaderAt
-	// Overwrite is as in wire.Restore.
-	Overwrite bool
+	// Overwrite, Import and Again are as in wire.Restore.
+	Overwrite, Import, Again bool
+	// Home is where to ask first, and so where an import makes its actors. If it is empty, that is the node's datacenter.
+	Home string
 
 	header *wire.BackupHeader
 	token  uint64
@@ -80,11 +82,14 @@ func (o *Offer) Next() *wire.Restore {
 	if len(o.waiting) == 0 {
 		return nil
 	}
-	m, size := &wire.Restore{Datacenter: o.waiting[0].home, Shard: o.shard, Backup: o.header, Token: o.token, Overwrite: o.Overwrite}, 0
+	home, size := o.waiting[0].home, 0
+	m := &wire.Restore{
+		Datacenter: cmp.Or(home, o.Home), Shard: o.shard, Backup: o.header, Token: o.token, Overwrite: o.Overwrite, Import: o.Import, Again: o.Again,
+	}
 	// A first page waits for its actor to stop. Later pages go without any, or one actor that does not stop would delay each.
 	first := o.waiting[0].page == 0
 	o.waiting = slices.DeleteFunc(o.waiting, func(a *offered) bool {
-		if a.home != m.Datacenter || (a.page == 0) != first || len(m.Pieces) == wire.MaxBundle {
+		if a.home != home || (a.page == 0) != first || len(m.Pieces) == wire.MaxBundle {
 			return false
 		}
 		entries := a.pages[a.page]

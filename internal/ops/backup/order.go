@@ -20,6 +20,13 @@ const comparedAtOnce = 500_000
 // actors of which a later one has newer state. No order of the files avoids those: backups overlap, a clock may be wrong, and a state
 // may be far older than its file, as the copy of a move that was given up is.
 func Outdated(files []io.ReadSeeker, actors int) ([]map[string]bool, error) {
+	return inPasses(files, actors, func(inPass func(string) bool, outdated []map[string]bool) error {
+		return findOutdated(files, inPass, outdated)
+	})
+}
+
+// inPasses calls find for one part of the actors after another, so that each fits in memory.
+func inPasses(files []io.ReadSeeker, actors int, find func(inPass func(string) bool, outdated []map[string]bool) error) ([]map[string]bool, error) {
 	outdated := make([]map[string]bool, len(files))
 	for i := range outdated {
 		outdated[i] = map[string]bool{}
@@ -30,7 +37,7 @@ func Outdated(files []io.ReadSeeker, actors int) ([]map[string]bool, error) {
 	passes := uint32(actors/comparedAtOnce + 1)
 	for pass := range passes {
 		inPass := func(id string) bool { return crc32.Checksum([]byte(id), castagnoli)%passes == pass }
-		if err := findOutdated(files, inPass, outdated); err != nil {
+		if err := find(inPass, outdated); err != nil {
 			return nil, err
 		}
 	}
@@ -101,35 +108,56 @@ func AwakeFirst(file io.ReadSeeker, visit func(*wire.BackupHeader, *wire.Bundle)
 	return nil
 }
 
-// gather fills its bundles, since each costs round trips however few actors it has.
 func (r *Reader) gather(awake bool, visit func(*wire.BackupHeader, *wire.Bundle) error) error {
-	actors, sizes := map[uint32][]*wire.ActorState{}, map[uint32]int{} // by shard
-	flush := func(shard uint32) error {
-		bundle := &wire.Bundle{Shard: shard, Actors: actors[shard]}
-		delete(actors, shard)
-		delete(sizes, shard)
-		return visit(r.Header, bundle)
-	}
+	b := newBundler(visit)
 	read, err := r.Next()
 	for ; err == nil; read, err = r.Next() {
 		for _, a := range read.Actors {
 			if a.Awake != awake {
 				continue
 			}
-			shard := read.Shard
-			actors[shard], sizes[shard] = append(actors[shard], a), sizes[shard]+a.SizeVT()+int(a.PartBytes)
-			if wire.BundleFull(len(actors[shard]), sizes[shard]) {
-				if err := flush(shard); err != nil {
-					return err
-				}
+			if err := b.add(r.Header, read.Shard, a); err != nil {
+				return err
 			}
 		}
 	}
 	if !errors.Is(err, io.EOF) {
 		return err
 	}
-	for _, shard := range slices.Sorted(maps.Keys(actors)) {
-		if err := flush(shard); err != nil {
+	return b.flushAll()
+}
+
+// bundler fills its bundles, since each costs round trips however few actors it has.
+type bundler struct {
+	header *wire.BackupHeader
+	visit  func(*wire.BackupHeader, *wire.Bundle) error
+	actors map[uint32][]*wire.ActorState // by shard
+	sizes  map[uint32]int
+}
+
+func newBundler(visit func(*wire.BackupHeader, *wire.Bundle) error) *bundler {
+	return &bundler{visit: visit, actors: map[uint32][]*wire.ActorState{}, sizes: map[uint32]int{}}
+}
+
+func (b *bundler) add(header *wire.BackupHeader, shard uint32, a *wire.ActorState) error {
+	b.header, b.actors[shard] = header, append(b.actors[shard], a)
+	b.sizes[shard] += a.SizeVT() + int(a.PartBytes)
+	if wire.BundleFull(len(b.actors[shard]), b.sizes[shard]) {
+		return b.flush(shard)
+	}
+	return nil
+}
+
+func (b *bundler) flush(shard uint32) error {
+	bundle := &wire.Bundle{Shard: shard, Actors: b.actors[shard]}
+	delete(b.actors, shard)
+	delete(b.sizes, shard)
+	return b.visit(b.header, bundle)
+}
+
+func (b *bundler) flushAll() error {
+	for _, shard := range slices.Sorted(maps.Keys(b.actors)) {
+		if err := b.flush(shard); err != nil {
 			return err
 		}
 	}

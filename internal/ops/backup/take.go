@@ -22,6 +22,8 @@ type Options struct {
 	// ByLeadersClock dates the file by the first leader to answer, unless that has an older build. A restore compares the date
 	// with those of losses and overwrites, so an operator's clock that is ahead would have the file replace newer state.
 	ByLeadersClock bool
+	// Only, unless it is nil, has the key and ID of the one actor to read, wherever that is.
+	Only *wire.Location
 }
 
 // Taker writes one datacenter's backup. Each shard has at most one question under way. They take turns,
@@ -80,11 +82,13 @@ type Tally struct {
 	Actors int `json:"actors"`
 	Bytes  int `json:"bytes"`
 	Failed int `json:"failed"`
+	// Blank counts the other actors, which have saved nothing.
+	Blank int `json:"blank,omitempty"`
 }
 
 // Count adds a Bundle. A large actor counts with its last part.
 func (t *Tally) Count(b *wire.Bundle) {
-	t.Bytes, t.Failed = t.Bytes+Size(b), t.Failed+len(b.Omitted)
+	t.Bytes, t.Failed, t.Blank = t.Bytes+Size(b), t.Failed+len(b.Omitted), t.Blank+len(b.Blank)
 	if !unfinished(b) {
 		t.Actors += len(b.Actors)
 	}
@@ -92,15 +96,22 @@ func (t *Tally) Count(b *wire.Bundle) {
 
 // NewTaker is given the time, in milliseconds since 1970, before it asks anything.
 func NewTaker(out io.Writer, now uint64, options Options) *Taker {
-	t := &Taker{Header: wire.BackupHeader{Taken: now}, options: options, out: out, shards: map[uint32]*shardProgress{}}
+	t := &Taker{Header: wire.BackupHeader{Taken: now, Export: options.Only != nil}, options: options, out: out, shards: map[uint32]*shardProgress{}}
 	t.histories = map[source]history{}
 	t.startShard(0)
 	return t
 }
 
 func (t *Taker) startShard(shard uint32) {
+	question := &wire.Backup{Datacenter: t.Header.Datacenter, Shard: shard}
+	if only := t.options.Only; only != nil {
+		if shard > 0 && shard != uint32(wire.ShardOf(only.Key, int(t.Header.Shards))) { // the first says how many there are
+			return
+		}
+		question.Wanted = []*wire.Location{only}
+	}
 	t.shards[shard] = &shardProgress{lookups: map[string]int{}}
-	t.due = append(t.due, &wire.Backup{Datacenter: t.Header.Datacenter, Shard: shard})
+	t.due = append(t.due, question)
 }
 
 // Next returns a question to ask until it is answered, or nil. If none is under way either, the file has been ended.
@@ -210,7 +221,7 @@ func (t *Taker) takeBundle(s *shardProgress, bundle *wire.Bundle, encoded []byte
 
 // write adds a bundle to the file. It is given the bundle's encoding if that is at hand.
 func (t *Taker) write(bundle *wire.Bundle, encoded []byte) error {
-	if len(bundle.Actors)+len(bundle.Omitted) == 0 {
+	if len(bundle.Actors)+len(bundle.Omitted)+len(bundle.Blank) == 0 {
 		return nil
 	}
 	if encoded == nil {

@@ -37,11 +37,12 @@ type Contents struct {
 	Cluster    string    `json:"cluster"`
 	Datacenter string    `json:"datacenter"`
 	Taken      time.Time `json:"taken"`
+	Export     bool      `json:"export,omitempty"`
 	backup.Tally
 }
 
 func contentsOf(h *wire.BackupHeader, tally backup.Tally) Contents {
-	return Contents{h.Cluster, h.Datacenter, time.UnixMilli(int64(h.Taken)).UTC(), tally}
+	return Contents{h.Cluster, h.Datacenter, time.UnixMilli(int64(h.Taken)).UTC(), h.Export, tally}
 }
 
 func (c Contents) String() string {

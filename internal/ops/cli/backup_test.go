@@ -99,7 +99,7 @@ func TestARestoreNamesEachFailureAndRestoresTheRest(t *testing.T) {
 		return answer
 	})
 	wantNamed(t, s.Verify(path), notes, "huge", "forged", "omitted")
-	err = s.Restore(t.Context(), []string{path}, Pace{Megabytes: 1e3, Actors: 1e6})
+	err = s.Restore(t.Context(), []string{path}, Pace{Megabytes: 1e3, Actors: 1e6}, AsNew{})
 	wantNamed(t, err, notes, "huge", "forged", "omitted", "stuck", "abroad")
 	slices.Sort(restored)
 	if !slices.Equal(restored, []string{"first", "last"}) {
@@ -241,7 +241,7 @@ func TestARestoreTakesTheNewestFileFirstAndFailsForAnActorThatHasWritten(t *test
 		}
 		return &wire.Restored{Verdicts: []*wire.Verdict{verdict}}
 	})
-	wantNamed(t, s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}), notes, "3")
+	wantNamed(t, s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}, AsNew{}), notes, "3")
 	if !slices.Equal(order, []uint64{3, 2, 1}) {
 		t.Fatalf("restored in the order %v", order)
 	}
@@ -287,7 +287,7 @@ func TestARestoreOffersEachActorsNewestStateFirst(t *testing.T) {
 		}
 		return answer
 	})
-	if err := s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}); err != nil {
+	if err := s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}, AsNew{}); err != nil {
 		t.Fatal(err)
 	}
 	want := map[string][]uint64{"abandoned": {50, 90, 70}, "moved": {90, 70, 50}, "only": {90}, "overlaps": {50, 70}, "skewed": {90, 70}}
@@ -324,7 +324,7 @@ func TestARestoreOffersNoOlderStateAfterTheNewestHasFailed(t *testing.T) {
 		}
 		return answer
 	})
-	err := s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6})
+	err := s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}, AsNew{})
 	if want := map[string][]uint64{"up": {newer, older}}; !maps.EqualFunc(got, want, slices.Equal) {
 		t.Fatalf("wrong state: the actors are restored from the files %v, not %v", got, want)
 	}

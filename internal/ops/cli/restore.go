@@ -73,24 +73,20 @@ func (s *Session) Hold(ctx context.Context, on, afresh bool, only string) error 
 
 // Restore checks the whole of each backup, and only then offers their actors. Orphans go to the node's datacenter.
 // The newest file goes first, since an actor serves as soon as it is restored, and a write then shuts a newer file out.
-func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error {
-	var files []verified
-	defer func() {
-		for _, f := range files {
-			_ = f.Close() // it was only read
-		}
-	}()
-	for _, path := range paths {
-		file, contents, err := s.openVerified(path)
-		if err != nil {
-			return fmt.Errorf("nothing was restored: %s: %w", path, err)
-		}
-		files = append(files, verified{File: file, contents: contents})
-		if contents.Cluster != files[0].contents.Cluster {
-			return fmt.Errorf("nothing was restored: %s and %s are of different clusters", paths[0], path)
-		}
+// The actors of another cluster are imported instead.
+func (s *Session) Restore(ctx context.Context, paths []string, pace Pace, asNew AsNew) error {
+	files, err := s.openAll(paths)
+	defer files.close()
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	slices.SortStableFunc(files, func(a, b verified) int { return b.contents.Taken.Compare(a.contents.Taken) })
+	// A node that cannot say which cluster it is in has an older release, or will fail the restore too.
+	if here, err := s.identify(ctx); asNew.Always || err == nil && here.Cluster != "" && here.Cluster != files[0].contents.Cluster {
+		return s.importAll(ctx, files, pace, asNew)
+	}
+	if len(asNew.Homes) > 0 {
+		return errors.New("nothing was restored: --home is only for a backup of another cluster, or with --as-new")
+	}
 	turns, err := outdatedLast(files)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
@@ -109,6 +105,38 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error 
 	return failures
 }
 
+// backups are of one cluster, and the newest is first.
+type backups []verified
+
+// openAll returns the files that it has opened, even with an error.
+func (s *Session) openAll(paths []string) (files backups, _ error) {
+	for _, path := range paths {
+		file, contents, err := s.openVerified(path)
+		if err != nil {
+			return files, fmt.Errorf("%s: %w", path, err)
+		}
+		files = append(files, verified{File: file, contents: contents})
+		if contents.Cluster != files[0].contents.Cluster {
+			return files, fmt.Errorf("%s and %s are of different clusters", paths[0], path)
+		}
+	}
+	slices.SortStableFunc(files, func(a, b verified) int { return b.contents.Taken.Compare(a.contents.Taken) })
+	return files, nil
+}
+
+func (files backups) close() {
+	for _, f := range files {
+		_ = f.Close() // it was only read
+	}
+}
+
+func (files backups) readers() (readers []io.ReadSeeker, actors int) {
+	for _, f := range files {
+		readers, actors = append(readers, f.File), actors+f.contents.Actors+f.contents.Blank
+	}
+	return readers, actors
+}
+
 type verified struct {
 	*os.File
 	contents Contents
@@ -118,13 +146,8 @@ type verified struct {
 
 // outdatedLast gives a file a second turn, after all the others, for the actors of which an older file has newer state.
 // If those went first, they would serve with the older state, and a write would shut the newer out.
-func outdatedLast(files []verified) ([]verified, error) {
-	var readers []io.ReadSeeker
-	actors := 0
-	for _, f := range files {
-		readers, actors = append(readers, f.File), actors+f.contents.Actors
-	}
-	outdated, err := backup.Outdated(readers, actors)
+func outdatedLast(files backups) (backups, error) {
+	outdated, err := backup.Outdated(files.readers())
 	turns := slices.Clone(files)
 	for i, ids := range outdated {
 		if len(ids) > 0 {
@@ -192,8 +215,7 @@ func (s *Session) openVerified(path string) (_ *os.File, contents Contents, err 
 
 type restorer struct {
 	*Session
-	token   uint64
-	failing outages
+	token uint64
 	// If overwrite is not nil, only the actors with its keys are offered, and each is set to true once it has been overwritten.
 	overwrite map[string]bool
 
@@ -203,10 +225,7 @@ type restorer struct {
 }
 
 func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
-	offers, ctx := errgroup.WithContext(ctx)
-	offers.SetLimit(MaxOffers)
-	room := semaphore.NewWeighted(maxOfferedBytes)
-	var p pacer
+	offers, ctx := r.newOffers(ctx, pace)
 	err := backup.AwakeFirst(file, func(header *wire.BackupHeader, bundle *wire.Bundle) error {
 		backup.OmitUnrestorable(header, bundle) // these were named when the file was verified
 		r.keepNamed(bundle)
@@ -214,23 +233,43 @@ func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
 			bundle.Actors = slices.DeleteFunc(bundle.Actors, file.skip)
 		}
 		r.omitFailed(bundle)
-		size := backup.Size(bundle)
-		weight := int64(min(size, maxOfferedBytes))
-		if err := room.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		if err := p.wait(ctx, max(float64(size)/1e6/pace.Megabytes, float64(len(bundle.Actors))/pace.Actors)); err != nil {
-			return err
-		}
-		offers.Go(func() error {
-			defer room.Release(weight)
-			offer := backup.NewOffer(header, r.token, bundle, r.count)
-			offer.File, offer.Overwrite = file, r.overwrite != nil
-			return r.offer(ctx, offer)
-		})
-		return nil
+		offer := backup.NewOffer(header, r.token, bundle, r.count)
+		offer.File, offer.Overwrite = file, r.overwrite != nil
+		return offers.start(ctx, offer, bundle)
 	})
-	return cmp.Or(offers.Wait(), err)
+	return cmp.Or(offers.group.Wait(), err)
+}
+
+// offers bounds and paces the bundles that are under way.
+type offers struct {
+	*Session
+	group   *errgroup.Group
+	room    *semaphore.Weighted
+	pace    Pace
+	pacer   pacer
+	failing outages
+}
+
+func (s *Session) newOffers(ctx context.Context, pace Pace) (*offers, context.Context) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxOffers)
+	return &offers{Session: s, group: group, room: semaphore.NewWeighted(maxOfferedBytes), pace: pace}, ctx
+}
+
+func (r *offers) start(ctx context.Context, offer *backup.Offer, bundle *wire.Bundle) error {
+	size := backup.Size(bundle)
+	weight := int64(min(size, maxOfferedBytes))
+	if err := r.room.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	if err := r.pacer.wait(ctx, max(float64(size)/1e6/r.pace.Megabytes, float64(len(bundle.Actors))/r.pace.Actors)); err != nil {
+		return err
+	}
+	r.group.Go(func() error {
+		defer r.room.Release(weight)
+		return r.offer(ctx, offer)
+	})
+	return nil
 }
 
 // omitFailed offers no older state to an actor whose newest could not be restored. Its home may be back by now. The actor would
@@ -249,7 +288,7 @@ func (r *restorer) omitFailed(bundle *wire.Bundle) {
 
 // offer fails the actors that make no progress, and goes on with the rest. It returns only errors that concern the whole
 // restore, such as a bad token or the wrong cluster.
-func (r *restorer) offer(ctx context.Context, o *backup.Offer) error {
+func (r *offers) offer(ctx context.Context, o *backup.Offer) error {
 	deadline := time.Now().Add(stuckAfter)
 	for question := o.Next(); question != nil; question = o.Next() {
 		answer := new(wire.Restored)

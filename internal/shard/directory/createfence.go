@@ -77,7 +77,7 @@ func (d *Directory) fenceEveryKey() { d.saveFence(everyKey, d.t.Age()+createLife
 // needPassedFence refuses an attempt at a get-or-create that may be from before the last rejoin. The number is the nonce
 // of the present life. The life itself would not do, since disks that go back may take the same one again.
 func (d *Directory) needPassedFence(q *Query) *wire.Error {
-	if q.Need == Routable || q.Fence == d.own().Nonce || d.t.Age() >= d.fences[everyKey] {
+	if q.Need == Routable || q.Import != nil || q.Fence == d.own().Nonce || d.t.Age() >= d.fences[everyKey] {
 		return nil
 	}
 	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the key's shard has just rejoined", Fence: d.own().Nonce}

@@ -37,6 +37,8 @@ type Query struct {
 	Method string
 	// NamedHome says that the caller chose Home. Otherwise one that is outside the namespace's datacenters gives way to one inside.
 	NamedHome bool
+	// Import goes in the claim of a Create.
+	Import *wire.Import
 	// AdoptHere refuses an orphan that this datacenter cannot run, which would otherwise be given to one that can.
 	AdoptHere bool
 	// Repeat says that an earlier attempt at the same create may be on its way.
@@ -153,7 +155,7 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 	q.claimed = wire.NewID(d.t.Random)
 	claim := &wire.Binding{
 		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: home, HomeLife: d.t.Life(home),
-		Token: record.Binding.GetToken(), Destroys: record.Binding.GetDestroys(), FailoverLease: d.Failover.leaseForNew(home, q.Key),
+		Token: record.Binding.GetToken(), Destroys: record.Binding.GetDestroys(), Import: q.Import, FailoverLease: d.Failover.leaseForNew(home, q.Key),
 	}
 	d.propose(record, claim, []*Query{q})
 }

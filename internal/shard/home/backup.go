@@ -201,7 +201,7 @@ func (r *bundleReader) read(bundle *wire.Bundle) (next []byte) {
 }
 
 func (r *bundleReader) count() int {
-	return len(r.bundle.Actors) + len(r.bundle.Elsewhere) + len(r.bundle.Omitted)
+	return len(r.bundle.Actors) + len(r.bundle.Elsewhere) + len(r.bundle.Omitted) + len(r.bundle.Blank)
 }
 
 func (r *bundleReader) full() bool {
@@ -294,9 +294,19 @@ func (r *bundleReader) add(b *wire.Binding) {
 			r.omit(b, wire.AwaitsRecovery)
 			return
 		}
-		held := everLostState(b, r.intactSince, r.losses) && r.holds.Cover(b) && !read.hasNothing()
-		r.omitIf(held || read.note.Replacing, b)
+		lost := everLostState(b, r.intactSince, r.losses)
+		held := lost && r.holds.Cover(b) && !read.hasNothing()
+		if held || read.note.Replacing {
+			r.omit(b, wire.AwaitsRestore)
+		} else if !lost && b.Import == nil { // any other lacks state that it should have
+			r.addBlank(b)
+		}
 	}
+}
+
+func (r *bundleReader) addBlank(b *wire.Binding) {
+	state := &wire.ActorState{Key: b.Key, Id: b.Id}
+	r.bundle.Blank, r.size = append(r.bundle.Blank, state), r.size+state.SizeVT()
 }
 
 // open gives a reading its cursor, and returns the revision of what that sees. The number of the last Save is outside the

@@ -191,7 +191,7 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if !h.dir.Hears(c.Target) {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
 	}
-	if h.halfReplaced(c.Binding) {
+	if h.halfReplaced(c.Binding) || awaitsImport(h, c.Binding) {
 		return h.errHeld(c.Binding)
 	}
 	if err := h.dir.NeedMethod(c.Target, c.Binding.Key, ""); err != nil {
@@ -325,7 +325,7 @@ func (h *Home) stop(c *change) {
 // Nor need it if the actor has no generation left in which to wake, since it could then never be destroyed.
 func (h *Home) owesHook(b *wire.Binding, last past) bool {
 	key := b.Key
-	if h.skipsDestroyHook(key) || h.Cold(key) && h.mayWake(b, last) != nil {
+	if h.skipsDestroyHook(key) || awaitsImport(h, b) || h.Cold(key) && h.mayWake(b, last) != nil {
 		return false
 	}
 	kind := wire.KindOf(key)

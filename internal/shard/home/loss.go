@@ -186,7 +186,7 @@ func markFor(loss *wire.Loss, present uint64) uint64 {
 
 // stateLost reports whether an actor has ever lost its state, or the last writes to it.
 func (h *Home) stateLost(b *wire.Binding) bool {
-	return everLostState(b, h.t.Progress.IntactSince, h.losses) || h.overwritten(b)
+	return everLostState(b, h.t.Progress.IntactSince, h.losses) || b.Import != nil || h.overwritten(b)
 }
 
 func everLostState(b *wire.Binding, intactSince uint32, all *wire.Losses) bool {

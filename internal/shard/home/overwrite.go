@@ -11,7 +11,7 @@ import (
 
 // mayOverwrite is false once that very restore has finished, or a late repeat would undo what the actor has written since.
 func (h *Home) mayOverwrite(r *Restore) bool {
-	if r == nil || !r.Overwrite {
+	if !r.Overwrite {
 		return false
 	}
 	note := h.states.Note(states.Of(r.Binding))

@@ -25,6 +25,8 @@ type Restore struct {
 	Taken   uint64 // the backup's time
 	// Overwrite is an operator's word that the state may replace any other: see overwrite.go.
 	Overwrite bool
+	// Import says that the actor was made for this state: see import.go.
+	Import bool
 	// Done is called at most once. Its verdict may leave only once the lead is confirmed.
 	Done func(wire.Verdict_Kind)
 }
@@ -81,13 +83,24 @@ func (h *Home) Restore(r Restore) {
 	case !h.stateLost(r.Binding) && !h.mayOverwrite(&r):
 		h.t.Note("did not restore over intact state")
 		r.Done(wire.Verdict_INTACT)
-	case !h.restorable(r.Binding, r.offered()) && !h.mayOverwrite(&r):
-		r.Done(h.whyNotRestorable(r.Binding, r.Token, r.offered()))
+	case r.refusal(h, r.offered()) != startAgain:
+		r.Done(r.refusal(h, r.offered()))
 	case r.Page > 0 || !h.changing.Admits(wire.NamespaceOf(r.Key), maxChanges/2): // the other half is for callers
 		r.Done(startAgain)
 	default:
 		h.startRestore(r)
 	}
+}
+
+// refusal returns why the offered state may not replace what the actor has, or startAgain if it may.
+func (r *Restore) refusal(h *Home, offered dated) wire.Verdict_Kind {
+	switch {
+	case r.Import:
+		return importVerdict(h, r)
+	case h.restorable(r.Binding, offered), h.mayOverwrite(r):
+		return startAgain
+	}
+	return h.whyNotRestorable(r.Binding, r.Token, offered)
 }
 
 func (h *Home) startRestore(r Restore) {
@@ -194,8 +207,8 @@ func (h *Home) afterWrites(c *change, fn func()) {
 func (h *Home) startFilling(c *change) {
 	h.afterWrites(c, func() {
 		h.markIfOlder(c.Binding) // an actor that was running could not be marked
-		if !h.restorable(c.Binding, c.restore.offered) && !h.mayOverwrite(c.restore.waiting) {
-			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token, c.restore.offered)) })
+		if refusal := c.restore.waiting.refusal(h, c.restore.offered); refusal != startAgain {
+			h.finish(c, func() { c.restore.answer(refusal) })
 			return
 		}
 		h.enter(c, filling)
@@ -232,7 +245,7 @@ func (h *Home) fill(c *change) {
 	if r.Last {
 		h.countSave() // or a host that loads this state would be no witness of its loss
 		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.offered.time, Revision: in.offered.revision, AsOf: in.asOf, Accepted: true}
-		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
+		if r.Overwrite || r.Import { // it is a write, or a backup of the state that it discarded would pass for newer
 			h.stampWrite()
 			note.WrittenUntil, note.Revision = max(note.WrittenUntil, h.t.Progress.WrittenUntil), h.overwriteRevision(b)
 		} else { // another file may be newer, and the actor's next home would know of no loss for which to keep that
@@ -291,7 +304,7 @@ func (h *Home) halfReplaced(b *wire.Binding) bool {
 
 // heldForRestore reports whether an actor must not go on before a restore has reached it.
 func (h *Home) heldForRestore(b *wire.Binding) bool {
-	if h.halfReplaced(b) {
+	if h.halfReplaced(b) || awaitsImport(h, b) {
 		return true
 	}
 	if !h.stateLost(b) {
@@ -305,6 +318,9 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 }
 
 func (h *Home) errHeld(b *wire.Binding) *wire.Error {
+	if awaitsImport(h, b) {
+		return errAwaitsImport()
+	}
 	if h.halfReplaced(b) { // no release ends this
 		return wire.Errorf(wire.CodeHeld, "a restore of the actor was interrupted, and it waits for an operator to run that `berth restore` again")
 	}

@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"berth.dev/berth/internal/node/httpapi"
+	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/wire"
+)
+
+// AsNew has the choices for a restore that makes new actors.
+type AsNew struct {
+	// Always has it do so even if the backups are of this cluster.
+	Always bool
+	// Homes gives the datacenter for the actors of each backup's datacenter. Any others go to the node's.
+	Homes map[string]string
+	// Confirm is optional. It is asked first, and given the ID of the backups' cluster.
+	Confirm func(cluster string) error
+}
+
+// Imported counts what became of the keys of some backups.
+type Imported struct {
+	Restored       int `json:"restored"`
+	RestoredBefore int `json:"restored_before"`
+	Destroyed      int `json:"destroyed"`
+	Taken          int `json:"taken"`
+	Failed         int `json:"failed"`
+}
+
+func (s *Session) identify(ctx context.Context) (*wire.Restored, error) {
+	here := new(wire.Restored)
+	return here, s.exchange(ctx, httpapi.RestorePath, &wire.Restore{Identify: true}, here)
+}
+
+// importer makes new actors from backups.
+type importer struct {
+	*Session
+	token  uint64
+	shards int
+	pace   Pace
+	again  bool // as in wire.Restore
+
+	mu      sync.Mutex
+	outcome Imported
+}
+
+func (s *Session) newImporter(ctx context.Context, pace Pace) (*importer, error) {
+	here, err := s.identify(ctx)
+	if p, ok := errors.AsType[*Problem](err); ok && p.Code == wire.CodeBadRequest {
+		err = errors.New("the node has a release that cannot import")
+	}
+	return &importer{Session: s, token: rand.Uint64() | 1, shards: int(here.Shards), pace: pace}, err
+}
+
+// importAll makes an actor for each key of some backups that has none, from the newest state of that key.
+func (s *Session) importAll(ctx context.Context, files backups, pace Pace, choices AsNew) error {
+	for dc := range choices.Homes {
+		if !slices.ContainsFunc(files, func(f verified) bool { return f.contents.Datacenter == dc }) {
+			return fmt.Errorf("nothing was restored: --home names %q, and no file is of that datacenter", dc)
+		}
+	}
+	m, err := s.newImporter(ctx, pace)
+	if err == nil && choices.Confirm != nil {
+		err = choices.Confirm(printable(files[0].contents.Cluster))
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	began := time.Now()
+	err = m.importNewest(ctx, files, choices.Homes)
+	o := m.outcome
+	for _, f := range files {
+		o.Failed += f.contents.Failed
+	}
+	switch {
+	case err != nil:
+		err = fmt.Errorf("the restore is unfinished, and it is safe to run it again with the same files: %w", err)
+	case o.Failed > 0:
+		err = fmt.Errorf("%d actors could not be restored, and it is safe to run the restore again with the same files", o.Failed)
+	case o.Taken > 0:
+		err = fmt.Errorf("%d actors were not restored, since their keys have other actors", o.Taken)
+	}
+	return errors.Join(err, s.report(o, `The backup is of cluster %s. In %.1f s:
+%8d restored, as new actors
+%8d had been restored before
+%8d had been restored before, and have been destroyed since
+%8d have keys that other actors have
+%8d failed`, printable(files[0].contents.Cluster), time.Since(began).Seconds(), o.Restored, o.RestoredBefore, o.Destroyed, o.Taken, o.Failed))
+}
+
+func (m *importer) importNewest(ctx context.Context, files backups, homes map[string]string) error {
+	outdated, err := backup.OutdatedKeys(files.readers())
+	if err != nil {
+		return err
+	}
+	for i, f := range files {
+		if err := m.importFile(ctx, f, homes[f.contents.Datacenter], func(a *wire.ActorState) bool { return !outdated[i][a.Key] }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *importer) importFile(ctx context.Context, file verified, home string, wanted func(*wire.ActorState) bool) error {
+	offers, ctx := m.newOffers(ctx, m.pace)
+	err := backup.Reshard(file, m.shards, wanted, func(header *wire.BackupHeader, bundle *wire.Bundle) error {
+		offer := backup.NewOffer(header, m.token, bundle, m.count)
+		offer.File, offer.Import, offer.Again, offer.Home = file, true, m.again, home
+		return offers.start(ctx, offer, bundle)
+	})
+	return cmp.Or(offers.group.Wait(), err)
+}
+
+func (m *importer) count(key string, v *wire.Verdict) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch o := &m.outcome; v.Kind {
+	case wire.Verdict_RESTORED:
+		o.Restored++
+	case wire.Verdict_RESTORED_BEFORE:
+		o.RestoredBefore++
+	case wire.Verdict_DESTROYED:
+		o.Destroyed++
+	case wire.Verdict_TAKEN:
+		o.Taken++
+		m.nameFailure(key, "the key has an actor, which is left as it is")
+	case wire.Verdict_WRITTEN_SINCE:
+		o.Taken++
+		m.nameFailure(key, "its home lost it, and it has since started afresh and written")
+	default:
+		o.Failed++
+		m.nameFailure(key, v.Error.GetDetail())
+	}
+}
+
+// Import makes one new actor, in the given home or else in the node's datacenter. The file is an export of
+// any actor, or else a backup that has the same key.
+func (s *Session) Import(ctx context.Context, a Actor, path, home string) error {
+	key := wire.JoinKey(a.Namespace, a.Name, a.Key)
+	if !wire.ValidName(a.Namespace) || !wire.ValidName(a.Name) || !wire.ValidKey(a.Key) {
+		return fmt.Errorf("nothing was imported: no actor can be named %.200q", key)
+	}
+	file, contents, err := s.openVerified(path)
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	defer file.Close()
+	m, err := s.newImporter(ctx, Pace{Megabytes: 1, Actors: 1}) // the first bundle never waits
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	m.again = true
+	err = m.importFile(ctx, verified{File: file}, home, func(state *wire.ActorState) bool {
+		if contents.Export {
+			state.Key = key
+		}
+		return state.Key == key
+	})
+	switch o := m.outcome; {
+	case err != nil:
+		return fmt.Errorf("the import is unfinished, and it is safe to run it again: %w", err)
+	case o == Imported{}:
+		return fmt.Errorf("nothing was imported: the backup has no actor %v; to give one another key, pipe `berth actor export --from` into this", a)
+	case o.Failed > 0:
+		return errors.New("the actor could not be imported, and it is safe to run this again")
+	case o.Taken > 0:
+		return errors.New("nothing was imported: destroy the key's actor first, or name another key")
+	case o.RestoredBefore > 0:
+		return s.report(o, "%v had been made from this state before, and is left as it is now.", a)
+	}
+	return s.report(m.outcome, "Imported %v, with its state as of %s.", a, contents.Taken.Format(time.RFC3339))
+}

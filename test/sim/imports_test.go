@@ -1,0 +1,13 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestImports(t *testing.T) {
+	cover(t, seedsToRun(12), inTurn(importSeeds, 0, standbySeeds, 0, afreshSeeds, growthSeeds), required(t, aboutImports))
+}
+
+// aboutImports tells the notes that TestImports must reach.
+func aboutImports(note string) bool { return strings.HasPrefix(note, "sim: a parcel") }
