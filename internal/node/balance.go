@@ -73,11 +73,8 @@ func (b *balancer) survey() (nodes []balance.Node) {
 // seeOut ends the departure of each leaving node that holds no replica any more. Such a node stops by itself, so that it
 // finishes its calls. The others mark it as removed only once they have ceased to hear it.
 func (b *balancer) seeOut(quit func(error)) {
-	c := b.nodes()
-	for _, addr := range c.NodesOf(b.self.DC()) {
+	for _, addr := range balance.Drained(b.nodes(), b.self.DC(), b.members) {
 		switch {
-		case c.Node(addr).Standing != cluster.Leaving:
-		case slices.ContainsFunc(b.members, func(m *wire.Members) bool { return balance.Has(m, addr) }):
 		case addr == b.self:
 			quit(errLeft)
 		case !b.current: // it may have become a voter while this node was cut off, and a removal cannot be undone

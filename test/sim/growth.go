@@ -272,6 +272,7 @@ func (n *node) learn(r *wire.Roster) {
 	}
 	if c != n.cluster {
 		n.cluster = c
+		n.keepRoster()
 		n.mesh.Regroup(c)
 		n.settleMesh()
 	}

@@ -302,7 +302,7 @@ func (w *world) leftovers(alive []*datacenter) string {
 }
 
 func (dc *datacenter) leftovers(vacant bool) string {
-	for _, n := range dc.nodes {
+	for _, n := range dc.inService() {
 		for shard, g := range n.gateways {
 			if g.Pending() > 0 {
 				return n.name + " has requests pending"

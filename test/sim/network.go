@@ -14,7 +14,7 @@ import (
 const (
 	maxDCs = 9
 	// A datacenter's machines are its nodes, its hosts, and its client.
-	firstHost, clientMachine, machinesPerDC = 5, 8, 9
+	firstHost, clientMachine, machinesPerDC = 7, 10, 11
 
 	localDelay = 400 * time.Microsecond
 	// The longest round trip is then the design's 150 ms.

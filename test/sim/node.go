@@ -27,13 +27,14 @@ type node struct {
 	pressure  memory.Pressure
 	learnsAt  time.Duration // see standbySettings
 
-	store *nodeStore // nil unless the seed has storeSeeds
+	statuses map[wire.Addr]*wire.Status // the last from each node, if the seed has turnoverSeeds
+	store    *nodeStore                 // nil unless the seed has storeSeeds
 }
 
 // startNode does nothing if the machine has a node, or its datacenter is lost.
 func (w *world) startNode(dc *datacenter, index int) {
 	old := dc.nodes[index]
-	if old != nil && old.state != dead || dc.loss != nil {
+	if old != nil && old.state != dead || dc.loss != nil || dc.isRetired(index) {
 		return
 	}
 	addr := wire.NodeAddr(dc.index, index)
@@ -43,6 +44,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 		n.learnsAt = w.now + w.spread(8*time.Second)
 	}
 	n.cluster = w.fileFor(dc)
+	n.recallRoster()
 	n.mesh, n.tickedAt = mesh.New(n.cluster, n.addr, n.clock()), n.clock()
 	if dc.index%2 == 0 { // as while an upgrade is being finished
 		n.mesh.CompactStatuses()
@@ -102,6 +104,7 @@ func (n *node) measureHealth() {
 
 func (n *node) onFrame(from *process, f wire.Frame) {
 	switch packet, replicates := f.Body.(*wire.Replication); {
+	case !n.admits(from):
 	case replicates:
 		n.store.onPacket(from.addr, packet)
 	case from.addr == 0:
@@ -216,8 +219,9 @@ func (n *node) announce(status *wire.Status) {
 	for _, dc := range w.datacenters {
 		w.after(w.delay(n.process, dc.nodes[0].process), func() {
 			for _, other := range dc.nodes {
-				if other != n && other.state == running && n.state != dead && w.cable(n.process, other.process).cuts == 0 && !w.suffers() {
+				if other != n && other.state == running && n.state != dead && w.cable(n.process, other.process).cuts == 0 && !w.suffers() && other.admits(n.process) {
 					other.learnFrom(n.cluster)
+					other.keepStatus(n, status)
 					other.mesh.Heard(other.clock(), n.addr, status)
 					other.settleMesh()
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/store"
@@ -29,9 +30,11 @@ const (
 // machine is what outlives a node's process.
 type machine struct {
 	fs        *vfs.MemFS
-	slow      int           // faults that stall its disk
-	throttle  time.Duration // added to each piece of disk work
-	damagedAt time.Duration // when its disk was replaced by an old or empty one; 0 once its node has caught up
+	slow      int              // faults that stall its disk
+	retired   bool             // its node has been removed
+	file      *cluster.Cluster // its node.json; nil for a founder
+	throttle  time.Duration    // added to each piece of disk work
+	damagedAt time.Duration    // when its disk was replaced by an old or empty one; 0 once its node has caught up
 }
 
 // nodeStore drives a node's real store, as package node does.
@@ -62,7 +65,7 @@ func (w *world) installMachines(dc *datacenter) {
 	for i := range dc.nodes {
 		m := &machine{fs: vfs.NewCrashableMem()}
 		dc.machines = append(dc.machines, m)
-		if err := store.Create(w.storeConfig(dc, i)); err != nil {
+		if err := store.Create(w.storeConfig(w.cluster, dc, i)); err != nil {
 			panic(err)
 		}
 	}
@@ -71,13 +74,13 @@ func (w *world) installMachines(dc *datacenter) {
 	}
 }
 
-func (w *world) storeConfig(dc *datacenter, index int) store.Config {
+func (w *world) storeConfig(c *cluster.Cluster, dc *datacenter, index int) store.Config {
 	cfg := store.Config{
 		Dir: "data", FS: dc.machines[index].fs, ClusterID: w.cluster.ID, Self: wire.NodeAddr(dc.index, index),
-		Nodes: w.cluster.NodesOf(dc.index), Founders: len(dc.nodes), CacheBytes: 1 << 20,
+		Nodes: c.NodesOf(dc.index), Founders: c.Datacenters[dc.index].Founders(), CacheBytes: 1 << 20,
 	}
 	for shard := range wire.Shard(w.plan.shards) {
-		cfg.Replicas = append(cfg.Replicas, w.cluster.Replicas(dc.index, shard))
+		cfg.Replicas = append(cfg.Replicas, c.Replicas(dc.index, shard))
 	}
 	return cfg
 }
@@ -86,12 +89,12 @@ func (n *node) openStore() {
 	w, index := n.w, n.addr.Index()
 	s := &nodeStore{
 		node: n, machine: n.dc.machines[index], startedAt: w.now, busyUntil: map[bool]time.Duration{},
-		linked: make([]bool, len(n.dc.nodes)), silences: make([]time.Duration, len(n.dc.nodes)),
+		linked: make([]bool, firstHost), silences: make([]time.Duration, firstHost),
 	}
 	for range w.plan.shards {
 		s.replicas = append(s.replicas, replica{proposed: map[store.Position]*proposal{}})
 	}
-	cfg := w.storeConfig(n.dc, index)
+	cfg := w.storeConfig(n.cluster, n.dc, index)
 	cfg.Notify, cfg.Now = s.onEvent, n.clock
 	cfg.Lives = store.Lives{Key: directory.LivesKey, Read: directory.ReadLives(n.dc.index)}
 	cfg.Send = func(to wire.Addr, m *wire.Replication) bool { return n.send(w.node(to).process, wire.Frame{Body: m}) }
@@ -198,6 +201,7 @@ func (s *nodeStore) tick() {
 	}
 	s.Tick()
 	s.balance()
+	s.seeOut()
 	s.settleSoon()
 	if s.machine.damagedAt != 0 && s.caughtUp() {
 		s.logf("has made up for its damaged disk")
@@ -246,7 +250,8 @@ func (s *nodeStore) balance() {
 		s.members, s.changedAt = members, s.w.now
 	}
 	var nodes []balance.Node
-	for i, peer := range s.dc.nodes {
+	for _, addr := range s.cluster.NodesOf(s.dc.index) {
+		i, peer := addr.Index(), s.w.node(addr)
 		s.silences[i] += store.TickInterval
 		if view.Via(peer.addr) != 0 {
 			s.silences[i] = 0
@@ -255,7 +260,9 @@ func (s *nodeStore) balance() {
 		switch {
 		case s.silences[i] >= s.w.plan.rebuildAfter:
 			health = balance.Dead
-		case view.Via(peer.addr) == peer.addr && peer.state != dead && peer.store.Willing() && !slices.Contains(view.SlowNeighbours(), peer.addr):
+		case s.cluster.Node(addr).Standing == cluster.Leaving:
+			health = balance.Leaving
+		case view.Via(peer.addr) == peer.addr && peer.state != dead && peer.store.Willing() && peer.introduced() && !slices.Contains(view.SlowNeighbours(), peer.addr):
 			health = balance.Fit
 		}
 		nodes = append(nodes, balance.Node{Addr: peer.addr, Health: health, NoRoom: health == balance.Fit && peer.store.NoRoomForReplica()})
@@ -272,6 +279,9 @@ func (dc *datacenter) storesReady() bool { return dc.storeProblem() == "" }
 func (dc *datacenter) storeProblem() string {
 	for i, m := range dc.machines {
 		n := dc.nodes[i]
+		if m.retired {
+			continue
+		}
 		if n.state != running {
 			return n.name + " is not running"
 		}

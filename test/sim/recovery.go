@@ -191,6 +191,7 @@ func (dc *datacenter) serves(k *key) bool {
 func (w *world) healAll() {
 	w.settleLosses()
 	w.finishGrowth()
+	w.finishTurnover()
 	alive := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return dc.loss != nil })
 	w.widenResidency(alive)
 	w.await(recoveryTime, "no progress", w.unanswered)

@@ -27,6 +27,7 @@
 // one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
 // one with evacuationSeeds empties a datacenter (evacuation.go);
 // one with importSeeds imports actors of another cluster (imports.go);
+// one with turnoverSeeds and storeSeeds adds and removes nodes (turnover.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim
@@ -112,6 +113,7 @@ func (w *world) play() (err error) {
 	w.troubleResidency()
 	w.troubleEvacuation()
 	w.grow()
+	w.turnNodesOver()
 	w.offerAlarms()
 	w.operate()
 	w.offerImports()

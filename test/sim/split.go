@@ -60,7 +60,7 @@ func (w *world) joinWithOldDisks(stale *node, copies []diskCopy) {
 		return
 	}
 	w.note("sim: store: old disks met a node that had fallen behind")
-	others := slices.DeleteFunc(w.Perm(len(dc.nodes)), func(i int) bool { return i == stale.addr.Index() })
+	others := slices.DeleteFunc(w.Perm(len(copies)), func(i int) bool { return i == stale.addr.Index() })
 	others = others[:1+w.IntN(2)]
 	disks := map[int]*vfs.MemFS{}
 	for _, i := range others {

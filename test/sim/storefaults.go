@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
@@ -209,10 +210,12 @@ func (w *world) drawDamage(dc *datacenter, moments [][]diskCopy) map[int]*vfs.Me
 	}
 	disks, wipes := map[int]*vfs.MemFS{}, pick(w, 0, 0, 1, 3)
 	for _, i := range w.Perm(len(dc.nodes))[:pick(w, 1+w.IntN(len(dc.nodes)), len(dc.nodes))] {
+		disks[i] = vfs.NewCrashableMem()
 		if len(moments) == 0 || w.IntN(3) < wipes {
-			disks[i] = vfs.NewCrashableMem()
-		} else {
-			disks[i] = pick(w, moments...)[i].fs
+			continue
+		}
+		if copies := pick(w, moments...); i < len(copies) { // or else the node was added later
+			disks[i] = copies[i].fs
 		}
 	}
 	return disks
@@ -302,7 +305,9 @@ func (w *world) moveReplicas(victim *process) {
 	s := g.current.leader.node.store
 	m := s.Members()[g.shard]
 	w.Shuffle(len(m.Voters), func(i, j int) { m.Voters[i], m.Voters[j] = m.Voters[j], m.Voters[i] })
-	others := slices.DeleteFunc(w.cluster.NodesOf(g.dc.index), func(a wire.Addr) bool { return balance.Has(m, a) })
+	others := slices.DeleteFunc(s.cluster.NodesOf(g.dc.index), func(a wire.Addr) bool {
+		return balance.Has(m, a) || s.cluster.Node(a).Standing != cluster.Active || !w.node(a).introduced()
+	})
 	if len(others) > 0 {
 		w.note("sim: store: asked for a replica to move")
 		m.Learner = uint32(pick(w, others...))

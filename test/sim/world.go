@@ -52,6 +52,7 @@ type world struct {
 	residency      residency
 	evacuation     evacuation
 	growth         growth
+	turnover       turnover
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	receiptsSaved  map[string]time.Duration // see noteReceipts
 	replicated     replicated
@@ -101,7 +102,7 @@ type datacenter struct {
 }
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
-const features = lazySeeds | taskSeeds | unsavedSeeds | boundSeeds |
+const features = turnoverSeeds | lazySeeds | taskSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
 	failoverSeeds | shapeSeeds | growthSeeds
@@ -168,6 +169,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&growthSeeds != 0 {
 		w.planGrowth()
+	}
+	if seed&turnoverSeeds != 0 {
+		w.planTurnover()
 	}
 	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 && w.plan.datacenters > 1 {
 		w.planReplicatedKinds()

@@ -1,7 +1,8 @@
 // Package balance decides which of a datacenter's replicas moves next, and which shard changes its leader.
 //
-// Every node works that out from what it knows, and acts only if it leads that shard. It is pure, and nothing that it
-// says is relied on for safety: nodes that disagree only make two moves at once, or one that is undone.
+// Every node works that out from what it knows, and acts only if it leads that shard. It is pure, and no move
+// is relied on for safety: nodes that disagree only make two moves at once, or one that is undone.
+// It also says when a new node may be given replicas, and when a leaving one may go (roster.go).
 package balance
 
 import (
