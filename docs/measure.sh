@@ -22,7 +22,7 @@ file=$name concurrency=2048 cores= flags=()
 # Most runs are cut to a tenth of the actors, or to less time. None has fewer awake but `load` and `bursts-few`.
 tenth='.population = 4000000'
 case $name in
-peak) edit=. concurrency=4096 ;;
+peak | region-loss) edit=. concurrency=4096 ;;
 quarter) file=peak edit="$tenth | .phases[1].duration_s = 45" ;;
 load) file=peak edit='.population = 1000000 | .awake = 400000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 15' ;;
 one-dc) file=peak concurrency=512 scale=${2:-1} edit="
@@ -33,6 +33,7 @@ storm-calls) edit="$tenth | .phases[0].duration_s = 10 | .phases[1].duration_s =
 bursts-few) file=bursts edit='.population = 1000000 | .awake = 400000' ;;
 big-payloads) edit='.population = 400000 | .awake = 40000 | .phases[].duration_s = 10' ;;
 big-states) edit='.population = 20000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 25' concurrency=32 ;;
+evacuate) edit=. scale=${2:-1} concurrency=8192 ;;
 overload) edit=. scale=${2:-0.15} concurrency=1024 cores=4 ;;
 surge) edit="$tenth | .awake = 200000" scale=${2:-0.028} concurrency=64 ;;
 surge-http) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.016} concurrency=64 flags=(--http) ;;
@@ -101,5 +102,8 @@ def each(f): [.timeline[] | f];
     others_local_p99_ms: [.phases[1:][].origins[0].local_calls.over_floor_ms.p99 | ms]} else {} end
 + if $name == "overload" or ($name | startswith("surge")) then {offered_each_second_k: each(.ops | thousands),
     answered_each_second_k: each(.answered | thousands), failed_each_second_k: each(.failed | thousands)} else {} end
++ if .recovery_s then {recovery_s: (.recovery_s | fine), first_answer_s: (.first_answer_s // 0 | fine), lost_writes,
+    survivors_failed: [.phases[1:][].survivor_calls.failed], survivors_p99_ms: [.phases[1:][].survivor_calls.over_floor_ms.p99 | ms]} else {} end
++ if $name == "evacuate" then {took_s: (.faults[-1].at_s - .faults[0].at_s | round), slowest_ms: (.timed.over_floor_ms.max | ms)} else {} end
 + if $name == "cutoff" then {cut_off_local_p99_ms: [.phases[1:][].origins[2].local_calls.over_floor_ms.p99 | ms]} else {} end
 ' "$dir/report.json"

@@ -64,7 +64,8 @@ func (c *hostCmd) Run(ctx context.Context) error {
 			config.Name = fmt.Sprintf("%s-%d", c.Name, n+1)
 		}
 		hosts.Go(func() error {
-			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), counter.Failover(), archive.Kind(), reminder.Kind(), ticker.Kind(), whiteboard.Kind(), testactor.Kind(), testactor.Board())
+			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), counter.Failover(), archive.Kind(), reminder.Kind(), ticker.Kind(), whiteboard.Kind(),
+				testactor.Kind(), testactor.Failover(), testactor.Board())
 		})
 	}
 	return hosts.Wait()

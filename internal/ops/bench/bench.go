@@ -33,6 +33,7 @@ func Run(ctx context.Context, o Options) error {
 	if err := g.runOnCluster(ctx); err != nil {
 		return err
 	}
+	g.recordEvacuations()
 	return o.conclude(g.facts, g.history)
 }
 

@@ -40,7 +40,7 @@ func (g *generator) dial(ctx context.Context, origin workload.DC) (caller, error
 type goCaller struct{ client *client.Client }
 
 func (c goCaller) start(ctx context.Context, key, pin string, req client.Request, done func(client.Result, error)) {
-	c.client.Actor(testactor.Namespace, testactor.Name, key).Pin(pin).Start(ctx, req, done)
+	c.client.Actor(testactor.Namespace, testactor.NameOf(key), key).Pin(pin).Start(ctx, req, done)
 }
 
 func (c goCaller) close() { _ = c.client.Close() }

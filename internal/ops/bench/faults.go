@@ -48,7 +48,7 @@ func (g *generator) applyFaults(ctx context.Context, m *meter) {
 		if s.control == nil && f.Resizes() {
 			continue
 		}
-		if s.control == nil && f.Do != workload.Backup {
+		if s.control == nil && f.Do != workload.Backup && f.Do != workload.Evacuate {
 			if f.Do == workload.Roll { // one machine at a time, all the while
 				f.Do, f.Amount = workload.Restart, 0
 			}
@@ -91,6 +91,8 @@ func (s *saboteur) apply(ctx context.Context, f workload.Fault, index int) error
 		return s.lose(ctx, f)
 	case f.Do == workload.Backup:
 		return s.backUp(ctx, f)
+	case f.Do == workload.Evacuate:
+		return s.evacuate(ctx, f)
 	case f.Resizes():
 		return s.resize(ctx, f, index)
 	}

@@ -70,6 +70,9 @@ func (f *flight) prepare(op workload.Op, pin string, deadline time.Duration) {
 		Number: op.Number, Kind: verbs[op.Verb].kind, Key: check.Key(op.Key),
 		Origin: check.DC(op.Origin), To: check.DC(op.To), Pin: check.IDOf(pin),
 	}
+	if g.w.FailsOver(op.Key) {
+		f.record.Flags = check.FailsOver
+	}
 	if op.Verb == workload.Move {
 		f.request.Home = op.To.String()
 	}
@@ -77,8 +80,10 @@ func (f *flight) prepare(op workload.Op, pin string, deadline time.Duration) {
 		body := testactor.Request{Number: op.Number, Sleep: g.w.SleepAfterS.Duration(), ReplyBytes: op.ReplyBytes}
 		f.request.Method = testactor.Read
 		if op.Write {
-			f.request.Method, f.record.Flags, body.StateBytes = testactor.Write, check.Write, g.w.StateSize(op.Key)
-			if g.w.Replicated(op.Key) {
+			f.request.Method, f.record.Flags, body.StateBytes = testactor.Write, f.record.Flags|check.Write, g.w.StateSize(op.Key)
+			if f.record.Has(check.FailsOver) { // its kind waits unasked
+				f.record.Flags |= check.WantsReplicated
+			} else if g.w.Replicated(op.Key) {
 				f.request.Replicated, f.record.Flags = true, check.Write|check.WantsReplicated
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/ops/bench/report"
+	"berth.dev/berth/internal/ops/bench/testactor"
 	"berth.dev/berth/internal/ops/bench/workload"
 	"berth.dev/berth/internal/ops/check"
 )
@@ -211,7 +212,11 @@ func pause(ctx context.Context, d time.Duration) bool {
 
 func (g *generator) keyName(key workload.Key) string {
 	var name [80]byte
-	return string(key.AppendName(append(append(name[:0], g.name...), '.')))
+	text := key.AppendName(append(append(name[:0], g.name...), '.'))
+	if g.w.FailsOver(key) {
+		text = append(text, testactor.FailoverSuffix...)
+	}
+	return string(text)
 }
 
 // note tells of something that bears on the figures, both now and in the report.

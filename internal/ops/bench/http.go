@@ -115,7 +115,7 @@ func (c *httpCaller) send(ctx context.Context, node string, req *wire.Request) (
 		return &wire.Reply{Error: wire.Errorf(wire.CodeStaleActor, "HTTP has no way to ask for an inquest")}, nil
 	}
 	method, path, body := route(req)
-	url := node + "/v1/namespaces/" + testactor.Namespace + "/actors/" + testactor.Name + "/" + req.Key + path
+	url := node + "/v1/namespaces/" + testactor.Namespace + "/actors/" + testactor.NameOf(req.Key) + "/" + req.Key + path
 	r, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

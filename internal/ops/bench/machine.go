@@ -282,7 +282,7 @@ func (m *machine) agreeOnZero(ctx context.Context) (zero, wall time.Time, err er
 // checkFaultsOnMachines refuses faults that need an operator or a view of the whole cluster.
 func checkFaultsOnMachines(w *workload.Workload) error {
 	for _, f := range w.Faults {
-		if f.Resizes() || f.Do == workload.Roll || f.Do == workload.Lose || f.Do == workload.Backup {
+		if f.Resizes() || f.Do == workload.Roll || f.Do == workload.Lose || f.Do == workload.Evacuate || f.Do == workload.Backup {
 			return fmt.Errorf("the fault %q works only on one machine", f.Do)
 		}
 	}

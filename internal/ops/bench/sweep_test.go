@@ -32,7 +32,7 @@ func TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered(t *testing.T) {
 		2 * refusalTimeout: refusalTimeout,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			g := &generator{zero: time.Now().Add(-time.Hour), history: check.NewHistory(check.Run{})}
+			g := &generator{w: new(workload.Workload), zero: time.Now().Add(-time.Hour), history: check.NewHistory(check.Run{})}
 			g.callers[0] = refuser{g.keyName(1)}
 			read := func(key workload.Key) *flight {
 				f := g.sweepFlight(t.Context(), workload.Op{Verb: workload.LookupAuth, Key: key})

@@ -28,6 +28,8 @@ const (
 	stepEvery, pageRecords = 10 * time.Millisecond, 1024
 	// A home takes so long over one question about copies.
 	shedEvery = 50 * time.Millisecond
+	// The first pass waits up to this long for the others to know of it. Only then do they say which hosts they have.
+	hearWithin = 2 * time.Second
 	// The rest between passes is restFactor times as long as the count took if they change nothing, since an obstacle may be for good.
 	shortestRest, restFactor = 250 * time.Millisecond, 4
 )
@@ -55,9 +57,10 @@ type Evacuator struct {
 	window window
 	step   timer.Timer
 
-	running bool
-	phase   phase
-	from    []byte // the next key
+	running   bool
+	startedAt time.Duration
+	phase     phase
+	from      []byte // the next key
 	// sealedAt is the version of the closure if no actor could come after the pass began, and none has. Otherwise it is 0.
 	sealedAt uint64
 
@@ -78,7 +81,7 @@ func Open(t *lead.Term, dir *directory.Directory, keeper *residency.Keeper, hold
 // start counts even in an emptied datacenter, for the report.
 func (e *Evacuator) start() {
 	if !e.running && e.dir.Closure.Closed(e.t.DC()) {
-		e.running = true
+		e.running, e.startedAt = true, e.t.Now
 		e.t.Timers.Set(&e.step, e.t.Now)
 	}
 }
@@ -113,7 +116,7 @@ func (e *Evacuator) takeStep() {
 		e.running, e.phase, e.counted, e.left = false, resting, false, counts{}
 		e.window.forget()
 		return
-	case !e.dir.Serving():
+	case !e.dir.Serving(), e.t.Now < e.startedAt+hearWithin && e.dir.Closure.Awaited() != 0:
 		wait = shortestRest
 	case e.phase == resting && e.counted && e.left.actors+e.left.copies == 0 && e.dir.Closure.Emptied(here):
 		e.running = false

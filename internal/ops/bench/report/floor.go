@@ -18,10 +18,29 @@ type floors struct {
 	standby [workload.MaxDCs]time.Duration
 	// born has every actor that was created after time 0, and when a caller was first told of it.
 	born map[check.ID]time.Duration
+	// afterLoss takes the place of these from lostAt on, when majorities and standbys are further away.
+	afterLoss *floors
+	lostAt    time.Duration
 }
 
 func newFloors(facts Facts, history *check.History) *floors {
-	f := &floors{trips: facts.RoundTrips, born: births(facts.Plan, history)}
+	return floorsOf(facts, births(facts.Plan, history))
+}
+
+func (f *floors) lose(facts Facts, loss *firstLoss) {
+	for from := range facts.Workload.DCs() {
+		for to := range facts.Workload.DCs() {
+			if loss.in.Has(check.DC(to)) && from != to {
+				facts.RoundTrips[from][to] = MaxWait
+			}
+		}
+	}
+	f.afterLoss, f.lostAt = floorsOf(facts, f.born), loss.at
+	f.afterLoss.trips = f.trips // it may have answered in its last moments
+}
+
+func floorsOf(facts Facts, born map[check.ID]time.Duration) *floors {
+	f := &floors{trips: facts.RoundTrips, born: born}
 	var voters []workload.DC
 	for dc := range workload.DC(facts.Workload.DCs()) {
 		if !slices.Contains(facts.NonVoters, dc) {
@@ -73,6 +92,9 @@ func births(plan workload.Plan, history *check.History) map[check.ID]time.Durati
 
 // of is the floor of an operation that was answered.
 func (f *floors) of(due time.Duration, op *check.Op) time.Duration {
+	if f.afterLoss != nil && due >= f.lostAt {
+		f = f.afterLoss
+	}
 	if op.Kind == check.LookupAuth {
 		return f.lookup[op.Origin]
 	}

@@ -42,6 +42,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "A local read took %.2f at p50 and %.2f at p99, and a local durable write %.2f and %.2f.\n",
 		r.LocalReadMS.P50, r.LocalReadMS.P99, r.LocalWriteMS.P50, r.LocalWriteMS.P99)
 	r.printDurability(&b)
+	r.printRecovery(&b)
 	if late := r.ProxyLateness; late != nil {
 		fmt.Fprintf(&b, "The proxy delivered late by %.2f at p50, %.2f at p99, %.1f at most.\n", late.P50, late.P99, late.Max)
 	}

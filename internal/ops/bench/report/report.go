@@ -36,6 +36,7 @@ type Report struct {
 	// StandbyLagP99S is absent if nothing was copied. See CopyLags.
 	StandbyLagP99S *float64 `json:"standby_lag_p99_s,omitempty"`
 	Durability
+	Recovery
 
 	Facts
 	Space    Space        `json:"space"`
@@ -58,6 +59,8 @@ type Period struct {
 	Waits
 	Rows    []Row    `json:"rows"`
 	Origins []Origin `json:"origins"`
+	// SurvivorCalls are those whose caller and actor were both outside the first datacenters that are lost, if any are.
+	SurvivorCalls *Waits `json:"survivor_calls,omitempty"`
 }
 
 // Origin is what one datacenter sent in a period.

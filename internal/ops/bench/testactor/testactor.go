@@ -7,6 +7,7 @@ package testactor
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"berth.dev/berth/actor"
@@ -16,7 +17,17 @@ import (
 const (
 	Namespace = "default"
 	Name      = "bench"
+	// FailoverName is that of the same actor as a kind that fails over. The benchmark ends its keys with FailoverSuffix.
+	FailoverName, FailoverSuffix = "bench-failover", "~"
 )
+
+// NameOf returns the name under which the benchmark calls a key.
+func NameOf(key string) string {
+	if strings.HasSuffix(key, FailoverSuffix) {
+		return FailoverName
+	}
+	return Name
+}
 
 // Its methods. Each takes a Request and gives a Reply.
 const (
@@ -30,7 +41,16 @@ const (
 const SeedBytes = 1024 * chunkBytes
 
 // Kind describes the test actor to a host.
-func Kind() actor.Kind {
+func Kind() actor.Kind { return spec() }
+
+// Failover is Kind under FailoverName.
+func Failover() actor.Kind {
+	kind := spec()
+	kind.Name, kind.Durability, kind.AutoFailover = FailoverName, actor.Replicated, true
+	return kind
+}
+
+func spec() actor.Spec[actor.NoState] {
 	return actor.Spec[actor.NoState]{
 		Namespace: Namespace,
 		Name:      Name,

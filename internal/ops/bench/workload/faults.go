@@ -35,7 +35,7 @@ func (f *Fault) validate(w *Workload) error {
 	if err := errors.Join(f.ForS.validate("for_s"), w.validateIn(f.In), f.validateAmount()); err != nil {
 		return err
 	}
-	onMachines := !f.OnLinks() && f.Do != Lose && f.Do != Backup
+	onMachines := !f.OnLinks() && f.Do != Lose && f.Do != Backup && f.Do != Evacuate
 	switch {
 	case onMachines && f.On != OnServer && f.On != OnWorker && f.On != OnAll:
 		return fmt.Errorf(`on is %q: want "server", "worker" or "all"`, f.On)
@@ -63,7 +63,7 @@ func (w *Workload) backedUp(dc DC, by time.Duration) bool {
 
 func (f *Fault) validateAmount() error {
 	switch f.Do {
-	case Cut, CutOneWay, Lose, Backup, Add, Remove:
+	case Cut, CutOneWay, Lose, Backup, Evacuate, Add, Remove:
 		if f.Amount != 0 {
 			return fmt.Errorf("%s takes no amount", f.Do)
 		}
@@ -86,7 +86,7 @@ func (f *Fault) validateAmount() error {
 	case Kill, Restart, Pause, Wipe:
 		return within("amount", f.Amount, 1)
 	default:
-		return fmt.Errorf("unknown do %q: want one of cut, cut_one_way, latency, kill, restart, roll, pause, slow, wipe, rollback, lose, backup, add, remove", f.Do)
+		return fmt.Errorf("unknown do %q: want one of cut, cut_one_way, latency, kill, restart, roll, pause, slow, wipe, rollback, lose, backup, evacuate, add, remove", f.Do)
 	}
 	return nil
 }

@@ -98,7 +98,7 @@ func (w *Workload) validate(phases int) error {
 		return errors.New("want at least two phases: the first is warm-up, and is not timed")
 	}
 	return errors.Join(w.SleepAfterS.validate("sleep_after_s"), w.StateBytes.validate("state_bytes", maxState),
-		within("replicated_share", w.ReplicatedShare, 1))
+		within("replicated_share", w.ReplicatedShare, 1), within("failover_share", w.FailoverShare, 1))
 }
 
 func (p *Phase) validate(w *Workload) error {

@@ -29,6 +29,10 @@ type Workload struct {
 	SetUpIn []DC `json:"set_up_in,omitempty"`
 	// ReplicatedShare is the share of keys whose writes ask to be replicated.
 	ReplicatedShare float64 `json:"replicated_share,omitempty"`
+	// AllHaveState gives state even to the actors that the run never calls.
+	AllHaveState bool `json:"all_have_state,omitempty"`
+	// FailoverShare is the share of keys whose kind is replicated, and fails over by itself.
+	FailoverShare float64 `json:"failover_share,omitempty"`
 }
 
 // Phase is a stretch of steady traffic. Parse has filled in what it inherits.
@@ -85,6 +89,7 @@ const (
 	Rollback  = "rollback"
 	Lose      = "lose"
 	Backup    = "backup"
+	Evacuate  = "evacuate"
 )
 
 // Which machines a fault acts on.
