@@ -2,7 +2,7 @@
 
 <!-- topic: What an actor can do, and how it is seen -->
 
-Setting an alarm again in its hook worked, but each program had to start it, avoid drift, and decide about missed runs. A kind now lists schedules. Neither the cores nor the nodes know of them: each SDK wraps the hooks for waking and for alarms.
+Setting an alarm again in its hook worked, but each program had to start it, avoid drift, and decide about missed runs. A kind now lists schedules. Each SDK wraps the hooks for waking and for alarms, and the nodes know only [how to start them](bugs/schedule-never-starts.md).
 
 | Question | Choice | What lost |
 |---|---|---|

@@ -6,7 +6,7 @@
 and a 30 s job in an alarm asked the model six times in 100 s and never finished. Handlers hold the turn and save once, and both are wrong for long work.
 
 **What was built.** A task is a function with named steps whose outcomes are saved, run again from the top after any interruption. [The guide](../docs/tasks.md) has the API.
-The home needed almost no change: a task that needs a host is "due in a second" in the alarm index, so an unanswered Ring finds a dead host and wakes the actor elsewhere.
+The home needed almost no change: a task that needs a host is "due in a second" in the alarm index, so an unanswered Ring finds a dead host and wakes the actor elsewhere. [That has since been replaced](tasks-at-work.md).
 
 ## Decisions, and what lost
 
@@ -78,5 +78,3 @@ The older tests that changed with tasks are as strict as before. The agent's wer
 ## Left open
 
 - Steps' results are loaded with the actor. They sort after its keys, so that a lazy load can leave them out.
-- Each running actor that saves nothing else costs a Ring a second, and a shard starts 400 to 3,200. Beyond that, tasks resume later, and the shard's alarms are late.
-- A task that kills its host also costs its neighbours a try. From the third in a row they resume at scattered times, but nothing singles out the culprit as a trial does for calls.

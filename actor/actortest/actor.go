@@ -34,7 +34,7 @@ type Actor struct {
 	doomed     bool // it is being destroyed, and hears of no more closes
 	entries    map[string][]byte
 	sorted     []string // their keys and some that were deleted, or nil
-	saved      struct{ generation, seq uint64 }
+	saved      struct{ generation, seq, ringAt uint64 }
 	held       []func() // calls that wait for a stop to end
 	conns      []*Conn
 	posts      []*wire.Post // that wait for the first, which is large

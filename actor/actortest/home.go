@@ -164,7 +164,7 @@ func (a *Actor) order(kind wire.Order_Kind, destroying bool) {
 func (a *Actor) evict() {
 	a.order(wire.Order_EVICT, false)
 	held := a.held
-	a.awake, a.held = false, nil
+	a.awake, a.held, a.saved.ringAt = false, nil, 0
 	for _, again := range held {
 		again()
 	}
@@ -172,7 +172,7 @@ func (a *Actor) evict() {
 
 func (a *Actor) onSave(m *wire.Save) {
 	if m.Seq > a.saved.seq || m.Generation != a.saved.generation { // a slow test makes the host repeat itself
-		a.saved.seq, a.saved.generation = m.Seq, m.Generation
+		a.saved.seq, a.saved.generation, a.saved.ringAt = m.Seq, m.Generation, m.RingAt
 		for _, e := range m.Entries {
 			if i, listed := slices.BinarySearch(a.sorted, string(e.Key)); !listed && a.sorted != nil && len(m.Entries) < fewEntries {
 				a.sorted = slices.Insert(a.sorted, i, string(e.Key))
@@ -195,6 +195,9 @@ func (a *Actor) due() (time.Time, bool) {
 	accepts := func(k *host.Kind) bool { return k.Name == wire.KindOf(a.key) && k.Restores }
 	if _, older := a.entries[wire.OlderKey]; older && !a.restored && !slices.ContainsFunc(a.h.host.Kinds, accepts) {
 		return time.Time{}, false
+	}
+	if at := a.saved.ringAt; at != 0 {
+		return time.UnixMilli(int64(at)), at != wire.NeverDue
 	}
 	if value, ok := a.entries[wire.DueKey]; ok {
 		return time.UnixMilli(int64(binary.BigEndian.Uint64(value))), true

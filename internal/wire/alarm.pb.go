@@ -115,9 +115,11 @@ type Ring struct {
 	// On the leader's wall clock.
 	Now uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
 	// It is for no alarm. The generation only runs its hook for lost state, if that is owed.
-	TellsOfLoss   bool `protobuf:"varint,5,opt,name=tells_of_loss,json=tellsOfLoss,proto3" json:"tells_of_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TellsOfLoss bool `protobuf:"varint,5,opt,name=tells_of_loss,json=tellsOfLoss,proto3" json:"tells_of_loss,omitempty"`
+	// The actor has no alarm, and its kind has schedules. The generation sets an alarm for now, whose hook for waking starts them.
+	StartsSchedules bool `protobuf:"varint,6,opt,name=starts_schedules,json=startsSchedules,proto3" json:"starts_schedules,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ring) Reset() {
@@ -185,6 +187,13 @@ func (x *Ring) GetTellsOfLoss() bool {
 	return false
 }
 
+func (x *Ring) GetStartsSchedules() bool {
+	if x != nil {
+		return x.StartsSchedules
+	}
+	return false
+}
+
 var File_berth_v1_alarm_proto protoreflect.FileDescriptor
 
 const file_berth_v1_alarm_proto_rawDesc = "" +
@@ -195,7 +204,7 @@ const file_berth_v1_alarm_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1a\n" +
 	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\tR\x05token\"~\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\"\xa9\x01\n" +
 	"\x04Ring\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -203,7 +212,8 @@ const file_berth_v1_alarm_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x04R\x03now\x12\"\n" +
-	"\rtells_of_loss\x18\x05 \x01(\bR\vtellsOfLossB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\rtells_of_loss\x18\x05 \x01(\bR\vtellsOfLoss\x12)\n" +
+	"\x10starts_schedules\x18\x06 \x01(\bR\x0fstartsSchedulesB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_alarm_proto_rawDescOnce sync.Once

@@ -54,6 +54,7 @@ func (m *Ring) CloneVT() *Ring {
 	r.Generation = m.Generation
 	r.Now = m.Now
 	r.TellsOfLoss = m.TellsOfLoss
+	r.StartsSchedules = m.StartsSchedules
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -157,6 +158,16 @@ func (m *Ring) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartsSchedules {
+		i--
+		if m.StartsSchedules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TellsOfLoss {
 		i--
 		if m.TellsOfLoss {
@@ -242,6 +253,9 @@ func (m *Ring) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Now))
 	}
 	if m.TellsOfLoss {
+		n += 2
+	}
+	if m.StartsSchedules {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -573,6 +587,26 @@ func (m *Ring) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TellsOfLoss = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsSchedules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsSchedules = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1431,6 +1431,9 @@ type Save struct {
 	Outbox   *Outbox `protobuf:"bytes,30,opt,name=outbox,proto3" json:"outbox,omitempty"`
 	// Someone will wait for this to be in a second datacenter, so the home sends it there at once. It is only a hint.
 	Awaited bool `protobuf:"varint,15,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Unless it is 0, the actor is saved as always due only because this generation has a task at work. For as long as the generation
+	// lives, and until its next Save, the home need not ring before this time.
+	RingAt uint64 `protobuf:"varint,41,opt,name=ring_at,json=ringAt,proto3" json:"ring_at,omitempty"`
 	// The actor's size once this is written. See Size in internal/wire/quota.go.
 	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
@@ -1529,6 +1532,13 @@ func (x *Save) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
+}
+
+func (x *Save) GetRingAt() uint64 {
+	if x != nil {
+		return x.RingAt
+	}
+	return 0
 }
 
 func (x *Save) GetStateBytes() int64 {
@@ -2242,7 +2252,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xcc\x02\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xe5\x02\n" +
 	"\x04Save\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -2254,7 +2264,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12\x1b\n" +
 	"\tlast_save\x18L \x01(\fR\blastSave\x12(\n" +
 	"\x06outbox\x18\x1e \x01(\v2\x10.berth.v1.OutboxR\x06outbox\x12\x18\n" +
-	"\aawaited\x18\x0f \x01(\bR\aawaited\x12\x1f\n" +
+	"\aawaited\x18\x0f \x01(\bR\aawaited\x12\x17\n" +
+	"\aring_at\x18) \x01(\x04R\x06ringAt\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
 	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xcf\x01\n" +

@@ -396,6 +396,7 @@ func (m *Save) CloneVT() *Save {
 	r.Seq = m.Seq
 	r.Outbox = m.Outbox.CloneVT()
 	r.Awaited = m.Awaited
+	r.RingAt = m.RingAt
 	r.StateBytes = m.StateBytes
 	r.ReceiptBytes = m.ReceiptBytes
 	if rhs := m.Entries; rhs != nil {
@@ -1781,6 +1782,13 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.RingAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RingAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Outbox != nil {
 		size, err := m.Outbox.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2807,6 +2815,9 @@ func (m *Save) SizeVT() (n int) {
 	if m.Outbox != nil {
 		l = m.Outbox.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RingAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RingAt))
 	}
 	if m.StateBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateBytes))
@@ -6266,6 +6277,25 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RingAt", wireType)
+			}
+			m.RingAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RingAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateBytes", wireType)

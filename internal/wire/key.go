@@ -28,6 +28,9 @@ const MethodDestroy = "$destroy"
 // MethodReplicated is listed in the same way for each kind that lets out nothing before its state is in a second datacenter.
 const MethodReplicated = "$replicated"
 
+// MethodSchedules is listed in the same way for each kind that has schedules.
+const MethodSchedules = "$schedules"
+
 // MethodLazy is listed in the same way for each kind whose keys are loaded on demand.
 const MethodLazy = "$lazy"
 

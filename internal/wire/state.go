@@ -52,3 +52,6 @@ func EachReceipt(slot []byte, visit func(idempotencyKey, reply []byte)) error {
 	}
 	return kv.Batch(slot[ReceiptHeader:]).Each(func(_ kv.Op, key, reply []byte) { visit(key, reply) })
 }
+
+// DueAtWork is the time under DueKey while a task needs a host. It is long past, by any clock. See Save.RingAt.
+const DueAtWork = 1

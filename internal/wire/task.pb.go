@@ -103,7 +103,11 @@ type TaskRecord struct {
 	// Only its result and output are left, until it is due.
 	Closed bool `protobuf:"varint,14,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Its output is being deleted.
-	Expired       bool `protobuf:"varint,15,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,15,opt,name=expired,proto3" json:"expired,omitempty"`
+	// When its present run began, unless that is its first try.
+	RanAt uint64 `protobuf:"varint,16,opt,name=ran_at,json=ranAt,proto3" json:"ran_at,omitempty"`
+	// How long a run must last, in milliseconds, to show that this task is not what killed its last hosts. A finished step resets it.
+	Probation     uint64 `protobuf:"varint,17,opt,name=probation,proto3" json:"probation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +245,20 @@ func (x *TaskRecord) GetExpired() bool {
 		return x.Expired
 	}
 	return false
+}
+
+func (x *TaskRecord) GetRanAt() uint64 {
+	if x != nil {
+		return x.RanAt
+	}
+	return 0
+}
+
+func (x *TaskRecord) GetProbation() uint64 {
+	if x != nil {
+		return x.Probation
+	}
+	return 0
 }
 
 // StepRecord is saved under a step's name.
@@ -940,7 +958,7 @@ var File_berth_v1_task_proto protoreflect.FileDescriptor
 
 const file_berth_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/task.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"\x9b\x04\n" +
+	"\x13berth/v1/task.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"\xd0\x04\n" +
 	"\n" +
 	"TaskRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
@@ -959,7 +977,9 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\awaiters\x18\f \x03(\v2\x11.berth.v1.TaskRefR\awaiters\x12\x1b\n" +
 	"\thook_owed\x18\r \x01(\bR\bhookOwed\x12\x16\n" +
 	"\x06closed\x18\x0e \x01(\bR\x06closed\x12\x18\n" +
-	"\aexpired\x18\x0f \x01(\bR\aexpired\"?\n" +
+	"\aexpired\x18\x0f \x01(\bR\aexpired\x12\x15\n" +
+	"\x06ran_at\x18\x10 \x01(\x04R\x05ranAt\x12\x1c\n" +
+	"\tprobation\x18\x11 \x01(\x04R\tprobation\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\n" +

@@ -37,6 +37,8 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.HookOwed = m.HookOwed
 	r.Closed = m.Closed
 	r.Expired = m.Expired
+	r.RanAt = m.RanAt
+	r.Probation = m.Probation
 	if rhs := m.Retries; rhs != nil {
 		tmpContainer := make([]*OutputEvent, len(rhs))
 		for k, v := range rhs {
@@ -319,6 +321,20 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Probation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Probation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.RanAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RanAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Expired {
 		i--
@@ -1098,6 +1114,12 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Expired {
 		n += 2
 	}
+	if m.RanAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RanAt))
+	}
+	if m.Probation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Probation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1731,6 +1753,44 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Expired = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanAt", wireType)
+			}
+			m.RanAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RanAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probation", wireType)
+			}
+			m.Probation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Probation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,3 +9,5 @@ If the clock was then set right and the host died, nothing rang for it.
 It also moves the time on only when that same reading has reached it, or a fast home would have it save at every Ring.
 
 **The test** is a story in `test/transcripts/tasks.txt`, which both SDKs replay, and the mutant `task_trusts_a_fast_home`.
+
+A running task has since been saved as [due long ago](../tasks-at-work.md), which reads no clock. The story remains, and the mutant has gone with the code.

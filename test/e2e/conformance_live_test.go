@@ -136,6 +136,10 @@ func tellLarge(s *story) {
 func tellSchedules(s *story) {
 	second := s.second(s.goLive("scheduled"))
 	s.until("the schedule repeats", func() bool { return s.first.said("beat of k") >= 3 })
+	s.ask("PUT", "uncalled", "", unique())
+	s.until("that of an actor that was only created does too", func() bool {
+		return s.first.said("beat of uncalled")+second.said("beat of uncalled") >= 2
+	})
 	s.first.kill()
 	s.until("it goes on elsewhere", func() bool { return second.said("beat of k") >= 3 })
 	count, _ := strconv.Atoi(s.call("k", "get", "", "").Body)

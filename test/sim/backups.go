@@ -233,7 +233,7 @@ func (w *world) inspectRestoration(g *group, prefix string) {
 	id := prefix[:wire.IDLength]
 	keys := slices.Clone(w.keys)
 	if w.workers != nil {
-		for _, name := range w.workers.keys {
+		for _, name := range slices.Concat(w.workers.keys, sentries) {
 			keys = append(keys, w.workerKey(name))
 		}
 	}

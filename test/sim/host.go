@@ -50,6 +50,9 @@ func (w *world) startHost(dc *datacenter, index int) {
 	if w.imports != nil {
 		h.config.Kinds = append(h.config.Kinds, w.parcelKind())
 	}
+	if w.schedules.on {
+		h.config.Kinds = append(h.config.Kinds, w.sentryKind())
+	}
 	for shard := range wire.Shard(w.cluster.Shards) {
 		h.shards = append(h.shards, hosting.NewShard(&h.config, shard, h))
 	}
@@ -170,6 +173,10 @@ func (h *host) Run(c *hosting.Call) {
 	w, request := h.w, c.Request
 	w.inspectRun(h, request.Key, request.Id, request.Generation)
 	shard := h.shards[wire.ShardOf(request.Key, len(h.shards))]
+	if wire.KindOf(request.Key) == sentryKind {
+		h.runSentry(c, shard)
+		return
+	}
 	if isWorker(request.Key) {
 		h.runWorker(c, shard)
 		return

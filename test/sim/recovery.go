@@ -219,6 +219,9 @@ func (w *world) healAll() {
 	if w.workers != nil {
 		w.dismissWorkers(alive)
 	}
+	if w.schedules.on {
+		w.dismissSentries(alive)
+	}
 	if w.agents != nil {
 		w.dismissAgents(alive)
 	}

@@ -24,6 +24,7 @@
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with growthSeeds adds datacenters and changes the voters (growth.go);
+// one with scheduleSeeds has actors that only their schedules wake (schedules.go);
 // one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
 // one with evacuationSeeds empties a datacenter (evacuation.go);
 // one with importSeeds imports actors of another cluster (imports.go);
@@ -103,6 +104,9 @@ func (w *world) play() (err error) {
 	}
 	if w.workers != nil {
 		w.offerTasks()
+	}
+	if w.schedules.on {
+		w.offerSentries()
 	}
 	w.scheduleFaults()
 	if w.plan.singleLinks {

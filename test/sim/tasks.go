@@ -88,7 +88,9 @@ func (w *world) workerKind() *hosting.Kind {
 	return kind
 }
 
-func isWorker(key string) bool { return wire.KindOf(key) == workerKind }
+func isWorker(key string) bool {
+	return wire.KindOf(key) == workerKind || wire.KindOf(key) == sentryKind
+}
 
 func (w *world) newJob(mayDelegate bool) *job {
 	j := &job{number: len(w.workers.jobs), key: pick(w, w.workers.keys...), failures: pick(w, 0, 0, 0, 1)}

@@ -42,6 +42,7 @@ type world struct {
 	deploys   deploys
 	agents    *agents  // nil unless the seed has agentSeeds
 	workers   *workers // nil unless it has taskSeeds
+	schedules schedules
 	lazy      *lazyHosts
 	surge     *surge    // nil unless it has surgeSeeds
 	operator  *operator // nil unless it has restoreSeeds
@@ -102,7 +103,7 @@ type datacenter struct {
 }
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
-const features = turnoverSeeds | lazySeeds | taskSeeds | unsavedSeeds | boundSeeds |
+const features = turnoverSeeds | lazySeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
 	failoverSeeds | shapeSeeds | growthSeeds
@@ -134,7 +135,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
 	}
-	if seed&taskSeeds != 0 {
+	if w.schedules.on = seed&scheduleSeeds != 0; w.schedules.on || seed&taskSeeds != 0 {
 		w.hireWorkers()
 	}
 	w.shortOfMemory, w.nodesShort = seed&memorySeeds != 0, seed&nodeMemorySeeds != 0

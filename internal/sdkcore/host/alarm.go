@@ -160,7 +160,9 @@ func (s *Shard) onRing(m *wire.Ring) {
 	if a == nil {
 		return
 	}
-	if onlyTasks := s.ringTasks(a, m); !onlyTasks && a.phase < stopping && (a.work == nil || a.work.ring == nil) && s.refuse(a) == nil {
+	if m.StartsSchedules {
+		s.startSchedules(a)
+	} else if onlyTasks := s.ringTasks(a, m); !onlyTasks && a.phase < stopping && (a.work == nil || a.work.ring == nil) && s.refuse(a) == nil {
 		request := &wire.Request{Key: a.key, Id: a.id, Generation: a.generation, Method: AlarmMethod}
 		request.KeepReceipt = true // of its calls to other actors, which it may repeat after a long back-off
 		c := s.enqueue(a, request, s.now+wire.MaxTimeout)

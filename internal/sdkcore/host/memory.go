@@ -63,7 +63,7 @@ func (s *Shard) AddIdleness(now time.Duration, h *Idleness) {
 		case a.phase > serving || a.phase == serving && a.sleepAfter == 0:
 			h.leaving += bytes
 		case a.work == nil:
-			h.idle[bucketOf(now-a.lastUsed)] += bytes
+			h.idle[bucketOf(a.idleFor(now))] += bytes
 		}
 	}
 }
@@ -73,7 +73,7 @@ func (s *Shard) SleepIdle(now, idle time.Duration) {
 	s.setTime(now)
 	var due []*actor
 	for _, a := range s.actors {
-		if a.phase == serving && a.work == nil && now-a.lastUsed >= idle {
+		if a.phase == serving && a.work == nil && a.idleFor(now) >= idle {
 			due = append(due, a)
 		}
 	}
@@ -87,3 +87,11 @@ func (s *Shard) SleepIdle(now, idle time.Duration) {
 func (s *Shard) outOfMemory() bool { return s.cfg.OutOfMemory != nil && s.cfg.OutOfMemory() }
 
 func (s *Shard) shortOfMemory() bool { return s.cfg.ShortOfMemory != nil && s.cfg.ShortOfMemory() }
+
+// idleFor counts a task's work as use, or a host that is short of memory would interrupt that before it put any idle actor to sleep.
+func (a *actor) idleFor(now time.Duration) time.Duration {
+	if a.tasks.keepAwake() {
+		return 0
+	}
+	return now - a.lastUsed
+}

@@ -95,6 +95,7 @@ func (k *tasks) start(t *task) {
 	t.Due = 0
 	switch a := k.a; {
 	case !k.serving():
+		k.awaitsRing = true
 	case !slices.Contains(a.kind.Tasks, t.Name): // a host of another deploy may know it
 		t.Due, t.Error = k.after(unknownTaskWait), wire.Errorf(wire.CodeUnknownMethod, "%s has no task %q", a.kind.Name, t.Name)
 		k.s.noteFailing(a.key, true)
@@ -106,6 +107,7 @@ func (k *tasks) start(t *task) {
 		}
 		t.Tries++
 		t.run = r
+		r.beginProbation()
 		k.s.tasks.runs++
 		k.onceSaved(func() {
 			if !r.over {
@@ -115,30 +117,15 @@ func (k *tasks) start(t *task) {
 	}
 }
 
-// resume is for a task that an earlier generation was running.
-func (k *tasks) resume(t *task) {
-	switch {
-	case t.Tries >= k.maxTries():
-		k.s.noteFailing(k.a.key, true)
-		k.endLater(t, nil, wire.Errorf(wire.CodeTaskFailed, "the task's host was lost in the last of its %d tries", t.Tries))
-	case t.Tries >= keptFailing:
-		// If another task killed their hosts, the two must not start together again.
-		share := time.Duration(t.id[t.Tries%wire.IDLength]%16 + 1)
-		t.Due = k.after(backOff(t.Tries) * share / 16)
-		k.change(t)
-	default:
-		k.start(t)
-	}
-}
-
 // abort ends a task's run, if it has one.
 func (k *tasks) abort(t *task) {
 	r := t.run
 	if r == nil {
 		return
 	}
-	t.run, r.over = nil, true
+	t.run, r.over, t.RanAt = nil, true, 0
 	k.s.tasks.runs--
+	k.a.lastUsed = k.s.now
 	if r.onEnd != nil {
 		r.onEnd()
 	}
@@ -153,6 +140,7 @@ func (k *tasks) interrupt() {
 	for _, t := range k.open {
 		if t.run != nil && t.Due == 0 {
 			t.Tries--
+			k.awaitsRing = true
 			k.change(t)
 		}
 		k.abort(t)
@@ -308,24 +296,26 @@ func (k *tasks) settleLoss() {
 // ringTasks does whatever is due for an actor's tasks, and reports whether the Ring has no other purpose.
 // This takes no turn, or the home would take a host with a slow handler for dead.
 func (s *Shard) ringTasks(a *actor, m *wire.Ring) (only bool) {
-	s.tasks.rungIn, s.tasks.homeRead, s.tasks.readAt = s.term, m.Now, s.now
 	k := a.tasks
 	if k == nil || !k.serving() {
 		return false
 	}
+	before := a.latestSave()
 	if s.leasedFor(a) {
 		k.rungAt = min(m.Now, wire.Millis(s.cfg.Wall()))
 		for _, t := range k.open {
 			k.ring(t)
-			if t.needsHost() && k.pulseAt <= k.pulseClock() {
-				k.touch(0)
-			}
 		}
+		k.awaitsRing = false
 		s.engage(a) // for the sweep
 	}
 	_, alarm := s.alarms[a].earliest()
-	if only = alarm == nil || alarm.Due > m.Now; only && k.savedDue == 0 {
-		k.touch(0) // whatever the last generation was due for, this one may not be
+	if only = alarm == nil || alarm.Due > m.Now; only && (k.savedDue == 0 || k.keepAwake() && !k.awaitsRing) {
+		k.whenRoom(func() { // the home rings until a Save says when this generation is due
+			if a.latestSave() == before {
+				k.touch(0)
+			}
+		})
 	}
 	return only
 }
@@ -392,7 +382,7 @@ func (k *tasks) sweep() {
 
 // keepAwake reports whether the actor's sleep would interrupt a task that is at work.
 func (k *tasks) keepAwake() bool {
-	return k != nil && k.serving() && slices.ContainsFunc(k.open, (*task).needsHost)
+	return k != nil && k.serving() && k.needHost()
 }
 
 // TasksAtWork reports whether any task does more than wait. It looks at every actor, and is meant for tests.

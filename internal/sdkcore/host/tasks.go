@@ -10,20 +10,14 @@ import (
 )
 
 // A task is a function that runs outside its actor's turn, and is run again from its start until it ends. Its steps' results are
-// saved, so a later run skips those that have finished. The home knows nothing of that: a task that needs a host is always due
-// within a second, and the home rings for it as for an alarm. If the host is dead, that Ring wakes the actor elsewhere.
+// saved, so a later run skips those that have finished. The home knows nothing of that: a task that needs a host is saved as
+// always due, and the home rings for it as for an alarm unless a live generation has said that it need not. That Ring resumes it.
 //
 // Only a task's transactions take a turn. All else goes straight into the backlog, so a slow handler holds up no output.
 //
 // This file loads and saves an actor's tasks. tasklife.go starts and ends them, and taskstep.go runs their steps.
-// taskwait.go has the steps that wait, taskoutput.go their output, and taskturn.go what handlers do with them.
+// taskcrash.go resumes them. taskwait.go has the steps that wait, taskoutput.go their output, and taskturn.go what handlers do with them.
 // See journal/tasks.md.
-
-// pulse is how far ahead a task that needs a host is due. A home takes up to 1.6 s more to give up on a dead host.
-const pulse = time.Second
-
-// maxHomeLead is how far ahead of its own clock a host believes its home's.
-const maxHomeLead = 5 * time.Second
 
 // tasks is all that one generation knows of its actor's tasks. It is nil until the actor has any.
 type tasks struct {
@@ -44,12 +38,13 @@ type tasks struct {
 	forTurn []func()    // see betweenTurns
 	callers []*outcalls // that may have calls under way
 
-	turnsIn  uint64 // the Save that holds all that a handler may have seen
-	rungAt   uint64 // the latest time that both the home's clock and the host's have reached
-	pulseAt  uint64 // by the home's clock
-	alarmDue uint64
-	savedDue uint64
-	halted   bool // the generation is ending
+	turnsIn    uint64 // the Save that holds all that a handler may have seen
+	rungAt     uint64 // the latest time that both the home's clock and the host's have reached
+	idleAt     uint64 // when to see whether the runs that only wait still do
+	alarmDue   uint64
+	savedDue   uint64
+	awaitsRing bool // a task needs a host, and this generation takes it up only at the next Ring
+	halted     bool // the generation is ending
 }
 
 type task struct {
@@ -80,11 +75,6 @@ type shardTasks struct {
 	allowed bool // every node knows tasks
 	runs    int
 	failing []failingActor
-
-	// The home's wall clock, as of the last Ring.
-	rungIn   uint64 // a term
-	homeRead uint64
-	readAt   time.Duration
 }
 
 func (s *Shard) tasksOf(a *actor) *tasks {
@@ -164,6 +154,7 @@ func (k *tasks) loaded(lastPage *wire.State) {
 	slices.SortStableFunc(k.open, func(x, y *task) int { return cmp.Compare(x.StartedAt, y.StartedAt) })
 	slices.SortStableFunc(k.closed, func(x, y *task) int { return cmp.Compare(x.Due, y.Due) })
 	k.noteAlarms()
+	k.awaitsRing = k.needHost()
 	if k.a.stateAsOf == 0 || k.a.kind.ResumesAfterLoss || k.a.kind.Replicated && lastPage.NewestCopy {
 		return
 	}
@@ -242,16 +233,23 @@ func (k *tasks) save(m *wire.Save) {
 	for key, value := range k.writes.all() {
 		m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: value, Deleted: value == nil})
 	}
-	if due := k.due(); due != k.savedDue {
+	if k.keepAwake() {
+		k.a.lastUsed = k.s.now
+	}
+	due := k.due()
+	if k.keepAwake() && !k.awaitsRing {
+		m.RingAt = due
+	}
+	if k.needHost() {
+		due = wire.DueAtWork
+	}
+	if due != k.savedDue {
 		k.savedDue = due
 		e := &wire.Entry{Key: []byte(wire.DueKey), Deleted: due == wire.NeverDue}
 		if !e.Deleted {
 			e.Value = binary.BigEndian.AppendUint64(nil, due)
 		}
 		m.Entries = append(m.Entries, e)
-	}
-	if k.keepAwake() { // or a host that is short of memory would interrupt it before it put any idle actor to sleep
-		k.a.lastUsed = k.s.now
 	}
 	k.writes, k.changed, k.swept = writes{}, nil, 0
 }
@@ -264,11 +262,18 @@ func (k *tasks) noteAlarms() {
 	}
 }
 
+// due returns when this generation next has something to do at a Ring.
 func (k *tasks) due() uint64 {
 	due := k.alarmDue
 	for _, t := range k.open {
 		if t.needsHost() {
-			due = min(due, k.nextPulse(), t.run.due())
+			due = min(due, t.run.due(), t.probationEnd())
+		}
+		if t.Due == 0 && t.run != nil && t.run.onlyWaits() {
+			if k.idleAt <= k.after(0) {
+				k.idleAt = k.after(2 * idleAfter)
+			}
+			due = min(due, k.idleAt)
 		}
 		if t.Due != 0 {
 			due = min(due, t.Due)
@@ -284,27 +289,7 @@ func (t *task) needsHost() bool {
 	return t.Due == 0 || t.Ended() && (len(t.Waiters) > 0 || t.leftover() != "")
 }
 
-// nextPulse moves the pulse on if it is half over, so that an actor which saves often is never rung.
-func (k *tasks) nextPulse() uint64 {
-	if k.s.tasks.rungIn != k.s.term {
-		k.pulseAt = 1 // long ago, so the home rings at once, and says what time it has
-		return k.pulseAt
-	}
-	switch now := k.pulseClock(); {
-	case k.halted:
-		k.pulseAt = min(k.pulseAt, now)
-	case k.pulseAt < now+millis(pulse/2) || k.pulseAt > now+2*millis(pulse):
-		k.pulseAt = now + millis(pulse)
-	}
-	return max(k.pulseAt, 1)
-}
-
-// pulseClock reads the home's clock. By its own, a host whose clock is ahead would delay its tasks' next runs by as much.
-// But a home that is days ahead must not have that saved: once its clock was set right, it would not ring until then.
-func (k *tasks) pulseClock() uint64 {
-	clock := &k.s.tasks
-	return min(clock.homeRead+millis(k.s.now-clock.readAt), k.after(maxHomeLead))
-}
+func (k *tasks) needHost() bool { return slices.ContainsFunc(k.open, (*task).needsHost) }
 
 func millis(d time.Duration) uint64 { return uint64(max(d, 0).Milliseconds()) }
 

@@ -86,11 +86,15 @@ func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 		st.run, r.names[st.Name] = r, r.begun
 		saved, begun := r.task.values.get(wire.TaskStepPrefix + st.Name)
 		assert(st.saved.UnmarshalVT(saved) == nil, "a step reads back as it was saved")
+		r.steps = append(r.steps, st)
 		if r.activate(); st.saved.Done {
-			st.Done(st.saved.Value, st.saved.Error)
+			if s.leasedFor(r.k.a) {
+				st.deliver()
+			} else {
+				r.k.onceSaved(r.unlessOver(st.deliver))
+			}
 			return
 		}
-		r.steps = append(r.steps, st)
 		st.whenRoom(func() {
 			if !begun && !st.executes() {
 				st.beginWait()
@@ -262,7 +266,7 @@ func (st *Step) record(value []byte, err *wire.Error) {
 	}
 	st.saved = wire.StepRecord{Done: true, Value: value, Error: err}
 	st.put()
-	t.Tries, t.Error = 1, nil
+	t.Tries, t.Error, t.RanAt, t.Probation = 1, nil, 0, 0
 	t.Retries = slices.DeleteFunc(t.Retries, st.emitted)
 	k.change(t)
 }
@@ -270,7 +274,9 @@ func (st *Step) record(value []byte, err *wire.Error) {
 func (st *Step) deliver() {
 	r := st.run
 	r.steps = slices.DeleteFunc(r.steps, func(other *Step) bool { return other == st })
-	r.activeAt = r.k.s.now
+	if r.activeAt = r.k.s.now; r.onlyWaits() {
+		r.k.touch(0) // which asks for the Ring that lets the actor sleep
+	}
 	st.Done(st.saved.Value, st.saved.Error)
 }
 

@@ -20,7 +20,7 @@ const (
 	maxWaiters = 16
 	// idleAfter is how long a run must have only waited. Until then its code may be on its way from one step to the next,
 	// and a crash would leave that step undone until the wait had ended.
-	idleAfter = pulse / 2
+	idleAfter = 500 * time.Millisecond
 	// askAgainWithin bounds the wait after a question about another task has gone unanswered.
 	askAgainWithin = 10 * time.Second
 )
@@ -64,13 +64,14 @@ func (r *TaskRun) onlyWaits() bool {
 }
 
 func (r *TaskRun) ring() {
+	r.checkProbation()
 	for _, st := range r.steps {
 		if st.wakeAt <= r.k.rungAt {
 			st.wake()
 		}
 	}
 	if t := r.task; t.Due == 0 && r.onlyWaits() && r.k.s.now >= r.activeAt+idleAfter {
-		t.Due, t.Tries = r.due(), 0
+		t.Due, t.Tries, t.RanAt = r.due(), 0, 0
 		r.k.change(t)
 	}
 }

@@ -105,7 +105,10 @@ func (p *player) showTask(id string) {
 		status = record.Status.Word()
 	}
 	if d := p.disk[wire.DueKey]; d != nil {
-		due = fmt.Sprint(max(int64(binary.BigEndian.Uint64(d)-wire.Millis(p.wall())), 0))
+		due = p.timeUntil(binary.BigEndian.Uint64(d))
+	}
+	if p.save.RingAt != 0 {
+		due += " ring=" + p.timeUntil(p.save.RingAt)
 	}
 	for n := range record.Batches {
 		var batch wire.Output
@@ -117,4 +120,11 @@ func (p *player) showTask(id string) {
 		}
 	}
 	p.say("disk: %s tries=%d error=%s due=%s bytes=%d %s", status, record.Tries, record.Error.GetCode(), due, p.save.StateBytes, output)
+}
+
+func (p *player) timeUntil(due uint64) string {
+	if due == wire.NeverDue {
+		return "never"
+	}
+	return fmt.Sprint(max(int64(due-wire.Millis(p.wall())), 0))
 }

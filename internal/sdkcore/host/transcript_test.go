@@ -60,10 +60,7 @@ func replay(lines []string) (got []string) {
 		case line[0] == '=':
 			p = newPlayer()
 		default:
-			for step := range strings.SplitSeq(line, ";") {
-				p.step(append(strings.Fields(step), "", "", "", ""))
-				p.resumeReads()
-			}
+			p.playAll(line)
 			slices.SortStableFunc(p.said, func(a, b string) int { return cmp.Compare(strings.Fields(a)[0], strings.Fields(b)[0]) })
 			got, p.said = append(got, p.said...), nil
 		}
@@ -94,9 +91,16 @@ type player struct {
 func newPlayer() *player {
 	p := &player{now: time.Hour, disk: map[string][]byte{}}
 	p.kind = &Kind{Name: "default/doc", Methods: []string{"edit", wire.SocketMethod}, SleepAfter: 30 * time.Second, CallTimeout: 5 * time.Second}
-	p.shard = NewShard(&Config{Addr: wire.HostAddr(1), Name: "h", Wall: p.wall, Kinds: []*Kind{p.kind}}, 0, p)
+	p.shard = NewShard(&Config{Addr: wire.HostAddr(1), Name: "h", Wall: p.wall, Trials: new(TrialSlot), Kinds: []*Kind{p.kind}}, 0, p)
 	p.lease()
 	return p
+}
+
+func (p *player) playAll(steps string) {
+	for step := range strings.SplitSeq(steps, ";") {
+		p.step(append(strings.Fields(step), "", "", "", ""))
+		p.resumeReads()
+	}
 }
 
 func (p *player) wall() time.Time { return time.Unix(0, int64(p.now)) }

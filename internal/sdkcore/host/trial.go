@@ -38,6 +38,8 @@ type TrialSlot struct {
 	// A suspect that runs without a trial could kill the host during another's, which would then get the blame.
 	// So no trial starts just after one has been let go, and none is long for as long as its handler may run.
 	closedUntil, shortUntil time.Duration
+
+	lastTriesUntil time.Duration // see reserveLastTry
 }
 
 func (t *TrialSlot) locked(do func()) {

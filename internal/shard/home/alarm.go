@@ -31,11 +31,11 @@ func (h *Home) listingOf(b *wire.Binding) listing {
 	return ""
 }
 
-// saveAlarm brings the index into line with a Save.
-func (h *Home) saveAlarm(b *wire.Binding, entries []*wire.Entry) {
+// saveAlarm brings the index into line with a Save, and reports whether that says when the actor is due.
+func (h *Home) saveAlarm(b *wire.Binding, entries []*wire.Entry) bool {
 	i := slices.IndexFunc(entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey })
 	if i < 0 {
-		return
+		return false
 	}
 	h.unlistAlarm(b)
 	// Unlike the other entries, this one is read before it is durable.
@@ -45,6 +45,7 @@ func (h *Home) saveAlarm(b *wire.Binding, entries []*wire.Entry) {
 		h.states.Put(states.Of(b), wire.DueKey, e.Value)
 		h.listAlarm(b)
 	}
+	return true
 }
 
 // listAlarm puts an actor in the index if it has alarms, and reports whether it has.

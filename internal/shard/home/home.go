@@ -67,21 +67,23 @@ type Home struct {
 	slowLimits slowLimits
 	budgets    map[string]*budgets // by namespace
 
-	awake    map[string]*actor // filled from the store as actors are asked for
-	changes  map[string]*change
-	changing limiter.Shares // counts those
-	saving   limiter.Shares // see maxSaving
-	showing  limiter.Shares // see maxShowing
-	arrivals map[string]*wire.Arrival
-	remains  map[string]*remains
-	copier   copier
-	loader   loader
-	pages    *pageReads
-	ringer   ringer
-	suspects suspects
-	outboxes *outbox.Outboxes
-	auditor  auditor
-	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
+	awake     map[string]*actor // filled from the store as actors are asked for
+	changes   map[string]*change
+	changing  limiter.Shares // counts those
+	saving    limiter.Shares // see maxSaving
+	showing   limiter.Shares // see maxShowing
+	arrivals  map[string]*wire.Arrival
+	remains   map[string]*remains
+	copier    copier
+	loader    loader
+	pages     *pageReads
+	ringer    ringer
+	working   workingActors
+	schedules scheduledKinds
+	suspects  suspects
+	outboxes  *outbox.Outboxes
+	auditor   auditor
+	overrun   map[string]int64 // by namespace: how much it has grown here since it reached a quota
 
 	freeSessionsUntil time.Duration
 	repeatsDue        time.Duration // see mayWrite
@@ -164,6 +166,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	h.Replicated = newReplicatedKinds(h)
 	h.Failover = newFailoverKinds(h)
 	h.Tails = newTails(h)
+	h.working, h.schedules = workingActors{h, map[string]*workingActor{}}, scheduledKinds{h, map[string]int{}}
 	h.pages = newPageReads(h)
 	dir.HasHost = func(kind string) bool { return len(h.byKind[kind]) > 0 }
 	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.Replicated.oncePublishable)
@@ -220,7 +223,7 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 // Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness or a change.
 func (h *Home) Pending() int {
 	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings)
-	n += h.outboxes.Pending() + h.Recovery.Pending() + h.Replicated.pending() + len(h.Tails.byName)
+	n += h.outboxes.Pending() + h.Recovery.Pending() + h.Replicated.pending() + len(h.Tails.byName) + len(h.working.byKey)
 	for _, s := range h.sessions {
 		n += len(s.witness.waiting)
 	}
@@ -354,6 +357,7 @@ func (h *Home) addAwake(a *actor) {
 func (h *Home) removeAwake(a *actor) {
 	s, last := a.session, len(a.session.actors)-1
 	delete(h.awake, a.binding.Key)
+	h.working.forget(a.binding.Key)
 	s.actors[a.place], s.actors[last].place = s.actors[last], a.place
 	s.actors[last], s.actors = nil, s.actors[:last]
 }
@@ -491,6 +495,9 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.wakeAgain()
 	}
 	h.settleArrival(next)
+	if !stays {
+		h.schedules.list(next)
+	}
 	if c := h.changes[next.Key]; c != nil {
 		h.finish(c, nil)
 	}

@@ -51,6 +51,9 @@ type ringer struct {
 
 	front listing // all before it have been rung, or left to the rear
 	next  uint64  // none from there on is due before this
+	// What is left of the listings that a new leader found before the front. Those are mostly actors at work, which need a Ring only
+	// if their host has died too. So they are read as a rear reads, and thousands of them make no alarm late.
+	inherited span
 
 	rears   map[string]*rear // by namespace
 	turns   []*rear
@@ -114,10 +117,13 @@ func (q *ringLine) pop() *ring {
 
 func (h *Home) loadAlarms() {
 	k := &h.ringer
-	k.rings, k.front, k.next, k.timer.Fire = map[listing]*ring{}, listing(lead.Number(0)), noAlarm, h.stepRinger
+	k.rings, k.front, k.next, k.timer.Fire = map[listing]*ring{}, listing(lead.Number(wire.DueAtWork+1)), noAlarm, h.stepRinger
 	k.line.byNamespace, k.rears = map[string][]*ring{}, map[string]*rear{}
 	h.t.Scan(lead.Alarms, "", nil, func(first, _ []byte) bool {
-		h.onListed(listing(first))
+		if listing(first) < k.front {
+			k.inherited = span{listing(first), k.front}
+		}
+		h.onListed(max(listing(first), k.front))
 		return false
 	})
 }
@@ -156,7 +162,7 @@ func (k *ringer) miss(l listing) {
 func (h *Home) armRinger() {
 	k, wait := &h.ringer, glanceEvery
 	switch {
-	case k.line.length > 0 || k.passing > 0:
+	case k.line.length > 0 || k.passing > 0 || k.inherited.from != "":
 		wait = 0
 	case k.next != noAlarm:
 		now := wire.Millis(h.t.Wall())
@@ -177,6 +183,12 @@ func (h *Home) stepRinger() {
 	}
 	// The rears' share comes first, since the front takes all the room that there is.
 	h.stepRears()
+	if k.inherited.from != "" {
+		var next uint64
+		if k.inherited.from, next = h.readIndex(k.inherited, nil, k.rearAllowance()); next != 0 {
+			k.inherited = span{}
+		}
+	}
 	if k.next <= now {
 		k.front, k.next = h.readIndex(span{k.front, listing(lead.Number(now + 1))}, nil, &allowance{2 * ringWindow, maxPassed})
 	}
@@ -193,10 +205,14 @@ func (h *Home) stepRinger() {
 // allowance is how many more listings a step may line up, and pass over.
 type allowance struct{ lineUp, pass int }
 
+func (k *ringer) rearAllowance() *allowance {
+	return &allowance{max(rearShare, ringWindow-k.line.length), maxPassed}
+}
+
 // stepRears lets the rears take turns, and forgets those that have nothing to do.
 func (h *Home) stepRears() {
 	k := &h.ringer
-	left := allowance{max(rearShare, ringWindow-k.line.length), maxPassed}
+	left := k.rearAllowance()
 	for n := len(k.turns); n > 0 && left.lineUp > 0 && left.pass > 0; n-- {
 		r := k.turns[0]
 		k.turns[0], k.turns = nil, k.turns[1:]
@@ -212,7 +228,7 @@ func (h *Home) stepRears() {
 			continue
 		}
 		var next uint64
-		r.pass.from, next = h.readIndex(span{r.pass.from, min(r.pass.to, k.front)}, r, &left)
+		r.pass.from, next = h.readIndex(span{r.pass.from, min(r.pass.to, k.front)}, r, left)
 		if left.pass -= rearTurn; next != 0 {
 			h.t.Note("went back over alarms that had not run")
 			r.pass, r.startAt, k.passing = span{}, h.t.Now+rearPause, k.passing-1
@@ -248,7 +264,7 @@ func (h *Home) readIndex(s span, r *rear, left *allowance) (from listing, next u
 }
 
 func (h *Home) lineUp(l listing) {
-	if k := &h.ringer; k.rings[l] == nil {
+	if k := &h.ringer; k.rings[l] == nil && !h.working.holds(l) {
 		r := &ring{listing: l}
 		r.repeat.Fire = func() { h.ring(r) }
 		k.rings[l] = r
@@ -261,10 +277,11 @@ func (h *Home) lineUp(l listing) {
 func (h *Home) ring(r *ring) {
 	key, now := r.listing.key(), wire.Millis(h.t.Wall())
 	b, c := h.dir.Binding(key), h.changes[key]
+	starts := r.listing.due() == 0 && h.dir.Owns(b) && h.schedules.mayNeedStart(b)
 	switch {
 	case r.tries == maxTries || r.listing.due() > now || h.dir.Waiting() != nil:
 		h.giveUp(r)
-	case !h.dir.Owns(b) || h.listingOf(b) != r.listing:
+	case !h.dir.Owns(b) || h.listingOf(b) != r.listing && !starts:
 		h.unlist(r.listing) // its deletion has yet to commit, or this home was declared lost
 	case h.alarmsWait(key):
 		h.giveUp(r)
@@ -282,13 +299,13 @@ func (h *Home) ring(r *ring) {
 			h.tryAgain(r)
 			return
 		}
-		if err != nil {
+		if err != nil || starts && !h.schedules.knownTo(h.awake[key]) {
 			h.giveUp(r)
 			return
 		}
 		h.t.Note(event.RangAlarm)
 		r.generation = route.Generation
-		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now}
+		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now, StartsSchedules: starts}
 		h.OncePlaced(key, func() { h.t.SendNow(route.Host, m) })
 		h.tryAgain(r)
 	}

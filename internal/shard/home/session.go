@@ -112,10 +112,12 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 // list has a session keep its methods in the catalog, and run their kinds.
 // It leaves out the kinds that the catalog had no room for, since each kind's version goes with every Renew.
 func (h *Home) list(s *session, methods []string) {
+	h.schedules.count(s.listed, -1)
 	h.dir.Release(s.listed)
 	if s.listed, s.relistAt = h.dir.Use(methods), 0; len(s.listed) < len(methods) {
 		s.relistAt = h.t.Now + relistEvery
 	}
+	h.schedules.count(s.listed, 1)
 	seen := map[string]bool{}
 	for _, kind := range s.kinds {
 		seen[kind] = true
@@ -230,6 +232,7 @@ func (h *Home) endSession(s *session) {
 	delete(h.byHost, s.host)
 	h.Replicated.count(s, -1)
 	h.Failover.remove(s)
+	h.schedules.count(s.listed, -1)
 	h.dir.Release(s.listed)
 	s.listed = nil
 	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })

@@ -1,6 +1,6 @@
 // The twin of the kind in experiments/agents. A token is its number, and when it was emitted.
 
-import { setInterval } from "node:timers/promises";
+import { setTimeout as sleep } from "node:timers/promises";
 import { actor, serve } from "../src/index.js";
 
 const talker = actor({
@@ -8,8 +8,9 @@ const talker = actor({
   tasks: {
     answer: (t) =>
       t.step("talk", async ({ emit, signal }) => {
-        let n = 0;
-        for await (const _ of setInterval(20, undefined, { signal })) {
+        // An interval would fall short of the rate, since Node.js counts each from when the last one fired.
+        for (let n = 0, due = performance.now(); !signal.aborted; due += 20) {
+          await sleep(Math.max(Math.round(due - performance.now()), 1));
           await emit([n++, Math.round((performance.timeOrigin + performance.now()) * 1000)]);
         }
       }),

@@ -3,7 +3,7 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { type Bytes, fromArray, view } from "../src/core/bytes.js";
 import { Failure, type Kind, NO_REPLY, type Outcome } from "../src/core/host.js";
-import { outputKey } from "../src/core/task.js";
+import { NEVER, outputKey } from "../src/core/task.js";
 import type { StepSpec, TaskRun, Try } from "../src/core/task-step.js";
 import { taskWritesOf } from "../src/core/task-turn.js";
 import type { Turn } from "../src/core/turn.js";
@@ -121,7 +121,8 @@ function show({ disk, save, time }: Stage, id: string): string {
   const [saved, d] = [disk.get(`t${id}` as Bytes), disk.get("d" as Bytes)];
   const record = fromBinary(wire.TaskRecordSchema, saved ?? NO_REPLY);
   const status = saved ? wire.TaskRecord_Status[record.status]?.toLowerCase() : "gone";
-  const due = d ? Math.max(Number(view(d).readBigUInt64BE()) - time, 0) : "never";
+  const until = (at: bigint) => (at === NEVER ? "never" : Math.max(Number(at) - time, 0));
+  const due = until(d ? view(d).readBigUInt64BE() : NEVER) + (save.ringAt ? ` ring=${until(save.ringAt)}` : "");
   let output = "";
   for (let n = 0n; n < record.batches; n++) {
     const { events } = fromBinary(wire.OutputSchema, disk.get(outputKey(id, n)) ?? NO_REPLY);

@@ -14,6 +14,7 @@ import { Pacer } from "../src/core/pacer.js";
 import { growthOf } from "../src/core/quota.js";
 import { Shard } from "../src/core/shard.js";
 import * as sockets from "../src/core/sockets.js";
+import { Trials } from "../src/core/trials.js";
 import type { Job, Turn } from "../src/core/turn.js";
 import { compile } from "../src/host/kind.js";
 import { actor } from "../src/index.js";
@@ -39,6 +40,7 @@ class Player implements Host {
   readonly kinds = compile([doc], { info() {}, warn() {}, error() {} });
   readonly pacer = new Pacer(() => 0);
   readonly receipts = { left: 1000 };
+  readonly trials = new Trials(() => this.#time);
   readonly said: string[] = [];
 
   readonly #kind = this.kinds.get("default/doc") as { -readonly [K in keyof Kind]: Kind[K] };

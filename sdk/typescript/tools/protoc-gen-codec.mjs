@@ -13,7 +13,19 @@ import {
 
 /** @import { DescField, DescMessage } from "@bufbuild/protobuf" */
 
-const MESSAGES = ["Request", "Reply", "Save", "Saved", "State", "SocketEvent", "Ephemeral", "ReadPage", "Page"];
+const MESSAGES = [
+  "Request",
+  "Reply",
+  "Save",
+  "Saved",
+  "State",
+  "SocketEvent",
+  "Ephemeral",
+  "ReadPage",
+  "Page",
+  "Output",
+  "TaskRecord",
+];
 const [VARINT, FIXED64, BYTES] = [0, 1, 2];
 
 /**

@@ -2,6 +2,7 @@
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { type Alarm, AlarmSchema, type Ring } from "../wire/messages.js";
+import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, fromText, toArray, toText } from "./bytes.js";
 import { type Host, NO_REPLY } from "./host.js";
 import { type Entries, scan } from "./table.js";
@@ -10,6 +11,8 @@ import type { Task, Turn } from "./turn.js";
 
 /** Starts the key of each alarm's entry. */
 export const ALARM = "l";
+/** Starts the name of a schedule's alarm, in both SDKs. The alarm with only this as its name does nothing but wake its actor. */
+export const SCHEDULE_PREFIX = "$schedule:";
 const EARLIEST_KEY = Buffer.from("d");
 
 const MAX_ALARMS = 1024;
@@ -56,6 +59,15 @@ export function setAlarm(turn: Turn, name: string, time: number, payload: Uint8A
 
 export function cancelAlarm(turn: Turn, name: string): void {
   if (turn.draft.get(keyOf(name)) !== undefined) turn.write(keyOf(name), null);
+}
+
+/** It goes by way of an alarm, so that a hook for waking which fails, or kills its host, is put off as an alarm's is. */
+export function startSchedules({ phase, storage, shard }: Actor): void {
+  if (phase !== "serving" || storage.lost || storage.garbled || listAlarms(storage.entries).length > 0) return;
+  storage.writeAlone(
+    keyOf(SCHEDULE_PREFIX),
+    encode(create(AlarmSchema, { due: BigInt(Math.floor(shard.host.wall())) })),
+  );
 }
 
 /** The one entry that the home reads. */

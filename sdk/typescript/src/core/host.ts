@@ -69,6 +69,8 @@ export interface Kind {
   readonly lazy: boolean;
   /** Besides, it goes to another datacenter when its home is out of reach. */
   readonly failsOver?: boolean;
+  /** Its hook for waking sets alarms that must start even if the actor is never called. */
+  readonly scheduled?: boolean;
   readonly tasks: KindTasks;
   /** Runs the turn's handler. It never rejects. */
   run(turn: Turn): Promise<Outcome>;

@@ -16,8 +16,10 @@ export function sleepLeastRecentlyUsed(shards: readonly Shard[], fraction: numbe
       const state = pages ? pages.cache.bytes + (storage.entries.get(USER as Bytes)?.length ?? 0) : storage.stateBytes;
       const bytes = state + ACTOR_OVERHEAD;
       wanted += fraction * bytes;
+      // A task's work counts as use, or it would be interrupted before any idle actor went to sleep.
+      const lastUsed = actor.storage.tasks?.keepAwake ? shard.host.now() : actor.calls.lastUsed;
       if (actor.leaving) wanted -= bytes;
-      else if (!shard.busy.has(actor)) idle.push({ actor, bytes, lastUsed: actor.calls.lastUsed });
+      else if (!shard.busy.has(actor)) idle.push({ actor, bytes, lastUsed });
     }
   }
   for (const { actor, bytes } of idle.sort((a, b) => a.lastUsed - b.lastUsed)) {

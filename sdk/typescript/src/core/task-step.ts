@@ -6,6 +6,7 @@
 import { createHash } from "node:crypto";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { isWellFormed } from "../input.js";
+import { newOutputEvent } from "../wire/generated/codec.js";
 import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { type Bytes, fromText } from "./bytes.js";
@@ -36,7 +37,7 @@ const MAX_NAME = 128;
  * How long a run must have only waited. Until then its code may be on its way from one step to the next,
  * and a crash would leave that step undone until the wait had ended.
  */
-const IDLE_AFTER = 500;
+export const IDLE_AFTER = 500;
 /** Bounds the wait after a question about another task has gone unanswered. */
 const ASK_AGAIN_WITHIN = 10_000;
 
@@ -95,7 +96,8 @@ export class TaskRun implements Origin {
   }
 
   get onlyWaits(): boolean {
-    return this.steps.size > 0 && [...this.steps].every(({ wakeAt }) => wakeAt !== undefined);
+    for (const { wakeAt } of this.steps) if (wakeAt === undefined) return false;
+    return this.steps.size > 0;
   }
 
   /** Begins a step, or gives it the outcome that an earlier run has saved. */
@@ -144,9 +146,10 @@ export class TaskRun implements Origin {
 
   ring(): void {
     const { record, all } = this.task;
+    this.task.checkProbation();
     for (const step of this.steps) if ((step.wakeAt ?? NEVER) <= all.rungAt) step.wake();
     if (record.due !== 0n || !this.onlyWaits || this.actor.shard.host.now() < this.activeAt + IDLE_AFTER) return;
-    Object.assign(record, { due: this.due, tries: 0 });
+    Object.assign(record, { due: this.due, tries: 0, ranAt: 0n });
     this.task.change();
   }
 
@@ -186,10 +189,7 @@ export class Try {
    */
   emit(data: Uint8Array, done: (refusal: Failure | undefined) => void): void {
     if (this.calls.over) done(runOver());
-    else
-      this.step.run.deliver(() =>
-        this.#queue(create(wire.OutputEventSchema, { step: this.step.spec.name, data }), done),
-      );
+    else this.step.run.deliver(() => this.#queue({ ...newOutputEvent(), step: this.step.spec.name, data }, done));
   }
 
   /** Takes what the step's function returned. */
@@ -261,11 +261,12 @@ export class Step {
   begin(): void {
     const saved = this.#task.value(this.#entry);
     if (saved) this.#saved = fromBinary(wire.StepRecordSchema, saved);
+    this.run.steps.add(this);
     if (this.#saved.done) {
-      this.#deliver();
+      if (this.run.actor.leased) this.#deliver();
+      else this.#tasks.onceSaved(this.run.unlessOver(() => this.#deliver()));
       return;
     }
-    this.run.steps.add(this);
     this.whenRoom(() => {
       if (!saved && !this.#executes) {
         this.#saved.since = this.#tasks.after(0);
@@ -389,7 +390,7 @@ export class Step {
     });
     this.#put();
     this.#takeRetry();
-    Object.assign(record, { tries: 1, error: undefined });
+    Object.assign(record, { tries: 1, error: undefined, ranAt: 0n, probation: 0n });
     this.#task.change();
   }
 
@@ -397,6 +398,7 @@ export class Step {
     const { error, value } = this.#saved;
     this.run.steps.delete(this);
     this.run.activeAt = this.run.actor.shard.host.now();
+    if (this.run.onlyWaits) this.run.actor.storage.touch(0); // which asks for the Ring that lets the actor sleep
     this.spec.done(error ? new Failure(error.code, error.detail) : value);
   }
 

@@ -1,6 +1,8 @@
 // One task: its record and values, its runs' starts and ends, and its output.
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { Writer } from "../wire/fields.js";
+import { codecs, newEntry, newOutput } from "../wire/generated/codec.js";
 import * as wire from "../wire/messages.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
 import { Failure, MAX_BODY, NO_REPLY, type Outcome, tooLarge } from "./host.js";
@@ -31,6 +33,13 @@ const UNKNOWN_TASK_WAIT = 10_000;
 /** Bounds the tasks that are told of one task's end. Any others find out when they next ask. */
 const MAX_WAITERS = 16;
 const MAX_WAITER_BYTES = 2048;
+/** Bounds a probation that is measured, since that time also counts any outage. */
+const LONGEST_PROBATION = 300_000;
+const LONGEST_SCATTER = 60_000;
+/** A last try has this long to save that it has passed, before the next may kill the host. */
+const BETWEEN_LAST_TRIES = 1000;
+
+const writer = new Writer();
 
 export const earliest = (a: bigint, b: bigint): bigint => (a < b ? a : b);
 export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.max(failures - 1, 0), 600_000);
@@ -149,6 +158,7 @@ export class ActorTask {
     const { kind, shard } = all.actor;
     this.change();
     record.due = 0n;
+    all.awaitsRing ||= !all.serving;
     if (!all.serving || !kind) return;
     if (!kind.tasks.names.has(record.name)) {
       record.due = all.after(UNKNOWN_TASK_WAIT); // a host of another deploy may know it
@@ -157,7 +167,7 @@ export class ActorTask {
       return;
     }
     const run = new TaskRun(this);
-    record.tries++;
+    if (++record.tries > 1) record.ranAt = all.after(0);
     this.run = run;
     shard.tasks.running.add(this);
     all.onceSaved(run.unlessOver(() => kind.tasks.run(run)));
@@ -172,18 +182,36 @@ export class ActorTask {
     else if (due <= this.all.rungAt) this.start();
   }
 
+  /** When the present run will have shown that it kills no hosts, or never if it need not. See `#resume`. */
+  get probationEnd(): bigint {
+    const { ranAt, probation } = this.record;
+    return this.run && ranAt && probation ? ranAt + probation : NEVER;
+  }
+
+  /** It doubles the next probation, or a task that only takes longer to kill its hosts would never run out of tries. */
+  checkProbation(): void {
+    if (this.probationEnd > this.all.rungAt) return;
+    Object.assign(this.record, { tries: 1, error: undefined, ranAt: 0n, probation: 2n * this.record.probation });
+    this.change();
+  }
+
   /** Ends its run, if it has one. */
   abort(): void {
     const { run } = this;
     this.run = undefined;
-    this.all.actor.shard.tasks.running.delete(this);
-    run?.end();
+    if (!run) return;
+    const { shard, calls } = this.all.actor;
+    this.record.ranAt = 0n;
+    calls.lastUsed = shard.host.now();
+    shard.tasks.running.delete(this);
+    run.end();
   }
 
   /** Ends its run through no fault of that, and so at the cost of no try. */
   interrupt(): void {
     if (this.run && this.record.due === 0n) {
       this.record.tries--;
+      this.all.awaitsRing = true;
       this.change();
     }
     this.abort();
@@ -302,17 +330,22 @@ export class ActorTask {
     if (this.#output.length > 0) {
       const events = this.#output;
       const key = toArray(outputKey(this.id, this.record.batches++));
-      const value = toBinary(wire.OutputSchema, create(wire.OutputSchema, { generation: actor.generation, events }));
+      const batch = newOutput();
+      batch.generation = actor.generation;
+      batch.events = events;
+      codecs["berth.v1.Output"].write(writer, batch);
+      const value = writer.take();
       const bytes = key.length - 1 + value.length + ENTRY_CHARGE;
       for (const event of events) this.outputBytes -= eventSize(event);
       this.#output = [];
       this.record.outputBytes += BigInt(bytes);
       actor.storage.stateBytes += bytes;
-      entries.push(create(wire.EntrySchema, { key, value }));
+      entries.push({ ...newEntry(), key, value });
     }
-    const value = toBinary(wire.TaskRecordSchema, this.record);
+    codecs["berth.v1.TaskRecord"].write(writer, this.record);
+    const value = writer.take();
     this.#chargeRecord(value);
-    entries.push(create(wire.EntrySchema, { key: toArray((TASK + this.id) as Bytes), value }));
+    entries.push({ ...newEntry(), key: toArray((TASK + this.id) as Bytes), value });
   }
 
   /** Deletes one value that it no longer needs, having ended, and reports whether there was one. */
@@ -378,20 +411,36 @@ export class ActorTask {
     return checkValue("a task's result", result) ?? (grows ? actor.shard.quotas.grow(actor, result.length) : undefined);
   }
 
-  /** Is for a task that an earlier generation was running. */
+  /**
+   * Is for a task that an earlier generation was running.
+   *
+   * A task that kills its host takes the host's other tasks with it, and each loses a try. If they all resumed together, they would
+   * all run out of tries together. So from their third loss they are quarantined: each waits for a different time, on a scale that
+   * is set by how long their runs have lasted. One that then outlives its probation has its tries back, and last tries take turns.
+   */
   #resume(): void {
-    const { tries } = this.record;
+    const { record, all } = this;
+    const { tries } = record;
+    const lasted = record.ranAt ? Number(all.after(0) - record.ranAt) : 0;
+    const probation = Math.max(Number(record.probation), Math.min(2 * lasted, LONGEST_PROBATION));
+    Object.assign(record, { probation: BigInt(probation), ranAt: 0n });
     if (tries >= this.maxTries) {
       this.noteFailing(true);
       this.#endLater(new Failure("task_failed", `the task's host was lost in the last of its ${tries} tries`));
-    } else if (tries >= KEPT_FAILING) {
-      // If another task killed their hosts, the two must not start together again.
-      const share = ((this.id.charCodeAt(tries % ID_LENGTH) % 16) + 1) / 16;
-      this.record.due = this.all.after(backOff(tries) * share);
-      this.change();
-    } else {
+    } else if (tries < KEPT_FAILING) {
       this.start();
+    } else if (tries + 1 === this.maxTries) {
+      this.#quarantine(all.actor.shard.host.trials?.reserveLastTry(probation + BETWEEN_LAST_TRIES) ?? 0);
+    } else {
+      const share = ((this.id.charCodeAt(tries % ID_LENGTH) % 16) + 1) / 16;
+      this.#quarantine(Math.max(backOff(tries), Math.min(4 * probation, LONGEST_SCATTER)) * share);
     }
+  }
+
+  #quarantine(wait: number): void {
+    const detail = `the task is quarantined, since its host was lost in try ${this.record.tries}`;
+    Object.assign(this.record, { due: this.all.after(wait), error: toError(new Failure("unavailable", detail)) });
+    this.change();
   }
 
   /** Has it complete or fail, unless a handler cancels it first. */

@@ -1,6 +1,6 @@
 // A task is a function that runs outside its actor's turn, and is run again from its start until it ends. Its steps' results are
-// saved, so a later run skips those that have finished. A task that needs a host is always due within a second, and the home rings
-// for it as for an alarm. If the host is dead, that Ring wakes the actor elsewhere.
+// saved, so a later run skips those that have finished. A task that needs a host is saved as always due, and the home rings
+// for it as for an alarm unless a live generation has said that it need not. That Ring resumes it.
 //
 // Only a task's transactions take a turn. All else goes straight into the backlog, so a slow handler holds up no output.
 //
@@ -17,11 +17,10 @@ import { Queue } from "./queue.js";
 import type { Shard } from "./shard.js";
 import { ActorTask, earliest, ID_LENGTH, NEVER, TASK, TASK_VALUE } from "./task.js";
 import type { TaskCalls } from "./task-calls.js";
+import { IDLE_AFTER } from "./task-step.js";
 
-/** How far ahead a task that needs a host is due. A home takes up to 1.6 s more to give up on a dead host. */
-const PULSE = 1000n;
-/** How far ahead of its own clock a host believes its home's. */
-const MAX_HOME_LEAD = 5000;
+/** The due time that is saved while a task needs a host. It is long past, by any clock. */
+const DUE_AT_WORK = 1n;
 /** Bounds the entries that one Save deletes for tasks that have ended. */
 const SWEEP_PER_SAVE = 1000;
 const MAX_ENDED_TASKS = 1024;
@@ -39,8 +38,6 @@ export class ShardTasks {
   allowed = false;
   /** Those that have a run. */
   readonly running = new Set<ActorTask>();
-  /** The home's wall clock, as of the last Ring. */
-  clock = { term: 0n, read: 0n, at: 0 };
   readonly #failing = new Map<string, number>();
 
   constructor(private readonly shard: Shard) {}
@@ -105,6 +102,8 @@ export class Tasks {
   rungAt = 0n;
   /** The generation is ending. */
   halted = false;
+  /** A task needs a host, and this generation takes it up only at the next Ring. */
+  awaitsRing = false;
 
   /** In the order of their expiry. */
   readonly #closed: ActorTask[] = [];
@@ -112,8 +111,8 @@ export class Tasks {
   #forRoom = new Queue<() => void>();
   #forTurn = new Queue<() => void>();
   #swept = 0;
-  /** By the home's clock. */
-  #pulseAt = 0n;
+  /** When to see whether the runs that only wait still do. */
+  #idleAt = 0n;
   #alarmDue = NEVER;
   #savedDue = 0n;
 
@@ -134,7 +133,11 @@ export class Tasks {
 
   /** Whether the actor's sleep would interrupt a task that is at work. */
   get keepAwake(): boolean {
-    return this.serving && this.open.some((task) => task.needsHost);
+    return this.serving && this.#needHost;
+  }
+
+  get #needHost(): boolean {
+    return this.open.some((task) => task.needsHost);
   }
 
   add(task: ActorTask): void {
@@ -150,6 +153,7 @@ export class Tasks {
     this.open.sort((a, b) => Number(a.record.startedAt - b.record.startedAt));
     this.#closed.sort((a, b) => Number(a.record.due - b.record.due));
     this.#noteAlarms();
+    this.awaitsRing = this.#needHost;
     const { storage, kind } = this.actor;
     if (storage.stateAsOf === undefined || kind?.tasks.resumeAfterLoss || (kind?.replicated && lastPage.newestCopy))
       return;
@@ -205,15 +209,16 @@ export class Tasks {
   ring({ now }: wire.Ring): boolean {
     const { shard, storage } = this.actor;
     if (!this.serving) return false;
+    const before = storage.latest;
     if (this.actor.leased) {
       this.rungAt = earliest(now, BigInt(Math.floor(shard.host.wall())));
-      for (const task of this.open) {
-        task.ring();
-        if (task.needsHost && this.#pulseAt <= this.#pulseClock) storage.touch(0);
-      }
+      for (const task of this.open) task.ring();
+      this.awaitsRing = false;
     }
     const only = this.#alarmDue > now;
-    if (only && this.#savedDue === 0n) storage.touch(0); // whatever the last generation was due for, this one may not be
+    // The home rings until a Save says when this generation is due.
+    if (only && (this.#savedDue === 0n || (this.keepAwake && !this.awaitsRing)))
+      this.whenRoom(() => storage.latest === before && storage.touch(0));
     return only;
   }
 
@@ -233,14 +238,16 @@ export class Tasks {
   }
 
   /** Adds the changed records to a Save, and with them when the earliest task or alarm is due. */
-  save({ entries }: wire.Save, alarmsChanged: boolean): void {
+  save(save: wire.Save, alarmsChanged: boolean): void {
+    const { entries } = save;
     for (const task of this.changed) if (this.byId.get(task.id) === task) task.save(entries);
     this.changed.clear();
-    // Otherwise a host that is short of memory would interrupt it before it put any idle actor to sleep.
     if (this.keepAwake) this.actor.calls.lastUsed = this.actor.shard.host.now();
     this.#swept = 0;
     if (alarmsChanged) this.#noteAlarms();
-    const due = this.#due();
+    let due = this.#due();
+    if (this.keepAwake && !this.awaitsRing) save.ringAt = due;
+    if (this.#needHost) due = DUE_AT_WORK;
     if (due === this.#savedDue) return;
     this.#savedDue = due;
     const [key, value] = [Buffer.from("d"), Buffer.alloc(8)];
@@ -263,35 +270,18 @@ export class Tasks {
     this.#savedDue = 0n;
   }
 
+  /** When this generation next has something to do at a Ring. */
   #due(): bigint {
     let due = earliest(this.#alarmDue, this.#closed[0]?.record.due ?? NEVER);
     for (const task of this.open) {
-      if (task.needsHost) due = earliest(earliest(due, this.#nextPulse()), task.run?.due ?? NEVER);
+      if (task.needsHost) due = earliest(earliest(due, task.probationEnd), task.run?.due ?? NEVER);
+      if (task.record.due === 0n && task.run?.onlyWaits) {
+        if (this.#idleAt <= this.after(0)) this.#idleAt = this.after(2 * IDLE_AFTER);
+        due = earliest(due, this.#idleAt);
+      }
       due = earliest(due, task.record.due || NEVER);
     }
     return due;
-  }
-
-  /**
-   * The home's clock. By its own, a host whose clock is ahead would delay its tasks' next runs by as much.
-   * But a home that is days ahead must not have that saved: once its clock was set right, it would not ring until then.
-   */
-  get #pulseClock(): bigint {
-    const { tasks, host } = this.actor.shard;
-    return earliest(tasks.clock.read + BigInt(Math.floor(host.now() - tasks.clock.at)), this.after(MAX_HOME_LEAD));
-  }
-
-  /** Moves the pulse on if it is half over, so that an actor which saves often is never rung. */
-  #nextPulse(): bigint {
-    const { tasks, term } = this.actor.shard;
-    if (tasks.clock.term !== term) {
-      this.#pulseAt = 1n; // long ago, so the home rings at once, and says what time it has
-      return this.#pulseAt;
-    }
-    const now = this.#pulseClock;
-    if (this.halted) this.#pulseAt = earliest(this.#pulseAt, now);
-    else if (this.#pulseAt < now + PULSE / 2n || this.#pulseAt > now + 2n * PULSE) this.#pulseAt = now + PULSE;
-    return this.#pulseAt || 1n;
   }
 
   /**

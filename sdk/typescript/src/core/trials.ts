@@ -18,6 +18,7 @@ const FIRST_LENGTH = 50;
 /** A suspect waits this long for its trial. It is four times as long with each further crash. */
 const FIRST_WAIT = 750;
 const MAX_DOUBLINGS = 4;
+const LONGEST_LAST_TRY_WAIT = 3_600_000;
 /** No repeat of a call that was sent to the last host can arrive later than this. */
 const SUSPECT_FOR = MAX_TIMEOUT + MAX_FRAME_AGE;
 
@@ -77,6 +78,7 @@ export class Trials {
   // So no trial starts just after one has been let go, and none is long for as long as its handler may run.
   #closedUntil = 0;
   #shortUntil = 0;
+  #lastTriesUntil = 0;
 
   constructor(now: () => number) {
     this.#now = now;
@@ -103,6 +105,14 @@ export class Trials {
       this.#waiting.set(suspect, { method, until: now + Math.min(FIRST_WAIT * 4 ** suspect.doublings, spare) });
     }
     return false;
+  }
+
+  /** Returns how long a task must wait, so as to have the host to itself among those on their last tries for some time. */
+  reserveLastTry(length: number): number {
+    const now = this.#now();
+    const wait = Math.max(this.#lastTriesUntil - now, 0) % LONGEST_LAST_TRY_WAIT;
+    this.#lastTriesUntil = now + wait + length;
+    return wait;
   }
 
   onEcho({ number, ended }: TrialMessage): void {

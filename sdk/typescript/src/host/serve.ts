@@ -200,12 +200,15 @@ class Server implements Host {
       this.datacenter = datacenter;
       this.#shards = Array.from({ length: shards }, (_, index) => new Shard(this, index));
     }
-    const methods = [...this.kinds.values()].flatMap(({ name, methods, lazy, hooks, replicated, failsOver }) => {
-      const marks = [...(hooks.has("$destroy") ? ["$destroy"] : []), ...(replicated ? ["$replicated"] : [])];
-      if (failsOver) marks.push("$failover");
-      if (lazy) marks.push("$lazy");
-      return [...methods, ...marks].map((method) => `${name}/${method}`);
-    });
+    const methods = [...this.kinds.values()].flatMap(
+      ({ name, methods, lazy, hooks, replicated, failsOver, scheduled }) => {
+        const marks = [...(hooks.has("$destroy") ? ["$destroy"] : []), ...(replicated ? ["$replicated"] : [])];
+        if (failsOver) marks.push("$failover");
+        if (lazy) marks.push("$lazy");
+        if (scheduled) marks.push("$schedules");
+        return [...methods, ...marks].map((method) => `${name}/${method}`);
+      },
+    );
     const { version, lease } = this.#settings;
     return {
       ...this.#beat(),

@@ -28,6 +28,8 @@ export interface ActorRecord {
   restored: boolean;
   /** As its last Save declared. */
   stateBytes: bigint;
+  /** As the last Save of the generation that is awake said. */
+  ringAt?: bigint;
   readonly entries: Map<Bytes, Bytes>;
   /** Hear what it posts. A close with `forgotten` is not its own: it no longer has the connection, and runs no hook. */
   readonly listeners: Set<(post: wire.Post, forgotten?: boolean) => void>;
@@ -135,11 +137,13 @@ export class Home implements Host {
 
   evict(record: ActorRecord): void {
     record.awake = false;
+    record.ringAt = 0n;
     this.order(record, wire.Order_Kind.EVICT);
   }
 
   /** When its earliest alarm is due. */
-  alarmDue({ entries }: ActorRecord): number | undefined {
+  alarmDue({ entries, ringAt }: ActorRecord): number | undefined {
+    if (ringAt) return Number(ringAt);
     const due = entries.get("d" as Bytes);
     return due === undefined ? undefined : Number(toArray(due).readBigUInt64BE());
   }
@@ -235,6 +239,7 @@ export class Home implements Host {
     if (!record) return;
     this.saves++;
     record.stateBytes = save.stateBytes;
+    record.ringAt = save.ringAt;
     for (const { key, value, deleted } of entries) {
       if (deleted) record.entries.delete(fromArray(key));
       else record.entries.set(fromArray(key), fromArray(value));

@@ -1,0 +1,67 @@
+package home
+
+import (
+	"slices"
+	"strings"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// An actor's hook for waking sets the alarms of its schedules, so one that was created and never called would run none.
+// The home therefore lists a new actor of such a kind as due, with no entry in its state, and rings it until it has saved an alarm.
+
+// scheduledKinds knows which kinds have schedules.
+type scheduledKinds struct {
+	h     *Home
+	hosts map[string]int // by kind: how many say so
+}
+
+func startListing(key string) listing { return listing(lead.Number(0) + key) }
+
+// count adds the methods of a session to the count, or takes them away.
+func (k *scheduledKinds) count(methods []string, sessions int) {
+	for _, method := range methods {
+		if kind, ok := strings.CutSuffix(method, "/"+wire.MethodSchedules); ok {
+			if k.hosts[kind] += sessions; k.hosts[kind] == 0 {
+				delete(k.hosts, kind)
+			}
+		}
+	}
+}
+
+// mayNeedStart reports whether an actor has no alarm though its kind has schedules. With no host to say so it goes by the catalog.
+// It leaves out an actor that has lost its state, whose hooks could shut out a backup.
+func (k *scheduledKinds) mayNeedStart(b *wire.Binding) bool {
+	h, kind := k.h, wire.KindOf(b.Key)
+	scheduled := k.hosts[kind] > 0 || len(h.byKind[kind]) == 0 && h.dir.NeedMethod(h.t.DC(), b.Key, wire.MethodSchedules) == nil
+	return scheduled && !h.stateLost(b) && h.listingOf(b) == ""
+}
+
+// list is called for each actor that is created here, or moves here, which it may do before its first wake.
+func (k *scheduledKinds) list(b *wire.Binding) {
+	if h := k.h; h.dir.Owns(b) && k.mayNeedStart(b) {
+		l := startListing(b.Key)
+		h.t.Write(kv.Put, lead.Alarms, string(l), nil, nil)
+		h.t.Then(func() { h.onListed(l) })
+	}
+}
+
+// knownTo reports whether an actor's host has schedules for its kind. In a rolling deploy only some do.
+func (k *scheduledKinds) knownTo(a *actor) bool {
+	return slices.Contains(a.session.listed, wire.KindOf(a.binding.Key)+"/"+wire.MethodSchedules)
+}
+
+// onDueSaved follows each Save that says when an actor is due. It ends the ring for the actor's start, which would go on for ever
+// if its schedules had no next time. But a host that lacks them lets their alarms lapse, and they must then be started again.
+func (k *scheduledKinds) onDueSaved(a *actor) {
+	if k.hosts[wire.KindOf(a.binding.Key)] == 0 {
+		return
+	}
+	if l := startListing(a.binding.Key); !k.knownTo(a) {
+		k.list(a.binding)
+	} else if k.h.ringer.rings[l] != nil {
+		k.h.unlist(l)
+	}
+}
