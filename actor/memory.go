@@ -38,7 +38,7 @@ func (c *Config) completeCache() error {
 			return fmt.Errorf("BERTH_HOST_CACHE: %w", err)
 		}
 	}
-	if c.Cache = cmp.Or(int64(asked), c.Memory/4); c.Cache < 0 || c.Cache > c.Memory/2 {
+	if c.Cache = cmp.Or(int64(asked), c.Memory/5); c.Cache < 0 || c.Cache > c.Memory/2 {
 		return fmt.Errorf("the cache is %d bytes: want at most half of the host's memory, which is %v", c.Cache, memory.Size(c.Memory))
 	}
 	return nil

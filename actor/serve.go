@@ -51,7 +51,7 @@ type Config struct {
 	// sleep, then takes no new actors, and then refuses calls. If 0 it is $BERTH_HOST_MEMORY, such as "4GiB", or else three
 	// quarters of the cgroup's limit or of the machine's memory.
 	Memory int64
-	// Cache is how much of that the keys of lazy kinds may take: see [Spec.Lazy]. If 0 it is $BERTH_HOST_CACHE, or else a quarter.
+	// Cache is how much of that the keys of lazy kinds may take: see [Spec.Lazy]. If 0 it is $BERTH_HOST_CACHE, or else a fifth.
 	Cache int64
 	// TuneCollector lets the host set the garbage collector's soft limit and pace from Memory, which saves CPU time.
 	// GOMEMLIMIT and GOGC still take precedence. Without it the host changes no setting, and only starts a collection near the budget.

@@ -16,7 +16,7 @@ func TestACallThatWritesTooMuchEnds(t *testing.T) {
 	for name, test := range map[string]struct {
 		jobs int
 		want error
-	}{"control: 1 MB": {10, nil}, "3 MB": {30, client.ErrTooLarge}} {
+	}{"control: 1 MB": {10, nil}, "control: 3 MB": {30, nil}, "70 MB": {700, client.ErrTooLarge}} {
 		t.Run(name, func(t *testing.T) {
 			rounds := 0
 			h := actortest.NewHost(actor.Spec[actor.NoState]{Name: "queue", Methods: actor.Methods[actor.NoState]{

@@ -41,8 +41,9 @@ func Kind() actor.Kind {
 func keyOf(i uint64) string { return fmt.Sprintf("%010d", i) }
 
 func fill(ctx *actor.Context, _ *actor.NoState, b batch) (filled, error) {
-	if each := uint64(len(keyOf(0))) + uint64(b.Bytes); uint64(max(b.Keys, 1)) > actor.MaxWrites/each {
-		return filled{}, fmt.Errorf("%w: one call writes at most %d bytes", actor.ErrBadRequest, actor.MaxWrites)
+	// The host would refuse far less, but only once the loop had ended.
+	if b.Bytes > 2*actor.MaxWrites || b.Keys > actor.MaxWrittenKeys/8 || uint64(b.Keys)*uint64(b.Bytes) > 2*actor.MaxWrittenValues {
+		return filled{}, fmt.Errorf("%w: one call writes at most %d bytes, and %d of keys", actor.ErrBadRequest, actor.MaxWrittenValues, actor.MaxWrittenKeys)
 	}
 	var seed [32]byte
 	binary.BigEndian.PutUint32(seed[:], b.From)

@@ -86,7 +86,7 @@ func (s *Size) Add(key, value []byte) {
 	switch key[0] {
 	case TaskPrefix:
 		s.State += EntrySize(len(key)-1, max(len(value), leastTaskRecord))
-	case UserPrefix, TaskValuePrefix, OutputPrefix:
+	case UserPrefix, JournalPrefix, TaskValuePrefix, OutputPrefix:
 		s.State += EntrySize(len(key)-1, len(value))
 	case AlarmPrefix:
 		// Only the payload counts, so that an alarm can be put off or set again by an actor that may not grow.

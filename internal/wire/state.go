@@ -22,6 +22,8 @@ const (
 	ConnectionPrefix = 'c' // then a WebSocket's ID: its Connection
 	DueKey           = "d" // when the earliest alarm or task is due, which is all that a home reads of alarms
 	ChangedKey       = "g" // the last generation in which a call wrote, if the kind has a hook for a destroy
+	JournalKey       = "j" // commits the journal of a large write: see JournalPart
+	JournalPrefix    = 'j' // then a handler's key: a part of that journal
 	AlarmPrefix      = 'l' // then a name: its Alarm
 	OutboxKey        = 'o' // an Outbox without its posts
 	ReceiptPrefix    = 'r' // then a number: a slot, which holds some receipts; a home reads them once the actor is destroyed

@@ -34,9 +34,11 @@ func tellLazy(s *story) {
 	s.call("k", "sum", `{"reverse": true, "keys": 1001}`, `"1001 3002 00001999"`)
 	s.call("k", "fill", `{"from": 100, "keys": 800}`, "800")
 	s.call("k", "fill", `{"from": 50, "keys": 1, "bytes": 1500000, "mark": 101}`, "1")
+	s.call("k", "fill", `{"from": 3000, "keys": 60, "bytes": 100000, "mark": 10}`, "60")
+	s.fails("fill", `{"from": 0, "keys": 1, "bytes": 2097153}`, "too_large")
 	s.serves(s.host(s.firstLanguage, euWest), euWest, "k")
 	s.change("POST", "k/move", `{"home": "eu-west"}`)
-	s.call("k", "sum", `{"reverse": true}`, `"2200 5300 00000000"`)
+	s.call("k", "sum", `{"reverse": true}`, `"2260 5900 00000000"`)
 }
 
 // lazyAcrossTheUpgrade starts a lazy kind on nodes of the last release. What it returns goes on once the upgrade has finished.
@@ -44,6 +46,8 @@ func (w *oldWorld) lazyAcrossTheUpgrade(languages []language) (afterwards func()
 	s := &story{world: w.world, kind: "lazy", dc: usEast, firstLanguage: languages[1], next: languages[0]}
 	s.withLazyKeys()
 	s.fillLazily()
+	const large = `{"from": 0, "keys": 3000, "bytes": 1000, "mark": 4}`
+	s.fails("fill", large, "too_large")
 	s.change("POST", "k/reschedule", "")
 	s.call("k", "sum", `{"reverse": true}`, `"3000 6000 00000000"`)
 	return func() {
@@ -58,5 +62,7 @@ func (w *oldWorld) lazyAcrossTheUpgrade(languages []language) (afterwards func()
 		time.Sleep(600 * time.Millisecond)
 		s.each(s.Resume, nodes...)
 		s.expect(<-answer, "3")
+		s.call("k", "fill", large, "3000")
+		s.call("k", "sum", "{}", `"3000 12000 00002999"`)
 	}
 }

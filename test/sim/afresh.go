@@ -50,7 +50,9 @@ func (w *world) startedAfresh(m *wire.Request, stored []byte) bool {
 
 // stillEmpty reports whether such an actor has saved no entry of its program's since.
 func (w *world) stillEmpty(g *group, prefix string) bool {
-	own := func(e entry) bool { return e.key[1+len(prefix)] == wire.UserPrefix }
+	own := func(e entry) bool {
+		return e.key[1+len(prefix)] == wire.UserPrefix || e.key[1+len(prefix):] == wire.JournalKey
+	}
 	return w.admin.emptiedIn[prefix[:wire.IDLength]] != 0 && !slices.ContainsFunc(g.data.state(prefix), own)
 }
 

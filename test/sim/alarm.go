@@ -182,7 +182,7 @@ func (w *world) owedAlarm(dc *datacenter, k *key) (name string, owed bool) {
 		return "", false // an operator holds it for a restore
 	}
 	for _, name := range alarmNames {
-		note, ok := data.Get(fmt.Appendf(nil, "%c%s%su%s%s", lead.States, b.Id, lead.Number(b.Generation), notePrefix, name))
+		note, ok := data.handlersValue(string(lead.States)+b.Id+lead.Number(b.Generation), notePrefix+name)
 		if ok && !w.alarms.settings[order.Uint32(note)].far {
 			return name, true
 		}

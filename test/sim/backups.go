@@ -121,7 +121,11 @@ func (w *world) inspectBackedUp(header *wire.BackupHeader, a *wire.ActorState, a
 	for _, e := range a.Entries {
 		entries[string(e.Key)] = e.Value
 	}
-	user := func(key string) []byte { return entries[string(wire.UserPrefix)+key] }
+	state := diskOf(entries)
+	user := func(key string) []byte {
+		value, _ := state.handlersValue("", key)
+		return value
+	}
 	r := parseResult(user(counterKey))
 	if parseResult(user(echoKey)).count != r.count || slices.ContainsFunc(ballastKeys, func(key string) bool { return (user(key) != nil) != r.big }) {
 		w.failf("torn backup: %s is not from one moment", a.Id)
@@ -186,7 +190,7 @@ func (w *world) inspectErasure(g *group, prefix string) {
 		w.failf("restored over newer state: %s", prefix[:wire.IDLength])
 	}
 	if !g.data.blank(prefix) {
-		stored, _ := g.data.Get([]byte(string(lead.States) + prefix + string(wire.UserPrefix) + counterKey))
+		stored, _ := g.data.handlersValue(string(lead.States)+prefix, counterKey)
 		w.operator.erased[prefix] = w.operator.written[prefix[:wire.IDLength]+string(stored)]
 	}
 }
@@ -219,7 +223,7 @@ func (w *world) unchangedAgent(g *group, prefix string) bool {
 	if w.agents == nil {
 		return false
 	}
-	stored, _ := g.data.Get([]byte(string(lead.States) + prefix + string(wire.UserPrefix) + counterKey))
+	stored, _ := g.data.handlersValue(string(lead.States)+prefix, counterKey)
 	for _, r := range slices.Backward(w.agents.runs) {
 		if m := r.call.Request; m.Id == prefix[:wire.IDLength] && m.Method == hosting.HookRestore {
 			return r.saw == parseResult(stored).count

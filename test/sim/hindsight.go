@@ -81,7 +81,7 @@ func (w *world) inspectActor(op *operation, seen *wire.Reply) {
 
 func (w *world) inspectInspection(from *node, m *wire.Inspected) {
 	seen, shown := w.inspections[m.Seq], uint32(0)
-	if m.Error != nil || m.Next != nil {
+	if m.Error != nil || m.Next != nil && string(m.Next) <= counterKey {
 		return
 	}
 	for _, e := range m.Entries {

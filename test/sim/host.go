@@ -36,6 +36,9 @@ func (w *world) startHost(dc *datacenter, index int) {
 	h.process = w.newProcess(dc, firstHost+index, wire.HostAddr(uint64(h.number)), fmt.Sprintf(hostName, dc.index, h.number))
 	h.receive, h.hangUp, h.restart = h.onFrame, h.closeLinks, func() { w.startHost(dc, index) }
 	h.config = hosting.Config{Addr: h.addr, Name: h.name, Version: w.drawHostVersion(), Wall: h.wall, Kinds: []*hosting.Kind{w.counterKind()}}
+	if w.lazy != nil {
+		h.config.JournalPart = w.lazy.journalPart
+	}
 	h.config.Retries = new(throttle.Budget)
 	h.config.Trials = &hosting.TrialSlot{Freed: func() { h.after(wakeTime, func() { h.eachShard((*hosting.Shard).ResumeTrials) }) }}
 	// Most hosts have the default lease. Of the others, some ask for none, as an earlier release's do.

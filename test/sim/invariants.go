@@ -36,6 +36,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 	if op == kv.Put && lead.Table(key[0]) == lead.States {
 		w.inspectReceipts(key[1:], value)
 		w.inspectDeeds(key[1:], value)
+		g.inspectJournal(key)
 	}
 	if op == kv.Put && lead.Table(key[0]) == lead.Placements {
 		g.inspectPlacement(string(key[1:]), value)
@@ -280,7 +281,7 @@ func (w *world) inspectResult(h *host, key string, r result) {
 		return
 	}
 	b := g.data.binding(key)
-	stored, _ := g.data.Get(fmt.Appendf(nil, "%c%s%su%s", lead.States, b.Id, lead.Number(b.Generation), counterKey))
+	stored, _ := g.data.handlersValue(string(lead.States)+b.Id+lead.Number(b.Generation), counterKey)
 	if saved := parseResult(stored).count; saved < r.count {
 		w.failf("released before it was saved: %s answers %d for %s, whose home has %d", h.name, r.count, b.Id, saved)
 	}

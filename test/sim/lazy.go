@@ -24,12 +24,13 @@ const (
 
 // lazyHosts is nil unless the seed has lazySeeds.
 type lazyHosts struct {
-	cacheBytes int
-	gathering  map[*hosting.Shard]int // handlers that need all their other keys in memory at once
+	cacheBytes  int
+	journalPart int                    // see journal.go
+	gathering   map[*hosting.Shard]int // handlers that need all their other keys in memory at once
 }
 
 func (w *world) planLazy() {
-	w.lazy = &lazyHosts{cacheBytes: pick(w, 0, 0, 4<<10, 64<<10), gathering: map[*hosting.Shard]int{}}
+	w.lazy = &lazyHosts{cacheBytes: pick(w, 0, 0, 4<<10, 64<<10), journalPart: pick(w, 0, 1<<10, 3<<10), gathering: map[*hosting.Shard]int{}}
 }
 
 func shelfKey(i int) string { return fmt.Sprintf("%s%02d", shelfPrefix, i) }
@@ -67,6 +68,7 @@ func (w *world) restock(c *hosting.Call) {
 
 // troublePage reports whether it has held a page back.
 func (h *host) troublePage(f wire.Frame) bool {
+	h.noteJournal(f.Body)
 	page, ok := f.Body.(*wire.Page)
 	if !ok || !h.w.turmoil || !h.w.oneIn(6) {
 		return false

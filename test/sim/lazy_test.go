@@ -11,4 +11,6 @@ func TestLazyKeys(t *testing.T) {
 }
 
 // aboutPages tells the notes that TestLazyKeys must reach.
-func aboutPages(note string) bool { return strings.HasPrefix(note, "sim: a page") }
+func aboutPages(note string) bool {
+	return strings.HasPrefix(note, "sim: a page") || strings.HasPrefix(note, "sim: a journal")
+}

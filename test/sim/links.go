@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -258,7 +257,7 @@ func (w *world) inspectStart(op *operation) {
 func (w *world) inspectCount(h *host, key, id string, seen uint32) {
 	g := h.dc.groups[wire.ShardOf(key, len(h.dc.groups))]
 	if b := g.data.binding(key); g.intact() && b.GetId() == id {
-		stored, _ := g.data.Get(fmt.Appendf(nil, "%c%s%su%s", lead.States, id, lead.Number(b.Generation), counterKey))
+		stored, _ := g.data.handlersValue(string(lead.States)+id+lead.Number(b.Generation), counterKey)
 		if saved := parseResult(stored).count; seen < saved {
 			w.failf("old state: %s runs %s at a count of %d, though its home has %d", h.name, id, seen, saved)
 		}

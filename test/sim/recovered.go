@@ -179,7 +179,7 @@ func (w *world) inspectRecoveredTime(b *wire.Binding, taken *wire.Revision, stat
 }
 
 func (w *world) requireWritesUntil(b *wire.Binding, taken *wire.Revision, state contents, asOf time.Duration) {
-	stored, _ := (&disk{state}).Get([]byte(string(wire.UserPrefix) + counterKey))
+	stored, _ := (&disk{state}).handlersValue("", counterKey)
 	for _, e := range w.executions {
 		madeBySave := taken.Seq < states.AfterSaves
 		lacks := e.Generation > taken.Generation || e.Generation == taken.Generation && madeBySave && e.Wrote > parseResult(stored).count

@@ -194,7 +194,7 @@ func (w *world) hasNoLag(p *promise, holders []*datacenter) bool {
 // holds reports whether a datacenter has a promised state as its home or its holder, and whether it has set that aside.
 func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
 	has := func(c contents) bool {
-		stored, _ := (&disk{c}).Get([]byte(string(wire.UserPrefix) + counterKey))
+		stored, _ := (&disk{c}).handlersValue("", counterKey)
 		return r.includes(parseResult(stored), p.shown)
 	}
 	// The target of a move has the state before it has heard that the move is decided.

@@ -62,7 +62,7 @@ func (w *world) requireCopied(what, key, id, entry string, farEnough func(value 
 		return
 	}
 	has := func(c contents) bool {
-		value, _ := (&disk{c}).Get([]byte(string(wire.UserPrefix) + entry))
+		value, _ := (&disk{c}).handlersValue("", entry)
 		return farEnough(value)
 	}
 	holders := 0

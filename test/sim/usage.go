@@ -56,7 +56,8 @@ func (g *group) inspectSize(key string, b *wire.Binding) wire.Size {
 	for _, e := range g.data.entries[start:end] {
 		size.Add([]byte(e.key[len(prefix):]), e.value)
 	}
-	if size.State != p.StateBytes || size.Receipts >= p.ReceiptBytes+receiptStep {
+	_, applying := g.data.find(prefix + wire.JournalKey) // it is then charged for the journal as it was at its commit
+	if size.State > p.StateBytes || size.State < p.StateBytes && !applying || size.Receipts >= p.ReceiptBytes+receiptStep {
 		g.w.failf("wrong size: %s charges %s for %+v, and stores %+v", g.dc.name, key, p.Size(), size)
 	}
 	return p.Size()

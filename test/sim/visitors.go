@@ -259,7 +259,7 @@ func (w *world) lastDeed(key, id string) *deed {
 		return nil
 	}
 	data := w.datacenters[b.Home].groups[wire.ShardOf(key, w.cluster.Shards)].data
-	if last, ok := data.Get(fmt.Appendf(nil, "%c%s%su%s", lead.States, b.Id, lead.Number(b.Generation), deedKey)); ok {
+	if last, ok := data.handlersValue(string(lead.States)+b.Id+lead.Number(b.Generation), deedKey); ok {
 		return w.deeds[order.Uint32(last)]
 	}
 	return nil

@@ -29,6 +29,7 @@ type actor struct {
 	kind       *Kind
 	state      *table // with every finished call's writes, saved or not
 	cache      *cache // which of its keys that has; nil if it has all
+	journal    *journal
 	receipts   *receipts
 	sockets    *sockets
 	shared     *[]byte // see wire.SharedKey; nil if it has none
@@ -90,7 +91,12 @@ type work struct {
 
 	firstSentAt, sentAt time.Duration // its first and last copies to this leader
 
+	// The size in the last Save of a backlog, without any journal.
+	declared, declaredReceipts int64
+
 	savingBytes int
+	savingStep  stepKind
+	staged      uint64 // the acknowledged Saves that have only staged a part, and do not count until their commit
 	bulky       question
 	inLine      bool // for its turn to ask that
 
@@ -101,7 +107,7 @@ type work struct {
 
 func (w *work) quiet() bool {
 	return w.queued.head == nil && w.running == nil && w.recalling.head == nil && w.early.head == nil && w.held.head == nil &&
-		w.saving == nil && len(w.uncopied.saves) == 0
+		w.saving == nil && len(w.uncopied.saves) == 0 && w.backlog.empty()
 }
 
 // meet returns the actor of a generation that the home has spoken of, or nil if it cannot run here.
@@ -326,7 +332,7 @@ func (s *Shard) onTimer(a *actor) {
 func (s *Shard) engage(a *actor) *work {
 	if a.work == nil {
 		a.work = s.spare.takeWork()
-		*a.work = work{place: len(s.busy)}
+		*a.work = work{place: len(s.busy), declared: a.size.State, declaredReceipts: a.size.Receipts}
 		s.busy = append(s.busy, a)
 	}
 	return a.work

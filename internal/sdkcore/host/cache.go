@@ -266,9 +266,9 @@ func (a *actor) applyWrites(w *writes) {
 	case a.work.unsaved:
 		a.cache.apply(w, neverSaved)
 	case a.work.backlog.empty():
-		a.cache.apply(w, a.latestSave()+1)
+		a.cache.apply(w, a.latestSave()+a.journal.ahead()+1+a.journal.behind())
 	default:
-		a.cache.apply(w, a.latestSave())
+		a.cache.apply(w, a.latestSave()+a.journal.behind())
 	}
 }
 

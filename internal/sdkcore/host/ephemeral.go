@@ -65,7 +65,7 @@ func (c *Call) commitEphemeral() {
 	}
 	batch := ephemeralBatch{own.ephemeral, own.ephemeralBytes, a.latestSave()}
 	if c.wrote() && a.work.backlog.empty() { // its own writes begin the next
-		batch.after++
+		batch.after += a.journal.ahead() + 1
 	}
 	for _, post := range batch.posts {
 		post.Number += a.sockets.next

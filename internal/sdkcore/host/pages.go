@@ -51,8 +51,8 @@ type pageLine struct {
 // replaced is the size of what a handler has overwritten without having read it. Quotas need that.
 type replaced struct {
 	unknown []string // the keys that are yet to be measured
-	bytes   int64
-	readTo  string // see Unmeasured
+	growth  int64    // of the actor, if those are absent
+	readTo  string   // see Unmeasured
 }
 
 // Read returns a key's value, which must not be changed. If there is a Miss, the other results say nothing.
@@ -126,11 +126,10 @@ func (s *Shard) Unmeasured(c *Call) *Miss {
 			r.readTo = e.key
 		}
 		// The cache may change from here on, so what it knows is counted now.
+		r.growth = c.writes.growthOver(a.state)
 		for key := range c.writes.all() {
 			if !k.knows(key) {
 				r.unknown = append(r.unknown, key)
-			} else if old, ok := a.state.get(key); ok {
-				r.bytes += wire.EntrySize(len(key), len(old))
 			}
 		}
 		r.readTo = endOfKeys
@@ -147,7 +146,7 @@ func (c *Call) growth() int64 {
 		return c.writes.growthOver(c.actor.state)
 	}
 	assert(c.replaced != nil && c.replaced.readTo == endOfKeys && len(c.replaced.unknown) == 0, "a lazy actor's writes are measured before they count")
-	return c.writes.growthOver(new(table)) - c.replaced.bytes
+	return c.replaced.growth
 }
 
 // Fetch has wake called once the read that missed is worth trying again. It must follow that read at once, and wake must not
@@ -245,7 +244,7 @@ func (s *Shard) onPage(m *wire.Page) {
 	s.cache.trim(s.now)
 	if r := w.page; r.measure != nil {
 		done := w.running.replaced
-		done.unknown, done.bytes = done.unknown[m.Measured:], done.bytes+m.MeasuredBytes
+		done.unknown, done.growth = done.unknown[m.Measured:], done.growth-m.MeasuredBytes
 		// This was asked across spans, whose writes the home may lack. The gap at its start has had none,
 		// unless a span with writes has been evicted since.
 		gap, known := k.reach(Range{From: from, To: to})

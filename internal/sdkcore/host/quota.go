@@ -51,6 +51,13 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	if !c.wrote() {
 		return nil
 	}
+	var staged int64 // the room that its journal takes for a while
+	if s.needsJournal(c) {
+		if err := s.mayJournal(c); err != nil {
+			return err
+		}
+		staged = int64(c.written())
+	}
 	if c.alarms != nil {
 		growth += c.alarms.writes.growthOver(s.alarms[a])
 	}
@@ -63,7 +70,7 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	}
 	namespace := wire.NamespaceOf(a.key)
 	if q := s.quotas[namespace]; q != nil {
-		cramped := q.limitsHooks && growth > q.hookRoom
+		cramped := q.limitsHooks && max(growth, staged) > q.hookRoom
 		// The home may refuse even an overwrite then, and a destroy would run its hook again and again.
 		tooFast := q.limitsHooks && s.now < q.pausedUntil
 		switch {

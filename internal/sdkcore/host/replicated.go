@@ -22,6 +22,7 @@ type uncopied struct {
 }
 
 type uncopiedSave struct {
+	seq   uint64
 	name  []byte
 	bytes int
 }
@@ -59,7 +60,10 @@ func (s *Shard) awaitCopyOfState(a *actor, m *wire.State) {
 // awaitCopyOfSave follows a Save's commit. If the next Save is to be the open question, this one's copy is asked about only once.
 func (s *Shard) awaitCopyOfSave(a *actor, m *wire.Saved) {
 	w := a.work
-	w.uncopied.saves, w.askAt = append(w.uncopied.saves, uncopiedSave{m.LastSave, w.savingBytes}), 0
+	if w.savingStep == clearing { // it has no posts for the home to hold
+		w.savingBytes = 0
+	}
+	w.uncopied.saves, w.askAt = append(w.uncopied.saves, uncopiedSave{m.Seq, m.LastSave, w.savingBytes}), 0
 	if s.flush(a); w.saving != nil {
 		s.askForCopy(a)
 	}
@@ -78,7 +82,8 @@ func (s *Shard) onCopyConfirmed(m *wire.CopyConfirmed) {
 	}
 	copied := 1 + slices.IndexFunc(u.saves, func(save uncopiedSave) bool { return bytes.Equal(save.name, m.LastSave) })
 	if copied > 0 {
-		a.saved, u.saves = a.saved+uint64(copied), slices.Delete(u.saves, 0, copied)
+		a.saved = u.saves[copied-1].seq
+		u.saves = slices.Delete(u.saves, 0, copied)
 		s.advance(a)
 	}
 }

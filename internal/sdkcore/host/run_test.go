@@ -46,7 +46,7 @@ func TestAFailedCallLeavesNoTrace(t *testing.T) {
 		"late":        {func(s *story) { s.spend(s.kind.CallTimeout); s.renew(); s.finish("A") }, "actor_timeout"},
 		"never":       {func(s *story) { s.pass(s.kind.CallTimeout) }, "actor_timeout"},
 		"large reply": {func(s *story) { s.finish(strings.Repeat("A", wire.MaxBody+1)) }, "too_large"},
-		"large write": {func(s *story) { s.finish("A", "y="+strings.Repeat("1", MaxWrites), "y=1") }, "too_large"},
+		"large write": {func(s *story) { s.finish("A", "y="+strings.Repeat("1", MaxWrites+1), "y=1") }, "too_large"},
 		"large key":   {func(s *story) { s.finish("A", strings.Repeat("y", MaxStateKey+1)+"=1") }, "too_large"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -30,7 +30,7 @@ func (c *Call) sharedBytes() int {
 
 // sharedAdvice explains a call's being too large if its list is to blame, since the program has not written that itself.
 func (c *Call) sharedAdvice() string {
-	if c.written()-c.sharedBytes() > MaxWrites {
+	if c.written()-c.keyWrites()-c.sharedBytes() > MaxWrites {
 		return ""
 	}
 	return ", with the list of places at which its state holds one value: give the kind CopySharedValues"

@@ -197,7 +197,8 @@ const entryOverhead = 16
 // writes holds the last write to each key. A nil value is a deletion.
 type writes struct {
 	table
-	size int
+	size     int
+	keyBytes int // the part of that which is not values
 }
 
 func (w *writes) set(key string, value []byte) {
@@ -206,6 +207,7 @@ func (w *writes) set(key string, value []byte) {
 	w.size += len(value) - len(old)
 	if !replaced {
 		w.size += len(key) + entryOverhead
+		w.keyBytes += len(key) + entryOverhead
 	}
 }
 

@@ -89,12 +89,12 @@ func (s *Shard) tasksOf(a *actor) *tasks {
 func (a *actor) latestSave() uint64 {
 	latest := a.saved
 	if w := a.work; w != nil {
-		latest += uint64(len(w.uncopied.saves))
+		latest = a.acknowledged()
 		if w.saving != nil {
 			latest++
 		}
 		if !w.backlog.empty() {
-			latest++
+			latest += a.journal.ahead() + 1
 		}
 	}
 	return latest

@@ -212,7 +212,11 @@ func (p *player) step(w []string) {
 func (p *player) handle(w []string) {
 	switch w[0] {
 	case "put":
-		p.call.Put(w[1], []byte(w[2]))
+		p.call.Put(w[1], text(w[2]))
+	case "fill":
+		for _, key := range strings.Fields(strings.Join(w[1:], " ")) {
+			p.call.Put(key, large)
+		}
 	case "delete":
 		p.call.Delete(w[1])
 	case "alarm":

@@ -63,21 +63,33 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 	if len(from) == 0 {
 		m.Tasks, m.Alarms, m.Sockets = inspectTasks(h.states, b), inspectAlarms(h.states, b), countSockets(h.states, b)
 	}
+	// One Save may commit between the reading of a journal and that of the keys, but no second.
+	last := h.states.StoredLast(b.Id)
+	if m.Entries, m.Next = inspectKeys(h.states, b, from, limit); h.states.StoredLast(b.Id) != last {
+		m.Entries, m.Next = inspectKeys(h.states, b, from, limit)
+	}
+	return m
+}
+
+func inspectKeys(table *states.Table, b *wire.Binding, from []byte, limit uint32) (entries []*wire.Entry, next []byte) {
 	room := wire.PageBytes
-	h.states.Scan(states.Of(b), string(wire.UserPrefix), from, func(key, value []byte) bool {
+	cut := scanKeys(table, b, from, func(key, value []byte) bool {
 		if len(key) > 0 { // the typed state is not one of the entries that were asked for
 			if room <= 0 || limit == 0 {
-				m.Next = bytes.Clone(key)
+				next = bytes.Clone(key)
 				return false
 			}
 			limit--
 		}
 		entry := &wire.Entry{Key: bytes.Clone(key), Value: bytes.Clone(value)}
-		m.Entries = append(m.Entries, entry)
+		entries = append(entries, entry)
 		room -= entry.SizeVT()
 		return true
 	})
-	return m
+	if cut != nil {
+		return entries, cut
+	}
+	return entries, next
 }
 
 const maxInspectedAlarms, maxCountedSockets = 20, 1000

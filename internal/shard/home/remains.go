@@ -50,6 +50,7 @@ func (h *Home) keepRemains(b *wire.Binding, generation, vacatedAt uint64, size w
 	// is large: lead.Weigh no longer counts it, so a replica that filled up with it would never be found stale.
 	if space := h.t.DiskSpace(); size.State >= largeState || space != nil && space.GrowRoom <= space.Reserve {
 		h.states.ErasePrefix(states.Of(b), wire.UserPrefix)
+		h.states.ErasePrefix(states.Of(b), wire.JournalPrefix)
 	}
 }
 

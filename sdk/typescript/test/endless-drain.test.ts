@@ -40,9 +40,9 @@ test("control: a queue of 1 MB is emptied", async () => {
 });
 
 test("a call that writes too much ends", async () => {
-  const { handle, seen } = await queueOf(30, 100_000);
+  const { handle, seen } = await queueOf(700, 100_000);
   await rejects(handle.call.drain(), { code: "too_large" });
-  ok(seen.rounds <= 30, `the handler took ${seen.rounds} jobs from a queue of 30, and would have gone on for ever`);
+  ok(seen.rounds <= 700, `the handler took ${seen.rounds} jobs from a queue of 700, and would have gone on for ever`);
 });
 
 test("a handler that overruns does not take one job for ever", async () => {

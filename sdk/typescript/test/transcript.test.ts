@@ -182,7 +182,10 @@ class Player implements Host {
     const turn = this.#turn;
     switch (verb) {
       case "put":
-        return turn.write(`u${a}` as Bytes, b as Bytes);
+        return turn.write(`u${a}` as Bytes, fromArray(text(b)));
+      case "fill":
+        for (const key of words.slice(1)) turn.write(`u${key}` as Bytes, fromArray(LARGE));
+        return;
       case "delete":
         return turn.write(`u${a}` as Bytes, null);
       case "alarm":

@@ -5,7 +5,7 @@
 // the spans. pages.ts reads that. See journal/loading-on-demand.md.
 
 import { type Bytes, successor } from "./bytes.js";
-import { type Range, rank, Table, type Writes } from "./table.js";
+import { type Range, rank, Table } from "./table.js";
 
 /** The range of the entries that are loaded on demand. */
 export const FIRST_KEY = "u\0" as Bytes;
@@ -145,7 +145,7 @@ export class Cache {
   }
 
   /** Makes the writes to lazy keys the actor's own, and keeps them until a Save is acknowledged. */
-  apply(writes: Writes, save: number): void {
+  apply(writes: Iterable<[Bytes, Bytes | null]>, save: number): void {
     for (const [key, value] of writes) {
       if (!isLazyKey(key)) continue;
       const span = this.find(key) ?? this.add(key, successor(key), [], []);

@@ -12,6 +12,7 @@ import {
   TaskRecordSchema,
 } from "../wire/messages.js";
 import { view } from "./bytes.js";
+import { decodeJournalEntry } from "./journal.js";
 import { decodeSlotKeys, type SlotKeys } from "./slots.js";
 
 export function garbled(entry: Entry): boolean {
@@ -39,6 +40,8 @@ function read(entry: Entry): unknown {
       return view(entry.value).readBigUInt64BE();
     case "c":
       return fromBinary(ConnectionSchema, entry.value);
+    case "j":
+      return decodeJournalEntry(entry);
     case "l":
       return fromBinary(AlarmSchema, entry.value);
     case "o":

@@ -38,6 +38,11 @@ function exempt(turn: Turn): boolean {
 /** Whether a turn is a hook for a destroy, or one that must come before that. */
 const parts = ({ task: { job, before } }: Turn): boolean => job.type === "hook" && job.name !== "$sleep" && !before;
 
+const NOT_UPGRADED = new Failure(
+  "too_large",
+  "the call wrote more than 2097152 bytes, which is the limit until `berth upgrade finish`",
+);
+
 const MAX_DELETE_BYTES = 4 << 10;
 
 /** Whether a turn shrinks its actor and writes little. Its reply counts as written, for its receipt. */
@@ -86,6 +91,12 @@ export class Quotas {
     return (limitsHooks && waking.growth > hookRoom) || pausesHook(known, waking, shard.host.now());
   }
 
+  /** Returns until when an actor's namespace must not write, if its shard is short of disk space. */
+  pausedUntil(key: string): number | undefined {
+    const known = this.#byNamespace.get(key.slice(0, key.indexOf("/")));
+    return known?.quota.disk && known.pausedUntil;
+  }
+
   /** Whether what an actor's hooks write draws on a tolerance. */
   hooksNeedRoom(key: string): boolean {
     const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;
@@ -115,6 +126,8 @@ export class Quotas {
   /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
   charge(turn: Turn, replyBytes: number): Failure | undefined {
     const { key, storage } = turn.actor;
+    // A node of release 0.1.0 could give the actor to a host that ignores journals.
+    if (turn.needsJournal && !turn.actor.shard.tasks.allowed) return NOT_UPGRADED;
     const known = turn.wrote && this.#byNamespace.get(key.slice(0, key.indexOf("/")));
     if (!known) return undefined;
     const { quota, room } = known;
@@ -127,7 +140,7 @@ export class Quotas {
     const need = { growth, written: (turn.draft.writes?.bytes ?? 0) + turn.posts.bytes };
     if (waking) turn.actor.waking = need;
     const now = turn.actor.shard.host.now();
-    const cramped = quota.limitsHooks && growth > quota.hookRoom;
+    const cramped = quota.limitsHooks && Math.max(growth, turn.needsJournal ? turn.written : 0) > quota.hookRoom;
     const paused = now < known.pausedUntil;
     // The home may refuse even an overwrite then, and a destroy would run its hook again and again.
     const tooFast = quota.limitsHooks && paused;
@@ -136,7 +149,7 @@ export class Quotas {
       return undefined;
     }
     if (disk && job.type === "hook" && pausesHook(known, need, now)) return new Failure("disk_full", disk.detail);
-    if (cramped && disk) return new Failure("disk_full", disk.detail);
+    if ((cramped || turn.needsJournal) && disk) return new Failure("disk_full", disk.detail);
     if (cramped && exempt(turn)) return exceeded(quota, "state_bytes", quota.stateBytes);
     if (disk && turn.task.job.type !== "hook" && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {
       if (disk.noWrites || paused || (growth > 0 && disk.noGrowth)) return new Failure("disk_full", disk.detail);

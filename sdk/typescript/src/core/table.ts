@@ -136,10 +136,19 @@ const ENTRY_OVERHEAD = 16;
 /** The last write to each key, where null deletes. */
 export class Writes extends Table<Bytes | null> {
   bytes = 0;
+  /** The part of those that is handlers' keys, and the part that is their values. The typed state is in neither. */
+  keyBytes = 0;
+  valueBytes = 0;
 
   override set(key: Bytes, value: Bytes | null): void {
     const old = this.get(key);
-    this.bytes += (value?.length ?? 0) + (old === undefined ? key.length + ENTRY_OVERHEAD : -(old?.length ?? 0));
+    const keyBytes = old === undefined ? key.length + ENTRY_OVERHEAD : 0;
+    const valueBytes = (value?.length ?? 0) - (old?.length ?? 0);
+    this.bytes += keyBytes + valueBytes;
+    if (key.length > 1 && key[0] === "u") {
+      this.keyBytes += keyBytes && keyBytes - 1;
+      this.valueBytes += valueBytes;
+    }
     super.set(key, value);
   }
 }
