@@ -12,6 +12,7 @@ export const lazy = actor({
   name: process.argv[2] as string,
   lazy: process.env.PROBE_LAZY !== "no",
   sleepAfter: Number(process.env.PROBE_SLEEP_MS ?? 30_000),
+  onStateLost() {},
   methods: {
     get() {},
     fill(c, { from = 0, keys = 0, bytes = 0, mark = 0 }: Order) {

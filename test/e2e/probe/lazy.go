@@ -26,6 +26,7 @@ func lazyKind() actor.Kind {
 	sleep, _ := strconv.Atoi(os.Getenv("PROBE_SLEEP_MS"))
 	return actor.Spec[actor.NoState]{
 		Name: os.Args[1], Lazy: os.Getenv("PROBE_LAZY") != "no", SleepAfter: time.Duration(cmp.Or(sleep, 30_000)) * time.Millisecond,
+		OnStateLost: func(*actor.Context, *actor.NoState) error { return nil },
 		Methods: actor.Methods[actor.NoState]{
 			"get": func(*actor.Context, *actor.NoState, []byte) ([]byte, error) { return nil, nil },
 			"fill": actor.JSON(func(c *actor.Context, _ *actor.NoState, o lazyOrder) (int, error) {

@@ -45,6 +45,7 @@ function dial(node: number, link: Link): void {
   const connection = new Connection(address, createSecureContext({ ca: roots, minVersion: "TLSv1.3" }), addr, token, {
     received,
     welcomed() {
+      Atomics.store(status, 2, 1);
       if (link.route.token !== token) connection.send(0, create(RefreshSchema, { token: link.route.token }));
       if (wanted?.node === node) connection.send(wanted.shard, wanted.message);
     },
@@ -52,6 +53,7 @@ function dial(node: number, link: Link): void {
   link.connection = connection;
   void connection.ended.then(() => {
     link.connection = undefined;
+    Atomics.store(status, 2, 1);
     if (wanted?.node === node) answer();
   });
 }

@@ -14,7 +14,7 @@ const PAGE_ROOM = 3 << 20;
 
 /** What the thread is started with. */
 export interface Shared {
-  /** The ticket of the last request that it has answered, and the length of that frame, which is 0 if it has none. */
+  /** The ticket of the last request that it has answered; the length of that frame, or 0; and 1 once it has tried a node. */
   readonly status: Int32Array;
   readonly frame: Uint8Array;
 }
@@ -32,7 +32,7 @@ export type Command =
 
 export class BlockingReader {
   readonly #shared: Shared = {
-    status: new Int32Array(new SharedArrayBuffer(8)),
+    status: new Int32Array(new SharedArrayBuffer(12)),
     frame: new Uint8Array(new SharedArrayBuffer(PAGE_ROOM)),
   };
   /** The nodes that have let a page be late, and sent none since. A dead leader must not stop the host once for each actor. */
@@ -60,6 +60,11 @@ export class BlockingReader {
   /** Has the thread stay connected to a node, or with no route hang up. */
   follow(node: number, route: Route | undefined): void {
     this.#tell({ node, route });
+  }
+
+  /** Whether the thread is yet to run. Until then each miss would have its handler run again. */
+  get starting(): boolean {
+    return this.#thread !== undefined && Atomics.load(this.#shared.status, 2) === 0;
   }
 
   heardFrom(node: number): void {

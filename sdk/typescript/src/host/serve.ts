@@ -167,7 +167,12 @@ class Server implements Host {
     }
     for (const shard of this.#shards) shard.tick();
     // A shard that has given a lease knows this host's methods. Until all do, a call may be told that there are none.
-    if (!this.#admitted && this.#shards.length > 0 && this.#shards.every((shard) => shard.leased)) {
+    if (
+      !this.#admitted &&
+      !this.#reader?.starting &&
+      this.#shards.length > 0 &&
+      this.#shards.every((shard) => shard.leased)
+    ) {
       this.#admitted = true;
       this.#settings.log.info(`berth: hosting ${[...this.kinds.keys()].join(", ")} in ${this.datacenter}`);
       this.#settings.ready();
