@@ -222,6 +222,7 @@ func (c *Context) CancelTask(id string) (running bool) {
 // SendEvent keeps an event for a task until that waits for it, and reports whether the task is running. See [WaitForEvent].
 func (c *Context) SendEvent(id, event string, payload []byte) (running bool) {
 	payload = bytes.Clone(payload)
+	c.readKeys(func(call *host.Call) *host.Miss { return call.NeedEvents(id) })
 	c.write("SendEvent", func(call *host.Call) { running = call.SendEvent(id, event, payload) })
 	return running
 }
@@ -245,11 +246,12 @@ func (c *Context) EmitTo(id string, data []byte) (running bool) {
 
 // Task describes a task that is running, or has ended and is still kept. It sees the call's own writes.
 func (c *Context) Task(id string) (info TaskInfo, ok bool) {
-	c.read(func(call *host.Call) {
+	c.readKeys(func(call *host.Call) *host.Miss {
 		var found host.TaskInfo
 		if found, ok = call.Task(id); ok {
 			info = newTaskInfo(found)
 		}
+		return call.NeedResult(id)
 	})
 	return info, ok
 }

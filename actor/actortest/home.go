@@ -129,7 +129,7 @@ func (a *Actor) wake() {
 	a.sorted = slices.Sorted(maps.Keys(a.entries))
 	for _, key := range a.sorted {
 		size.Add([]byte(key), a.entries[key])
-		if lazy && wire.FirstLazyKey <= key && key < wire.LazyKeysEnd {
+		if lazy && wire.FirstLazyKey <= key && key < wire.LazyEnd {
 			m.Keys = wire.State_NONE
 		} else if key[0] != wire.OutputPrefix {
 			m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: a.entries[key]})

@@ -84,7 +84,8 @@ const (
 	// The host must keep them, since a leader may not know ReadPage.
 	State_ALL State_Keys = 0
 	// All, because they are few. The host may drop any, and read it again.
-	State_FEW  State_Keys = 1
+	State_FEW State_Keys = 1
+	// Nor has it the values of tasks.
 	State_NONE State_Keys = 2
 )
 
@@ -1004,7 +1005,7 @@ func (x *State) GetStateBytes() int64 {
 	return 0
 }
 
-// ReadPage asks for some of the handlers' entries. The host has had every write in the range acknowledged.
+// ReadPage asks for some of the handlers' keys, or of a task's values. The host has had every write in the range acknowledged.
 // It may come on any connection of the namespace's hosts, since `last_save` proves the right to the generation.
 type ReadPage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`

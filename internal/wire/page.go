@@ -5,10 +5,11 @@ import (
 	"slices"
 )
 
-// The range of the entries that can be loaded on demand: the handlers' keys, without the typed state.
+// The range of the entries that can be loaded on demand: the handlers' keys, without the typed state, and then tasks' values.
 const (
 	FirstLazyKey = string(UserPrefix) + "\x00"
 	LazyKeysEnd  = string(UserPrefix + 1)
+	LazyEnd      = string(TaskValuePrefix + 1)
 )
 
 const (
@@ -28,10 +29,10 @@ type Scanner func(from, to []byte, reverse bool, visit func(key, value []byte) b
 
 func (m *ReadPage) check() *Error {
 	outside := func(key []byte) bool {
-		return len(key) > MaxEntryKey+1 || string(key) < FirstLazyKey || string(key) > LazyKeysEnd
+		return len(key) > MaxEntryKey+1 || string(key) < FirstLazyKey || string(key) > LazyEnd
 	}
 	if outside(m.From) || outside(m.To) || len(m.Measure) > MaxMeasured || slices.ContainsFunc(m.Measure, outside) {
-		return Errorf(CodeBadRequest, "a page is of handlers' keys, and measures at most %d", MaxMeasured)
+		return Errorf(CodeBadRequest, "a page is of handlers' keys or tasks' values, and measures at most %d", MaxMeasured)
 	}
 	return nil
 }

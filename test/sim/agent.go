@@ -74,6 +74,7 @@ type run struct {
 
 func (w *world) agentKind() *hosting.Kind {
 	kind := w.counterKind()
+	kind.Lazy = false
 	kind.Name, kind.StreamTimeout, kind.StreamIdle = agentKind, 14*time.Second, 3*time.Second
 	kind.Restores, kind.Wakes, kind.Sleeps, kind.Destroys = true, true, true, true
 	return kind

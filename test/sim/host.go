@@ -181,7 +181,7 @@ func (h *host) Run(c *hosting.Call) {
 		return
 	}
 	if isWorker(request.Key) {
-		h.runWorker(c, shard)
+		h.runWorkerLazily(c, shard)
 		return
 	}
 	if isParcel(request.Key) {

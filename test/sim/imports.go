@@ -128,7 +128,7 @@ func (h *host) runParcel(c *hosting.Call, shard *hosting.Shard) {
 		w.failf("imported twice: %s has lost a write", m.Id)
 	}
 	c.Put("written", []byte{1})
-	h.after(w.spread(5*time.Millisecond), func() { shard.Finish(h.clock(), c, nil, nil) })
+	h.after(w.spread(5*time.Millisecond), func() { h.finish(shard, c, nil, nil) })
 }
 
 func (w *world) anyDataLost() bool {

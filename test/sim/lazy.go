@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	hosting "berth.dev/berth/internal/sdkcore/host"
@@ -126,6 +127,18 @@ func (h *host) runLazily(shard *hosting.Shard, c *hosting.Call, run func()) {
 			w.inspectShelf(c, found)
 			run()
 		})
+	})
+}
+
+// runWorkerLazily is runWorker for a kind that may be lazy, and so may lack the values of its tasks.
+func (h *host) runWorkerLazily(c *hosting.Call, shard *hosting.Shard) {
+	if !c.Kind().Lazy {
+		h.runWorker(c, shard)
+		return
+	}
+	words := append(strings.Fields(string(c.Request.Body)), "", "")
+	h.await(shard, c, func() *hosting.Miss { return c.NeedEvents(words[1]) }, func(bool) {
+		h.runLazily(shard, c, func() { h.runWorker(c, shard) })
 	})
 }
 

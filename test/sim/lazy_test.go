@@ -6,7 +6,7 @@ import (
 )
 
 func TestLazyKeys(t *testing.T) {
-	seeds := inTurn(lazySeeds, 0, linkSeeds, standbySeeds|replicatedKindSeeds, alarmSeeds, SocketSeeds, restoreSeeds, wakeSeeds, handoverSeeds, memorySeeds)
+	seeds := inTurn(lazySeeds, 0, linkSeeds, standbySeeds|replicatedKindSeeds, alarmSeeds, SocketSeeds, restoreSeeds, wakeSeeds, handoverSeeds, memorySeeds, taskSeeds)
 	cover(t, seedsToRun(6), seeds, required(t, aboutPages))
 }
 

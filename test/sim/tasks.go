@@ -165,6 +165,7 @@ func (h *host) runWorker(c *hosting.Call, shard *hosting.Shard) {
 		w.workers.actors[string(reply)] = c.Request.Id
 		w.noteOnce(c, "job/"+words[1])
 		c.Put("started/"+string(reply), []byte{1})
+		w.restock(c)
 		shard.StartTask(c, string(reply), "work", []byte(words[1]))
 	case words[0] == "send":
 		c.SendEvent(words[1], "go", []byte(words[2]))
@@ -175,7 +176,7 @@ func (h *host) runWorker(c *hosting.Call, shard *hosting.Shard) {
 	if w.turmoil && !c.Hook && w.oneIn(12) {
 		err = wire.Errorf(wire.CodeActorError, "as asked")
 	}
-	h.after(w.spread(pick[time.Duration](w, 5, 5, 100)*time.Millisecond), func() { shard.Finish(h.clock(), c, reply, err) })
+	h.after(w.spread(pick[time.Duration](w, 5, 5, 100)*time.Millisecond), func() { h.finish(shard, c, reply, err) })
 }
 
 // taskRun is one run of a job.
@@ -203,7 +204,12 @@ func (r *taskRun) requireSaved(entry string) {
 	if !g.intact() {
 		return
 	}
-	if _, saved := g.data.Get([]byte(string(lead.States) + statePrefix(g.data.binding(r.ActorKey)) + entry)); !saved {
+	prefix := string(lead.States) + statePrefix(g.data.binding(r.ActorKey))
+	_, saved := g.data.Get([]byte(prefix + entry))
+	if entry[0] == wire.UserPrefix {
+		_, saved = g.data.handlersValue(prefix, entry[1:])
+	}
+	if !saved {
 		r.w.failf("released before it was saved: the task %s goes on, and its home lacks %q", r.ID, entry)
 	}
 }

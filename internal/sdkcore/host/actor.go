@@ -164,8 +164,9 @@ func (s *Shard) advance(a *actor) {
 	if w.outcalls != nil {
 		s.pursue(w.outcalls)
 	}
-	if w.page != nil {
+	if a.cache != nil {
 		s.askForPage(w.page)
+		s.askForPage(a.tasks.valuesPage())
 	}
 	s.lineUp(a, a.bulkyQuestion())
 	s.ask(a)
@@ -274,7 +275,8 @@ func (s *Shard) evict(a *actor) {
 		s.turnAway(&w.recalling)
 		s.turnAway(&w.queued)
 		s.reportUnsavedCloses(a)
-		s.dropPageRead(w)
+		s.dropPageRead(&w.page)
+		a.tasks.stopReading()
 		s.disengage(a)
 	}
 	s.leaveToRunaways(a)

@@ -25,6 +25,7 @@ const (
 type Miss struct {
 	gap     Range
 	measure []string // if there are any, it lacks only the sizes of these keys
+	task    *task    // or else it lacks the values of this
 }
 
 // pageRead is an actor's open question.
@@ -35,6 +36,7 @@ type pageRead struct {
 
 	evictions uint64 // as in its cache, when it was made
 
+	dropped bool
 	asked   bool   // it counts towards pageWindow
 	askedIn uint64 // a term
 	askAt   time.Duration
@@ -43,8 +45,8 @@ type pageRead struct {
 
 // pageLine is a shard's open questions.
 type pageLine struct {
-	waiting []*actor // for room in the window; some may have ceased to wait
-	asked   int      // bytes
+	waiting []*pageRead // for room in the window; some may have been dropped
+	asked   int         // bytes
 	number  uint64
 }
 
@@ -157,23 +159,35 @@ func (s *Shard) Fetch(now time.Duration, c *Call, miss *Miss, wake func()) bool 
 	if a.phase >= stopped {
 		return false
 	}
+	if miss.task != nil {
+		a.tasks.whenRead(miss.task, wake)
+		return true
+	}
 	w := s.engage(a)
 	if w.page == nil {
-		s.pages.number++
-		w.page = &pageRead{Miss: *miss, message: a.readPage(miss, s.session, s.pages.number), since: now, evictions: a.cache.evictions}
-		s.pages.waiting = append(s.pages.waiting, a)
+		w.page = s.newPageRead(a)
+		w.page.Miss, w.page.evictions = *miss, a.cache.evictions
+		a.cache.describe(miss, w.page.message)
 	}
 	w.page.waiters = append(w.page.waiters, wake)
 	s.askForPages()
 	return true
 }
 
-func (a *actor) readPage(miss *Miss, session, number uint64) *wire.ReadPage {
-	m := &wire.ReadPage{
-		Session: session, Key: a.key, Id: a.id, Generation: a.generation, Number: number, LastSave: a.lastSave,
-		From: entryKey(miss.gap.From), To: entryKey(miss.gap.To), Reverse: miss.gap.Reverse, Bytes: firstRead,
-	}
-	if k := a.cache; miss.measure == nil && (m.Reverse && k.edge == miss.gap.To || !m.Reverse && k.edge == miss.gap.From) {
+// newPageRead lines up a question. The caller completes its message, and then calls askForPages.
+func (s *Shard) newPageRead(a *actor) *pageRead {
+	s.engage(a)
+	s.pages.number++
+	r := &pageRead{since: s.now, message: &wire.ReadPage{
+		Session: s.session, Key: a.key, Id: a.id, Generation: a.generation, Number: s.pages.number, LastSave: a.lastSave,
+	}}
+	s.pages.waiting = append(s.pages.waiting, r)
+	return r
+}
+
+func (k *cache) describe(miss *Miss, m *wire.ReadPage) {
+	m.From, m.To, m.Reverse, m.Bytes = entryKey(miss.gap.From), entryKey(miss.gap.To), miss.gap.Reverse, firstRead
+	if miss.measure == nil && (m.Reverse && k.edge == miss.gap.To || !m.Reverse && k.edge == miss.gap.From) {
 		m.Bytes = uint32(k.ahead)
 	}
 	for _, key := range miss.measure {
@@ -181,7 +195,6 @@ func (a *actor) readPage(miss *Miss, session, number uint64) *wire.ReadPage {
 			m.Measure, m.Bytes = append(m.Measure, entryKey(key)), m.Bytes+uint32(len(key))
 		}
 	}
-	return m
 }
 
 func entryKey(key string) []byte {
@@ -201,12 +214,12 @@ func handlersKey(entry []byte) string {
 // askForPages sends the questions whose turn has come.
 func (s *Shard) askForPages() {
 	for line := &s.pages; len(line.waiting) > 0 && line.asked < pageWindow; {
-		a := line.waiting[0]
+		r := line.waiting[0]
 		line.waiting[0], line.waiting = nil, line.waiting[1:]
-		if w := a.work; w != nil && w.page != nil && !w.page.asked {
-			w.page.asked = true
-			line.asked += w.page.weight()
-			s.askForPage(w.page)
+		if !r.dropped {
+			r.asked = true
+			line.asked += r.weight()
+			s.askForPage(r)
 		}
 	}
 }
@@ -215,32 +228,43 @@ func (r *pageRead) weight() int { return max(int(r.message.Bytes), wire.SmallEnt
 
 // askForPage sends a question if it is new or overdue, or the leader is.
 func (s *Shard) askForPage(r *pageRead) {
-	if r.asked && (r.askedIn != s.term || s.now >= r.askAt) {
+	if r != nil && r.asked && (r.askedIn != s.term || s.now >= r.askAt) {
 		r.askedIn, r.askAt = s.term, s.now+question{bytes: r.weight()}.timeout()
 		s.send(s.leader, r.message)
 	}
 }
 
 // excuseWait keeps a slow page from counting against the running handler. Its overrun would be final, and would close a socket.
-func (s *Shard) excuseWait(w *work) {
-	c, waited := w.running, s.now-w.page.since
+func (s *Shard) excuseWait(w *work, r *pageRead) {
+	if r == nil {
+		return
+	}
+	c, waited := w.running, s.now-r.since
 	switch {
 	case c == nil || waited < slowPage:
 	case s.now >= c.Deadline: // it may have been told so, and have stopped halfway
 		c.hurried = true
 	default:
 		c.extend(waited)
-		w.page.since = s.now
+		r.since = s.now
 	}
 }
 
+func (r *pageRead) answeredBy(m *wire.Page) bool { return r != nil && r.message.Number == m.Number }
+
 func (s *Shard) onPage(m *wire.Page) {
 	a := s.find(m.Id, m.Generation)
-	if a == nil || a.work.page == nil || a.work.page.message.Number != m.Number {
+	if a != nil && a.tasks.valuesPage().answeredBy(m) {
+		s.excuseWait(a.work, a.tasks.valuesPage())
+		a.tasks.onValues(m)
+		s.advance(a)
+		return
+	}
+	if a == nil || !a.work.page.answeredBy(m) {
 		return
 	}
 	w, k, from, to := a.work, a.cache, handlersKey(m.From), handlersKey(m.To)
-	s.excuseWait(w)
+	s.excuseWait(w, w.page)
 	s.cache.trim(s.now)
 	if r := w.page; r.measure != nil {
 		done := w.running.replaced
@@ -260,17 +284,17 @@ func (s *Shard) onPage(m *wire.Page) {
 	if from < to {
 		k.fill(from, to, m.Entries, s.now)
 	}
-	s.dropPageRead(w)
+	s.dropPageRead(&w.page)
 	s.advance(a)
 }
 
 // dropPageRead ends an actor's question, if it has one. Whoever waited for it reads again.
-func (s *Shard) dropPageRead(w *work) {
-	r := w.page
+func (s *Shard) dropPageRead(open **pageRead) {
+	r := *open
 	if r == nil {
 		return
 	}
-	if w.page = nil; r.asked {
+	if *open, r.dropped = nil, true; r.asked {
 		s.pages.asked -= r.weight()
 	}
 	for _, wake := range r.waiters {

@@ -100,18 +100,23 @@ func (k *tasks) start(t *task) {
 		t.Due, t.Error = k.after(unknownTaskWait), wire.Errorf(wire.CodeUnknownMethod, "%s has no task %q", a.kind.Name, t.Name)
 		k.s.noteFailing(a.key, true)
 	default:
-		input, _ := t.values.get(wire.TaskInput)
 		r := &TaskRun{
-			ID: t.id, Name: t.Name, Input: input, ActorKey: a.key, ActorID: a.id, Generation: a.generation, Kind: a.kind,
+			ID: t.id, Name: t.Name, ActorKey: a.key, ActorID: a.id, Generation: a.generation, Kind: a.kind,
 			k: k, task: t, names: map[string]int{}, activeAt: k.s.now,
 		}
 		t.Tries++
 		t.run = r
 		r.beginProbation()
 		k.s.tasks.runs++
-		k.onceSaved(func() {
+		launch := func() {
 			if !r.over {
+				r.Input, _ = t.values.get(wire.TaskInput)
 				k.s.driver.(TaskDriver).RunTask(r)
+			}
+		}
+		k.whenRead(t, func() {
+			if k.serving() {
+				k.onceSaved(launch)
 			}
 		})
 	}
@@ -243,7 +248,7 @@ func (k *tasks) markEnded(t *task, status wire.TaskRecord_Status, err *wire.Erro
 
 // windUp tells an ended task's waiters, and runs the hook for its end. A hook that fails is put off as an alarm is.
 func (k *tasks) windUp(t *task) {
-	if !k.serving() {
+	if !k.serving() || !k.hasValues(t) {
 		return
 	}
 	k.tellWaiters(t)
@@ -346,7 +351,7 @@ func (t *task) leftover() string {
 // sweep deletes some of what ended tasks no longer need. It deletes key by key, since each erased range slows the whole store.
 func (k *tasks) sweep() {
 	k.open = slices.DeleteFunc(k.open, func(t *task) bool {
-		if !t.Ended() {
+		if !t.Ended() || !k.hasValues(t) {
 			return false
 		}
 		for name := t.leftover(); name != "" && k.swept < sweepPerSave; name = t.leftover() {
@@ -371,6 +376,9 @@ func (k *tasks) sweep() {
 			k.write(wire.OutputKey(t.id, t.Batches), nil)
 			k.change(t)
 			continue
+		}
+		if !k.hasValues(t) { // for the size of its result
+			return
 		}
 		k.write(wire.TaskKey(t.id), nil)
 		k.put(t, wire.TaskResult, nil)

@@ -38,6 +38,8 @@ type tasks struct {
 	forTurn []func()    // see betweenTurns
 	callers []*outcalls // that may have calls under way
 
+	reader valueReader
+
 	turnsIn    uint64 // the Save that holds all that a handler may have seen
 	rungAt     uint64 // the latest time that both the home's clock and the host's have reached
 	idleAt     uint64 // when to see whether the runs that only wait still do
@@ -50,7 +52,8 @@ type tasks struct {
 type task struct {
 	*wire.TaskRecord
 	id          string
-	values      table // its input, result, steps and events, under what follows the ID in their keys
+	values      table         // its input, result, steps and events, under what follows the ID in their keys
+	unread      *unreadValues // nil once those are in memory
 	valueBytes  int
 	recordBytes int64 // that the actor is charged
 	events      []pendingEvent
@@ -286,7 +289,7 @@ func (k *tasks) due() uint64 {
 }
 
 func (t *task) needsHost() bool {
-	return t.Due == 0 || t.Ended() && (len(t.Waiters) > 0 || t.leftover() != "")
+	return t.Due == 0 || t.Ended() && (len(t.Waiters) > 0 || t.leftover() != "" || t.unread != nil)
 }
 
 func (k *tasks) needHost() bool { return slices.ContainsFunc(k.open, (*task).needsHost) }
@@ -357,7 +360,7 @@ func (k *tasks) serving() bool { return k.a.phase == serving && !k.halted && !k.
 
 // quiet reports whether the tasks need no ticks.
 func (k *tasks) quiet() bool {
-	return k == nil || len(k.forSave)+len(k.forRoom)+len(k.forTurn)+len(k.callers) == 0
+	return k == nil || len(k.forSave)+len(k.forRoom)+len(k.forTurn)+len(k.callers) == 0 && k.reader.page == nil
 }
 
 // noteTurn is called when a handler may have seen every write so far.

@@ -18,7 +18,7 @@ type pagePlayer struct {
 // leaveOutKeys makes a State that of a lazy kind.
 func leaveOutKeys(m *wire.State) {
 	m.Keys, m.StateBytes = wire.State_NONE, wire.SizeOf(m.Entries).State
-	m.Entries = slices.DeleteFunc(m.Entries, func(e *wire.Entry) bool { return isHandlers(e) && len(e.Key) > 1 })
+	m.Entries = slices.DeleteFunc(m.Entries, func(e *wire.Entry) bool { return string(e.Key) >= wire.FirstLazyKey })
 }
 
 func (p *player) scanDisk(from, to []byte, reverse bool, visit func(key, value []byte) bool) {
@@ -103,7 +103,7 @@ func (p *player) playPages(w []string) bool {
 
 func (p *player) sayRead(m *wire.ReadPage) {
 	p.read = m
-	show := func(key []byte) string { return strings.ReplaceAll(string(key), "\x00", "+") }
+	show := func(key []byte) string { return strings.NewReplacer("\x00", "+", "\xff", "~").Replace(string(key)) }
 	var measured string
 	for _, key := range m.Measure {
 		measured += " " + show(key)

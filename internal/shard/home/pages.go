@@ -40,23 +40,18 @@ func keysToLoad(t *lead.Term, a *actor) wire.State_Keys {
 	return wire.State_NONE
 }
 
-// readWithoutKeys reads a page of a load that leaves out the handlers' keys.
+// readWithoutKeys reads a page of a load that leaves out the handlers' keys, and the values of tasks.
 func readWithoutKeys(table *states.Table, b *wire.Binding, from []byte) (entries []*wire.Entry, next []byte) {
-	scan, room := table.ScanRange(states.Of(b)), firstPageBytes
-	for _, part := range [...][2]string{{string(wire.RestorationKey[0] + 1), wire.FirstLazyKey}, {wire.LazyKeysEnd, string(wire.OutputPrefix)}} {
-		scan([]byte(max(part[0], string(from))), []byte(part[1]), false, func(key, value []byte) bool {
-			if room <= 0 {
-				next = bytes.Clone(key)
-				return false
-			}
-			entries = append(entries, &wire.Entry{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-			room -= len(key) + len(value) + wire.EntryCharge
-			return true
-		})
-		if next != nil {
-			break
+	room, start := firstPageBytes, max(string(wire.RestorationKey[0]+1), string(from))
+	table.ScanRange(states.Of(b))([]byte(start), []byte(wire.FirstLazyKey), false, func(key, value []byte) bool {
+		if room <= 0 {
+			next = bytes.Clone(key)
+			return false
 		}
-	}
+		entries = append(entries, &wire.Entry{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		room -= len(key) + len(value) + wire.EntryCharge
+		return true
+	})
 	return entries, next
 }
 

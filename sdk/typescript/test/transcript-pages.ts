@@ -37,7 +37,7 @@ export class PagePlayer {
   describe(read: ReadPage): string {
     this.#read = read;
     const [from, to, ...keys] = [read.from, read.to, ...read.measure].map((key) =>
-      fromArray(key).replaceAll("\0", "+"),
+      fromArray(key).replaceAll("\0", "+").replace("\xff", "~"),
     );
     const range = read.reverse ? `${to} back to ${from}` : `${from} to ${to}`;
     return `ReadPage ${read.number}: ${keys.length > 0 ? `sizes of ${keys.join(" ")}` : `${read.bytes} bytes from ${range}`}`;

@@ -50,6 +50,8 @@ class Player implements Host {
   readonly #tasks = new TaskPlayer();
   readonly #pages = new PagePlayer();
   #failoverLease = 0n;
+  /** The size in the last Save that has committed. */
+  #declared: bigint | undefined;
   #generation = 0n;
   #seq = 0n;
   #save = create(wire.SaveSchema);
@@ -244,7 +246,10 @@ class Player implements Host {
     const sizes = lazy
       ? [...this.#disk].map(([key, value]) => (key[0] === "u" ? growthOf(key, undefined, fromArray(value)) : 0))
       : [];
-    this.#shard.receive(1, lazy ? leaveOutKeys(message, BigInt(sizes.reduce((a, b) => a + b, 0))) : message);
+    this.#shard.receive(
+      1,
+      lazy ? leaveOutKeys(message, this.#declared ?? BigInt(sizes.reduce((a, b) => a + b, 0))) : message,
+    );
   }
 
   #lease(failover = {}): void {
@@ -265,6 +270,7 @@ class Player implements Host {
 
   #commit(): void {
     const { entries, outbox } = this.#save;
+    this.#declared = this.#save.stateBytes;
     for (const { key, value, deleted } of entries) {
       if (deleted) this.#disk.delete(fromArray(key));
       else this.#disk.set(fromArray(key), value);

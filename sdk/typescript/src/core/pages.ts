@@ -13,7 +13,7 @@ import { type Host, RESEND_EVERY } from "./host.js";
 import type { Range } from "./table.js";
 
 /** It doubles, up to the most, while each miss is where the last page ended. */
-const [FIRST_READ, MOST_READ] = [4 << 10, 256 << 10];
+export const [FIRST_READ, MOST_READ] = [4 << 10, 256 << 10];
 /** The largest entry that a page brings without having been asked for so many bytes. */
 export const SMALL_ENTRY = 32 << 10;
 /** No page is asked for while this much of a shard's is unanswered, or pages would queue ahead of leases and calls. */
@@ -28,11 +28,12 @@ export interface Unmeasured {
   growth: number;
 }
 
-/** What a read lacks: a page of a gap, or else only the sizes of some keys. */
+/** What a read lacks: a page of a gap, or only the sizes of some keys, or a page of a task's values. */
 export class Miss {
   constructor(
     readonly gap: Range,
     readonly sizes?: Unmeasured,
+    readonly values?: { readonly bytes: number; take(page: Page): void },
   ) {}
 }
 
@@ -60,32 +61,93 @@ export class ShardPages {
   /** The bytes that have been asked for. */
   asked = 0;
   /** Those whose questions wait for room in the window. */
-  readonly waiting = new Set<Pages>();
+  readonly waiting = new Set<Reader>();
 
   constructor(host: Host) {
     this.budget = host.cache ?? new CacheBudget(0);
   }
 }
 
-/** The keys of one generation of a lazy actor. */
+/** What one generation of a lazy actor loads on demand. Its tasks' values are asked for apart, so that they hold up no key. */
 export class Pages {
   readonly cache: Cache;
+  readonly #actor: Actor;
+  readonly #keys: Reader;
+  #values: Reader | undefined;
+
+  constructor(actor: Actor) {
+    this.#actor = actor;
+    this.cache = new Cache(actor.shard.pages.budget);
+    this.#keys = new Reader(actor, this.cache);
+  }
+
+  get waiting(): boolean {
+    return this.#keys.waiting || this.#values?.waiting === true;
+  }
+
+  /** Resolves once the read that has just missed is worth trying again. The generation must not be over. */
+  fetch(miss: Miss): Promise<void> {
+    return this.#readerOf(miss).fetch(miss);
+  }
+
+  /** Blocks the host for a page, and reports whether that came in time. */
+  fetchNow(miss: Miss): boolean {
+    return this.#readerOf(miss).fetchNow(miss);
+  }
+
+  onPage(page: Page): void {
+    this.#keys.onPage(page);
+    this.#values?.onPage(page);
+  }
+
+  /** Sends again each open question that is overdue, or whose leader is new. */
+  askAgain(): void {
+    this.#keys.askAgain();
+    this.#values?.askAgain();
+  }
+
+  tick(): void {
+    this.#keys.tick();
+    this.#values?.tick();
+  }
+
+  /** A turn's writes could make the page stale that has been asked for. */
+  endTurn(): void {
+    this.#keys.drop();
+  }
+
+  close(): void {
+    this.#keys.drop();
+    this.#values?.drop();
+    this.cache.close();
+  }
+
+  #readerOf(miss: Miss): Reader {
+    if (!miss.values) return this.#keys;
+    this.#values ??= new Reader(this.#actor, this.cache);
+    return this.#values;
+  }
+}
+
+/** Has one question open at a time. */
+class Reader {
   readonly #actor: Actor;
   #read: Read | undefined;
   /** Where the last page ended, and how much to ask for if the next begins there. */
   #edge: Bytes | undefined;
   #ahead = 0;
 
-  constructor(actor: Actor) {
+  constructor(
+    actor: Actor,
+    private readonly cache: Cache,
+  ) {
     this.#actor = actor;
-    this.cache = new Cache(actor.shard.pages.budget);
   }
 
   get waiting(): boolean {
     return this.#read !== undefined;
   }
 
-  /** Resolves once the read that has just missed is worth trying again. The generation must not be over. */
   fetch(miss: Miss): Promise<void> {
     if (!this.#read) {
       this.#read = this.#prepare(miss);
@@ -95,7 +157,6 @@ export class Pages {
     return new Promise((resume) => this.#read?.waiters.push(resume));
   }
 
-  /** Blocks the host for a page, and reports whether that came in time. */
   fetchNow(miss: Miss): boolean {
     this.drop(); // that page could overlap this one
     const read = this.#prepare(miss);
@@ -125,7 +186,6 @@ export class Pages {
     this.#askInTurn();
   }
 
-  /** Sends the open question again if it is overdue, or the leader is new. */
   askAgain(): void {
     const [asked, { term, reconnections, host }] = [this.#read?.asked, this.#actor.shard];
     if (asked && (asked.term !== term || asked.reconnections !== reconnections || host.now() >= asked.again))
@@ -163,6 +223,7 @@ export class Pages {
     message.from = toArray(gap.from);
     message.to = toArray(gap.to);
     message.bytes = !sizes && this.#edge === (gap.reverse ? gap.to : gap.from) ? this.#ahead : FIRST_READ;
+    if (miss.values) message.bytes = miss.values.bytes;
     for (const measured of sizes?.keys.slice(sizes.done, sizes.done + MAX_MEASURED) ?? []) {
       if (message.bytes >= SMALL_ENTRY) break; // the question takes room in the window too
       message.measure.push(toArray(measured));
@@ -180,6 +241,10 @@ export class Pages {
   }
 
   #take({ miss, message, evictions }: Read, page: Page): void {
+    if (miss.values) {
+      miss.values.take(page);
+      return;
+    }
     const { shard } = this.#actor;
     const now = shard.host.now();
     let [from, to] = [fromArray(page.from), fromArray(page.to)];

@@ -20,7 +20,7 @@ import { measureWrites } from "./keys.js";
 import { asHandler, asHost, failHost } from "./origin.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
-import { answerTaskCall, TASK_METHOD } from "./task-calls.js";
+import { answerTaskCall, awaitsResult, TASK_METHOD } from "./task-calls.js";
 import { type Task, Turn } from "./turn.js";
 
 const SLEEP_LIMIT = 1000;
@@ -156,6 +156,7 @@ export class Runner {
 
     // The earliest alarm may be one whose setting is never saved, and its hook acts outside Berth.
     if (call.ring && (storage.tasks?.turnsIn ?? storage.latest) > storage.saved) return false;
+    if (this.#actor.pages && awaitsResult(this.#actor, call.request)) return false;
     const task = this.#taskFor(call, kind);
     const waits = task instanceof OutOfTurn && this.#actor.withSockets().early.setAside(call, task, now);
     if (waits) return true;
@@ -386,7 +387,7 @@ export class Runner {
     if (turn.call) this.#actor.calls.pace.end(this.#actor.shard.host.now());
     this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
-    this.#actor.pages?.drop(); // its writes could make that page stale
+    this.#actor.pages?.endTurn();
     this.#actor.locals?.endTurn(failure !== undefined);
     turn.call?.stream?.wakeWriter();
     this.#actor.shard.outgoing.abandon(turn);

@@ -106,6 +106,15 @@ export function outcomeOf({ error, body }: wire.Reply): Outcome | "running" | un
   return outcome.error ? new Failure(outcome.error.code, outcome.error.detail) : outcome.result;
 }
 
+/** Whether a call is of TASK_METHOD, and must wait until a result has been read. */
+export function awaitsResult(actor: Actor, { method, body }: wire.Request): boolean {
+  const call = method === TASK_METHOD ? unlessGarbled(() => fromBinary(wire.TaskCallSchema, body)) : undefined;
+  const task = call && actor.storage.tasks?.byId.get(call.id);
+  const unread = task?.record.status === wire.TaskRecord_Status.COMPLETED ? task.unread : undefined;
+  unread?.want();
+  return unread !== undefined;
+}
+
 /** Answers a call of TASK_METHOD. It runs no handler. */
 export function answerTaskCall(actor: Actor, body: Uint8Array): Uint8Array {
   const call = unlessGarbled(() => fromBinary(wire.TaskCallSchema, body));

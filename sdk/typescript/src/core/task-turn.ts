@@ -4,6 +4,7 @@ import { createHash } from "node:crypto";
 import { create } from "@bufbuild/protobuf";
 import * as wire from "../wire/messages.js";
 import { Failure } from "./host.js";
+import { demand } from "./keys.js";
 import { ActorTask, checkValue, eventSize, INPUT, type TaskView } from "./task.js";
 import { isStepName, NAME_RULE } from "./task-step.js";
 import { tasksOf } from "./tasks.js";
@@ -53,6 +54,7 @@ export class TaskWrites {
 
   get(id: string): TaskView | undefined {
     const task = this.#find(id);
+    if (task?.record.status === wire.TaskRecord_Status.COMPLETED) this.#readValues(task);
     if (!task || !this.#cancelled.has(task)) return task?.view;
     return { ...task.view, status: wire.TaskRecord_Status.CANCELLED, error: cancelled() };
   }
@@ -94,6 +96,7 @@ export class TaskWrites {
   send(id: string, name: string, payload: Uint8Array): boolean {
     const task = this.#unfinished(id);
     if (!task) return false;
+    this.#readValues(task);
     if (!isStepName(name)) this.#turn.failure ??= new Failure("bad_request", `an event's ${NAME_RULE}`);
     this.#turn.limit("the events that a task has not taken", task.events.length + ++this.#events, MAX_EVENTS);
     this.#write(task.checkValue("an event", payload, this.bytes), name.length + payload.length, () =>
@@ -114,6 +117,10 @@ export class TaskWrites {
     if (this.#turn.failure) return;
     this.add(bytes, change);
     this.#turn.checkSize();
+  }
+
+  #readValues(task: ActorTask): void {
+    while (task.unread) demand(this.#turn, task.unread.miss);
   }
 
   #find(id: string): ActorTask | undefined {

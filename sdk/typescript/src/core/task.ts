@@ -10,6 +10,7 @@ import { ENTRY_CHARGE } from "./slots.js";
 import { callTask } from "./task-calls.js";
 import { type Step, TaskRun } from "./task-step.js";
 import { taskWritesOf } from "./task-turn.js";
+import type { UnreadValues } from "./task-values.js";
 import type { Tasks } from "./tasks.js";
 
 /** These start the keys of tasks' entries: see docs/host-protocol.md. */
@@ -74,6 +75,8 @@ export class ActorTask {
   readonly values = new Map<Bytes, Bytes>();
   /** Those that it has been sent, and no step has taken. */
   readonly events: { readonly entry: Bytes; readonly name: string }[] = [];
+  /** Set until its values and events are in memory. */
+  unread: UnreadValues | undefined;
   run: TaskRun | undefined;
   /** Of the events that are in no Save yet. */
   outputBytes = 0;
@@ -115,6 +118,12 @@ export class ActorTask {
 
   get maxTries(): number {
     return this.all.actor.kind?.tasks.tries ?? 0;
+  }
+
+  /** Whether its values are in memory. If not, it has them read. */
+  hasValues(): boolean {
+    this.unread?.want();
+    return !this.unread;
   }
 
   value(name: Bytes): Uint8Array | undefined {
@@ -170,7 +179,9 @@ export class ActorTask {
     if (++record.tries > 1) record.ranAt = all.after(0);
     this.run = run;
     shard.tasks.running.add(this);
-    all.onceSaved(run.unlessOver(() => kind.tasks.run(run)));
+    const launch = () => all.serving && all.onceSaved(run.unlessOver(() => kind.tasks.run(run)));
+    if (this.unread) this.unread.want(launch);
+    else launch();
   }
 
   ring(): void {
@@ -250,7 +261,7 @@ export class ActorTask {
   /** Tells its waiters that it has ended, and runs the hook for that. A hook that fails is put off as an alarm is. */
   windUp(): void {
     const { all, record } = this;
-    if (!all.serving) return;
+    if (!all.serving || !this.hasValues()) return;
     this.#tellWaiters();
     if (!record.hookOwed || this.#hooking || record.due > all.rungAt) return;
     const told = () => {
@@ -386,7 +397,7 @@ export class ActorTask {
   }
 
   get #hasLeftovers(): boolean {
-    return this.values.size > (this.values.has(RESULT) ? 1 : 0);
+    return this.unread !== undefined || this.values.size > (this.values.has(RESULT) ? 1 : 0);
   }
 
   #set(name: Bytes, value: Bytes | null): void {

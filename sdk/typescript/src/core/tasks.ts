@@ -18,6 +18,7 @@ import type { Shard } from "./shard.js";
 import { ActorTask, earliest, ID_LENGTH, NEVER, TASK, TASK_VALUE } from "./task.js";
 import type { TaskCalls } from "./task-calls.js";
 import { IDLE_AFTER } from "./task-step.js";
+import { UnreadValues } from "./task-values.js";
 
 /** The due time that is saved while a task needs a host. It is long past, by any clock. */
 const DUE_AT_WORK = 1n;
@@ -154,6 +155,8 @@ export class Tasks {
     this.#closed.sort((a, b) => Number(a.record.due - b.record.due));
     this.#noteAlarms();
     this.awaitsRing = this.#needHost;
+    if (lastPage.keys === wire.State_Keys.NONE)
+      for (const task of this.byId.values()) task.unread = new UnreadValues(task, TASK_VALUE + task.id);
     const { storage, kind } = this.actor;
     if (storage.stateAsOf === undefined || kind?.tasks.resumeAfterLoss || (kind?.replicated && lastPage.newestCopy))
       return;
@@ -291,7 +294,7 @@ export class Tasks {
   #sweep(): boolean {
     let closed = false;
     for (const task of this.open) {
-      if (!task.ended) continue;
+      if (!task.ended || !task.hasValues()) continue;
       while (this.#swept < SWEEP_PER_SAVE && task.deleteLeftover()) this.#swept++;
       if (!task.close()) continue;
       this.#closed.push(task);
@@ -300,6 +303,7 @@ export class Tasks {
     if (closed) this.open = this.open.filter((task) => !task.record.closed);
     for (let task = this.#closed[0]; task && this.#swept < SWEEP_PER_SAVE; task = this.#closed[0]) {
       if (!task.record.expired && task.record.due > this.rungAt && this.#closed.length <= MAX_ENDED_TASKS) break;
+      if (task.record.batches === 0n && !task.hasValues()) break; // for the size of its result
       this.#swept++;
       if (task.deleteBatch()) continue;
       task.erase();

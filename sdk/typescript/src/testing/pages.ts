@@ -2,14 +2,14 @@
 
 import { create } from "@bufbuild/protobuf";
 import { type Bytes, fromArray, successor, toArray } from "../core/bytes.js";
-import { isLazyKey } from "../core/cache.js";
+import { FIRST_KEY } from "../core/cache.js";
 import { SMALL_ENTRY } from "../core/pages.js";
 import { growthOf } from "../core/quota.js";
 import { type Page, PageSchema, type ReadPage, type State, State_Keys } from "../wire/messages.js";
 
 /** Makes a State that has every entry into that of a lazy kind. */
 export function leaveOutKeys(state: State, stateBytes: bigint): State {
-  const entries = state.entries.filter(({ key }) => !isLazyKey(fromArray(key)));
+  const entries = state.entries.filter(({ key }) => fromArray(key) < FIRST_KEY);
   const keys = entries.length < state.entries.length ? State_Keys.NONE : State_Keys.FEW;
   return { ...state, entries, keys, stateBytes };
 }
