@@ -28,7 +28,7 @@ func FuzzGuest(f *testing.F) {
 		&wire.Request{Op: wire.Op_CALL, Key: key, Method: "m", TimeoutMs: 10}, &wire.Request{Op: wire.Op_MOVE, Key: key, Home: "b", TimeoutMs: 10},
 		&wire.Heartbeat{Name: "h", Methods: []string{"default/a/m"}}, &wire.Request{Op: wire.Op_LIST, TimeoutMs: 100},
 		new(wire.Flow), new(wire.Reply), new(wire.Part), new(wire.Witness), new(wire.Refresh), new(wire.Ping), new(wire.Hello), new(wire.Welcome),
-		&wire.Load{Key: key}, &wire.Save{Key: key}, &wire.Recall{Key: key}, &wire.Stopped{Key: key}, &wire.Trial{Key: key}, &wire.AwaitCopy{Key: key},
+		&wire.Load{Key: key}, &wire.ReadPage{Key: key, From: []byte("ua"), To: []byte("v")}, &wire.Save{Key: key}, &wire.Recall{Key: key}, &wire.Stopped{Key: key}, &wire.Trial{Key: key}, &wire.AwaitCopy{Key: key},
 		&wire.Ephemeral{Key: key},
 		&wire.Ask{Key: key}, new(wire.Answer), new(wire.Consensus), new(wire.Sealed), new(wire.Replication), new(wire.Restore), new(wire.Define),
 	}

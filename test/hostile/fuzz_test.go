@@ -112,6 +112,7 @@ func (a *attack) asHost(h *host, move int, bulk []byte) {
 			&wire.Stopped{Key: m.Key, Id: m.Id, Generation: m.Generation, LastSave: h.saved.GetLastSave()},
 			&wire.Load{Session: h.lease.GetSession(), Key: m.Key, Id: m.Id, Generation: m.Generation},
 			&wire.Stopped{Session: h.lease.GetSession(), Key: m.Key, Id: m.Id, Generation: m.Generation},
+			&wire.ReadPage{Session: 1, Key: m.Key, Id: m.Id, Generation: m.Generation, LastSave: m.LastSave, From: []byte("ua"), To: []byte("v")},
 			&wire.Recall{Key: m.Key, Id: m.Id, Generation: m.Generation, EntryKey: []byte{wire.ReceiptPrefix}},
 		)))
 	}

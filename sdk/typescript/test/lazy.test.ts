@@ -138,3 +138,23 @@ test("a handler that would have to keep over 64 MiB fails, and its actor goes on
   await rejects(a.call.few(-1));
   deepEqual(await a.call.few(0), []);
 });
+
+test("a handler that is run again does not repeat its calls to other actors", async (t) => {
+  delayPages(t);
+  const counter = actor({ name: "counter", state: 0, methods: { add: (c) => ++c.state } });
+  const caller = actor({
+    name: "caller",
+    lazy: true,
+    methods: {
+      fill: (c) => c.kv.put("k", "here"),
+      async twice(c) {
+        const { call } = c.actor<typeof counter>("counter", "a");
+        return [await call.add(), c.kv.get("k"), await call.add()];
+      },
+    },
+  });
+  const a = new TestCluster([counter, caller], { log }).actor(caller, "a");
+  await a.call.fill();
+  a.crash();
+  deepEqual(await a.call.twice(), [1, "here", 2]);
+});
