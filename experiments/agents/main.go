@@ -1,8 +1,7 @@
 // Command agents times tasks that each emit 50 tokens a second to a reader in the next datacenter, with calls to their actors meanwhile,
 // and then their cancels. Last it kills a host, and times the resuming of its tasks. Latencies are above the network's minimum.
 //
-//	go run ./cmd/berth dev &
-//	go run ./experiments/agents -agents 1000 -language go .berth/cluster.json
+//	experiments/agents/measure.sh -agents 1000 -language go
 //
 // For -language typescript, run `make typescript` first. Every token is checked to follow the last.
 package main
@@ -72,6 +71,7 @@ func main() {
 	b.timing.Store(false)
 	all.Wait()
 	b.crash()
+	fmt.Printf("%.1f tokens a second from each\n", float64(len(b.times["token"]))/float64(*agents)/period.Seconds())
 	for _, name := range []string{"token", "call", "cancel", "resume"} {
 		times := slices.Sorted(slices.Values(b.times[name]))
 		at := func(percent int) float64 { return times[(len(times)-1)*percent/100].Seconds() * 1e3 }
