@@ -11,6 +11,7 @@ import (
 
 // test/tldraw has tldraw's own server and client, which know nothing of Berth.
 func TestTldraw(t *testing.T) {
+	needBrowser(t)
 	w := start(t, 1)
 	w.tldraw("cursors.js", "10", "2", "1")
 	w.tldraw("edits.js")

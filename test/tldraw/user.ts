@@ -1,17 +1,9 @@
-// tldraw's own client and store, over a WebSocket that connects again whenever it closes.
+// tldraw's own client and store, over a browser's WebSocket that connects again whenever it closes.
 
-import { setTimeout as sleep } from "node:timers/promises";
 import { atom } from "@tldraw/state";
 import { Store } from "@tldraw/store";
 import { type TLPersistentClientSocket, TLSyncClient } from "@tldraw/sync-core";
 import { createTLSchema, type TLRecord, type TLShape, type TLStoreProps } from "@tldraw/tlschema";
-import WebSocket from "ws";
-
-// tldraw's client paces itself by the browser's frames.
-Object.assign(globalThis, {
-  requestAnimationFrame: (frame: () => void) => setTimeout(frame, 16),
-  cancelAnimationFrame: clearTimeout,
-});
 
 type StatusListener = Parameters<TLPersistentClientSocket["onStatusChange"]>[0];
 
@@ -45,7 +37,7 @@ class Link implements TLPersistentClientSocket {
   }
 
   restart(): void {
-    this.#socket?.terminate();
+    this.#socket?.close();
   }
 
   close(): void {
@@ -57,18 +49,17 @@ class Link implements TLPersistentClientSocket {
     while (!this.#closed) {
       const socket = new WebSocket(url);
       this.#socket = socket;
-      socket.on("error", () => {}); // a close follows
-      socket.on("open", () => {
+      socket.onopen = () => {
         this.opens++;
         this.#become("online");
-      });
-      socket.on("message", (data: Buffer) => {
+      };
+      socket.onmessage = ({ data }: MessageEvent<string>) => {
         this.largest = Math.max(this.largest, data.length);
-        this.#onMessage(JSON.parse(data.toString()));
-      });
-      await new Promise((resume) => socket.on("close", resume));
+        this.#onMessage(JSON.parse(data));
+      };
+      await new Promise((resume) => socket.addEventListener("close", resume));
       this.#become("offline");
-      await sleep(100);
+      await new Promise((resume) => setTimeout(resume, 100));
     }
   }
 
