@@ -162,6 +162,7 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 	if r.HasState() {
 		named[states.Copy{ID: r.Id, Number: r.Copy}] = true
 		held := g.data.copyContents(r)
+		g.noteKeptState(r, held)
 		g.inspectExact(r.Id, r.Revision, held)
 		var due uint64
 		if value, _ := (&disk{held}).Get([]byte(wire.DueKey)); len(value) == 8 {

@@ -122,6 +122,21 @@ func (g *group) failedOver(key string) bool {
 	return b.GetFailoverLease() != 0 && b.Home == g.dc.index && b.FailoverLease <= g.endedLeases()
 }
 
+// outlivedLease reports whether a generation needs a failover lease that has ended.
+func (g *group) outlivedLease(id string, generation uint64) bool {
+	needed := g.w.failovers.needed[generationName{id, generation}]
+	return needed != 0 && needed <= g.endedLeases()
+}
+
+// noteKeptState takes a copy that a former home has made of its own state. If that home heard of a failover in the very batch in
+// which it wrote the state, no commit has shown it under its binding.
+func (g *group) noteKeptState(r *wire.CopyRecord, held contents) {
+	at := revisedAt(r.Id, r.Revision)
+	if _, known := g.w.revisions[at]; !known && r.Copy == r.Revision.Arrival && g.endedLeases() > 0 {
+		g.w.revisions[at] = held
+	}
+}
+
 // inspectFailoverFrame takes a frame that a leader sends.
 func (g *group) inspectFailoverFrame(f wire.Frame) {
 	all := &g.w.failovers

@@ -1,6 +1,20 @@
 package sim
 
-import "regexp"
+import (
+	"regexp"
+	"slices"
+	"testing"
+)
 
-// aboutFailover tells the notes that only seeds with failoverSeeds reach.
+const allFailOver = standbySeeds | replicatedKindSeeds | failoverSeeds
+
+func TestFailover(t *testing.T) {
+	seeds := inTurn(allFailOver, 0, SocketSeeds, agentSeeds, alarmSeeds, linkSeeds, longSeeds, taskSeeds, growthSeeds, shapeSeeds, longSeeds)
+	inRecovery := slices.DeleteFunc(notesInSource(t, "internal/shard/recovery"), func(note string) bool { return !aboutFailover(note) })
+	cover(t, seedsToRun(5), seeds, append(inRecovery, required(t, aboutFailover)...))
+}
+
+// aboutFailover tells the notes that TestFailover must reach.
 var aboutFailover = regexp.MustCompile(`failover|failed over`).MatchString
+
+func TestFailoverWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(15), mixed(allFailOver), nil) }

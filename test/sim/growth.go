@@ -81,6 +81,9 @@ func (w *world) drawVoters() {
 	for _, dc := range w.Perm(len(w.datacenters))[:min(len(w.datacenters), pick(w, 2, 2, 3, 3, 3, 4, 5))] {
 		wanted = wanted.With(wire.DC(dc))
 	}
+	if w.failovers.used && wanted.Len() < 3 { // or no new actor could run
+		return
+	}
 	if wanted&w.damaged() == 0 && !slices.Contains(w.voterSets(), wanted) {
 		w.wantVoters(wanted)
 	}

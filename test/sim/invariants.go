@@ -254,6 +254,9 @@ func (w *world) inspectGeneration(h *host, key, id string, generation uint64) {
 	if !g.intact() {
 		return // its leases outlive its memory of them
 	}
+	if g.failedOver(key) {
+		return // requireFailoverLease lets nothing run then, so this is a Save from before
+	}
 	var (
 		placement wire.Placement
 		session   wire.Session

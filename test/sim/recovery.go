@@ -184,7 +184,8 @@ func (e errands) serveOwn(dc *datacenter, k *key) {
 func (dc *datacenter) serves(k *key) bool {
 	data := dc.groups[k.shard].data
 	b := data.binding(k.name)
-	return b.Live() && b.Home == dc.index && !data.inFlight(k.name) && b.HomeLife >= data.firstLife(dc.index)
+	return b.Live() && b.Home == dc.index && !data.inFlight(k.name) && b.HomeLife >= data.firstLife(dc.index) &&
+		!dc.groups[k.shard].failedOver(k.name)
 }
 
 // healAll requires that everything works from everywhere, and that nothing is left once every actor is destroyed.

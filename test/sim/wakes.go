@@ -63,7 +63,7 @@ func (g *group) inspectPlacement(key string, value []byte) {
 	lead.Decode(value, &p)
 	for _, a := range g.activations.started[key] {
 		kept := a.generation == p.Generation && a.session == p.Session
-		if !kept && !g.activations.stopped[a] && g.data.record(lead.Sessions, lead.Number(a.session), new(wire.Session)) {
+		if !kept && !g.outlivedLease(a.id, a.generation) && !g.activations.stopped[a] && g.data.record(lead.Sessions, lead.Number(a.session), new(wire.Session)) {
 			g.w.failf("two copies: %s commits {%v} for %s, whose generation %d may still run", g.dc.name, &p, a.id, a.generation)
 		}
 	}

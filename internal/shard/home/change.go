@@ -118,12 +118,9 @@ func (h *Home) Change(request Change) {
 		request.Failed(err)
 		return
 	}
-	// A destroy's hook and a reschedule wake the actor, and its binding cannot change in the middle of those.
-	if request.Op != wire.Op_MOVE && request.Binding.FailoverLease != 0 {
-		if err := h.Failover.enroller.beforeWake(request.Binding); err != nil {
-			request.Failed(err)
-			return
-		}
+	if err := h.Failover.mayChange(request); err != nil {
+		request.Failed(err)
+		return
 	}
 	if h.reusesKey(request) {
 		request.Failed(wire.KeyReused())

@@ -95,6 +95,14 @@ func (k *FailoverKinds) mayRoute(b *wire.Binding, asleep bool) *wire.Error {
 	return k.h.dir.Failover.NeedLease(b)
 }
 
+// mayChange returns an error unless an actor is surely still this home's. A move to here, or a repeat, is answered with no vote.
+func (k *FailoverKinds) mayChange(c Change) *wire.Error {
+	if err := k.h.dir.Failover.NeedLease(c.Binding); err != nil || c.Binding.FailoverLease == 0 || c.Op == wire.Op_MOVE {
+		return err
+	}
+	return k.enroller.beforeWake(c.Binding) // a destroy's hook and a reschedule wake it, and its binding cannot change in their midst
+}
+
 // place is Home.place for an actor that fails over.
 func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	kind := wire.KindOf(b.Key)
