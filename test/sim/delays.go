@@ -43,6 +43,7 @@ func (w *world) recoveryIsCutOff(k *key) bool {
 	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
 		lost := data.seat(dc.index).GetLife() < data.firstLife(dc.index)
 		replaced := directory.Adoption(b) != nil && b.Adoption.Home == dc.index && data.lossLife() <= b.HomeLife
+		replaced = replaced && !w.failoverMayLackCopies(b, data)
 		return dc.index != b.Home && !lost && !replaced && w.outcasts&(dc.set()|w.datacenters[b.Home].set()) != 0
 	})
 }

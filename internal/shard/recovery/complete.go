@@ -17,12 +17,14 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 	}
 	former := uint32(1) << source.Home
 	formerVouches := s.answered&^s.doubtful&former != 0
-	if s.best == nil {
-		return source.Generation == 0 && !s.released && (formerVouches || s.doubtful&^former == 0 && s.seeded > 0)
+	// Turning the standby off erases copies. So if that has ever been done, the home must have sent its state again since.
+	sentSince := s.query.Setting <= 1 || s.seeded > 0 || s.best.GetRecord().GetSetting() == s.query.Setting
+	holdersVouch := s.doubtful&^former == 0 && sentSince
+	if s.best != nil {
+		return holdersVouch || formerVouches && s.best.Record.Revision.Arrival == source.Generation
 	}
-	// While the standby was off, holders may have erased newer copies than one that was left by a holder which never heard of that.
-	sameSetting := s.seeded > 0 || s.best.Record.Setting == s.query.Setting
-	return s.doubtful&^former == 0 && sameSetting || formerVouches && s.best.Record.Revision.Arrival == source.Generation
+	// It has answered no write, unless an earlier loss took its state.
+	return !s.released && len(b.LostLives) == 0 && (holdersVouch || formerVouches && source.Generation == 0)
 }
 
 // awaitsFormerHome reports whether a job has found too little without the home that its actor has failed over from.

@@ -109,6 +109,9 @@ func (o *outbound) attach(w *waiter) {
 	s := o.s
 	ns := s.copied[wire.NamespaceOf(w.binding.Key)]
 	isNew := o.actors[w.binding.Key] == nil
+	if isNew { // it says which entries are copied, and the waiter's may be old
+		w.binding = s.dir.Binding(w.binding.Key)
+	}
 	// A scan answers for any earlier change. Dating this by the watermark would hold that still for as long as any call waits.
 	a := o.check(w.binding, ns, s.now())
 	a.surplus = a.surplus || isNew && len(o.all) > o.maxActors()
