@@ -1164,6 +1164,26 @@ components:
                   copies_kept: {type: integer, description: Those that no other datacenter may hold.}
                   copies_set_aside: {type: integer, description: "Those that only `berth backup salvage` reads."}
                   progress: {type: string, description: "The same for people, with whatever is in the way."}
+              failover:
+                type: object
+                description: Only if it runs a kind that fails over by itself, or has done.
+                required: [actors]
+                properties:
+                  actors: {type: integer, description: Those that would fail over from this home.}
+                  obstacle: {type: string, description: "Why they would not, if it died now."}
+                  stopped_shards: {type: integer, description: "Its shards in which they do not run, for lack of a lease."}
+                  last:
+                    type: object
+                    description: The latest failover from this home.
+                    required: [at, cause, shards, actors, actors_left, summary]
+                    properties:
+                      at: {type: string, format: date-time}
+                      cause: {type: string, enum: [silent, no_lease], description: "Nobody heard it, or it was heard but could get no lease."}
+                      kinds: {type: array, items: {type: string}, description: "Some of its kinds that fail over, as namespace/name."}
+                      shards: {type: integer}
+                      actors: {type: integer}
+                      actors_left: {type: integer, description: Those that have yet to get a home again.}
+                      summary: {type: string, description: The same for people.}
               rebalancing: {type: boolean, description: "Replicas or leaders are moving between its nodes, or are about to."}
               copied_until:
                 type: string

@@ -137,6 +137,21 @@ groups:
           summary: '{{ $labels.dc }} lacks {{ $value | humanize }} decisions of {{ $labels.home }}.'
           description: Until it has them, get-or-create of that home's actors crosses the wide area. After a cut this should fall by itself.
 
+      - alert: BerthFailedOver
+        expr: time() - max by (home) (berth_failover_last_timestamp_seconds) < 900
+        labels: {severity: warning}
+        annotations:
+          summary: Actors failed over from {{ $labels.home }} {{ $value | humanizeDuration }} ago.
+          description: They go on elsewhere, and none goes back by itself. Until that datacenter is back or declared lost, no other can fail over. `berth status` says what happened.
+
+      - alert: BerthFailoverStuck
+        expr: max(berth_failover_waiting_actors) > 0 or max(berth_failover_stopped_shards) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Some actors that fail over by themselves are running nowhere.
+          description: Their home has no lease, and no other datacenter has taken them. `berth status` says what is in the way.
+
       - alert: BerthStandbyBehind
         expr: max by (dc) (berth_standby_lag_seconds) > 10
         for: 2m

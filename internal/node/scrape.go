@@ -33,6 +33,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	s.events(out)
 	s.shards(out)
 	s.standby(out)
+	s.failover(out)
 	s.replicas(out)
 	s.actors(out)
 	s.usage(out)

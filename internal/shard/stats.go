@@ -16,6 +16,7 @@ type Stats struct {
 	Undecided int                  // versions in flight, reads and marks
 	// These are as in wire.LeaderReport.
 	Voting       *wire.Voting
+	Failovers    []*wire.FailoverReport
 	Joining      uint32
 	CopiedUntil  []uint64
 	CopiedWithin []*wire.CopiedWithin
@@ -33,6 +34,7 @@ func (l *Leader) Stats() *Stats {
 		report.LagMs, report.Lost = uint64(lag.Milliseconds()), l.dir.Lost()
 	}
 	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
+	stats.Failovers = l.dir.Failover.Report()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))

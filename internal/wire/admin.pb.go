@@ -1119,6 +1119,7 @@ type LeaderReport struct {
 	Closure *Closure `protobuf:"bytes,240,opt,name=closure,proto3" json:"closure,omitempty"`
 	// Set only in a datacenter that is closed.
 	Evacuation    *EvacuationReport `protobuf:"bytes,241,opt,name=evacuation,proto3" json:"evacuation,omitempty"`
+	Failovers     []*FailoverReport `protobuf:"bytes,260,rep,name=failovers,proto3" json:"failovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1269,13 @@ func (x *LeaderReport) GetClosure() *Closure {
 func (x *LeaderReport) GetEvacuation() *EvacuationReport {
 	if x != nil {
 		return x.Evacuation
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetFailovers() []*FailoverReport {
+	if x != nil {
+		return x.Failovers
 	}
 	return nil
 }
@@ -1904,11 +1912,108 @@ func (x *Outside) GetObstacle() string {
 	return ""
 }
 
+// FailoverReport is what a shard knows of one home's actors that fail over.
+type FailoverReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	// The number of its present lease, and the end of the one before.
+	Lease uint64    `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Last  *Failover `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// Under that lease, and under those that have ended.
+	Actors  int64 `protobuf:"varint,4,opt,name=actors,proto3" json:"actors,omitempty"`
+	Orphans int64 `protobuf:"varint,5,opt,name=orphans,proto3" json:"orphans,omitempty"`
+	// Only of the shard's own home: it has such actors, and does not hold its lease.
+	Stopped bool `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Only of another: copies of its actors may be missing, so the shard would not end its lease.
+	Doubtful      bool `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailoverReport) Reset() {
+	*x = FailoverReport{}
+	mi := &file_berth_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoverReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoverReport) ProtoMessage() {}
+
+func (x *FailoverReport) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoverReport.ProtoReflect.Descriptor instead.
+func (*FailoverReport) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FailoverReport) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetLast() *Failover {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *FailoverReport) GetActors() int64 {
+	if x != nil {
+		return x.Actors
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetOrphans() int64 {
+	if x != nil {
+		return x.Orphans
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *FailoverReport) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
 var File_berth_v1_admin_proto protoreflect.FileDescriptor
 
 const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x19berth/v1/evacuation.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\x1a\x13berth/v1/task.proto\"Z\n" +
+	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x19berth/v1/evacuation.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\x1a\x13berth/v1/task.proto\"Z\n" +
 	"\x04List\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1999,7 +2104,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x98\x05\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xd1\x05\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -2020,7 +2125,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\aclosure\x18\xf0\x01 \x01(\v2\x11.berth.v1.ClosureR\aclosure\x12;\n" +
 	"\n" +
 	"evacuation\x18\xf1\x01 \x01(\v2\x1a.berth.v1.EvacuationReportR\n" +
-	"evacuation\"\xa2\x02\n" +
+	"evacuation\x127\n" +
+	"\tfailovers\x18\x84\x02 \x03(\v2\x18.berth.v1.FailoverReportR\tfailovers\"\xa2\x02\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -2077,7 +2183,15 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
 	"\x06actors\x18\x02 \x01(\x04R\x06actors\x12\x16\n" +
 	"\x06copies\x18\x03 \x01(\x04R\x06copies\x12\x1a\n" +
-	"\bobstacle\x18\x04 \x01(\tR\bobstacleB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\"\xca\x01\n" +
+	"\x0eFailoverReport\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12&\n" +
+	"\x04last\x18\x03 \x01(\v2\x12.berth.v1.FailoverR\x04last\x12\x16\n" +
+	"\x06actors\x18\x04 \x01(\x03R\x06actors\x12\x18\n" +
+	"\aorphans\x18\x05 \x01(\x03R\aorphans\x12\x18\n" +
+	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1a\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtfulB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_admin_proto_rawDescOnce sync.Once
@@ -2091,7 +2205,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),             // 0: berth.v1.List
 	(*Listed)(nil),           // 1: berth.v1.Listed
@@ -2114,52 +2228,56 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*CopiedWithin)(nil),     // 18: berth.v1.CopiedWithin
 	(*ResidencyReport)(nil),  // 19: berth.v1.ResidencyReport
 	(*Outside)(nil),          // 20: berth.v1.Outside
-	(*Error)(nil),            // 21: berth.v1.Error
-	(*Entry)(nil),            // 22: berth.v1.Entry
-	(*InspectedTask)(nil),    // 23: berth.v1.InspectedTask
-	(*Members)(nil),          // 24: berth.v1.Members
-	(*Versions)(nil),         // 25: berth.v1.Versions
-	(*Loss)(nil),             // 26: berth.v1.Loss
-	(*Suspect)(nil),          // 27: berth.v1.Suspect
-	(*Voting)(nil),           // 28: berth.v1.Voting
-	(*Closure)(nil),          // 29: berth.v1.Closure
-	(*EvacuationReport)(nil), // 30: berth.v1.EvacuationReport
-	(Op)(0),                  // 31: berth.v1.Op
+	(*FailoverReport)(nil),   // 21: berth.v1.FailoverReport
+	(*Error)(nil),            // 22: berth.v1.Error
+	(*Entry)(nil),            // 23: berth.v1.Entry
+	(*InspectedTask)(nil),    // 24: berth.v1.InspectedTask
+	(*Members)(nil),          // 25: berth.v1.Members
+	(*Versions)(nil),         // 26: berth.v1.Versions
+	(*Loss)(nil),             // 27: berth.v1.Loss
+	(*Suspect)(nil),          // 28: berth.v1.Suspect
+	(*Voting)(nil),           // 29: berth.v1.Voting
+	(*Closure)(nil),          // 30: berth.v1.Closure
+	(*EvacuationReport)(nil), // 31: berth.v1.EvacuationReport
+	(Op)(0),                  // 32: berth.v1.Op
+	(*Failover)(nil),         // 33: berth.v1.Failover
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	21, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	22, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	21, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	22, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	23, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
-	22, // 5: berth.v1.Inspected.alarms:type_name -> berth.v1.Entry
+	22, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	23, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	24, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
+	23, // 5: berth.v1.Inspected.alarms:type_name -> berth.v1.Entry
 	12, // 6: berth.v1.Report.links:type_name -> berth.v1.LinkReport
 	13, // 7: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
 	15, // 8: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
 	16, // 9: berth.v1.Report.tallies:type_name -> berth.v1.Tally
 	11, // 10: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	24, // 11: berth.v1.Report.members:type_name -> berth.v1.Members
+	25, // 11: berth.v1.Report.members:type_name -> berth.v1.Members
 	17, // 12: berth.v1.Report.omens:type_name -> berth.v1.Omens
 	8,  // 13: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	25, // 14: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	26, // 14: berth.v1.Report.versions:type_name -> berth.v1.Versions
 	9,  // 15: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
 	10, // 16: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
 	10, // 17: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	26, // 18: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	27, // 19: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	27, // 18: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	28, // 19: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
 	14, // 20: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
 	19, // 21: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
 	18, // 22: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
-	28, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
-	29, // 24: berth.v1.LeaderReport.closure:type_name -> berth.v1.Closure
-	30, // 25: berth.v1.LeaderReport.evacuation:type_name -> berth.v1.EvacuationReport
-	31, // 26: berth.v1.Tally.op:type_name -> berth.v1.Op
-	20, // 27: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	29, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
+	30, // 24: berth.v1.LeaderReport.closure:type_name -> berth.v1.Closure
+	31, // 25: berth.v1.LeaderReport.evacuation:type_name -> berth.v1.EvacuationReport
+	21, // 26: berth.v1.LeaderReport.failovers:type_name -> berth.v1.FailoverReport
+	32, // 27: berth.v1.Tally.op:type_name -> berth.v1.Op
+	20, // 28: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	33, // 29: berth.v1.FailoverReport.last:type_name -> berth.v1.Failover
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -2167,6 +2285,7 @@ func file_berth_v1_admin_proto_init() {
 	if File_berth_v1_admin_proto != nil {
 		return
 	}
+	file_berth_v1_binding_proto_init()
 	file_berth_v1_call_proto_init()
 	file_berth_v1_evacuation_proto_init()
 	file_berth_v1_host_proto_init()
@@ -2180,7 +2299,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -651,7 +651,9 @@ type Failover struct {
 	// The home was heard, but was rejoining or did not get the answers. Otherwise it was silent.
 	Heard bool `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	// How many actors had that lease.
-	Actors        int64 `protobuf:"varint,4,opt,name=actors,proto3" json:"actors,omitempty"`
+	Actors int64 `protobuf:"varint,4,opt,name=actors,proto3" json:"actors,omitempty"`
+	// Some of the kinds that failed over in that home, as "namespace/name". They are only shown to operators.
+	Kinds         []string `protobuf:"bytes,5,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *Failover) GetActors() int64 {
 		return x.Actors
 	}
 	return 0
+}
+
+func (x *Failover) GetKinds() []string {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
 }
 
 var File_berth_v1_binding_proto protoreflect.FileDescriptor
@@ -789,13 +798,14 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"datacenter\x12\x17\n" +
 	"\acame_in\x18\x02 \x01(\rR\x06cameIn\x12\x17\n" +
 	"\aleft_in\x18\x03 \x01(\rR\x06leftIn\x12!\n" +
-	"\fmarked_until\x18\x04 \x01(\rR\vmarkedUntil\"g\n" +
+	"\fmarked_until\x18\x04 \x01(\rR\vmarkedUntil\"}\n" +
 	"\bFailover\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\x01 \x01(\rR\tfirstLife\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\bR\x05heard\x12\x16\n" +
-	"\x06actors\x18\x04 \x01(\x03R\x06actorsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x06actors\x18\x04 \x01(\x03R\x06actors\x12\x14\n" +
+	"\x05kinds\x18\x05 \x03(\tR\x05kindsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_binding_proto_rawDescOnce sync.Once

@@ -99,7 +99,8 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 				continue
 			}
 			stayed := b.Version == w.latest[k.name].Version
-			if omitted[k.name] && !stayed { // the file says that it lacks the actor, which only a move can excuse
+			// The file says that it lacks the actor. That takes a move, or a fault that has cost its home the failover lease.
+			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && len(w.faults) > 0) {
 				continue
 			}
 			b := w.latest[k.name]

@@ -1,7 +1,7 @@
 // Where each datacenter's actors are copied. Under `berth dev`, it also destroys a datacenter and brings its actors back.
 
 import { h } from "../dom.js";
-import { millis } from "../format.js";
+import { integer, millis } from "../format.js";
 import { session } from "../session.js";
 import { ask, order } from "../watch.js";
 import { isDestroyed } from "./faults.js";
@@ -32,10 +32,28 @@ export function copies({ status, dev }) {
       { key: dc.name, "aria-label": `Copies of ${dc.name}` },
       h("p", h("strong", dc.name), to && ` → ${to}`),
       h("p.detail", { class: tone, title: detail }, detail),
+      failover(dc),
       dev && status.datacenters.length > 1 && h(".buttons", controls(dc, processes, destroyed, voters)),
     );
   };
   return card(props, h("ul", status.datacenters.map(tile)));
+}
+
+/** Says nothing of a home that has never had an actor which fails over. */
+function failover({ failover: { actors = 0, obstacle, stopped_shards: stopped, last } = {} }) {
+  const line = (text, tone, title = text) => h("p.detail", { class: tone, title }, text);
+  const cause = last?.cause === "silent" ? "silent" : "no lease";
+  return [
+    last &&
+      line(
+        `${integer(last.actors)} failed over at ${new Date(last.at).toLocaleTimeString()}: ${cause}`,
+        last.actors_left > 0 ? "warn" : "idle",
+        last.summary,
+      ),
+    actors > 0 && stopped > 0 && line(`${integer(actors)} may be stopped: no lease`, "bad"),
+    actors > 0 && !stopped && obstacle && line(`${integer(actors)} cannot fail over now`, "warn", obstacle),
+    actors > 0 && !stopped && !obstacle && line(`${integer(actors)} ready to fail over`, "good"),
+  ];
 }
 
 /** Returns the standby's name, how far it has got, and the tone of that. */

@@ -77,6 +77,11 @@ func (v Voters) Quorum(s Set) bool {
 	return v.Each(func(voters Set) bool { return (s & voters).Len() >= voters.Majority() })
 }
 
+// SurviveOne reports whether a quorum is left when any one voter is gone.
+func (v Voters) SurviveOne() bool {
+	return v.Each(func(voters Set) bool { return voters.Len() > voters.Majority() })
+}
+
 // VouchFor reports whether some others know enough for a datacenter that cannot trust its own disks.
 //
 // They must share a voter with every quorum, even one that included the asker, so that they know of each decision. They must

@@ -33,6 +33,7 @@ func Assemble(c *cluster.Cluster, self wire.Addr, now time.Time, reports map[wir
 		a.Datacenters[dc].Voter, a.Datacenters[dc].Joining = c.Voters().All().Has(dc), a.joining(dc)
 		a.Datacenters[dc].CopiedUntil, a.Datacenters[dc].Standby = a.copiedUntil(dc), a.standby(dc)
 		a.Datacenters[dc].Evacuation = a.evacuation(dc)
+		a.Datacenters[dc].Failover = a.failover(dc)
 		for other := dc + 1; int(other) < len(c.Datacenters); other++ {
 			a.Links = append(a.Links, a.link(dc, other))
 		}

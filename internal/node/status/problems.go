@@ -37,6 +37,7 @@ func (a *assembly) diagnose() {
 	}
 	a.diagnoseChangeOfVoters()
 	a.diagnoseEvacuations()
+	a.diagnoseFailovers()
 	a.diagnoseVersions()
 	a.diagnoseHold()
 	slices.SortStableFunc(a.Problems, func(p, q Problem) int { return cmp.Compare(p.Severity, q.Severity) }) // "error" sorts first

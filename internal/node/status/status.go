@@ -74,6 +74,8 @@ type Datacenter struct {
 	Joining bool `json:"joining,omitempty"`
 	// Evacuation is set from when an operator asks for one until it is cancelled.
 	Evacuation *Evacuation `json:"evacuation,omitempty"`
+	// Failover is set if it runs a kind that fails over by itself, or has done.
+	Failover *Failover `json:"failover,omitempty"`
 	// Rebalancing is true while replicas or leaders are moving between its nodes, or are about to.
 	Rebalancing bool `json:"rebalancing"`
 	// CopiedUntil is set only while it is silent. Other datacenters have every write that it answered before this time,

@@ -49,6 +49,7 @@ func (s *Session) Status(ctx context.Context, d Detail) error {
 			t = slices.Concat(t, hosts(&cluster), table{nil})
 		}
 		err = t.print(s.Out)
+		printFailovers(s.Out, &cluster)
 		printProblems(s.Out, &cluster)
 	}
 	if err == nil && slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool { return p.Severity == status.Error }) {
@@ -193,6 +194,16 @@ func hosts(s *status.Status) table {
 		t.add(h.Name, h.DC, h.Version, state, h.Awake, strings.Join(h.Kinds, ","))
 	}
 	return t
+}
+
+// printFailovers tells of each home's last failover, unless a problem does.
+func printFailovers(w io.Writer, s *status.Status) {
+	for _, d := range s.Datacenters {
+		if f := d.Failover; f != nil && f.Last != nil && !slices.ContainsFunc(s.Problems, func(p status.Problem) bool { return p.Summary == f.Last.Summary }) {
+			wrap(w, "NOTE", f.Last.Summary)
+			fmt.Fprintln(w)
+		}
+	}
 }
 
 func printProblems(w io.Writer, s *status.Status) {

@@ -23,8 +23,6 @@ const (
 	failoverKeys = "/failover/"
 	// FailoverLease is under 3 s on the slowest clock.
 	FailoverLease = 2800 * time.Millisecond
-	// MinFailoverVoters is the fewest of which a majority is left when one is gone.
-	MinFailoverVoters = 3
 )
 
 func failoverKey(dc wire.DC) string { return failoverKeys + strconv.Itoa(int(dc)) }
@@ -110,12 +108,9 @@ func (f *Failover) mayVote(key string) bool {
 }
 
 // grant returns for how long this shard promises to take no part in ending a lease.
-//
-// A datacenter that has yet to be surveyed may be counting a vote which this shard has forgotten. If this shard is the home,
-// it may also have proposed the end before it knew of this life, whose generations the next home would then give out again.
 func (f *Failover) grant(l *failoverLease) time.Duration {
 	d := f.d
-	if _, unsurveyed := d.Unsurveyed(); unsurveyed || !d.founded() || d.InFlight(l.key) || d.t.Now < l.withheldUntil {
+	if !d.founded() || d.InFlight(l.key) || d.t.Now < l.withheldUntil {
 		return 0
 	}
 	length := d.t.Lease(FailoverLease)
@@ -162,6 +157,11 @@ func (f *Failover) onRenew(from *peer, m *wire.Renew, answer *wire.Grant) {
 func (f *Failover) onGrant(from *peer, m *wire.Grant) {
 	d := f.d
 	if m.FailoverGranted == 0 || m.HolderTerm != d.t.NumberInLife() || m.FailoverGranted != f.of(d.t.DC()).number() {
+		return
+	}
+	// One that is yet to be surveyed may have proposed the end without knowing of this life, whose generations the next home
+	// would then give out again.
+	if _, unsurveyed := d.Unsurveyed(); unsurveyed {
 		return
 	}
 	backer := f.of(from.dc)
@@ -238,11 +238,10 @@ func (f *Failover) sumOfNumbers(homes quorum.Set) (sum uint64) {
 
 // NeedVoters returns an error if there are too few voters for any to fail over.
 func (f *Failover) NeedVoters() *wire.Error {
-	if f.d.consensus.Voters.Each(func(voters quorum.Set) bool { return voters.Len() >= MinFailoverVoters }) {
+	if f.d.consensus.Voters.SurviveOne() {
 		return nil
 	}
-	err := wire.Errorf(wire.CodeUnavailable, "the actor's kind asks for automatic failover, which needs %d voting datacenters: add some with `berth dc add` and `berth dc voters`",
-		MinFailoverVoters)
+	err := wire.Errorf(wire.CodeUnavailable, "the actor's kind asks for automatic failover, which needs three voting datacenters: add some with `berth dc add` and `berth dc voters`")
 	err.CutOff = true // so that its caller hears at once
 	return err
 }

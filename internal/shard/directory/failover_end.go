@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/cluster/quorum"
@@ -15,6 +17,8 @@ const (
 	suspectSilent, suspectLeaseless = 3 * time.Second, 6 * time.Second
 	// suspicionLasts is how long another datacenter's word counts.
 	suspicionLasts = 2 * renewEvery
+
+	maxNamedKinds = 8
 )
 
 // leaseWatch is what this leader has heard from one home.
@@ -134,9 +138,11 @@ func (f *Failover) proposeEnd(home *peer) {
 		return
 	}
 	d.t.Note("proposed the end of a failover lease")
+	kinds := slices.Sorted(maps.Keys(l.watch.kinds))
 	d.Propose(&wire.Binding{Key: l.key, Version: l.number(), Destroyed: true, Home: home.dc, Failover: &wire.Failover{
 		FirstLife: max(home.seat.Life+1, l.ending.GetFailover().GetFirstLife()),
 		At:        wire.Millis(d.t.Wall()), Heard: d.t.Now-home.spokeAt < suspicionLasts, Actors: l.actorsUnder(l.number()),
+		Kinds: kinds[:min(len(kinds), maxNamedKinds)],
 	}})
 }
 

@@ -94,6 +94,11 @@ func (d *Directory) surveyLatecomers() {
 // admitLatecomer takes the answer of a datacenter that was silent when the rejoin ended. It may hold a first-round vote for
 // a claim that this shard has forgotten, so the shard ends its own first round in every version that is in flight there.
 func (d *Directory) admitLatecomer(p *peer, first *wire.Surveyed) {
+	if slices.ContainsFunc(first.Votes, func(vote *wire.Vote) bool {
+		return vote.Claim.Version > d.Binding(vote.Claim.Key).GetVersion() && !d.Failover.mayVote(vote.Claim.Key)
+	}) {
+		return // it is surveyed again
+	}
 	d.t.Note("surveyed a datacenter after rejoining")
 	for _, vote := range first.Votes {
 		key := vote.Claim.Key

@@ -53,7 +53,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	reader := &bundleReader{
 		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), standby: h.t.StandbySettings(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
-		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
+		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.Failover.heldLease(),
 	}
 	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), h.datedAt
 	h.t.Aside(func() {
@@ -174,6 +174,7 @@ type bundleReader struct {
 	losses            *wire.Losses
 	life, intactSince uint32
 	now               uint64
+	failoverLease     uint64
 
 	bundle *wire.Bundle
 	size   int
@@ -261,6 +262,10 @@ func (r *bundleReader) add(b *wire.Binding) {
 	b = r.afterProposedMove(b)
 	if b.Home != r.h.t.DC() {
 		r.addElsewhere(b, nil)
+		return
+	}
+	if b.FailoverLease != 0 && b.FailoverLease != r.failoverLease {
+		r.omit(b, "the actor fails over by itself, and may be running elsewhere, since this home has no lease for it; back up again once `berth status` shows no failover")
 		return
 	}
 	loss := r.h.storedUnmarkedLoss(b)

@@ -113,13 +113,10 @@ func (e *enroller) propose(c *change) {
 		h.propose(c, next)
 		return
 	}
-	h.enter(c, committing)
-	h.Replicated.Standby.Await(c.Binding, func(copied bool) {
-		if copied && h.changes[next.Key] == c { // or else the change is rolled back in time
-			h.t.Note("enrolled an actor for failover")
-			next.FailoverLease, _ = h.dir.Failover.Lease()
-			h.propose(c, next)
-		}
+	e.k.onceCopied(c, func() {
+		h.t.Note("enrolled an actor for failover")
+		next.FailoverLease, _ = h.dir.Failover.Lease()
+		h.propose(c, next)
 	})
 }
 

@@ -103,6 +103,29 @@ func (k *FailoverKinds) mayChange(c Change) *wire.Error {
 	return k.enroller.beforeWake(c.Binding) // a destroy's hook and a reschedule wake it, and its binding cannot change in their midst
 }
 
+// onceCopied holds up a change whose work a failover would otherwise undo, unknown to anyone. Any other goes on at once.
+func (k *FailoverKinds) onceCopied(c *change, next func()) {
+	h := k.h
+	if c.Binding.FailoverLease == 0 && !c.togglesLease {
+		next()
+		return
+	}
+	h.enter(c, committing)
+	h.Replicated.onceCopied(c.Binding, func(copied bool) {
+		if copied && h.changes[c.Binding.Key] == c { // or else it is given up in time
+			next()
+		}
+	})
+}
+
+// heldLease returns the number of the home's lease, or 0 if it does not hold that now.
+func (k *FailoverKinds) heldLease() uint64 {
+	if number, until := k.h.dir.Failover.Lease(); k.h.t.Now < until {
+		return number
+	}
+	return 0
+}
+
 // place is Home.place for an actor that fails over.
 func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	kind := wire.KindOf(b.Key)

@@ -275,7 +275,9 @@ func (h *Home) fill(c *change) {
 	if last.hostVersion < r.HostVersion {
 		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)
 	}
-	h.afterWrites(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
+	h.afterWrites(c, func() {
+		h.Failover.onceCopied(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
+	})
 }
 
 // erasePartial must come before anything reads an actor's state to run it or to move it. It reports whether it erased any.

@@ -23,8 +23,8 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 	if s.best != nil {
 		return holdersVouch || formerVouches && s.best.Record.Revision.Arrival == source.Generation
 	}
-	// It has answered no write, unless an earlier loss took its state.
-	return !s.released && len(b.LostLives) == 0 && (holdersVouch || formerVouches && source.Generation == 0)
+	// It has answered no write, unless an earlier loss took its state. One that was being imported must not start empty.
+	return !s.released && len(b.LostLives) == 0 && b.Import == nil && (holdersVouch || formerVouches && source.Generation == 0)
 }
 
 // awaitsFormerHome reports whether a job has found too little without the home that its actor has failed over from.

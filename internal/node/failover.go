@@ -1,0 +1,29 @@
+package node
+
+import "berth.dev/berth/internal/wire"
+
+func (s scraper) failover(p page) {
+	type figures struct{ actors, orphans, lastAt float64 }
+	homes, stopped := map[wire.DC]figures{}, 0.0
+	for _, l := range s.leaders {
+		stats := l.stats.Load()
+		if stats == nil {
+			continue
+		}
+		for _, r := range stats.Failovers {
+			f := homes[r.Home]
+			homes[r.Home] = figures{f.actors + float64(r.Actors), f.orphans + float64(r.Orphans), max(f.lastAt, float64(r.Last.GetAt())/1000)}
+			stopped += one(r.Stopped)
+		}
+	}
+	p.metric("berth_failover_stopped_shards", "Shards that this node leads whose actors that fail over are stopped, for lack of a lease.")(stopped)
+	actors := p.metric("berth_failover_actors", "Actors of a home that fail over by themselves, in the shards that this node leads.", "home")
+	orphans := p.metric("berth_failover_waiting_actors", "Actors whose home has lost its failover lease, and that have yet to get a home again.", "home")
+	lastAt := p.metric("berth_failover_last_timestamp_seconds", "When a home last lost its failover lease in one of those shards, or 0.", "home")
+	for dc, d := range s.nodes().Datacenters {
+		f := homes[wire.DC(dc)]
+		actors(f.actors, d.Name)
+		orphans(f.orphans, d.Name)
+		lastAt(f.lastAt, d.Name)
+	}
+}
