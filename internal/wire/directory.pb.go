@@ -831,8 +831,10 @@ type FailoverNews struct {
 	// A bit for each home whose lease the sender would end, and the sum of the numbers of those leases.
 	Suspects        uint32 `protobuf:"varint,3,opt,name=suspects,proto3" json:"suspects,omitempty"`
 	SuspectedLeases uint64 `protobuf:"varint,4,opt,name=suspected_leases,json=suspectedLeases,proto3" json:"suspected_leases,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender hears a majority.
+	HasMajority   bool `protobuf:"varint,5,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailoverNews) Reset() {
@@ -891,6 +893,13 @@ func (x *FailoverNews) GetSuspectedLeases() uint64 {
 		return x.SuspectedLeases
 	}
 	return 0
+}
+
+func (x *FailoverNews) GetHasMajority() bool {
+	if x != nil {
+		return x.HasMajority
+	}
+	return false
 }
 
 // Newest is the highest version among a datacenter's hosts of one kind.
@@ -1527,12 +1536,13 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\x12&\n" +
 	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\x123\n" +
 	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\"\n" +
-	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\x7f\n" +
+	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\xa2\x01\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
 	"\bsuspects\x18\x03 \x01(\rR\bsuspects\x12)\n" +
-	"\x10suspected_leases\x18\x04 \x01(\x04R\x0fsuspectedLeases\"^\n" +
+	"\x10suspected_leases\x18\x04 \x01(\x04R\x0fsuspectedLeases\x12!\n" +
+	"\fhas_majority\x18\x05 \x01(\bR\vhasMajority\"^\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12\x1d\n" +

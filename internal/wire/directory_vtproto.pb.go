@@ -279,6 +279,7 @@ func (m *FailoverNews) CloneVT() *FailoverNews {
 	r.Held = m.Held
 	r.Suspects = m.Suspects
 	r.SuspectedLeases = m.SuspectedLeases
+	r.HasMajority = m.HasMajority
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1258,6 +1259,16 @@ func (m *FailoverNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasMajority {
+		i--
+		if m.HasMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SuspectedLeases != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedLeases))
 		i--
@@ -2097,6 +2108,9 @@ func (m *FailoverNews) SizeVT() (n int) {
 	}
 	if m.SuspectedLeases != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspectedLeases))
+	}
+	if m.HasMajority {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4359,6 +4373,26 @@ func (m *FailoverNews) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

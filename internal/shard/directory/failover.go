@@ -130,7 +130,7 @@ func (f *Failover) fill(m *wire.Renew) *wire.Renew {
 	if asks := f.asks(); asks || f.suspects != 0 {
 		m.Failover = &wire.FailoverNews{Held: f.d.t.Now < f.heldUntil, Suspects: uint32(f.suspects), SuspectedLeases: f.sumOfNumbers(f.suspects)}
 		if asks {
-			m.Failover.Lease = number
+			m.Failover.Lease, m.Failover.HasMajority = number, f.d.NeedMajority() == nil
 		}
 	}
 	return m

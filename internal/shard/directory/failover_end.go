@@ -23,12 +23,13 @@ const (
 
 // leaseWatch is what this leader has heard from one home.
 type leaseWatch struct {
-	renewedAt time.Duration // its last Renew
-	heldAt    time.Duration // when it last had its lease, or no actor that needed one
-	holds     uint64        // the number of that lease
-	backAt    time.Duration // the end of its last silence
-	suspects  quorum.Set
-	kinds     map[string]bool // that fail over there
+	renewedAt   time.Duration // its last Renew
+	heldAt      time.Duration // when it last had its lease, or no actor that needed one
+	holds       uint64        // the number of that lease
+	backAt      time.Duration // the end of its last silence
+	suspects    quorum.Set
+	hasMajority bool
+	kinds       map[string]bool // that fail over there
 }
 
 func (f *Failover) hear(from *failoverLease, news *wire.FailoverNews) {
@@ -36,7 +37,7 @@ func (f *Failover) hear(from *failoverLease, news *wire.FailoverNews) {
 	if now-max(w.renewedAt, f.d.listeningSince) >= silence {
 		w.backAt = now
 	}
-	if w.renewedAt = now; news.GetHeld() {
+	if w.renewedAt, w.hasMajority = now, news.GetHasMajority(); news.GetHeld() {
 		w.heldAt, w.holds = now, news.Lease
 	}
 	if w.suspects = quorum.Set(news.GetSuspects()); f.sumOfNumbers(w.suspects) != news.GetSuspectedLeases() {
@@ -148,8 +149,10 @@ func (f *Failover) proposeEnd(home *peer) {
 
 // staysHome reports whether an orphan's home is back, so that the orphan needs only that home's next lease.
 func (f *Failover) staysHome(b *wire.Binding) bool {
-	d, w := f.d, &f.of(b.Home).watch
-	return b.Home == d.t.DC() || w.holds == f.of(b.Home).number() && d.t.Now-w.renewedAt <= suspicionLasts
+	d, l := f.d, f.of(b.Home)
+	// One that could get no lease though it was heard must show that it can now. Otherwise it would keep its actors stopped for ever.
+	works := l.watch.holds == l.number() || l.watch.hasMajority && !l.ending.Failover.Heard
+	return b.Home == d.t.DC() || works && d.t.Now-l.watch.renewedAt <= suspicionLasts
 }
 
 // needCopies returns an error unless an orphan's state could be recovered now. Its home may still have that state, so

@@ -82,7 +82,8 @@ const probe = actor({
   attachment: "",
   callTimeout: Number(process.env.PROBE_CALL_TIMEOUT_MS ?? 9000),
   boundSockets: Boolean(process.env.PROBE_BOUND),
-  durability: process.env.PROBE_REPLICATED ? "replicated" : "local",
+  durability: process.env.PROBE_REPLICATED || process.env.PROBE_FAILOVER ? "replicated" : "local",
+  autoFailover: Boolean(process.env.PROBE_FAILOVER),
   methods: {
     add,
     get: (c) => c.state,

@@ -11,6 +11,8 @@ const name = process.argv[2] as string;
 export const worker = actor({
   name,
   state: [] as string[],
+  durability: process.env.PROBE_FAILOVER ? "replicated" : "local",
+  autoFailover: Boolean(process.env.PROBE_FAILOVER),
   tasks: {
     async work(t, stallOn: string) {
       await t.step("plan", () => console.log("planned"));

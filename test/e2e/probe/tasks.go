@@ -15,7 +15,7 @@ type worker = actor.Task[[]string]
 func taskKind() actor.Kind {
 	type order struct{ Task, Input string }
 	return actor.Spec[[]string]{
-		Name: os.Args[1],
+		Name: os.Args[1], Durability: durability(), AutoFailover: failsOver(),
 		Tasks: actor.Tasks[[]string]{
 			"work": actor.JSONTask(work),
 			"help": actor.JSONTask(func(t *worker, in string) (string, error) { return in + "!", t.Sleep("think", 300*time.Millisecond) }),
