@@ -208,7 +208,7 @@ func TestALateSurveyCastsNoVoteAgainstARunningGrant(t *testing.T) {
 
 func TestNoLeaseEndsUnlessItsActorsCouldBeRecovered(t *testing.T) {
 	for name, hinder := range map[string]func(*failoverStage){
-		"another datacenter is away": func(s *failoverStage) { s.cut[dcE] = true },
+		"the standby is away":        func(s *failoverStage) { s.cut[s.standbyOf(dcA)] = true },
 		"the standby has been wiped": func(s *failoverStage) { s.lead(s.T, s.standbyOf(dcA), true) },
 		"the standby has restarted":  func(s *failoverStage) { s.restart(s.standbyOf(dcA)) },
 		"there is no such actor": func(s *failoverStage) {
@@ -224,6 +224,87 @@ func TestNoLeaseEndsUnlessItsActorsCouldBeRecovered(t *testing.T) {
 				t.Error("needless failover: the lease has ended")
 			}
 		})
+	}
+}
+
+func TestAFailoverNeedsNoDatacenterThatHoldsNoCopies(t *testing.T) {
+	s := newFailoverStage(t)
+	s.cut[dcA], s.cut[dcE] = true, true
+	s.awaitEnding(4 * time.Second)
+	s.run(time.Second)
+	s.wantRunning("one")
+}
+
+// The standby takes nothing, so the last write goes to C, which is then cut off together with A.
+func TestACopyCountsOnlyOnceAMajorityKnowsItsHolder(t *testing.T) {
+	s := newFailoverStage(t)
+	standby, named := s.standbyOf(dcA), false
+	s.drops = func(f wire.Frame) bool {
+		_, deltas := f.Body.(*wire.Deltas)
+		renew, _ := f.Body.(*wire.Renew)
+		return deltas && f.To.DC() == standby || !named && quorum.Set(renew.GetFailover().GetHolders()).Len() > 1
+	}
+	confirms := func() (confirmed bool) {
+		s.leaders[dcA].home.Replicated.Standby.Await(s.latest(), func(copied bool) { confirmed = copied })
+		s.run(time.Second)
+		return confirmed
+	}
+	if s.put("two"); confirms() {
+		t.Fatal("confirmed a copy whose holder nobody knows of")
+	}
+	named = true
+	if s.run(time.Second); !confirms() {
+		t.Fatal("the copy is never confirmed")
+	}
+	s.cut[dcA], s.cut[dcC] = true, true
+	if s.run(8 * time.Second); s.endedLeases() != 0 {
+		t.Fatal("needless failover: the lease has ended")
+	}
+	s.cut[dcC], s.drops = false, nil
+	s.run(6 * time.Second)
+	s.wantRunning("two")
+}
+
+// E had the actor, and B was its standby. Only E and A have the last write, and A has never named E.
+func TestAFailoverJustAfterAMoveWaitsForEveryone(t *testing.T) {
+	s := newFailoverStage(t)
+	move := func(to wire.DC) {
+		b := s.latest()
+		s.ask(b.Home, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: b.Key, Id: b.Id, Version: b.Version, Home: to, Token: uint64(to) + 1})
+		s.run(time.Second)
+	}
+	move(dcE)
+	s.first = s.wantRunning("one")
+	s.withholdCopies()
+	s.put("two")
+	move(dcA)
+	s.cut[dcA], s.cut[dcE] = true, true
+	s.run(5 * time.Second)
+	s.tryCall(dcB, savedKey)
+	if answer := s.tryCall(s.latest().Home, savedKey); answer.Error == nil {
+		t.Fatalf("wrong state: it goes on without its last write: %v", answer)
+	}
+	s.cut[dcE], s.drops = false, nil
+	s.run(2 * time.Second)
+	s.wantRunning("two")
+}
+
+func TestAnActorWithNoHostElsewhereStaysWithItsHome(t *testing.T) {
+	s := newFailoverStage(t)
+	const lone = "default/lone/"
+	methods := []string{lone + "add", lone + wire.MethodReplicated, lone + wire.MethodFailover}
+	s.homeEvery(500*tick, func() { s.say(&host{addr: wire.HostAddr(99)}, &wire.Heartbeat{Methods: methods}) })
+	s.run(time.Second)
+	s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: lone + "k", Create: true})
+	s.run(time.Second)
+	s.cut[dcA] = true
+	if s.run(5 * time.Second); s.tryCall(dcB, lone+"k").Error.GetCode() != wire.CodeNoHost {
+		t.Errorf("a call gets %v", s.tryCall(dcB, lone+"k"))
+	}
+	s.cut[dcA] = false
+	s.run(3 * time.Second)
+	if b := s.leaders[dcB].dir.Binding(lone + "k"); b.Home != dcA || b.FailoverLease != 2 || b.StateLost {
+		t.Errorf("with no call after the heal, it has %v", b)
 	}
 }
 

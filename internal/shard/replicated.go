@@ -28,8 +28,17 @@ func (a *ask) awaitCopy(r directory.Result) {
 }
 
 // homesStandby is the sender as replicated kinds see it.
-type homesStandby struct{ *standby.Senders }
+type homesStandby struct {
+	*standby.Senders
+	l *Leader
+}
 
 func (s homesStandby) Await(b *wire.Binding, done func(copied bool)) {
-	s.Senders.Await(b, func(_ standby.Copied, copied bool) { done(copied) })
+	s.Senders.Await(b, func(at standby.Copied, copied bool) {
+		// A failover may not ask a holder that has yet to be named. An actor that is being enrolled has no lease so far.
+		if copied && at.Revision != nil && (b.FailoverLease != 0 || s.l.home.Failover.Enrolling(b.Key)) {
+			copied = s.l.dir.Failover.Name(at.Holder)
+		}
+		done(copied)
+	})
 }

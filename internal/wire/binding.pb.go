@@ -648,7 +648,7 @@ type Failover struct {
 	FirstLife uint32 `protobuf:"varint,1,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// On the proposer's wall clock, in milliseconds since 1970.
 	At uint64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	// The home was heard, but was rejoining or did not get the answers. Otherwise it was silent.
+	// The home was heard to serve, but could get no lease. Otherwise it was silent, or was rejoining.
 	Heard bool `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	// How many actors had that lease.
 	Actors int64 `protobuf:"varint,4,opt,name=actors,proto3" json:"actors,omitempty"`

@@ -280,6 +280,7 @@ func (m *FailoverNews) CloneVT() *FailoverNews {
 	r.Suspects = m.Suspects
 	r.SuspectedLeases = m.SuspectedLeases
 	r.HasMajority = m.HasMajority
+	r.Holders = m.Holders
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -329,6 +330,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.FailoverGrantedFor = m.FailoverGrantedFor
 	r.FailoverHeld = m.FailoverHeld
 	r.FailoverHeldFor = m.FailoverHeldFor
+	r.FailoverHolders = m.FailoverHolders
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1259,6 +1261,11 @@ func (m *FailoverNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holders))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasMajority {
 		i--
 		if m.HasMajority {
@@ -1381,6 +1388,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailoverHolders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverHolders))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FailoverHeldFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverHeldFor))
@@ -2112,6 +2126,9 @@ func (m *FailoverNews) SizeVT() (n int) {
 	if m.HasMajority {
 		n += 2
 	}
+	if m.Holders != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holders))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2189,6 +2206,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.FailoverHeldFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverHeldFor))
+	}
+	if m.FailoverHolders != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverHolders))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4393,6 +4413,25 @@ func (m *FailoverNews) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMajority = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			m.Holders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4860,6 +4899,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailoverHeldFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 184:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverHolders", wireType)
+			}
+			m.FailoverHolders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverHolders |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

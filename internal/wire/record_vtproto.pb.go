@@ -533,6 +533,7 @@ func (m *FailoverHome) CloneVT() *FailoverHome {
 	r.Upsets = m.Upsets
 	r.CopiedFromLease = m.CopiedFromLease
 	r.CopiedFromLife = m.CopiedFromLife
+	r.Holders = m.Holders
 	if rhs := m.Actors; rhs != nil {
 		tmpContainer := make([]*LeasedActors, len(rhs))
 		for k, v := range rhs {
@@ -2207,6 +2208,11 @@ func (m *FailoverHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holders))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CopiedFromLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedFromLife))
 		i--
@@ -2931,6 +2937,9 @@ func (m *FailoverHome) SizeVT() (n int) {
 	}
 	if m.CopiedFromLife != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedFromLife))
+	}
+	if m.Holders != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holders))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7046,6 +7055,25 @@ func (m *FailoverHome) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopiedFromLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			m.Holders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holders |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1426,7 +1426,9 @@ type Found struct {
 	UnusableMs uint64 `protobuf:"varint,11,opt,name=unusable_ms,json=unusableMs,proto3" json:"unusable_ms,omitempty"`
 	// Only for an actor that had a failover lease. The holder has rejoined, or another datacenter has been declared lost, since
 	// the former home last had all of its state copied. So the newest copy may be gone.
-	Doubtful      bool `protobuf:"varint,180,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,180,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Likewise: those that the former home has named, as far as the holder knows. See FailoverNews.
+	Holders       uint32 `protobuf:"varint,181,opt,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1545,13 @@ func (x *Found) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *Found) GetHolders() uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return 0
 }
 
 // LostWatermarks passes on the last watermarks of homes that have been declared lost. Its sender has seen every orphan adopted
@@ -2158,7 +2167,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
-	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xc3\x03\n" +
+	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xde\x03\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -2173,7 +2182,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	" \x03(\v2\x17.berth.v1.PartialHolderR\apartial\x12\x1f\n" +
 	"\vunusable_ms\x18\v \x01(\x04R\n" +
 	"unusableMs\x12\x1b\n" +
-	"\bdoubtful\x18\xb4\x01 \x01(\bR\bdoubtful\"\xc7\x01\n" +
+	"\bdoubtful\x18\xb4\x01 \x01(\bR\bdoubtful\x12\x19\n" +
+	"\aholders\x18\xb5\x01 \x01(\rR\aholders\"\xc7\x01\n" +
 	"\x0eLostWatermarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +
 	"\n" +

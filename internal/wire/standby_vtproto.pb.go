@@ -440,6 +440,7 @@ func (m *Found) CloneVT() *Found {
 	r.Announced = m.Announced.CloneVT()
 	r.UnusableMs = m.UnusableMs
 	r.Doubtful = m.Doubtful
+	r.Holders = m.Holders
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1857,6 +1858,13 @@ func (m *Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holders))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Doubtful {
 		i--
 		if m.Doubtful {
@@ -2938,6 +2946,9 @@ func (m *Found) SizeVT() (n int) {
 	}
 	if m.Doubtful {
 		n += 3
+	}
+	if m.Holders != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holders))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6449,6 +6460,25 @@ func (m *Found) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Doubtful = bool(v != 0)
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			m.Holders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

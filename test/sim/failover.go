@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -17,7 +18,7 @@ import (
 //   - A lease ends only after a fault.
 //   - State that is recovered with no mark has every write that was answered (recovered.go).
 //   - Once faults stop, a short cut of an actor's home ends no lease, and after a long one the actor answers elsewhere in time.
-const failoverSeeds = 1 << 36
+const failoverSeeds = 1 << 35
 
 const (
 	// promisedFailover is the time from a home's death to its actor's next answer, with room for a slow handler.
@@ -135,6 +136,18 @@ func (g *group) noteKeptState(r *wire.CopyRecord, held contents) {
 	if _, known := g.w.revisions[at]; !known && r.Copy == r.Revision.Arrival && g.endedLeases() > 0 {
 		g.w.revisions[at] = held
 	}
+}
+
+// failoverSpares reports whether a recovery that has just ended need not have asked a datacenter: the former home of an actor that has
+// failed over, or, if its state was taken for complete, one which that home has never named as a holder.
+func (g *group) failoverSpares(b *wire.Binding, dc *datacenter) bool {
+	if b.Adoption.GetFailoverLease() == 0 {
+		return false
+	}
+	var home wire.FailoverHome
+	g.data.record(lead.Progress, fmt.Sprint("/failover/", b.Adoption.Home), &home)
+	_, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
+	return dc.index == b.Adoption.Home || !marked && !quorum.Set(home.Holders).Has(dc.index)
 }
 
 // failoverMayLackCopies reports whether an actor's former home is yet to be declared lost, and another datacenter has had to rejoin

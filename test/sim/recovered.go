@@ -117,8 +117,8 @@ func (g *group) inspectRecoveries(actors []unrecoveredActor) {
 func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	w, newest := g.w, own
 	for _, dc := range w.datacenters {
-		if b.Adoption.GetUndeclared() && b.Adoption.Home == dc.index {
-			continue // it may have writes that it never answered. requireWritesUntil sees to the rest
+		if g.failoverSpares(b, dc) {
+			continue // it may have writes that were never answered. requireWritesUntil sees to the rest
 		}
 		r := dc.groups[g.shard].data.copyRecord(b.Key)
 		if r.HasState() && r.Id == b.Id && !dc.damaged && r.Revision.Compare(newest) > 0 && len(w.revisions[revisedAt(b.Id, r.Revision)]) > 0 {

@@ -102,7 +102,7 @@ func lastFailover(home string, shards []*wire.FailoverReport) *LastFailover {
 		}
 		last.Shards, last.Actors, last.Kinds = last.Shards+1, last.Actors+r.Last.Actors, append(last.Kinds, r.Last.Kinds...)
 		if !r.Last.Heard {
-			last.Cause, why = "silent", "no other datacenter had heard it for 3 s"
+			last.Cause, why = "silent", "no other datacenter had heard it serve for 3 s"
 		}
 	}
 	kinds, rest := "", "All have a home again."

@@ -58,9 +58,10 @@ type failoverLease struct {
 	ending *wire.Binding // the last version of that, or nil
 	saved  wire.FailoverHome
 
-	grantedUntil  time.Duration // by this shard
-	withheldUntil time.Duration // it grants no more, so as to be free to vote
-	backsUsUntil  time.Duration // that datacenter's grant of this home's lease
+	grantedUntil    time.Duration // by this shard
+	withheldUntil   time.Duration // it grants no more, so as to be free to vote
+	backsUsUntil    time.Duration // that datacenter's grant of this home's lease
+	knowsOurHolders quorum.Set
 
 	watch leaseWatch
 }
@@ -121,6 +122,12 @@ func (f *Failover) grant(l *failoverLease) time.Duration {
 // asks reports whether this home has any use for a lease.
 func (f *Failover) asks() bool { return f.Home.Wanted() || len(f.of(f.d.t.DC()).saved.Actors) > 0 }
 
+// hasMajority reports whether this home should get a lease, for all that it knows.
+func (f *Failover) hasMajority() bool {
+	_, unsurveyed := f.d.Unsurveyed()
+	return !unsurveyed && f.d.consensus.Voters.Quorum(f.d.InReach())
+}
+
 // fill adds to a Renew.
 func (f *Failover) fill(m *wire.Renew) *wire.Renew {
 	number := f.of(f.d.t.DC()).number()
@@ -130,7 +137,7 @@ func (f *Failover) fill(m *wire.Renew) *wire.Renew {
 	if asks := f.asks(); asks || f.suspects != 0 {
 		m.Failover = &wire.FailoverNews{Held: f.d.t.Now < f.heldUntil, Suspects: uint32(f.suspects), SuspectedLeases: f.sumOfNumbers(f.suspects)}
 		if asks {
-			m.Failover.Lease, m.Failover.HasMajority = number, f.d.NeedMajority() == nil
+			m.Failover.Lease, m.Failover.HasMajority, m.Failover.Holders = number, f.hasMajority(), f.holders()
 		}
 	}
 	return m
@@ -142,6 +149,8 @@ func (f *Failover) onRenew(from *peer, m *wire.Renew, answer *wire.Grant) {
 	f.noteCopied(from.dc, m)
 	f.hear(l, m.Failover)
 	l.watch.noteKinds(m.Newest)
+	f.addHolders(from.dc, quorum.Set(m.Failover.GetHolders()))
+	answer.FailoverHolders = l.saved.Holders
 	switch asked := m.Failover.GetLease(); {
 	case asked == l.number():
 		answer.FailoverGranted, answer.FailoverGrantedFor = asked, int64(f.grant(l))
@@ -156,6 +165,8 @@ func (f *Failover) onRenew(from *peer, m *wire.Renew, answer *wire.Grant) {
 // onGrant extends this home's lease as far as a majority backs it.
 func (f *Failover) onGrant(from *peer, m *wire.Grant) {
 	d := f.d
+	backer := f.of(from.dc)
+	backer.knowsOurHolders = quorum.Set(m.FailoverHolders)
 	if m.FailoverGranted == 0 || m.HolderTerm != d.t.NumberInLife() || m.FailoverGranted != f.of(d.t.DC()).number() {
 		return
 	}
@@ -164,7 +175,6 @@ func (f *Failover) onGrant(from *peer, m *wire.Grant) {
 	if _, unsurveyed := d.Unsurveyed(); unsurveyed {
 		return
 	}
-	backer := f.of(from.dc)
 	backer.backsUsUntil = max(backer.backsUsUntil, time.Duration(m.AskedAt+m.FailoverGrantedFor))
 	var until time.Duration
 	for _, p := range d.peers {

@@ -9,8 +9,8 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Nothing in this file is needed for safety. It decides when to end a lease: once every other datacenter has said that it
-// suspects the home. A recovery needs an answer from each of them, so a failover without one would only stop the actors for longer.
+// Nothing in this file is needed for safety. It decides when to end a lease: once every other datacenter in reach has said that
+// it suspects the home. None says so unless the actors could then be recovered, since a failover would only stop them for longer.
 const (
 	// A home is suspected once it has sent no Renew for suspectSilent, which outlasts any grant. One that is heard gets longer
 	// to show that it has a lease, since its first Renew after a short cut says that it has none.
@@ -79,7 +79,7 @@ func (f *Failover) suspectAt(home *peer) time.Duration {
 // hinders returns the datacenters because of which a home's actors could not be recovered now, as far as this shard knows.
 func (f *Failover) hinders(home wire.DC) quorum.Set {
 	d := f.d
-	missing := d.peersThat(func(p *peer) bool { return p.dc != home && !d.lost(p) && !d.hears(p) })
+	missing := f.absent(home) & f.Holders(home)
 	if f.of(home).saved.Upsets != f.upsets(home) {
 		return missing.With(d.t.DC())
 	}
@@ -88,9 +88,7 @@ func (f *Failover) hinders(home wire.DC) quorum.Set {
 
 // mayEnd reports whether a home's lease could end without that home.
 func (f *Failover) mayEnd(home wire.DC) bool {
-	d := f.d
-	others := d.peersThat(func(p *peer) bool { return p.dc != home && !d.lost(p) }).With(d.t.DC())
-	return d.consensus.Voters.Quorum(others) && f.hinders(home) == 0
+	return f.d.consensus.Voters.Quorum(f.d.InReach()&^quorum.Of(home)) && f.hinders(home) == 0
 }
 
 // Expected reports whether an actor of another home should soon run elsewhere, if that home is out of reach.
@@ -133,7 +131,7 @@ func (f *Failover) proposeEnd(home *peer) {
 	d, l := f.d, f.of(home.dc)
 	dissenters := d.peersThat(func(p *peer) bool {
 		w := &f.of(p.dc).watch
-		return p != home && !d.lost(p) && (!w.suspects.Has(home.dc) || d.t.Now-w.renewedAt > suspicionLasts)
+		return p != home && d.hears(p) && (!w.suspects.Has(home.dc) || d.t.Now-w.renewedAt > suspicionLasts)
 	})
 	if dissenters != 0 || d.InFlight(l.key) || !f.mayVote(l.key) || !d.consensus.Voters.All().Has(d.t.DC()) {
 		return
@@ -142,23 +140,31 @@ func (f *Failover) proposeEnd(home *peer) {
 	kinds := slices.Sorted(maps.Keys(l.watch.kinds))
 	d.Propose(&wire.Binding{Key: l.key, Version: l.number(), Destroyed: true, Home: home.dc, Failover: &wire.Failover{
 		FirstLife: max(home.seat.Life+1, l.ending.GetFailover().GetFirstLife()),
-		At:        wire.Millis(d.t.Wall()), Heard: d.t.Now-home.spokeAt < suspicionLasts, Actors: l.actorsUnder(l.number()),
+		At:        wire.Millis(d.t.Wall()), Heard: d.t.Now-l.watch.renewedAt < suspectSilent, Actors: l.actorsUnder(l.number()),
 		Kinds: kinds[:min(len(kinds), maxNamedKinds)],
 	}})
 }
 
 // staysHome reports whether an orphan's home is back, so that the orphan needs only that home's next lease.
 func (f *Failover) staysHome(b *wire.Binding) bool {
-	d, l := f.d, f.of(b.Home)
+	t, l := f.d.t, f.of(b.Home)
+	holds, hasMajority := l.watch.holds == l.number(), l.watch.hasMajority
+	if b.Home == t.DC() {
+		holds, hasMajority = t.Now < f.heldUntil, f.hasMajority()
+	} else if t.Now-l.watch.renewedAt > suspicionLasts {
+		return false
+	}
 	// One that could get no lease though it was heard must show that it can now. Otherwise it would keep its actors stopped for ever.
-	works := l.watch.holds == l.number() || l.watch.hasMajority && !l.ending.Failover.Heard
-	return b.Home == d.t.DC() || works && d.t.Now-l.watch.renewedAt <= suspicionLasts
+	return holds || hasMajority && !l.ending.Failover.Heard
 }
 
 // needCopies returns an error unless an orphan's state could be recovered now. Its home may still have that state, so
 // it is better left there.
 func (f *Failover) needCopies(b *wire.Binding) *wire.Error {
 	d, why := f.d, ""
+	if b.Home == d.t.DC() { // it leaves the actor to the others
+		return f.NeedLease(b)
+	}
 	if missing := f.hinders(b.Home) &^ quorum.Of(d.t.DC()); missing != 0 {
 		why = "the newest copy of its state may be in " + d.t.Cluster.List(wire.Within(missing)) + ", which cannot be reached either"
 	} else if !d.t.StandbyOf(wire.NamespaceOf(b.Key)).On {

@@ -103,10 +103,7 @@ func (f *Failover) noteCopied(home wire.DC, m *wire.Renew) {
 // Doubts is wire.Found.Doubtful, for the actor of an adoption. The former home doubts only its own disks.
 func (f *Failover) Doubts(a *wire.Adoption) bool {
 	d := f.d
-	switch {
-	case a.GetFailoverLease() == 0:
-		return false
-	case a.Home == d.t.DC():
+	if a.Home == d.t.DC() {
 		_, unsurveyed := d.Unsurveyed()
 		return unsurveyed || a.HomeLife < max(d.t.Progress.IntactSince, d.firstLife[a.Home])
 	}

@@ -151,7 +151,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(wire.Errorf(err.Code, "%s: start one there first, or name a datacenter that has one", err.Detail))
 		return
 	}
-	home, found := d.homeForOrphan(q.Key)
+	home, found := d.homeForOrphan(b)
 	if !found {
 		// The actor exists, so its name is not unknown. The call can succeed once a host for it starts.
 		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home is gone, and no datacenter in reach that may hold it runs %s", wire.KindOf(q.Key)))
@@ -163,10 +163,6 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	}
 	firstLife := d.firstLife[b.Home]
 	if !d.orphan(b) {
-		if home == b.Home {
-			d.renewInPlace(q, record)
-			return
-		}
 		d.t.Note("adopted an actor whose failover lease had ended")
 		firstLife = d.Failover.firstLifeAfter(b)
 	}
@@ -202,13 +198,17 @@ func (d *Directory) renewInPlace(q *Query, record *wire.Record) {
 
 // homeForOrphan returns this datacenter if it runs the key's kind, and otherwise the most central one in reach that does.
 // Only those in the namespace's list count.
-func (d *Directory) homeForOrphan(key string) (home wire.DC, found bool) {
+func (d *Directory) homeForOrphan(b *wire.Binding) (home wire.DC, found bool) {
+	key := b.Key
 	within := d.t.StandbyOf(wire.NamespaceOf(key)).Within
 	if within.Allows(d.t.DC()) && !d.Closure.Closed(d.t.DC()) && d.NeedMethod(d.t.DC(), key, "") == nil {
 		return d.t.DC(), true
 	}
 	ranks := d.consensus.Ranks
 	for _, p := range d.peers {
+		if p.dc == b.Home && !d.orphan(b) { // it is heard, but cannot get a lease
+			continue
+		}
 		runsKind := d.Hears(p.dc) && d.NeedMethod(p.dc, key, "") == nil
 		if runsKind && within.Allows(p.dc) && !d.Closure.Closed(p.dc) && (!found || ranks[p.dc] > ranks[home]) {
 			home, found = p.dc, true

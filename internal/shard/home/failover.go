@@ -53,6 +53,12 @@ func (k *FailoverKinds) FailsOver(kind string) bool {
 	return n > 0 && n == len(k.h.byKind[kind]) && k.h.t.ClusterVersion() >= wire.Version2
 }
 
+// Enrolling reports whether a key's actor is getting a failover lease, or giving one up.
+func (k *FailoverKinds) Enrolling(key string) bool {
+	c := k.h.changes[key]
+	return c != nil && c.togglesLease
+}
+
 // CopiedPast reports whether the standby has all that was saved up to a beat.
 func (k *FailoverKinds) CopiedPast(beat uint64) bool { return k.h.Replicated.Standby.CopiedPast(beat) }
 
@@ -97,8 +103,11 @@ func (k *FailoverKinds) mayRoute(b *wire.Binding, asleep bool) *wire.Error {
 
 // mayChange returns an error unless an actor is surely still this home's. A move to here, or a repeat, is answered with no vote.
 func (k *FailoverKinds) mayChange(c Change) *wire.Error {
-	if err := k.h.dir.Failover.NeedLease(c.Binding); err != nil || c.Binding.FailoverLease == 0 || c.Op == wire.Op_MOVE {
+	if err := k.h.dir.Failover.NeedLease(c.Binding); err != nil && c.Op != wire.Op_DESTROY {
 		return err
+	}
+	if c.Binding.FailoverLease == 0 || c.Op == wire.Op_MOVE {
+		return nil
 	}
 	return k.enroller.beforeWake(c.Binding) // a destroy's hook and a reschedule wake it, and its binding cannot change in their midst
 }

@@ -19,7 +19,7 @@ const (
 type search struct {
 	query    *wire.CopyQuery
 	answered uint32 // a bit for each datacenter, this one included
-	doubtful uint32 // and for each that has said wire.Found.Doubtful
+	evidence evidence
 
 	best          *wire.Found   // the copy with the highest revision, or nil
 	holder        wire.DC       // of that
@@ -56,8 +56,8 @@ func (r *Recoverer) source(b *wire.Binding) (_ *wire.Adoption, adopted bool) {
 // until this one loses data, since the replacement may have been the standby by then.
 func (r *Recoverer) mustAnswer(b *wire.Binding) uint32 {
 	bits := (1<<len(r.t.Cluster.Datacenters) - 1) &^ r.dir.Lost()
-	if source, adopted := r.source(b); adopted && !r.awaitsFormerHome(b) {
-		bits &^= 1 << source.Home
+	if source, adopted := r.source(b); adopted {
+		bits &^= uint32(r.spared(b, source))
 	}
 	return bits | 1<<r.t.DC()
 }
@@ -139,9 +139,7 @@ func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
 	s := &j.search
 	s.answered, s.seeded = s.answered|1<<from, max(s.seeded, found.SeededUntil)
 	s.watermark, s.announced = later(s.watermark, found.Seeded), later(s.announced, found.Announced)
-	if found.Doubtful {
-		s.doubtful |= 1 << from
-	}
+	s.evidence.add(from, found, j.binding.Id)
 	s.partial = append(s.partial, found.Partial...)
 	switch record := found.Record; {
 	case record.GetId() != j.binding.Id:
@@ -193,7 +191,7 @@ func (r *Recoverer) choose(j *job) {
 	}
 	s.seeded = max(s.seeded, source.SeededUntil)
 	complete := r.complete(b, s)
-	if !complete && r.askFormerHome(j) {
+	if !complete && r.widen(j) {
 		return
 	}
 	usableAt := min(s.usableAt, s.savedBy+wire.BriefReceiptLife) // another holder may have had that revision for longer

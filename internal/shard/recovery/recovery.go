@@ -108,8 +108,7 @@ type job struct {
 	giveUp  time.Duration
 	readyAt time.Duration // the end of the stage expiring
 
-	incomplete bool // see awaitsFormerHome
-
+	scope  scope
 	search search
 	fetch  fetch
 }
