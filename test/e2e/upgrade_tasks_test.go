@@ -2,8 +2,12 @@ package e2e
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
+	"github.com/coder/websocket"
+
+	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/releases"
 )
 
@@ -41,4 +45,43 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 		}
 		return a.Code == "no_host"
 	})
+
+	for i, l := range w.oldProbes() {
+		s := &story{world: w.world, kind: "mixed-" + l.name, dc: usEast}
+		s.first = s.host(l, usEast)
+		s.serves(s.first, usEast, "k")
+		oldHostRefusesAnUpload(s)
+		oldHostEndsNoSchedule(s, buildProbes(t)[i])
+	}
+}
+
+// oldHostRefusesAnUpload requires that it gets no part of a large message, and that nothing follows that on its socket.
+func oldHostRefusesAnUpload(s *story) {
+	ada, bob := s.visit("ada", 1), s.visit("bob", 2)
+	ada.say(strings.Repeat("x", 2*wire.MaxPost))
+	_ = ada.conn.Write(s.ctx, websocket.MessageText, []byte("after a gap")) // the close may come first
+	ada.closes(websocket.StatusServiceRestart)
+	allHear("ada left with 1012", bob)
+	bob.say("still here")
+	allHear("bob: still here", bob)
+}
+
+// oldHostEndsNoSchedule has one fall to an old host, as in the deploy that adds it, and requires it to go on with no call.
+func oldHostEndsNoSchedule(s *story, l language) {
+	newer := s.host(l, usEast, "PROBE_LIVE=scheduled")
+	s.serves(newer, usEast, "clock")
+	s.ask("PUT", "clock", "", unique())
+	reach := func(h *probeHost) {
+		s.until("the actor is on "+h.name, func() bool {
+			s.change("POST", "clock/reschedule", "")
+			return s.try("clock", "get", "").host() == h.name
+		})
+	}
+	reach(newer)
+	newer.await("beat of clock")
+	reach(s.first)
+	s.until("the old host has taken the run for an alarm", func() bool { return strings.Contains(s.try("clock", "get", "").Body, "$schedule:beat") })
+	before := newer.said("beat of clock")
+	s.first.stop()
+	s.until("the schedule goes on", func() bool { return newer.said("beat of clock") >= before+2 })
 }
