@@ -69,6 +69,7 @@ func (s *failoverStage) awaitEnding(limit time.Duration) {
 			s.Fatalf("no failover within %v", limit)
 		}
 	}
+	s.run(10 * tick) // for the check of the lease
 }
 
 // wantRunning wakes the actor wherever it is homed, and requires a value, and no sign of a loss.
@@ -175,6 +176,21 @@ func TestAProposalAgainstAHealthyHomeCostsItsActorsOnlyAPause(t *testing.T) {
 	}
 }
 
+// The votes are cast while A is away, and are counted only once it is back.
+func TestNoGrantFollowsAVote(t *testing.T) {
+	s := newFailoverStage(t)
+	s.cut[dcA] = true
+	counted := s.now + 6*time.Second
+	s.drops = func(f wire.Frame) bool {
+		m, ok := f.Body.(*wire.Consensus)
+		return ok && m.Kind != wire.Consensus_CLAIM && s.now < counted || ok && f.To.DC() == dcA
+	}
+	s.run(4 * time.Second)
+	s.cut[dcA] = false
+	s.awaitEnding(10 * time.Second)
+	s.wantRunning("one")
+}
+
 func TestANewLeaderWaitsForTheLastOnesFailoverGrant(t *testing.T) {
 	s := newFailoverStage(t)
 	s.drops = linkBetween(dcA, dcB)
@@ -265,7 +281,7 @@ func TestACopyCountsOnlyOnceAMajorityKnowsItsHolder(t *testing.T) {
 	s.wantRunning("two")
 }
 
-// E had the actor, and B was its standby. Only E and A have the last write, and A has never named E.
+// B has an older copy. Only E and A have the last write, and A has never named E.
 func TestAFailoverJustAfterAMoveWaitsForEveryone(t *testing.T) {
 	s := newFailoverStage(t)
 	move := func(to wire.DC) {
@@ -273,9 +289,9 @@ func TestAFailoverJustAfterAMoveWaitsForEveryone(t *testing.T) {
 		s.ask(b.Home, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: b.Key, Id: b.Id, Version: b.Version, Home: to, Token: uint64(to) + 1})
 		s.run(time.Second)
 	}
+	s.withholdCopies()
 	move(dcE)
 	s.first = s.wantRunning("one")
-	s.withholdCopies()
 	s.put("two")
 	move(dcA)
 	s.cut[dcA], s.cut[dcE] = true, true
@@ -354,13 +370,14 @@ func TestAFailoverRepeatsNoGenerationOfAHomeThatHasRestarted(t *testing.T) {
 	s := newFailoverStage(t)
 	s.restart(dcA)
 	s.run(3 * prologue)
-	before := *s.wantRunning("one")
-	s.cut[before.dc] = true
-	s.run(6 * time.Second)
-	s.tryCall(s.anyBut(before.dc), savedKey)
-	s.cut[before.dc] = false
-	if after := s.wantRunning("one"); after.dc == before.dc || after.woken.Generation <= before.woken.Generation {
-		t.Errorf("repeated generation: %d in %d follows %d in %d", after.woken.Generation, after.dc, before.woken.Generation, before.dc)
+	before := s.wantRunning("one").woken.Generation
+	if s.endedLeases() != 0 {
+		t.Fatal("needless failover: a quick restart has ended the lease")
+	}
+	s.cut[dcA] = true
+	s.awaitEnding(5 * time.Second)
+	if after := s.wantRunning("one").woken.Generation; after <= before {
+		t.Errorf("repeated generation: %d follows %d", after, before)
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 // Nothing in this file is needed for safety. It decides when to end a lease: once every other datacenter in reach has said that
 // it suspects the home. None says so unless the actors could then be recovered, since a failover would only stop them for longer.
 const (
-	// A home is suspected once it has sent no Renew for suspectSilent, which outlasts any grant. One that is heard gets longer
-	// to show that it has a lease, since its first Renew after a short cut says that it has none.
+	// A home is suspected once it has sent nothing for suspectSilent, which outlasts any grant. One that is heard gets longer
+	// to show that it has a lease. It has none just after a short cut, or while it rejoins after a restart.
 	suspectSilent, suspectLeaseless = 3 * time.Second, 6 * time.Second
 	// suspicionLasts is how long another datacenter's word counts.
 	suspicionLasts = 2 * renewEvery
@@ -73,7 +73,7 @@ func (f *Failover) suspectAt(home *peer) time.Duration {
 			since = max(since, f.of(p.dc).watch.backAt)
 		}
 	}
-	return min(max(since, w.renewedAt)+suspectSilent, max(since, w.heldAt)+suspectLeaseless)
+	return min(max(since, home.spokeAt)+suspectSilent, max(since, w.heldAt)+suspectLeaseless)
 }
 
 // hinders returns the datacenters because of which a home's actors could not be recovered now, as far as this shard knows.
