@@ -671,6 +671,7 @@ func (m *FailoverReport) CloneVT() *FailoverReport {
 	r.Orphans = m.Orphans
 	r.Stopped = m.Stopped
 	r.Doubtful = m.Doubtful
+	r.Holders = m.Holders
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2550,6 +2551,11 @@ func (m *FailoverReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holders))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Doubtful {
 		i--
 		if m.Doubtful {
@@ -3365,6 +3371,9 @@ func (m *FailoverReport) SizeVT() (n int) {
 	}
 	if m.Doubtful {
 		n += 2
+	}
+	if m.Holders != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holders))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8250,6 +8259,25 @@ func (m *FailoverReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Doubtful = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			m.Holders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,9 +38,9 @@ const sameFailover = 10 * time.Second
 // failover returns nil unless a home has such actors, or has had.
 func (a *assembly) failover(home wire.DC) *Failover {
 	var (
-		f        Failover
-		doubters quorum.Set
-		latest   = make([]*wire.FailoverReport, a.cluster.Shards)
+		f                 Failover
+		doubters, holders quorum.Set
+		latest            = make([]*wire.FailoverReport, a.cluster.Shards)
 	)
 	for dc := range a.cluster.Everyone().All() {
 		for _, leader := range latestLeaders(a.cluster, dc, a.reports) {
@@ -54,6 +54,9 @@ func (a *assembly) failover(home wire.DC) *Failover {
 				if r.Doubtful && r.Actors > 0 {
 					doubters = doubters.With(dc)
 				}
+				if r.Actors > 0 {
+					holders |= quorum.Set(r.Holders)
+				}
 				if r.Stopped {
 					f.StoppedShards++
 				}
@@ -66,13 +69,13 @@ func (a *assembly) failover(home wire.DC) *Failover {
 	for _, r := range latest {
 		f.Actors += r.Actors
 	}
-	f.Obstacle, f.Last = a.obstacleToFailover(home, doubters), lastFailover(a.dcName(home), latest)
+	f.Obstacle, f.Last = a.obstacleToFailover(home, doubters, holders), lastFailover(a.dcName(home), latest)
 	return &f
 }
 
-func (a *assembly) obstacleToFailover(home wire.DC, doubters quorum.Set) string {
+func (a *assembly) obstacleToFailover(home wire.DC, doubters, holders quorum.Set) string {
 	voters, others := a.cluster.Voters(), a.cluster.Everyone()&^quorum.Of(home)
-	away := others & a.cluster.Those(func(dc wire.DC) bool { return a.stateOf(dc) == Unreachable })
+	away := holders & a.cluster.Those(func(dc wire.DC) bool { return a.stateOf(dc) == Unreachable })
 	switch {
 	case !voters.SurviveOne():
 		return "the cluster has fewer than three voters"
@@ -139,6 +142,6 @@ func (a *assembly) diagnoseFailovers() {
 	}
 	for _, obstacle := range slices.Compact(slices.Sorted(slices.Values(obstacles))) {
 		a.report(Warning, "", fmt.Sprintf("The actors of %s cannot fail over now: %s.", list(hindered[obstacle]), obstacle),
-			"A failover needs three voters, and every other datacenter that is not declared lost. Until then only `berth dc declare-lost` gives those actors a new home.")
+			"A failover needs three voters, and each datacenter that has held their copies, unless that is declared lost. Until then only `berth dc declare-lost` gives those actors a new home.")
 	}
 }
