@@ -641,6 +641,22 @@ paths:
           content:
             application/json: {schema: {type: object}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/retire:
+    post:
+      operationId: retire
+      summary: Take the next steps toward retiring a datacenter
+      description: The first request begins its evacuation. Take away its vote, and repeat this until it is done. See docs/operations/datacenters.md.
+      tags: [operator]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}
+      responses:
+        "200":
+          description: How far it has come.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Progress"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/evacuate:
     post:
       operationId: evacuate
@@ -963,6 +979,12 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
 
   schemas:
+    Progress:
+      type: object
+      required: [done]
+      properties:
+        done: {type: boolean}
+        waiting: {type: string, description: "What is left, for people."}
     Evacuate:
       type: object
       required: [name]
@@ -1125,6 +1147,7 @@ components:
               actors_outside: {type: integer}
               copies_outside: {type: integer}
               obstacle: {type: string, description: Why some of those cannot leave for now.}
+        retired: {type: array, items: {type: string}, description: The datacenters that have been retired. They are in no other list.}
         cluster_version: {type: integer, description: "The cluster's version, which `berth upgrade finish` raises."}
         time: {type: string, format: date-time}
         namespaces: {type: array, items: {type: string}}

@@ -18,7 +18,7 @@ lost, and is safe to stop and repeat. The second datacenter gets a vote. Any lat
 }
 
 func (c *dcAddCmd) Run(ctx context.Context) error {
-	const risk = `Once you %[1]s a datacenter, it cannot be taken out again, only declared lost. It gets every actor's key, and may become the
+	const risk = `Once you %[1]s a datacenter, it gets every actor's key, and may become the
 standby of any namespace that has one and lists no datacenters. If the cluster has one datacenter now, all of that state is copied there.`
 	if err := c.confirm("add", risk); err != nil {
 		return err
@@ -44,4 +44,25 @@ It needs every datacenter that is not lost. It is safe to stop and repeat. To ca
 func (c *dcVotersCmd) Run(ctx context.Context) error {
 	s := c.session()
 	return s.End(s.ChangeVoters(ctx, c.DCs))
+}
+
+type dcRetireCmd struct {
+	DC string `arg:"" name:"dc" help:"The datacenter to take out."`
+	vouchFlags
+}
+
+func (*dcRetireCmd) Help() string {
+	return `This evacuates the datacenter, gives its vote to another, and removes its nodes. One that has been declared lost only loses
+its vote and its nodes. It needs every datacenter that is not lost, of which two must stay. It is safe to stop and repeat.
+Until its last step, "berth dc evacuate DC --cancel" calls it off.`
+}
+
+func (c *dcRetireCmd) Run(ctx context.Context) error {
+	const risk = `The actors of %[1]s will move to other datacenters, and its nodes will then stop for good. Send its callers elsewhere first.
+Its name can never be used again.`
+	if err := c.confirm(c.DC, risk); err != nil {
+		return err
+	}
+	s := c.session()
+	return s.End(s.Retire(ctx, c.DC))
 }

@@ -19,6 +19,7 @@ type dcCmd struct {
 	Add         dcAddCmd       `cmd:"" help:"Add a datacenter to a cluster that is serving."`
 	Voters      dcVotersCmd    `cmd:"" help:"Change which datacenters vote."`
 	Evacuate    dcEvacuateCmd  `cmd:"" help:"Move every actor and copy out of a datacenter, while it serves."`
+	Retire      dcRetireCmd    `cmd:"" help:"Take a datacenter out of the cluster for good."`
 	DeclareLost declareLostCmd `cmd:"" help:"Vouch that a datacenter is off for good, so that others take over its actors."`
 	Vouch       vouchCmd       `cmd:"" help:"Vouch that some nodes are off, or that no disk is an old copy, so that shards which wait can serve."`
 }

@@ -19,6 +19,13 @@ const (
 // DefaultShards gives each of a datacenter's nodes the same number to lead and to hold, however many nodes there are.
 func DefaultShards(nodes int) int { return nodes * min(shardsPerNode, maxShards/max(nodes, 1)) }
 
+// ShardsToGrow is DefaultShards, but at least enough for datacenters of 40 nodes, each of which then leads three.
+func ShardsToGrow(nodes int) int {
+	const least = 120
+	nodes = max(nodes, 1)
+	return max(DefaultShards(nodes), (least+nodes-1)/nodes*nodes)
+}
+
 // Cluster is the same on every node, but for addresses, and for news of nodes, datacenters and voters that is still on its way.
 // It is never changed in place: see Merge.
 type Cluster struct {
@@ -47,6 +54,8 @@ type Datacenter struct {
 	NonVoting bool `json:"non_voting,omitempty"`
 	// Added is false of those that the cluster was founded with.
 	Added bool `json:"added,omitempty"`
+	// Retired is true of one that has been taken out for good. All its nodes are removed.
+	Retired bool `json:"retired,omitempty"`
 	// Nodes lists all that it has ever had, since a node's place here is its identity.
 	Nodes []Node `json:"nodes"`
 }
@@ -117,6 +126,9 @@ func (c *Cluster) everyone() []wire.Addr {
 // Replicas lists the nodes of a datacenter on which a shard starts out, its preferred leader first. From there on
 // only the datacenter's stores know. Others stand in for removed nodes, for a datacenter that has lost every disk.
 func (c *Cluster) Replicas(dc wire.DC, shard wire.Shard) []wire.Addr {
+	if c.Retired(dc) {
+		return nil
+	}
 	nodes := c.Datacenters[dc].Founders()
 	replicas := make([]wire.Addr, min(nodes, 3))
 	for i := range replicas {

@@ -18,7 +18,7 @@ func wantUsable(t *testing.T, c *Cluster) {
 	if c.RebuildAfter() <= 0 {
 		t.Fatalf("it rebuilds after %v", c.RebuildAfter())
 	}
-	for dc := range wire.DC(len(c.Datacenters)) {
+	for dc := range (c.Everyone() &^ c.Those(c.Retired)).All() {
 		for shard := range min(c.Shards, 16) {
 			replicas := slices.Compact(slices.Sorted(slices.Values(c.Replicas(dc, wire.Shard(shard)))))
 			if len(replicas)%2 != 1 || slices.ContainsFunc(replicas, func(a wire.Addr) bool { return c.Node(a).Standing == Removed }) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -13,6 +14,9 @@ func (c *Cluster) AddDatacenter(name string, nodes []*wire.Enlisted) (*Cluster, 
 	if dc, known := c.DC(name); known {
 		d := &c.Datacenters[dc]
 		same := func(n Node, e *wire.Enlisted) bool { return n.Name == e.Name && n.Address == e.Address }
+		if d.Retired {
+			return nil, fmt.Errorf("%s has been retired, and a name is never used again", name)
+		}
 		if !d.Added || !slices.EqualFunc(d.Nodes[:d.Founders()], nodes, same) {
 			return nil, fmt.Errorf("there is or was a datacenter named %s, with other nodes, and a name is never used again", name)
 		}
@@ -69,4 +73,18 @@ func (c *Cluster) mergeDatacenters(r *wire.Roster) (founders map[wire.DC]int, _ 
 		c.Voting = v
 	}
 	return founders, nil
+}
+
+// Retired reports whether a datacenter has been taken out for good.
+func (c *Cluster) Retired(dc wire.DC) bool { return c.Datacenters[dc].Retired }
+
+// retire is the last step of Merge, on a clone. It also removes any node of an earlier retiree that has only now been heard of.
+func (c *Cluster) retire(more quorum.Set) {
+	for dc := range (more&c.Everyone() | c.Those(c.Retired)).All() {
+		d := &c.Datacenters[dc]
+		d.Retired = true
+		for i := range d.Nodes {
+			d.Nodes[i].Standing = Removed
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (d *Datacenter) validateNodes() error {
 		return fmt.Errorf("%s lists an added node before a founding one", d.Name)
 	case slices.ContainsFunc(d.Nodes, func(n Node) bool { return n.Standing.rank() < 0 }):
 		return fmt.Errorf("%s has a node whose standing is neither %q nor %q", d.Name, Leaving, Removed)
-	case d.count(func(n Node) bool { return n.Standing == Active }) < min(founders, 3):
+	case !d.Retired && d.count(func(n Node) bool { return n.Standing == Active }) < min(founders, 3):
 		return fmt.Errorf("%s would be left with too few nodes for its replicas: add another first", d.Name)
 	}
 	return nil
@@ -82,9 +83,9 @@ func (n Node) Enlisted() *wire.Enlisted {
 	}
 }
 
-// Roster lists the nodes, the added datacenters and the voters, for others to Merge.
+// Roster lists the nodes, the added and retired datacenters, and the voters, for others to Merge.
 func (c *Cluster) Roster() *wire.Roster {
-	r := &wire.Roster{Voting: c.Voting}
+	r := &wire.Roster{Voting: c.Voting, Retired: uint32(c.Those(c.Retired))}
 	for dc, d := range c.Datacenters {
 		if d.Added {
 			r.Added = append(r.Added, &wire.AddedDatacenter{Index: wire.DC(dc), Name: d.Name, Founders: uint32(d.Founders())})
@@ -133,6 +134,7 @@ func (c *Cluster) Merge(r *wire.Roster) (*Cluster, error) {
 		node := &d.Nodes[a.Index()]
 		node.Standing = standings[max(node.Standing.rank(), int(e.Standing))]
 	}
+	merged.retire(quorum.Set(r.GetRetired()))
 	if merged.Checksum() == c.Checksum() {
 		return c, nil
 	}

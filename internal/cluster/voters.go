@@ -50,6 +50,8 @@ func (c *Cluster) ChooseVoters(names []string) (voters quorum.Set, _ error) {
 		switch {
 		case !known:
 			return 0, fmt.Errorf("no datacenter is named %.64q", name)
+		case c.Retired(dc):
+			return 0, fmt.Errorf("%s has been retired", name)
 		case voters.Has(dc):
 			return 0, fmt.Errorf("%s is named twice as a voter", name)
 		}

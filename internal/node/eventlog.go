@@ -79,7 +79,7 @@ func (c *eventLogger) reach() {
 	for i, d := range c.nodes().Datacenters {
 		dc := wire.DC(i)
 		cutOff := c.view.Load().CutOff(dc)
-		if cutOff && !c.cutOff[dc] {
+		if cutOff && !c.cutOff[dc] && !d.Retired {
 			c.log.Warn("cannot reach a datacenter", "dc", d.Name)
 		} else if !cutOff && c.cutOff[dc] {
 			c.log.Info("reaches a datacenter again", "dc", d.Name)

@@ -22,6 +22,11 @@ func (n *node) AddDatacenter(ctx context.Context, m *wire.AddDatacenter) (*clust
 // SureOfDatacenters implements httpapi.Growth.
 func (n *node) SureOfDatacenters() bool { return n.namespaces.Complete() && n.namespaces.Sure() }
 
+// Retire implements httpapi.Growth.
+func (n *node) Retire(ctx context.Context, name string) (waiting string, _ *wire.Error) {
+	return n.admin.Retire(ctx, name)
+}
+
 // ChangeVoters implements httpapi.Growth.
 func (n *node) ChangeVoters(ctx context.Context, names []string) (*status.VotersProgress, *wire.Error) {
 	return n.admin.ChangeVoters(ctx, names)

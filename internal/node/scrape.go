@@ -148,7 +148,7 @@ func (s scraper) shards(p page) {
 	lag := p.metric("berth_feed_lag_entries", "Decisions of another datacenter that this node's leaders know themselves to lack.", "home")
 	without := p.metric("berth_shards_unleased", "Shards that this node leads without another datacenter's freshness lease.", "home")
 	for dc, d := range s.nodes().Datacenters {
-		if wire.DC(dc) != s.self.DC() {
+		if wire.DC(dc) != s.self.DC() && !d.Retired {
 			lag(lags[dc], d.Name)
 			without(unleased[dc], d.Name)
 		}
@@ -218,7 +218,7 @@ func (s scraper) network(p page) {
 	direct := p.metric("berth_datacenter_linked", "Whether it has one that does not go round by another node.", "to")
 	roundTrip := p.metric("berth_datacenter_round_trip_seconds", "The round trip of that link, while there is one.", "to")
 	for i, d := range s.nodes().Datacenters {
-		if dc := wire.DC(i); dc != s.self.DC() {
+		if dc := wire.DC(i); dc != s.self.DC() && !d.Retired {
 			trip, linked := trips[dc]
 			reachable(one(!s.view.Load().CutOff(dc)), d.Name)
 			if direct(one(linked), d.Name); linked {

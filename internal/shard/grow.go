@@ -64,9 +64,9 @@ func (l *Leader) tellGrowth() {
 	if decided := l.dir.Datacenters(); decided != nil {
 		l.t.Send(l.t.Self, decided)
 	}
-	if voting := l.dir.Voters.Record(); voting.Version > 0 {
+	if voting, retired := l.dir.Voters.Record(), l.dir.Closure.Record().Retired(); voting.Version > 0 || retired != 0 {
 		roster := l.t.Roster.Roster()
-		roster.Voting = voting
+		roster.Voting, roster.Retired = voting, roster.Retired|retired
 		l.t.Send(l.t.Self, roster)
 	}
 }

@@ -31,7 +31,9 @@ type Evacuate struct {
 	Close uint32 `protobuf:"varint,2,opt,name=close,proto3" json:"close,omitempty"`
 	Open  uint32 `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
 	// The only version of the shard's Closure that it may replace, so that a late repeat undoes nothing.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// With close, which must name one datacenter: take the next step toward retiring it.
+	Retire        bool `protobuf:"varint,210,opt,name=retire,proto3" json:"retire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *Evacuate) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Evacuate) GetRetire() bool {
+	if x != nil {
+		return x.Retire
+	}
+	return false
 }
 
 type Evacuating struct {
@@ -255,12 +264,13 @@ var File_berth_v1_evacuation_proto protoreflect.FileDescriptor
 
 const file_berth_v1_evacuation_proto_rawDesc = "" +
 	"\n" +
-	"\x19berth/v1/evacuation.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/roster.proto\"`\n" +
+	"\x19berth/v1/evacuation.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/roster.proto\"y\n" +
 	"\bEvacuate\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\rR\x05close\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\rR\x04open\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"r\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x17\n" +
+	"\x06retire\x18\xd2\x01 \x01(\bR\x06retire\"r\n" +
 	"\n" +
 	"Evacuating\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +

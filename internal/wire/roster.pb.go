@@ -80,7 +80,9 @@ type Roster struct {
 	// Of the first shard, if its voters have ever changed.
 	Voting *Voting `protobuf:"bytes,3,opt,name=voting,proto3" json:"voting,omitempty"`
 	// Only in a shard's record of its voters, and only if the cluster was founded with one datacenter.
-	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// A bit for each datacenter that has been retired.
+	Retired       uint32 `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *Roster) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Roster) GetRetired() uint32 {
+	if x != nil {
+		return x.Retired
+	}
+	return 0
 }
 
 // Lineage lists the last lives in which a founder served as the sole voter, oldest first. See internal/shard/directory/lineage.go.
@@ -407,7 +416,11 @@ type Closure struct {
 	// These are given no actors.
 	Closed uint32 `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Those of them that have found that they have none left.
-	Emptied       uint32 `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	Emptied uint32 `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// Those of them that are to be retired. They are given no vote.
+	Leaving uint32 `protobuf:"varint,210,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// Those that have been. This only grows, and they stay closed.
+	Retirements   []*Retirement `protobuf:"bytes,211,rep,name=retirements,proto3" json:"retirements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +476,82 @@ func (x *Closure) GetEmptied() uint32 {
 	return 0
 }
 
+func (x *Closure) GetLeaving() uint32 {
+	if x != nil {
+		return x.Leaving
+	}
+	return 0
+}
+
+func (x *Closure) GetRetirements() []*Retirement {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
+}
+
+// Retirement takes a datacenter out for good. See internal/shard/directory/retire.go.
+type Retirement struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Datacenter uint32                 `protobuf:"varint,1,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	// Its first life that is not lost, as in Progress: before this, and from now on.
+	DeclaredLife  uint32 `protobuf:"varint,2,opt,name=declared_life,json=declaredLife,proto3" json:"declared_life,omitempty"`
+	FirstLife     uint32 `protobuf:"varint,3,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Retirement) GetDatacenter() uint32 {
+	if x != nil {
+		return x.Datacenter
+	}
+	return 0
+}
+
+func (x *Retirement) GetDeclaredLife() uint32 {
+	if x != nil {
+		return x.DeclaredLife
+	}
+	return 0
+}
+
+func (x *Retirement) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
 // Members is which nodes hold a shard in one datacenter, as of an entry of its log.
 type Members struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -479,7 +568,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	mi := &file_berth_v1_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +580,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	mi := &file_berth_v1_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +593,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Members) GetTerm() uint64 {
@@ -556,7 +645,7 @@ type Lineage_Life struct {
 
 func (x *Lineage_Life) Reset() {
 	*x = Lineage_Life{}
-	mi := &file_berth_v1_roster_proto_msgTypes[7]
+	mi := &file_berth_v1_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +657,7 @@ func (x *Lineage_Life) String() string {
 func (*Lineage_Life) ProtoMessage() {}
 
 func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[7]
+	mi := &file_berth_v1_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,12 +698,13 @@ var File_berth_v1_roster_proto protoreflect.FileDescriptor
 
 const file_berth_v1_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/roster.proto\x12\bberth.v1\"\xba\x01\n" +
+	"\x15berth/v1/roster.proto\x12\bberth.v1\"\xd4\x01\n" +
 	"\x06Roster\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.berth.v1.EnlistedR\x05nodes\x12/\n" +
 	"\x05added\x18\x02 \x03(\v2\x19.berth.v1.AddedDatacenterR\x05added\x12(\n" +
 	"\x06voting\x18\x03 \x01(\v2\x10.berth.v1.VotingR\x06voting\x12+\n" +
-	"\alineage\x18\x04 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x87\x01\n" +
+	"\alineage\x18\x04 \x01(\v2\x11.berth.v1.LineageR\alineage\x12\x18\n" +
+	"\aretired\x18\x05 \x01(\rR\aretired\"\x87\x01\n" +
 	"\aLineage\x12,\n" +
 	"\x05lives\x18\x01 \x03(\v2\x16.berth.v1.Lineage.LifeR\x05lives\x1aN\n" +
 	"\x04Life\x12\x0e\n" +
@@ -643,11 +733,21 @@ const file_berth_v1_roster_proto_rawDesc = "" +
 	"\x06Voting\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x02 \x01(\rR\x06voters\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\rR\x04next\"U\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\"\xa9\x01\n" +
 	"\aClosure\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\rR\x06closed\x12\x18\n" +
-	"\aemptied\x18\x03 \x01(\rR\aemptied\"}\n" +
+	"\aemptied\x18\x03 \x01(\rR\aemptied\x12\x19\n" +
+	"\aleaving\x18\xd2\x01 \x01(\rR\aleaving\x127\n" +
+	"\vretirements\x18\xd3\x01 \x03(\v2\x14.berth.v1.RetirementR\vretirements\"p\n" +
+	"\n" +
+	"Retirement\x12\x1e\n" +
+	"\n" +
+	"datacenter\x18\x01 \x01(\rR\n" +
+	"datacenter\x12#\n" +
+	"\rdeclared_life\x18\x02 \x01(\rR\fdeclaredLife\x12\x1d\n" +
+	"\n" +
+	"first_life\x18\x03 \x01(\rR\tfirstLife\"}\n" +
 	"\aMembers\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -668,7 +768,7 @@ func file_berth_v1_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_berth_v1_roster_proto_goTypes = []any{
 	(Enlisted_Standing)(0),  // 0: berth.v1.Enlisted.Standing
 	(*Roster)(nil),          // 1: berth.v1.Roster
@@ -677,23 +777,25 @@ var file_berth_v1_roster_proto_goTypes = []any{
 	(*AddedDatacenter)(nil), // 4: berth.v1.AddedDatacenter
 	(*Voting)(nil),          // 5: berth.v1.Voting
 	(*Closure)(nil),         // 6: berth.v1.Closure
-	(*Members)(nil),         // 7: berth.v1.Members
-	(*Lineage_Life)(nil),    // 8: berth.v1.Lineage.Life
-	nil,                     // 9: berth.v1.Enlisted.AddressFromEntry
+	(*Retirement)(nil),      // 7: berth.v1.Retirement
+	(*Members)(nil),         // 8: berth.v1.Members
+	(*Lineage_Life)(nil),    // 9: berth.v1.Lineage.Life
+	nil,                     // 10: berth.v1.Enlisted.AddressFromEntry
 }
 var file_berth_v1_roster_proto_depIdxs = []int32{
-	3, // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
-	4, // 1: berth.v1.Roster.added:type_name -> berth.v1.AddedDatacenter
-	5, // 2: berth.v1.Roster.voting:type_name -> berth.v1.Voting
-	2, // 3: berth.v1.Roster.lineage:type_name -> berth.v1.Lineage
-	8, // 4: berth.v1.Lineage.lives:type_name -> berth.v1.Lineage.Life
-	0, // 5: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
-	9, // 6: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
+	4,  // 1: berth.v1.Roster.added:type_name -> berth.v1.AddedDatacenter
+	5,  // 2: berth.v1.Roster.voting:type_name -> berth.v1.Voting
+	2,  // 3: berth.v1.Roster.lineage:type_name -> berth.v1.Lineage
+	9,  // 4: berth.v1.Lineage.lives:type_name -> berth.v1.Lineage.Life
+	0,  // 5: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
+	10, // 6: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
+	7,  // 7: berth.v1.Closure.retirements:type_name -> berth.v1.Retirement
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_roster_proto_init() }
@@ -707,7 +809,7 @@ func file_berth_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_roster_proto_rawDesc), len(file_berth_v1_roster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,7 @@ var whoMayUseARoute = map[string]string{
 	"POST /v1/admin/upgrade/finish":                            operators,
 	"POST /v1/admin/vouch":                                     operators,
 	"POST /v1/admin/datacenters":                               operators,
+	"POST /v1/admin/retire":                                    operators,
 	"POST /v1/admin/evacuate":                                  operators,
 	"GET /v1/admin/voters":                                     operators,
 	"POST /v1/admin/voters":                                    operators,

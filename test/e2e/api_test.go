@@ -234,6 +234,8 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	w.until("the status has an obstacle", func() bool {
 		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"obstacle"`)
 	})
+	a.expect(400, node, "POST /v1/admin/retire", `{"name": "mars"}`)
+	a.expect(200, node, "POST /v1/admin/retire", `{"name": "ap-northeast"}`) // it goes no further while that has a vote
 	a.expect(200, node, "POST /v1/admin/evacuate", `{"name": "us-west"}`)
 	w.until("the status has an evacuation", func() bool {
 		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"evacuation"`)

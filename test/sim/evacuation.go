@@ -98,7 +98,7 @@ func (w *world) everClosed(dc wire.DC) bool {
 // finishEvacuation comes once faults have stopped. It ends by cancelling, so that everything must then work from everywhere.
 func (w *world) finishEvacuation(alive []*datacenter) {
 	e := &w.evacuation
-	if e.dc == nil {
+	if e.dc == nil || !e.used {
 		return
 	}
 	others := len(slices.DeleteFunc(slices.Clone(alive), func(dc *datacenter) bool { return dc == e.dc || !w.residency.within.Allows(dc.index) }))

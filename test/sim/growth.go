@@ -84,7 +84,7 @@ func (w *world) drawVoters() {
 	if w.failovers.used && wanted.Len() < 3 { // or no new actor could run
 		return
 	}
-	if wanted&w.damaged() == 0 && !slices.Contains(w.voterSets(), wanted) {
+	if wanted&(w.damaged()|w.retiring()) == 0 && !slices.Contains(w.voterSets(), wanted) {
 		w.wantVoters(wanted)
 	}
 }
@@ -97,7 +97,7 @@ func (w *world) wantVoters(voters quorum.Set) {
 
 func (w *world) callOff() {
 	g, sets := &w.growth, w.voterSets()
-	if back := sets[0]; back != g.wanted && back.Len() > 1 && back.Len() <= quorum.MaxVoters && g.abandoned == nil {
+	if back := sets[0]; back != g.wanted && back.Len() > 1 && back.Len() <= quorum.MaxVoters && g.abandoned == nil && w.retiring() == 0 {
 		w.logf("GROWTH the voters are to stay %b", back)
 		g.abandoned, g.wanted = append(g.abandoned, check.DCs(g.wanted), check.DCs(back)), back
 	}
@@ -263,7 +263,8 @@ func (w *world) fileFor(dc *datacenter) *cluster.Cluster {
 
 // learnFrom stands for the roster that a real node sends ahead of all else.
 func (n *node) learnFrom(other *cluster.Cluster) {
-	if len(other.Datacenters) > len(n.cluster.Datacenters) || other.Voting.GetVersion() > n.cluster.Voting.GetVersion() {
+	retired := other.Those(other.Retired) &^ n.cluster.Those(n.cluster.Retired)
+	if retired != 0 || len(other.Datacenters) > len(n.cluster.Datacenters) || other.Voting.GetVersion() > n.cluster.Voting.GetVersion() {
 		n.learn(other.Roster())
 	}
 }

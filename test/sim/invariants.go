@@ -62,6 +62,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectEvacuation(g, b)
 		w.inspectFailover(g.shard, b)
 		w.inspectGrowth(g, v, b)
+		w.inspectRetirement(g, b)
 	case !same(first, b):
 		w.failf("two decisions: %s commits {%v} after {%v}", dc.name, b, first)
 	}

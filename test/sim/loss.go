@@ -14,7 +14,7 @@ import (
 // mayDamage reports whether a datacenter may lose data now, and if so counts it as damaged.
 func (w *world) mayDamage(victim *datacenter) bool {
 	damaged := w.damaged().With(victim.index)
-	may := damaged.Len() <= w.plan.tolerance() && w.ofAllVoters(func(voters quorum.Set) bool { return (damaged & voters).Len() <= survivable(voters) })
+	may := !w.retired(victim) && damaged.Len() <= w.plan.tolerance() && w.ofAllVoters(func(voters quorum.Set) bool { return (damaged & voters).Len() <= survivable(voters) })
 	victim.damaged = victim.damaged || may
 	return may
 }
@@ -164,7 +164,7 @@ func (w *world) declareAt(asked, dc *datacenter, l *loss, shard wire.Shard, firs
 // The operator vouched that the seat was off, so it waits until no request that says so can still be about.
 func (w *world) refill(dc *datacenter) {
 	l := dc.loss
-	if l == nil || l.givenUp {
+	if l == nil || l.givenUp || w.retired(dc) {
 		return
 	}
 	l.givenUp = true
@@ -172,6 +172,10 @@ func (w *world) refill(dc *datacenter) {
 	wait = func() {
 		if l.asking > 0 || w.now < l.quietAt {
 			w.after(raftTick, wait)
+			return
+		}
+		if w.retired(dc) {
+			l.givenUp = false
 			return
 		}
 		w.logf("FAULT a new datacenter takes the seat of %s", dc.name)

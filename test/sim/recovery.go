@@ -191,6 +191,7 @@ func (dc *datacenter) serves(k *key) bool {
 // healAll requires that everything works from everywhere, and that nothing is left once every actor is destroyed.
 func (w *world) healAll() {
 	w.settleLosses()
+	w.finishRetirement()
 	w.finishGrowth()
 	w.finishTurnover()
 	alive := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return dc.loss != nil })
@@ -251,7 +252,7 @@ func (w *world) healAll() {
 // settleLosses requires that the operator can declare what is lost, whatever state the others are in. It refills some seats.
 func (w *world) settleLosses() {
 	for _, dc := range w.datacenters {
-		for dc.loss != nil && !w.mayDeclare(dc) { // until it is replaced, no majority can declare another's loss either
+		for dc.loss != nil && !w.retired(dc) && !w.mayDeclare(dc) { // until it is replaced, no majority can declare another's loss either
 			w.refill(dc)
 			w.runFor(pollEvery)
 		}

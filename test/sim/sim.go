@@ -23,8 +23,8 @@
 // or with replicatedKindSeeds too has every kind wait (replicated_kinds.go), and with failoverSeeds also fail over (failover.go),
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
-// one with growthSeeds adds datacenters and changes the voters (growth.go);
 // one with scheduleSeeds has actors that only their schedules wake (schedules.go);
+// one with growthSeeds adds datacenters and changes the voters (growth.go), and with retirementSeeds too retires one (retirement.go);
 // one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
 // one with evacuationSeeds empties a datacenter (evacuation.go);
 // one with importSeeds imports actors of another cluster (imports.go);
@@ -118,6 +118,7 @@ func (w *world) play() (err error) {
 	w.troubleEvacuation()
 	w.grow()
 	w.turnNodesOver()
+	w.troubleRetirement()
 	w.offerAlarms()
 	w.operate()
 	w.offerImports()
@@ -134,7 +135,7 @@ func (w *world) play() (err error) {
 	w.undoFaults()
 	w.finishDeploy()
 	w.mendClocks()
-	if w.plan.quorumFirst && !w.evacuation.used { // which may be moving any actor to a datacenter that is then cut off
+	if w.plan.quorumFirst && !w.evacuation.used && w.retiring() == 0 { // which may be moving any actor to a datacenter that is then cut off
 		w.healQuorum()
 	}
 	w.healAll()

@@ -54,6 +54,7 @@ type world struct {
 	evacuation     evacuation
 	growth         growth
 	turnover       turnover
+	retirement     retirement
 	receiptsExpire map[string]time.Duration // by ID: see waitsForReceipts
 	receiptsSaved  map[string]time.Duration // see noteReceipts
 	replicated     replicated
@@ -170,6 +171,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&growthSeeds != 0 {
 		w.planGrowth()
+		w.retirement.used = seed&retirementSeeds != 0
 	}
 	if seed&turnoverSeeds != 0 {
 		w.planTurnover()

@@ -213,7 +213,7 @@ func (m *Mesh) survey(now time.Duration) *View {
 	}
 	for dc := range v.datacenters {
 		d := &v.datacenters[dc]
-		d.cutOff = now-m.reached[dc] > cutAfter
+		d.cutOff = now-m.reached[dc] > cutAfter || m.cluster.Retired(wire.DC(dc))
 		leads := make([][]uint64, len(d.via))
 		for i := range leads {
 			leads[i] = m.leadsOf(wire.NodeAddr(wire.DC(dc), i))

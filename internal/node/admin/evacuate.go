@@ -15,7 +15,7 @@ import (
 func (a *Admin) Evacuate(ctx context.Context, name string, cancel bool) *wire.Error {
 	c := a.cluster()
 	dc, known := c.DC(name)
-	if !known {
+	if !known || c.Retired(dc) {
 		return wire.Errorf(wire.CodeBadRequest, "this cluster has no datacenter %.64q", name)
 	}
 	want := &wire.Evacuate{Open: 1 << dc}
@@ -27,10 +27,11 @@ func (a *Admin) Evacuate(ctx context.Context, name string, cancel bool) *wire.Er
 	}
 	ctx, stop := context.WithTimeout(ctx, timeout-pollTimeout)
 	defer stop()
+	decided := func(c *wire.Closure) bool { return c.GetClosed()&(want.Close|want.Open) == want.Close }
 	errs := make([]*wire.Error, c.Shards)
 	var asking sync.WaitGroup
 	for shard := range errs {
-		asking.Go(func() { errs[shard] = a.decideClosure(ctx, wire.Shard(shard), want) })
+		asking.Go(func() { errs[shard] = a.decideClosure(ctx, wire.Shard(shard), want, decided) })
 	}
 	asking.Wait()
 	err := cmp.Or(errs...)
@@ -40,12 +41,12 @@ func (a *Admin) Evacuate(ctx context.Context, name string, cancel bool) *wire.Er
 	return err
 }
 
-func (a *Admin) decideClosure(ctx context.Context, shard wire.Shard, want *wire.Evacuate) *wire.Error {
+func (a *Admin) decideClosure(ctx context.Context, shard wire.Shard, want *wire.Evacuate, decided func(*wire.Closure) bool) *wire.Error {
 	for version := uint64(0); ; {
 		now, err := askLeader[*wire.Evacuating](ctx, a, a.cfg.Self.DC(), shard, func(seq uint64) wire.Message {
-			return &wire.Evacuate{Seq: seq, Close: want.Close, Open: want.Open, Version: version}
+			return &wire.Evacuate{Seq: seq, Close: want.Close, Open: want.Open, Retire: want.Retire, Version: version}
 		})
-		if err != nil || now.Closure.GetClosed()&(want.Close|want.Open) == want.Close {
+		if err != nil || decided(now.Closure) {
 			return err
 		}
 		if now.Closure.GetVersion() == version && !pause(ctx, backoff) {
@@ -67,7 +68,7 @@ func (a *Admin) needOtherHomes(closing wire.DC) *wire.Error {
 	}
 	open := c.Those(func(dc wire.DC) bool {
 		d := now.Named(a.name(dc))
-		return dc != closing && d.State != status.Lost && d.Evacuation == nil
+		return dc != closing && !c.Retired(dc) && d.State != status.Lost && d.Evacuation == nil
 	})
 	if open == 0 {
 		return wire.Errorf(wire.CodeBadRequest, "no other datacenter is left to take the actors of %s", name)

@@ -35,6 +35,7 @@ func (a *Admin) Status() *status.Status {
 		}
 		s.NoteResidency(c, a.cfg.Namespaces.StandbySettings(), reports)
 		s.NoteUnchosenStandby(a.unchosenStandby())
+		s.DropRetired(c)
 		return s, nil
 	})
 	return gathered.(*status.Status)

@@ -34,6 +34,9 @@ func (a *Admin) completeResidency(record *wire.Namespace) *wire.Error {
 	}
 	now := a.Status()
 	for _, name := range a.cluster().Names(within) {
+		if slices.Contains(now.Retired, name) {
+			return wire.Errorf(wire.CodeBadRequest, "%s has been retired", name)
+		}
 		if now.Named(name).State == status.Lost {
 			return wire.Errorf(wire.CodeBadRequest, "%s has been declared lost, and can hold no state", name)
 		}

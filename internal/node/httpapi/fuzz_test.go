@@ -191,3 +191,7 @@ func (*hostileBackend) Usage(string) wire.Use { return wire.Use{} }
 func (*hostileBackend) Cluster() *cluster.Cluster { return new(cluster.Cluster) }
 
 func (*hostileBackend) SureOfDatacenters() bool { return true }
+
+func (b *hostileBackend) Retire(context.Context, string) (string, *wire.Error) {
+	return "", b.refuse(operated)
+}

@@ -21,6 +21,8 @@ const (
 // Growth is the part of a Backend that changes the cluster's datacenters.
 type Growth interface {
 	AddDatacenter(context.Context, *wire.AddDatacenter) (*cluster.Cluster, *wire.Error)
+	// Retire says what that waits for, which is nothing once it is done.
+	Retire(ctx context.Context, name string) (waiting string, _ *wire.Error)
 	// SureOfDatacenters reports whether the node knows of every addition that has been acknowledged. Ask it before Cluster.
 	SureOfDatacenters() bool
 	// ChangeVoters only asks if names is nil.
@@ -82,4 +84,23 @@ func answerJSON(w http.ResponseWriter, value any, err *wire.Error) {
 	} else {
 		write(w, http.StatusOK, "application/json", marshal(value))
 	}
+}
+
+// RetirePath takes a POST of a Confirmation, and answers with a Progress.
+const RetirePath = "/v1/admin/retire"
+
+// Progress says whether something long is done. If it is not, the request must be repeated.
+type Progress struct {
+	Done    bool   `json:"done"`
+	Waiting string `json:"waiting,omitempty"`
+}
+
+func (h *handler) serveRetire(w http.ResponseWriter, r *http.Request, _ target) {
+	var c Confirmation
+	if err := readOptions(w, r, &c); err != nil {
+		refuse(w, err)
+		return
+	}
+	waiting, err := h.backend.Retire(r.Context(), c.Name)
+	answerJSON(w, Progress{waiting == "", waiting}, err)
 }

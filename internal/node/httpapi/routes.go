@@ -42,6 +42,7 @@ var routes = slices.Concat([]route{
 	on("PUT "+NamespacesPath+"/{namespace}", auth.Operate, (*handler).defineNamespace),
 	on("GET "+StatusPath, auth.Operate, (*handler).serveStatus),
 	on("POST "+DeclareLostPath, auth.Operate, (*handler).serveDeclareLost),
+	on("POST "+RetirePath, auth.Operate, (*handler).serveRetire),
 	on("POST "+EvacuatePath, auth.Operate, (*handler).serveEvacuate),
 	on("POST "+VouchPath, auth.Operate, (*handler).serveVouch),
 	on("POST "+FinishUpgradePath, auth.Operate, (*handler).serveFinishUpgrade),

@@ -73,6 +73,9 @@ func (a *assembly) reached(dc wire.DC) bool {
 }
 
 func (a *assembly) stateOf(dc wire.DC) string {
+	if a.cluster.Retired(dc) {
+		return Lost // until DropRetired
+	}
 	if a.reached(dc) {
 		return OK // until a problem says otherwise
 	}

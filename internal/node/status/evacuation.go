@@ -24,7 +24,7 @@ type Evacuation struct {
 
 // evacuation returns nil unless some leader takes the datacenter for closed.
 func (a *assembly) evacuation(dc wire.DC) *Evacuation {
-	if !a.anyLeader(func(l *wire.LeaderReport) bool { return l.Waiting == "" && quorum.Set(l.Closure.GetClosed()).Has(dc) }) {
+	if a.cluster.Retired(dc) || !a.anyLeader(func(l *wire.LeaderReport) bool { return l.Waiting == "" && quorum.Set(l.Closure.GetClosed()).Has(dc) }) {
 		return nil
 	}
 	e, closed := new(Evacuation), 0

@@ -55,8 +55,10 @@ func (a *assembly) report(severity, dc, summary, advice string) {
 
 func (a *assembly) diagnoseReach() {
 	inState := map[string][]string{}
-	for _, d := range a.Datacenters {
-		inState[d.State] = append(inState[d.State], d.Name)
+	for dc, d := range a.Datacenters {
+		if !a.cluster.Retired(wire.DC(dc)) {
+			inState[d.State] = append(inState[d.State], d.Name)
+		}
 	}
 	if voters, reached := a.cluster.Voters(), a.cluster.Those(a.reached); !voters.Quorum(reached) {
 		a.report(Error, a.DC,
@@ -87,7 +89,7 @@ func (a *assembly) diagnoseReach() {
 			summary = dc + " has been declared lost, so the cluster has one voter fewer to spare."
 		}
 		a.report(Warning, dc, summary,
-			"Replace it: start nodes under the same names, on empty disks. Never start one on its old disk.")
+			"Replace it: start nodes under the same names, on empty disks. Never start one on its old disk. To do without it, run `berth dc retire "+dc+"`.")
 	}
 	for _, l := range a.Links {
 		if l.State == Cut && slices.Contains(inState[OK], l.A) && slices.Contains(inState[OK], l.B) {

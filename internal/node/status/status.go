@@ -20,6 +20,9 @@ type Status struct {
 	Traffic      []Traffic    `json:"traffic,omitempty"`
 	WaitBoundsMS []float64    `json:"wait_bounds_ms"`
 
+	// Retired names the datacenters that have been taken out for good. They are in no other list.
+	Retired []string `json:"retired,omitzero"`
+
 	// ClusterVersion is the one that `berth upgrade finish` raises. A node of the first release gives none.
 	ClusterVersion uint32 `json:"cluster_version"`
 }

@@ -170,8 +170,9 @@ const (
 	doAdd      verb = "add"
 	doRemove   verb = "remove"
 
-	doAddDatacenter verb = "add datacenter"
-	doNoteVoters    verb = "note voters"
+	doAddDatacenter    verb = "add datacenter"
+	doForgetDatacenter verb = "forget datacenter"
+	doNoteVoters       verb = "note voters"
 )
 
 // loopback ignores any HTTP proxy that the environment names, and holds no connection open.

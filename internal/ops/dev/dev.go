@@ -192,19 +192,19 @@ func (c *Cluster) start(ctx, serving context.Context) error {
 // Manifest describes the cluster as it is now.
 func (c *Cluster) Manifest() Manifest {
 	m := Manifest{
-		ID:           c.id,
-		Token:        c.token,
-		Signer:       filepath.Join(c.options.Dir, provision.SignerFile),
-		Console:      "http://" + c.layout.console(),
-		Control:      c.control,
-		PID:          os.Getpid(),
-		CA:           c.folder.ca(),
-		Voters:       *c.layout.voters.Load(),
-		RoundTripsMS: roundTrips(c.layout.names()),
+		ID:      c.id,
+		Token:   c.token,
+		Signer:  filepath.Join(c.options.Dir, provision.SignerFile),
+		Console: "http://" + c.layout.console(),
+		Control: c.control,
+		PID:     os.Getpid(),
+		CA:      c.folder.ca(),
+		Voters:  *c.layout.voters.Load(),
 	}
 	for _, member := range c.members() {
 		m.Processes = append(m.Processes, member.describe())
 	}
+	m.RoundTripsMS = roundTrips(m.Datacenters())
 	return m
 }
 
@@ -246,7 +246,7 @@ func (c *Cluster) shutDown() error {
 	return c.folder.unlock()
 }
 
-// members lists the nodes and hosts. It only grows, and the list that is returned never changes.
+// members lists the nodes and hosts. The list that is returned never changes.
 func (c *Cluster) members() []*member { return *c.everyone.Load() }
 
 // member finds a process by name.

@@ -32,7 +32,9 @@ func (c *Cluster) addDatacenter(ctx context.Context, name string) error {
 	c.resizing.Lock()
 	defer c.resizing.Unlock()
 	l, dc := c.layout, wire.DC(len(c.layout.names()))
-	if has, known := l.cluster.DC(name); known && l.cluster.Datacenters[has].Added {
+	if has, known := l.cluster.DC(name); known && l.cluster.Retired(has) {
+		return fmt.Errorf("%s has been retired, and a name is never used again", name)
+	} else if known && l.cluster.Datacenters[has].Added {
 		return nil
 	}
 	if int(dc) == len(datacenters) || datacenters[dc] != name {
@@ -101,6 +103,36 @@ func (l *layout) growTo(size int) error {
 			return err
 		}
 		l.setCluster(next)
+	}
+	return nil
+}
+
+// ForgetDatacenter ends the processes of one that has been retired, and takes them out of cluster.json.
+func (c *Control) ForgetDatacenter(ctx context.Context, name string) error {
+	return c.do(ctx, order{Do: doForgetDatacenter, Name: name})
+}
+
+func (c *Cluster) forgetDatacenter(name string) error {
+	c.resizing.Lock()
+	defer c.resizing.Unlock()
+	dc, known := c.layout.cluster.DC(name)
+	if !known {
+		return fmt.Errorf("no datacenter is named %q", name)
+	}
+	next, err := c.layout.cluster.Merge(&wire.Roster{Retired: 1 << dc})
+	if err != nil {
+		return err
+	}
+	c.layout.cluster = next
+	there := func(m *member) bool { return m.DC == name }
+	for _, m := range c.members() {
+		if there(m) {
+			m.retire(0) // it has nothing to hand over
+		}
+	}
+	c.everyone.Store(new(slices.DeleteFunc(slices.Clone(c.members()), there)))
+	if c.folder.isLost(name) {
+		return c.folder.unmarkLost(name)
 	}
 	return nil
 }

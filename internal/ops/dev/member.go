@@ -69,7 +69,9 @@ func (c *Cluster) newMembers() []*member {
 		members = append(members, m)
 	}
 	for dc := range wire.DC(len(l.names())) {
-		members = append(members, c.newHosts(dc)...)
+		if !l.cluster.Retired(dc) {
+			members = append(members, c.newHosts(dc)...)
+		}
 	}
 	return members
 }

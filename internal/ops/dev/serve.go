@@ -152,6 +152,8 @@ func (c *Cluster) obey(ctx context.Context, o order) error {
 		return c.addNode(ctx, o.Name)
 	case doAddDatacenter:
 		return c.addDatacenter(ctx, o.Name)
+	case doForgetDatacenter:
+		return c.forgetDatacenter(o.Name)
 	case doNoteVoters:
 		c.layout.voters.Store(&o.To)
 		return nil

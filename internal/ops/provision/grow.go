@@ -117,15 +117,26 @@ func listDatacenters(path string, c *cluster.Cluster) error {
 
 // NoteVoters puts the voters in the manifest in dir, which `berth init` wrote.
 func NoteVoters(dir string, voters []string) error {
+	return editManifest(dir, func(m *Manifest) { m.Voters = voters })
+}
+
+// ForgetDatacenter takes a retired datacenter's nodes out of that manifest.
+func ForgetDatacenter(dir, dc string) error {
+	return editManifest(dir, func(m *Manifest) {
+		m.Processes = slices.DeleteFunc(m.Processes, func(p Process) bool { return p.DC == dc })
+	})
+}
+
+func editManifest(dir string, edit func(*Manifest)) error {
 	unlock, err := lockFolder(dir)
 	if err != nil {
 		return err
 	}
 	defer unlock()
 	m, err := readManifest(filepath.Join(dir, ManifestFile))
-	if err != nil || slices.Equal(m.Voters, voters) {
+	if err != nil {
 		return err
 	}
-	m.Voters = voters
+	edit(&m)
 	return m.Write(dir)
 }

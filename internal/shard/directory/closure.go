@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ type Closure struct {
 
 func (c *Closure) adopt(record *wire.Closure) {
 	c.record, c.earlier, c.obeyedSince = record, nil, 0
+	c.declareRetired()
 }
 
 // Record returns the last version that is known here, or nil.
@@ -48,6 +50,9 @@ func (c *Closure) NeedOpen(dc wire.DC) *wire.Error {
 		return nil
 	}
 	c.d.t.Note("refused a home that is evacuated")
+	if c.leaving().Has(dc) {
+		return wire.Errorf(wire.CodeUnknownHome, "%s takes no actors, since an operator has retired it, or begun to", c.d.name(dc))
+	}
 	return wire.Errorf(wire.CodeUnknownHome, "%s takes no actors until `berth dc evacuate %[1]s --cancel`", c.d.name(dc))
 }
 
@@ -67,23 +72,29 @@ func (c *Closure) Change(m *wire.Evacuate) *wire.Error {
 	switch everyone := c.d.t.Cluster.Everyone(); {
 	case m.Version != c.record.GetVersion() || closed == c.record.GetClosed():
 		return nil
+	case m.Open&c.record.Retired() != 0:
+		return wire.Errorf(wire.CodeBadRequest, "that datacenter has been retired, at least in shard %d: finish that with `berth dc retire`", c.d.t.Shard)
 	case m.Close != 0 && everyone&^quorum.Set(closed|c.d.Lost()) == 0:
 		return wire.Errorf(wire.CodeBadRequest, "no other datacenter is left to take the actors")
 	}
-	return c.propose(closed, c.record.GetEmptied()&closed)
+	return c.propose(func(next *wire.Closure) {
+		next.Closed, next.Emptied, next.Leaving = closed, next.Emptied&closed, next.Leaving&closed
+	})
 }
 
 // ProposeEmptied follows a search that began while Sealed was true of this version of the record, and found no actor here.
 func (c *Closure) ProposeEmptied(version uint64) {
 	if version == c.record.GetVersion() && c.Sealed() {
-		_ = c.propose(c.record.Closed, c.record.Emptied|1<<c.d.t.DC()) // the next search tries again
+		_ = c.propose(func(next *wire.Closure) { next.Emptied |= 1 << c.d.t.DC() }) // the next search tries again
 	}
 }
 
-func (c *Closure) propose(closed, emptied uint32) *wire.Error {
+func (c *Closure) propose(change func(next *wire.Closure)) *wire.Error {
 	err := c.d.NeedMajority()
 	if err == nil && !c.d.InFlight(closedKey) {
-		next := &wire.Closure{Version: c.record.GetVersion() + 1, Closed: closed, Emptied: emptied}
+		next := cmp.Or(c.record.CloneVT(), new(wire.Closure))
+		next.Version++
+		change(next)
 		c.d.Propose(&wire.Binding{Key: closedKey, Version: next.Version, Destroyed: true, Closure: next})
 	}
 	return err

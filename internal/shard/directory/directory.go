@@ -23,7 +23,7 @@
 //     failover_homes.go counts those actors, and knows when a copy of their state may be missing.
 //   - grow.go takes in a datacenter that is added. voters.go and barrier.go change which ones vote.
 //     lineage.go stops a founder whose disks hold decisions that it made alone, and that the others never inherited.
-//   - closure.go says which datacenters are being evacuated, and residency.go where else an actor may go.
+//   - closure.go says which datacenters are being evacuated, and residency.go where else an actor may go. retire.go takes one out for good.
 //   - hold.go says which actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
@@ -107,9 +107,9 @@ func Open(t *lead.Term) *Directory {
 	d.loadCatalog()
 	d.loadFeed()
 	d.loadChangeLog()
+	d.Closure = &Closure{d: d, record: d.Binding(closedKey).GetClosure()}
 	d.loadLosses()
 	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)
-	d.Closure = &Closure{d: d, record: d.Binding(closedKey).GetClosure()}
 	d.Failover = newFailover(d)
 	d.loadNamespaces()
 	d.loadCreateFences()
@@ -163,7 +163,7 @@ func (d *Directory) own() *wire.Seat { return d.t.Progress.Seats[d.t.DC()] }
 // Receive handles a frame from another datacenter.
 func (d *Directory) Receive(f wire.Frame) {
 	p := d.peer(f.From.DC())
-	if p == nil {
+	if p == nil || d.Closure.Retired(p.dc) {
 		return
 	}
 	d.Voters.lineage.checkSender(p, f)

@@ -36,7 +36,7 @@ type Holds struct {
 // Holds returns those that are in force.
 func (d *Directory) Holds() Holds {
 	return Holds{
-		Decided: d.hold, here: d.t.DC(), firstLife: slices.Clone(d.firstLife),
+		Decided: d.hold, here: d.t.DC(), firstLife: d.Closure.lostLives(),
 		emptiedIn: d.emptiedIn(), leftoverIn: d.t.Progress.LeftoverUntilLife,
 	}
 }
@@ -88,7 +88,8 @@ func (h Holds) CoverOlder(b *wire.Binding) bool { return h.Decided.GetHolds() ||
 // Holding reports whether there is a hold that an operator has yet to release.
 func (d *Directory) Holding() bool {
 	emptiedIn := d.emptiedIn()
-	return d.hold.GetHolds() || !d.hold.Releases(d.firstLife) || emptiedIn > 0 && !d.hold.Releases(wire.WithLife(nil, d.t.DC(), emptiedIn))
+	unreleased := !d.hold.Releases(d.firstLife) && !d.hold.Releases(d.Closure.lostLives())
+	return d.hold.GetHolds() || unreleased || emptiedIn > 0 && !d.hold.Releases(wire.WithLife(nil, d.t.DC(), emptiedIn))
 }
 
 // livesSoFar names every loss that has been declared or reported, as far as this shard has heard.

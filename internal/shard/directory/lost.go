@@ -86,7 +86,9 @@ func (d *Directory) countLosses() {
 	}
 }
 
-func (d *Directory) lost(p *peer) bool { return p.seat.Life < d.firstLife[p.dc] }
+func (d *Directory) lost(p *peer) bool {
+	return p.seat.Life < d.firstLife[p.dc] || d.Closure.Retired(p.dc)
+}
 
 // buried reports whether a disk with this beat last served in a life that has been declared lost.
 // It may never take another, since that would take the seat from its replacement.
@@ -94,8 +96,10 @@ func (d *Directory) buried(dc wire.DC, beat uint64) bool {
 	return beat > 0 && beat>>lifeShift < uint64(d.firstLife[dc])
 }
 
-// gone reports whether this shard's own data is buried, or has forked. It then says nothing more to other datacenters.
-func (d *Directory) gone() bool { return d.t.Progress.Forked || d.buried(d.t.DC(), d.own().Beat) }
+// gone reports whether this shard's own data is buried, has forked, or is retired. It then says nothing more to other datacenters.
+func (d *Directory) gone() bool {
+	return d.t.Progress.Forked || d.buried(d.t.DC(), d.own().Beat) || d.Closure.Retired(d.t.DC())
+}
 
 func (d *Directory) orphan(b *wire.Binding) bool { return b.Live() && b.HomeLife < d.firstLife[b.Home] }
 

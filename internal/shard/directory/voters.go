@@ -55,6 +55,8 @@ func (v *Voters) Change(wanted quorum.Set, version uint64) *wire.Error {
 		v.propose(quorum.Voters{Present: wanted})
 	case lost != 0 && wanted != now.Next:
 		return wire.Errorf(wire.CodeBadRequest, "%s has been declared lost, and cannot vote until it is replaced", d.t.Cluster.List(wire.Within(lost)))
+	case wanted&d.Closure.leaving() != 0 && wanted != now.Next:
+		return wire.Errorf(wire.CodeBadRequest, "%s is being retired, and cannot vote", d.t.Cluster.List(wire.Within(wanted&d.Closure.leaving())))
 	case !now.Changing():
 		// A change that could not end would slow every create meanwhile, or stop them if the new voters are out of reach.
 		if err := d.needEveryone(); err != nil {

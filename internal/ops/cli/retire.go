@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"berth.dev/berth/internal/node/httpapi"
+	"berth.dev/berth/internal/node/status"
+	"berth.dev/berth/internal/ops/dev"
+	"berth.dev/berth/internal/ops/provision"
+)
+
+// Retire returns once a datacenter has been emptied, has lost its vote, and is out of the cluster for good.
+func (s *Session) Retire(ctx context.Context, dc string) error {
+	s.except = dc
+	var setAside uint64
+	err := s.follow(ctx, func() (string, error) {
+		var p httpapi.Progress
+		if err := s.postJSON(ctx, httpapi.RetirePath, httpapi.Confirmation{Name: dc}, &p); err != nil || p.Done {
+			return "", err
+		}
+		c, err := s.Cluster(ctx)
+		d := c.Named(dc)
+		if d.Evacuation != nil {
+			setAside = max(setAside, d.Evacuation.CopiesSetAside)
+		}
+		if empty := d.State == status.Lost || d.Evacuation != nil && d.Evacuation.Done; err == nil && empty && d.Voter {
+			err = s.takeVote(ctx, &c, dc)
+		}
+		return "Waiting: " + p.Waiting, err
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(s.Notes, "%s is retired. Its nodes stop by themselves. Stop its hosts, and erase its disks and their snapshots.\n", dc)
+	if setAside > 0 {
+		fmt.Fprintf(s.Notes, "Those disks have %d copies that were set aside, which `berth backup salvage` reads.\n", setAside)
+	}
+	switch manifest, _ := s.manifest(); { // there need be none
+	case s.url() != "" || manifest.ID == "":
+		return nil
+	case manifest.Control != "":
+		return dev.NewControl(manifest.Control).ForgetDatacenter(ctx, dc)
+	}
+	return provision.ForgetDatacenter(s.dir(), dc)
+}
+
+func (s *Session) takeVote(ctx context.Context, c *status.Status, dc string) error {
+	var now status.VotersProgress
+	if err := s.get(ctx, httpapi.VotersPath, &now); err != nil {
+		return err
+	}
+	return s.ChangeVoters(ctx, votersWithout(c, now.Voters, dc))
+}
+
+// votersWithout gives a datacenter's vote to the one that is nearest to the other voters, if there is any that could vote.
+// So it does with the vote of any that is lost, since no new set may have one.
+func votersWithout(c *status.Status, voters []string, dc string) []string {
+	next := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool { return voter == dc || c.Named(voter).State == status.Lost })
+	distance := map[string]float64{}
+	for _, l := range c.Links {
+		if slices.Contains(next, l.A) {
+			distance[l.B] += l.RoundTripMS
+		}
+		if slices.Contains(next, l.B) {
+			distance[l.A] += l.RoundTripMS
+		}
+	}
+	var others []string
+	for _, d := range c.Datacenters {
+		if serves := d.State == status.OK || d.State == status.Degraded; serves && d.Evacuation == nil && !slices.Contains(voters, d.Name) {
+			others = append(others, d.Name)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b string) int { return cmp.Compare(distance[a], distance[b]) })
+	return append(next, others[:min(len(others), len(voters)-len(next))]...)
+}
