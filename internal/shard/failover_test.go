@@ -305,6 +305,32 @@ func TestAFailoverJustAfterAMoveWaitsForEveryone(t *testing.T) {
 	s.wantRunning("two")
 }
 
+// B has the only copy, adopts the actor, and falls silent before it has recovered it. Meanwhile A has lost its disks.
+func TestASecondFailoverDoesNotForgetTheFirst(t *testing.T) {
+	s := newFailoverStage(t)
+	s.cut[dcA], s.drops = true, func(f wire.Frame) bool { _, found := f.Body.(*wire.FoundCopy); return found && f.To.DC() == dcB }
+	s.awaitEnding(5 * time.Second)
+	s.run(2 * remote)
+	s.leaders[dcB].dir.Resolve(&directory.Query{Key: savedKey, Need: directory.Current, AdoptHere: true, Done: func(directory.Result) {}, Expires: s.now})
+	s.run(time.Second)
+	s.cut[dcA] = false
+	s.lead(t, dcA, true)
+	if s.run(2 * prologue); s.latest().Home != dcB {
+		t.Fatalf("the story needs B to adopt it: %v", s.latest())
+	}
+	// Its own doubts about B would hide the mistake.
+	s.leaders[dcA].Receive(s.now, wire.Frame{From: wire.LeaderAddr(dcB), ToLife: s.leaders[dcA].t.Life(dcA), Body: &wire.Renew{CopiedUnder: 1}})
+	s.cut[dcB] = true
+	s.run(5 * time.Second)
+	s.tryCall(dcC, savedKey)
+	if answer := s.tryCall(s.latest().Home, savedKey); s.latest().Home == dcB || answer.Error == nil {
+		t.Fatalf("wrong state: it must fail over, and then wait for B: %v", answer)
+	}
+	s.cut[dcB], s.drops = false, nil
+	s.run(3 * time.Second)
+	s.wantRunning("one")
+}
+
 func TestAnActorWithNoHostElsewhereStaysWithItsHome(t *testing.T) {
 	s := newFailoverStage(t)
 	const lone = "default/lone/"

@@ -394,7 +394,10 @@ type Adoption struct {
 	// As in the binding that was replaced.
 	FailoverLease uint64 `protobuf:"varint,7,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	// Nobody has declared that home lost, and only that lease has ended. Then first_life is a life in which it never held the lease.
-	Undeclared    bool `protobuf:"varint,8,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
+	Undeclared bool `protobuf:"varint,8,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
+	// With failover_lease: the adoptions just before this one, latest first. Their homes may never have recovered the state.
+	// There are at most directory.MaxEarlierAdoptions, and they have none of their own.
+	Earlier       []*Adoption `protobuf:"bytes,9,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +486,13 @@ func (x *Adoption) GetUndeclared() bool {
 		return x.Undeclared
 	}
 	return false
+}
+
+func (x *Adoption) GetEarlier() []*Adoption {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // Destroy says which actor a destroy ended.
@@ -766,7 +776,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x06import\x18\xd3\x01 \x01(\v2\x10.berth.v1.ImportR\x06import\"4\n" +
 	"\x06Import\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\x06R\x05state\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"\x83\x02\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\xb1\x02\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -781,7 +791,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x0efailover_lease\x18\a \x01(\x04R\rfailoverLease\x12\x1e\n" +
 	"\n" +
 	"undeclared\x18\b \x01(\bR\n" +
-	"undeclared\"\x98\x01\n" +
+	"undeclared\x12,\n" +
+	"\aearlier\x18\t \x03(\v2\x12.berth.v1.AdoptionR\aearlier\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -840,11 +851,12 @@ var file_berth_v1_binding_proto_depIdxs = []int32{
 	8, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
 	5, // 6: berth.v1.Binding.failover:type_name -> berth.v1.Failover
 	1, // 7: berth.v1.Binding.import:type_name -> berth.v1.Import
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2, // 8: berth.v1.Adoption.earlier:type_name -> berth.v1.Adoption
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }

@@ -1426,7 +1426,8 @@ type Found struct {
 	UnusableMs uint64 `protobuf:"varint,11,opt,name=unusable_ms,json=unusableMs,proto3" json:"unusable_ms,omitempty"`
 	// Only for an actor that had a failover lease. The holder has rejoined, or another datacenter has been declared lost, since
 	// the former home last had all of its state copied. So the newest copy may be gone.
-	Doubtful bool `protobuf:"varint,180,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Bit 0 says so of the last adoption, and each further bit of one of Adoption.earlier.
+	Doubtful uint32 `protobuf:"varint,180,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Likewise: those that the former home has named, as far as the holder knows. See FailoverNews.
 	Holders       uint32 `protobuf:"varint,181,opt,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1540,11 +1541,11 @@ func (x *Found) GetUnusableMs() uint64 {
 	return 0
 }
 
-func (x *Found) GetDoubtful() bool {
+func (x *Found) GetDoubtful() uint32 {
 	if x != nil {
 		return x.Doubtful
 	}
-	return false
+	return 0
 }
 
 func (x *Found) GetHolders() uint32 {
@@ -2182,7 +2183,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	" \x03(\v2\x17.berth.v1.PartialHolderR\apartial\x12\x1f\n" +
 	"\vunusable_ms\x18\v \x01(\x04R\n" +
 	"unusableMs\x12\x1b\n" +
-	"\bdoubtful\x18\xb4\x01 \x01(\bR\bdoubtful\x12\x19\n" +
+	"\bdoubtful\x18\xb4\x01 \x01(\rR\bdoubtful\x12\x19\n" +
 	"\aholders\x18\xb5\x01 \x01(\rR\aholders\"\xc7\x01\n" +
 	"\x0eLostWatermarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +

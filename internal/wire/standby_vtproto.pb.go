@@ -1865,13 +1865,8 @@ func (m *Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.Doubtful {
-		i--
-		if m.Doubtful {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Doubtful != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubtful))
 		i--
 		dAtA[i] = 0xb
 		i--
@@ -2944,8 +2939,8 @@ func (m *Found) SizeVT() (n int) {
 	if m.UnusableMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnusableMs))
 	}
-	if m.Doubtful {
-		n += 3
+	if m.Doubtful != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Doubtful))
 	}
 	if m.Holders != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holders))
@@ -6444,7 +6439,7 @@ func (m *Found) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Doubtful", wireType)
 			}
-			var v int
+			m.Doubtful = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6454,12 +6449,11 @@ func (m *Found) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Doubtful |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Doubtful = bool(v != 0)
 		case 181:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)

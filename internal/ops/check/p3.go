@@ -67,7 +67,7 @@ func (k *key) checkHostVersions(l *life) {
 			case earlier != nil && op.HostVersion < earlier.HostVersion:
 				k.violate(P3, []*Op{earlier, op}, "%v ran on a host of version %d after one of version %d", l.id, op.HostVersion, earlier.HostVersion)
 				return
-			default:
+			case !k.failsOver || op.Has(Write): // a copy has only the version that last saved
 				newest = op
 			}
 		}

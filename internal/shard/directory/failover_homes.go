@@ -100,8 +100,32 @@ func (f *Failover) noteCopied(home wire.DC, m *wire.Renew) {
 	f.save(l)
 }
 
-// Doubts is wire.Found.Doubtful, for the actor of an adoption. The former home doubts only its own disks.
-func (f *Failover) Doubts(a *wire.Adoption) bool {
+// MaxEarlierAdoptions is how many failovers in a row may find an actor unrecovered, before its state counts as possibly older.
+const MaxEarlierAdoptions = 4
+
+// earlierAdoptions returns wire.Adoption.Earlier for an orphan.
+func earlierAdoptions(b *wire.Binding) []*wire.Adoption {
+	last := Adoption(b).CloneVT()
+	if last == nil || b.FailoverLease == 0 {
+		return nil
+	}
+	all := append([]*wire.Adoption{last}, last.Earlier...)
+	last.Earlier = nil
+	return all[:min(len(all), MaxEarlierAdoptions)]
+}
+
+// Doubts returns wire.Found.Doubtful for the actor of an adoption.
+func (f *Failover) Doubts(last *wire.Adoption) (bits uint32) {
+	for i, a := range append([]*wire.Adoption{last}, last.Earlier...) {
+		if f.doubts(a) {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// doubts is about its own disks, in the former home.
+func (f *Failover) doubts(a *wire.Adoption) bool {
 	d := f.d
 	if a.Home == d.t.DC() {
 		_, unsurveyed := d.Unsurveyed()

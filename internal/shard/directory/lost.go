@@ -183,7 +183,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	claim.FailoverLease = d.Failover.LeaseAfter(b, home)
 	claim.Adoption = &wire.Adoption{
 		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: firstLife,
-		SeededUntil: d.SeededUntil(b), FailoverLease: b.FailoverLease, Undeclared: !d.orphan(b),
+		SeededUntil: d.SeededUntil(b), FailoverLease: b.FailoverLease, Undeclared: !d.orphan(b), Earlier: earlierAdoptions(b),
 	}
 	d.propose(record, claim, []*Query{q})
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -20,13 +21,17 @@ const (
 
 // evidence is what the answers say of copies that the search has not found.
 type evidence struct {
-	doubtful, named quorum.Set
-	released        *wire.Revision // the highest for which a holder has given up its copy
+	doubtful [1 + directory.MaxEarlierAdoptions]quorum.Set // by adoption, the last one first
+	named    quorum.Set
+	released *wire.Revision // the highest for which a holder has given up its copy
 }
 
 func (e *evidence) add(from wire.DC, found *wire.Found, id string) {
-	if e.named |= quorum.Set(found.Holders); found.Doubtful {
-		e.doubtful = e.doubtful.With(from)
+	e.named |= quorum.Set(found.Holders)
+	for i := range e.doubtful {
+		if found.Doubtful&(1<<i) != 0 {
+			e.doubtful[i] = e.doubtful[i].With(from)
+		}
 	}
 	if r := found.Record; r.GetId() == id && r.Released && r.Revision.Compare(e.released) > 0 {
 		e.released = r.Revision
@@ -63,22 +68,36 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 	if !adopted || source.FailoverLease == 0 {
 		return false
 	}
-	e, former, answered := &s.evidence, quorum.Of(source.Home), quorum.Set(s.answered)
-	// State from before the actor came to its former home may be anywhere, and that home may never have had it.
-	fromFormerHome := s.best.GetRecord().GetRevision().GetArrival() == source.Generation
-	if e.released.Compare(s.best.GetRecord().GetRevision()) > 0 {
+	e, best, answered := &s.evidence, s.best.GetRecord().GetRevision(), quorum.Set(s.answered)
+	if e.released.Compare(best) > 0 {
 		return false // some standby has had a newer one
 	}
-	if unasked := r.unasked(s, source); unasked != 0 && (!fromFormerHome || unasked&^r.dir.Failover.Needless(source.Home, answered, e.named) != 0) {
-		return false
-	}
 	// With no copy it has answered no write, unless an earlier loss took its state. One that was being imported must not start empty.
-	if s.best == nil && (len(b.LostLives) > 0 || b.Import != nil) {
+	if best == nil && (len(b.LostLives) > 0 || b.Import != nil) {
 		return false
 	}
 	// Turning the standby off erases copies. So if that has ever been done, the home must have sent its state again since.
 	sentSince := s.query.Setting <= 1 || s.seeded > 0 || s.best.GetRecord().GetSetting() == s.query.Setting
-	return e.doubtful&^former == 0 && sentSince || answered&^e.doubtful&former != 0 && fromFormerHome
+	silent := r.t.Cluster.Everyone() &^ quorum.Set(r.dir.Lost()) &^ answered
+
+	// Going back to the home that wrote the copy, each must have answered nothing newer. Either it or its holders can show that.
+	var holdersVouch bool
+	for i, a := range append([]*wire.Adoption{source}, source.Earlier...) {
+		home, wrote, missing := quorum.Of(a.Home), best.GetArrival() == a.Generation, silent
+		if i == 0 && wrote { // a home names the holders of only its own state
+			missing &^= r.dir.Failover.Needless(a.Home, answered, e.named)
+		}
+		holdersVouch = (e.doubtful[i]|missing)&^home == 0 && sentSince
+		homeVouches := answered&^e.doubtful[i]&home != 0
+		if a.FailoverLease == 0 || !holdersVouch && !homeVouches {
+			return false
+		}
+		if wrote {
+			return true
+		}
+	}
+	// A move brought it to the earliest of them, and the home before that is one of the holders.
+	return holdersVouch && len(source.Earlier) < directory.MaxEarlierAdoptions
 }
 
 // widen reports whether a search that is not complete must go on.
