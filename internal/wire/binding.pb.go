@@ -396,8 +396,8 @@ type Adoption struct {
 	// Nobody has declared that home lost, and only that lease has ended. Then first_life is a life in which it never held the lease.
 	Undeclared bool `protobuf:"varint,8,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
 	// With failover_lease: the adoptions just before this one, latest first. Their homes may never have recovered the state.
-	// There are at most directory.MaxEarlierAdoptions, and they have none of their own.
-	Earlier       []*Adoption `protobuf:"bytes,9,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// There are at most directory.MaxEarlierAdoptions.
+	Earlier       []*FormerHome `protobuf:"bytes,9,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,11 +488,80 @@ func (x *Adoption) GetUndeclared() bool {
 	return false
 }
 
-func (x *Adoption) GetEarlier() []*Adoption {
+func (x *Adoption) GetEarlier() []*FormerHome {
 	if x != nil {
 		return x.Earlier
 	}
 	return nil
+}
+
+// FormerHome has some fields of an Adoption.
+type FormerHome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	HomeLife      uint32                 `protobuf:"varint,2,opt,name=home_life,json=homeLife,proto3" json:"home_life,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	FailoverLease uint64                 `protobuf:"varint,4,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerHome) Reset() {
+	*x = FormerHome{}
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerHome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerHome) ProtoMessage() {}
+
+func (x *FormerHome) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerHome.ProtoReflect.Descriptor instead.
+func (*FormerHome) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FormerHome) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *FormerHome) GetHomeLife() uint32 {
+	if x != nil {
+		return x.HomeLife
+	}
+	return 0
+}
+
+func (x *FormerHome) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *FormerHome) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
+	}
+	return 0
 }
 
 // Destroy says which actor a destroy ended.
@@ -511,7 +580,7 @@ type Destroy struct {
 
 func (x *Destroy) Reset() {
 	*x = Destroy{}
-	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +592,7 @@ func (x *Destroy) String() string {
 func (*Destroy) ProtoMessage() {}
 
 func (x *Destroy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +605,7 @@ func (x *Destroy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destroy.ProtoReflect.Descriptor instead.
 func (*Destroy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Destroy) GetToken() uint64 {
@@ -595,7 +664,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	mi := &file_berth_v1_binding_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +676,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	mi := &file_berth_v1_binding_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +689,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stay) GetDatacenter() uint32 {
@@ -670,7 +739,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_berth_v1_binding_proto_msgTypes[5]
+	mi := &file_berth_v1_binding_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +751,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[5]
+	mi := &file_berth_v1_binding_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +764,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Failover) GetFirstLife() uint32 {
@@ -776,7 +845,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x06import\x18\xd3\x01 \x01(\v2\x10.berth.v1.ImportR\x06import\"4\n" +
 	"\x06Import\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\x06R\x05state\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"\xb1\x02\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\xb3\x02\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -791,8 +860,16 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x0efailover_lease\x18\a \x01(\x04R\rfailoverLease\x12\x1e\n" +
 	"\n" +
 	"undeclared\x18\b \x01(\bR\n" +
-	"undeclared\x12,\n" +
-	"\aearlier\x18\t \x03(\v2\x12.berth.v1.AdoptionR\aearlier\"\x98\x01\n" +
+	"undeclared\x12.\n" +
+	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"\x84\x01\n" +
+	"\n" +
+	"FormerHome\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
+	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12%\n" +
+	"\x0efailover_lease\x18\x04 \x01(\x04R\rfailoverLease\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -830,28 +907,29 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_berth_v1_binding_proto_goTypes = []any{
-	(*Binding)(nil),   // 0: berth.v1.Binding
-	(*Import)(nil),    // 1: berth.v1.Import
-	(*Adoption)(nil),  // 2: berth.v1.Adoption
-	(*Destroy)(nil),   // 3: berth.v1.Destroy
-	(*Stay)(nil),      // 4: berth.v1.Stay
-	(*Failover)(nil),  // 5: berth.v1.Failover
-	(*Namespace)(nil), // 6: berth.v1.Namespace
-	(*Roster)(nil),    // 7: berth.v1.Roster
-	(*Closure)(nil),   // 8: berth.v1.Closure
+	(*Binding)(nil),    // 0: berth.v1.Binding
+	(*Import)(nil),     // 1: berth.v1.Import
+	(*Adoption)(nil),   // 2: berth.v1.Adoption
+	(*FormerHome)(nil), // 3: berth.v1.FormerHome
+	(*Destroy)(nil),    // 4: berth.v1.Destroy
+	(*Stay)(nil),       // 5: berth.v1.Stay
+	(*Failover)(nil),   // 6: berth.v1.Failover
+	(*Namespace)(nil),  // 7: berth.v1.Namespace
+	(*Roster)(nil),     // 8: berth.v1.Roster
+	(*Closure)(nil),    // 9: berth.v1.Closure
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
-	3, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
-	6, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
-	4, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
+	4, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
+	7, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	5, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
 	2, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
-	7, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
-	8, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
-	5, // 6: berth.v1.Binding.failover:type_name -> berth.v1.Failover
+	8, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
+	9, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
+	6, // 6: berth.v1.Binding.failover:type_name -> berth.v1.Failover
 	1, // 7: berth.v1.Binding.import:type_name -> berth.v1.Import
-	2, // 8: berth.v1.Adoption.earlier:type_name -> berth.v1.Adoption
+	3, // 8: berth.v1.Adoption.earlier:type_name -> berth.v1.FormerHome
 	9, // [9:9] is the sub-list for method output_type
 	9, // [9:9] is the sub-list for method input_type
 	9, // [9:9] is the sub-list for extension type_name
@@ -872,7 +950,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

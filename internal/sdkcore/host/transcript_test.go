@@ -154,7 +154,7 @@ func (p *player) step(w []string) {
 	case "lease":
 		p.lease()
 	case "failover":
-		p.failoverLease = uint64(number(w[1]))
+		p.failoverLease = number(w[1])
 		p.hear(&wire.Lease{
 			Term: 1, Session: 1, AskedAt: int64(p.now), Duration: int64(3 * time.Second), FailoverLease: p.failoverLease, FailoverDuration: int64(time.Second),
 		})

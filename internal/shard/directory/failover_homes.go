@@ -103,20 +103,23 @@ func (f *Failover) noteCopied(home wire.DC, m *wire.Renew) {
 // MaxEarlierAdoptions is how many failovers in a row may find an actor unrecovered, before its state counts as possibly older.
 const MaxEarlierAdoptions = 4
 
+// FormerHomes lists the home that an adoption replaced, and then those of the adoptions just before.
+func FormerHomes(a *wire.Adoption) []*wire.FormerHome {
+	return append([]*wire.FormerHome{{Home: a.Home, HomeLife: a.HomeLife, Generation: a.Generation, FailoverLease: a.FailoverLease}}, a.Earlier...)
+}
+
 // earlierAdoptions returns wire.Adoption.Earlier for an orphan.
-func earlierAdoptions(b *wire.Binding) []*wire.Adoption {
-	last := Adoption(b).CloneVT()
-	if last == nil || b.FailoverLease == 0 {
+func earlierAdoptions(b *wire.Binding) []*wire.FormerHome {
+	if Adoption(b) == nil || b.FailoverLease == 0 {
 		return nil
 	}
-	all := append([]*wire.Adoption{last}, last.Earlier...)
-	last.Earlier = nil
+	all := FormerHomes(b.Adoption)
 	return all[:min(len(all), MaxEarlierAdoptions)]
 }
 
 // Doubts returns wire.Found.Doubtful for the actor of an adoption.
 func (f *Failover) Doubts(last *wire.Adoption) (bits uint32) {
-	for i, a := range append([]*wire.Adoption{last}, last.Earlier...) {
+	for i, a := range FormerHomes(last) {
 		if f.doubts(a) {
 			bits |= 1 << i
 		}
@@ -125,7 +128,7 @@ func (f *Failover) Doubts(last *wire.Adoption) (bits uint32) {
 }
 
 // doubts is about its own disks, in the former home.
-func (f *Failover) doubts(a *wire.Adoption) bool {
+func (f *Failover) doubts(a *wire.FormerHome) bool {
 	d := f.d
 	if a.Home == d.t.DC() {
 		_, unsurveyed := d.Unsurveyed()

@@ -82,7 +82,7 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 
 	// Going back to the home that wrote the copy, each must have answered nothing newer. Either it or its holders can show that.
 	var holdersVouch bool
-	for i, a := range append([]*wire.Adoption{source}, source.Earlier...) {
+	for i, a := range directory.FormerHomes(source) {
 		home, wrote, missing := quorum.Of(a.Home), best.GetArrival() == a.Generation, silent
 		if i == 0 && wrote { // a home names the holders of only its own state
 			missing &^= r.dir.Failover.Needless(a.Home, answered, e.named)
