@@ -90,6 +90,7 @@ func check(r *Record) *verdict {
 	}
 	slices.SortFunc(r.Attempts, func(a, b *Attempt) int { return cmp.Compare(a.Sent, b.Sent) })
 	v.ops = groupBy(r.Attempts, func(a *Attempt) (int64, bool) { return a.Op, true })
+	r.sortOutImports()
 	v.answers()
 	v.cargoes()
 	v.durabilities()
@@ -103,6 +104,8 @@ func check(r *Record) *verdict {
 	v.listings(keys)
 	v.actors(keys)
 	v.progress()
+	v.failovers()
+	v.evacuations()
 	v.lags()
 	if v.slowestResume > 0 {
 		v.table = append(v.table, fmt.Sprint("the slowest task resumed ", v.slowestResume.Round(ms), " after its host's death"))
@@ -377,7 +380,7 @@ func (v *verdict) moves(all []*Attempt) {
 				last = m
 			}
 		}
-		orphaned := func(dc string) bool { return v.orphanedBy(dc, a.Done) }
+		orphaned := func(dc string) bool { return v.mayHaveLeft(a.Key, dc, a.Done) }
 		explained := slices.ContainsFunc(moves, func(m *Attempt) bool {
 			return m.Sent < a.Done && (m.Pin == "" || m.Pin == a.ID) && (!m.ok() || m.ID == a.ID) &&
 				(last == nil || over(m, a.ID) >= v.opSent(last)) && (m.To == a.Home || orphaned(m.To))
@@ -408,9 +411,13 @@ func (v *verdict) orphanedBy(dc string, by T) bool {
 	return was && v.Declared && at < by
 }
 
+func (v *verdict) mayHaveLeft(key, dc string, by T) bool {
+	return v.orphanedBy(dc, by) || v.rehomes(key, dc, 0, by)
+}
+
 // homesAgree says whether two answers name one home, or one of them came after the loss of the other's.
 func (v *verdict) homesAgree(a, b *Attempt) bool {
-	return a.Home == b.Home || v.orphanedBy(a.Home, b.Done) || v.orphanedBy(b.Home, a.Done)
+	return a.Home == b.Home || v.mayHaveLeft(a.Key, a.Home, b.Done) || v.mayHaveLeft(a.Key, b.Home, a.Done)
 }
 
 const expired = "(expired in a frozen node)"
@@ -429,7 +436,8 @@ func (v *verdict) answers() {
 		if a.Wrote != 0 && a.Done-a.Wrote > 11500*ms && a.Kind != "stream" && frozen == nil {
 			v.fail(v.timely("E3", a.Sent, a.Done), "no answer within 10 s", a)
 		}
-		if frozen != nil && frozen.Verb == "pause" && a.Wrote != 0 && frozen.From+sec/2 < a.Sent && a.deadline()+sec/4 < frozen.To {
+		// An inspection changes nothing, and has no deadline.
+		if frozen != nil && frozen.Verb == "pause" && a.Kind != "inspect" && a.Wrote != 0 && frozen.From+sec/2 < a.Sent && a.deadline()+sec/4 < frozen.To {
 			if v.counts["requests that expired in a frozen node"]++; a.ok() {
 				v.fail("E10", "a request was served, though its node was frozen until after its deadline", a)
 			} else {
@@ -463,6 +471,9 @@ func (v *verdict) answers() {
 		case a.Code == "unknown_method" && a.Class == "task" && v.Mixed != 0: // the last release's host lacks those methods
 		case a.Code == "state_lost" && a.Kind == "inspect" && v.Declared:
 		case a.Code == "unknown_home" && v.Declared && v.Lost[cmp.Or(a.Place, a.To)] != 0:
+		case a.Code == "unknown_home" && a.Kind == "move" && v.wasClosed(a.To, a.Sent, a.Done):
+		case a.Code == "actor_error" && a.Name == "fickle" && strings.Contains(a.Detail, "idempotency_key_reused"):
+			v.counts["calls refused for having been named otherwise in an earlier run"]++
 		case a.Code == "actor_error" && a.Kind == "fail", a.Kind == "relay" && (a.Code == "actor_error" || a.Code == "actor_timeout"):
 		case a.Code == "idempotency_key_reused" && a.Reuses != 0:
 			v.counts["misused keys refused"]++

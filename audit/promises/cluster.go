@@ -167,7 +167,7 @@ func (r *run) startClients(dc string) {
 	r.bridges = append(r.bridges, r.spawn("bridge.log", nil, command...))
 }
 
-func (r *run) start(port int) {
+func (r *run) start(port int, dcs []string) {
 	r.port = port
 	dev := []string{r.berth, "dev", "--dir", r.dir + "/cluster", "--port", fmt.Sprint(port), "--hosts-per-dc", "1",
 		"--shards", fmt.Sprint(r.shards), "--node-memory", "2GiB", "--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", rebuildAfter}

@@ -10,8 +10,8 @@ import (
 
 const replicated = "replicated"
 
-// waits says whether a key is of the kind whose every answer waits for a second datacenter.
-func waits(key string) bool { return strings.HasPrefix(key, "r/") }
+// waits says whether a key is of a kind whose every answer waits for a second datacenter.
+func waits(key string) bool { return strings.HasPrefix(key, "r/") || failsOver(key) }
 
 // promisesCopy returns the promise under which a run that an answer shows must survive a datacenter, if any.
 func (a *Attempt) promisesCopy(e *Exec) string {
@@ -74,7 +74,9 @@ func (v *verdict) durabilities() {
 			v.fail("Y2", "an answer does not say that it got what was asked for", a)
 		}
 		p := v.phaseOf(a)
-		if a.Durability == replicated && a.Garbled == "" && a.Reply.What != "get" && slices.Equal(p.Minority, []string{a.Reply.DC}) && p.Start < a.Reply.At && a.Done < p.End {
+		// A home that can only send may get a write to its standby, whose receipt then answers after the failover.
+		if a.Durability == replicated && a.Garbled == "" && a.Reply.What != "get" && (!failsOver(a.Key) || a.Home == a.Reply.DC) &&
+			slices.Equal(p.Minority, []string{a.Reply.DC}) && p.Start < a.Reply.At && a.Done < p.End {
 			v.fail("Y2", "a write was called replicated, though its home could reach nobody", a)
 		}
 	}

@@ -143,9 +143,9 @@ func (r *run) add(dc string) {
 }
 
 // amid has faults strike the founders for as long as some work takes.
-func (r *run) amid(faults bool, work func()) {
+func (r *run) amid(faults bool, promise string, work func()) {
 	if !faults {
-		r.phase(Phase{Name: "the cluster changes", Owed: "G5"}, 0, nil)
+		r.phase(Phase{Name: "the cluster changes", Owed: promise}, 0, nil)
 		work()
 		return
 	}
@@ -166,7 +166,7 @@ func grown(r *run, _ T) {
 	r.begin(1)
 	r.shuttle(4)
 	all := allDCs[:len(dcs)+2]
-	r.amid(strings.HasSuffix(how, "faults"), func() {
+	r.amid(strings.HasSuffix(how, "faults"), "G5", func() {
 		for _, dc := range all[len(dcs):] {
 			r.add(dc)
 		}
@@ -203,7 +203,7 @@ func revoted(r *run, d T) {
 	o := r.begin(0)
 	r.every(3, func() { r.storm(10) })
 	r.shuttle(4)
-	r.amid(how == "amid faults", func() {
+	r.amid(how == "amid faults", "G5", func() {
 		for end := now() + d; now() < end; {
 			r.setVoters(o[2:]...)
 			r.setVoters(o...)

@@ -102,6 +102,7 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 		h.copies()
 		h.told()
 		h.walk()
+		h.wanders()
 		h.schedule()
 		for e := range h.saved {
 			if e.Op != 0 {
@@ -113,6 +114,7 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 		h.flushes(histories)
 	}
 	v.tasks(histories)
+	v.imports(histories)
 	v.once(saved)
 	v.deadlines()
 }
@@ -287,6 +289,9 @@ func (h *history) told() {
 			return h.mayHavePicked(a, lost) || a.ID == h.id && lost(a.Home) || a.Kind == "move" && lost(a.To) || a.creates() && lost(cmp.Or(a.Place, a.DC))
 		}) && (!strings.Contains(e.Key, "/inner-") || len(h.Lost) == 0) {
 			h.failAt("D8", e.At, "an actor was told of a loss, though none of its homes had lost more than one disk: "+e.String())
+		}
+		if failsOver(e.Key) && h.during(0, e.At, func(f *Fault) bool { return strings.HasPrefix(f.Name, "dc declare-lost") }) == nil {
+			h.failAt("F2", 0, "an actor that fails over was told of a loss, though nobody had declared one: "+e.String())
 		}
 		if h.Held[0] < e.At && e.At < h.Held[1] && e.Due == 0 {
 			h.failAt("B7", 0, "an actor started afresh before an operator had released it: "+e.String())
@@ -542,7 +547,7 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 	case s.Code == 4410 && slices.ContainsFunc(all, func(a *Attempt) bool {
 		return a.Kind == "destroy" && a.Sent < s.Closed && (a.ok() && a.ID == s.ID || a.Outcome == "maybe" && (a.Pin == "" || a.Pin == s.ID))
 	}):
-	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined || v.endedWithGeneration(s)):
+	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined || failsOver(s.Key) && v.wasOutAnywhere(s.Opened, s.Closed) || v.endedWithGeneration(s)):
 	default:
 		v.failAt(map[bool]string{true: v.timely("W3", s.Closed-10*sec, s.Closed), false: "W4"}[s.Code == 1012 || s.Code == 1011], s.Closed, "a socket closed with no cause that the documents allow: "+s.String())
 	}

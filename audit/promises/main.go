@@ -72,6 +72,13 @@ func main() {
 	if strings.HasSuffix(*scenario, "live") {
 		os.Setenv("AUDIT_LIVE", "1")
 	}
+	if strings.Contains(*scenario, "failover") {
+		os.Setenv("AUDIT_FAILOVER", "1")
+	}
+	if strings.Contains(*scenario, "lazy") {
+		os.Setenv("AUDIT_LAZY", "1")
+		os.Setenv("BERTH_HOST_CACHE", "1MiB")
+	}
 	if *scenario == "browser" {
 		os.Setenv("AUDIT_BROWSER", "1")
 	}
@@ -110,7 +117,7 @@ func main() {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 	go func() { must(fmt.Errorf("%v", <-signals)) }()
-	r.start(*port)
+	r.start(*port, dcs)
 	s.run(r, cmp.Or(*duration, s.lasts))
 	r.finish()
 	cleanUp()

@@ -34,6 +34,7 @@ func owed(p *Phase, a *Attempt) (item string, grace T) {
 	out := func(dc string) bool { return slices.Contains(p.Minority, dc) || slices.Contains(p.Off, dc) }
 	switch {
 	case p.Owed == "" || slices.Contains(p.Off, a.DC) || (p.Owed == "R10" || p.Owed == "U1") && a.Node != "sdk":
+	case a.Class == "mover" && p.Owed != "F6": // takeover judges those
 	case a.Class == "churn":
 		return "X9", 0
 	case a.Class == "5000":
@@ -60,7 +61,7 @@ func (v *verdict) progress() {
 		groups := groupBy(phases[p], func(a *Attempt) (string, bool) {
 			name := a.Class
 			switch {
-			case !slices.Contains([]string{"own", "far", "look", "new", "churn", "5000", "copied"}, name):
+			case !slices.Contains([]string{"own", "far", "look", "new", "churn", "5000", "copied", "mover"}, name):
 				return "", false
 			case slices.Contains(p.Off, a.DC):
 				name += ", where none is owed"

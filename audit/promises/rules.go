@@ -37,6 +37,13 @@ func rules(r *run, d T) {
 		r.repeat(Attempt{Order: Order{Name: "named", Relation: fmt.Sprint("q/inner-", rand.N(20)), Work: rand.N(80 * ms)}, Kind: "relay", Class: "hot",
 			Key: fmt.Sprint("a/namer-", rand.N(40)), DC: o[0], Keyed: true, Node: viaSDK(0.3)})
 	})
+	r.every(30, func() {
+		a := r.repeat(Attempt{Order: Order{Name: pick([]string{"fickle", "fickle", "fickle", "both"}), Relation: fmt.Sprint("q/inner-", rand.N(20)), Work: rand.N(sec)},
+			Kind: "relay", Class: "hot", Key: fmt.Sprint("a/fickle-", rand.N(200)), DC: o[0], Keyed: true, Node: viaSDK(0.3)})
+		if a.Name == "both" && a.ok() {
+			r.saw("H8", "one run made a call both with and without an ID: %v", a)
+		}
+	})
 	r.phase(Phase{Name: "named calls, as hosts die"}, 0, nil)
 	for end := now() + d; now() < end; time.Sleep(r.between(4*sec, 5*sec)) {
 		h := hostName(o[0], 1+r.rng.IntN(hostsPerDC))

@@ -50,6 +50,9 @@ var scenarios = map[string]scenario{
 	"copiedstalevoter": {copied(staleVoter), 45 * sec}, "copiedvouch": {copied(vouch), 8 * sec}, "copiedfences": {copied(lostFences), sec},
 	"cargo": {withCargo(copied(cargo)), 40 * sec}, "upgradecargo": {withCargo(upgrade), 25 * sec},
 	"tasks": {tasks, 35 * sec}, "upgradetasks": {upgradeTasks, 25 * sec},
+	"failover": {failover, 35 * sec}, "failovertasks": {failoverTasks, 35 * sec}, "upgradefailover": {upgradeFailover, sec},
+	"lazy": {lazy, 30 * sec}, "bulk": {bulk, 30 * sec}, "lazybulk": {bulk, 30 * sec},
+	"lazytasks": {tasks, 35 * sec}, "upgradelazy": {upgradeLazy, 12 * sec}, "evacuated": {evacuated, sec}, "imported": {imported, 25 * sec},
 	"upgradelive": {upgradeLive, 25 * sec}, "live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
 }
 

@@ -62,6 +62,7 @@ func (v *verdict) tasks(histories map[string]*history) {
 		t.steps(stepKeys)
 		t.sleepsAndWaits(ends)
 		t.resumes()
+		t.failsOver()
 		t.ends()
 		for _, r := range t.readings {
 			t.output(r)

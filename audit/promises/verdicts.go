@@ -27,8 +27,9 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
-	withUpgrade = "upgrade upgradecargo upgradetasks upgradelive"
-	withTasks   = "tasks upgradetasks"
+	withUpgrade = "upgrade upgradecargo upgradetasks upgradelive upgradelazy upgradefailover"
+	withTasks   = "tasks upgradetasks lazytasks failovertasks"
+	withOutages = "failover failovertasks upgradefailover"
 
 	// safety names the checks that fail on a fork, a lost write or a wrong answer.
 	safety = "K1 K4 A1 A3 X2 X3 X4 X7 X8 D1 D2 D8 E2 E5 E6 R9"
@@ -62,6 +63,9 @@ var testedBy = map[string]string{
 	"J1": withTasks, "J2": withTasks, "J3": withTasks, "J4": withTasks, "J5": withTasks, "J6": withTasks, "J7": withTasks, "J8": "tasks",
 	"O1": withTasks, "O2": withTasks, "O3": withTasks, "O4": withTasks,
 	"G1": "sized", "G2": "sized", "G3": "grown", "G4": "grown revoted", "G5": "grown revoted",
+	"F1": withOutages, "F2": withOutages, "F3": withOutages, "F4": withOutages, "F5": withOutages, "F6": withOutages, "F7": withOutages, "F8": withOutages, "F9": withOutages,
+	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "M1": "lazy upgradelazy", "M2": "lazy lazytasks upgradelazy", "M3": "bulk lazybulk", "H8": "rules",
+	"I1": "imported", "I2": "imported", "I3": "imported", "I4": "imported", "I5": "imported",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
@@ -70,6 +74,7 @@ var showsAs = map[string]string{
 	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4", "L4": "L1 D1 D8", "S3": "R9", "S8": "R9",
 	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": safety,
 	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
+	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
@@ -85,7 +90,8 @@ var givenUp = map[string]string{
 	"R5": "`one-bad-disk`, if the voters that are off, empty or not yet refilled make a majority: a vouch does not end the wait in a cut; and for `minority-misses-revocation`, as C1",
 	"R8": "the same fixes as R4 and L2: an actor that is held needs an operator, though the faults have ended",
 	"K7": "`rollback-loses-fence`, for 23 s after a shard has rejoined: a get-or-create that creates is refused once, and takes one more backoff of its client",
-	"B3": "`clocks-order-backups`, if after a vouch for old disks the clocks contradict the order of two states: the restore leaves that actor as it is, names it and fails",
+	"B3": "`clocks-order-backups`, if after a vouch for old disks the clocks contradict the order of two states: the restore leaves that actor as it is, names it and fails; " +
+		"and for imports, which make new actors from another cluster's file once the operator has confirmed that",
 	"B4": "`only-copy-erased`, if an operator asks for `restore --overwrite`: that replaces the state of the actors that it names, though they have lost nothing or have written since",
 	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; " +
 		"for `leftover-copy-prevents-hold`, which holds them after any reported loss in a datacenter that has ever had more than three nodes; and for `one-bad-disk`, as R3. " +

@@ -8,6 +8,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -38,6 +39,9 @@ type state struct {
 	Head  string          // the last write
 	Slots map[string]slot // what the key-value space must hold
 
+	Shelf, Salt string `json:",omitempty"` // see shelf.go
+	Bulk        slot   `json:",omitzero"`
+
 	Taken   bool    `json:",omitempty"` // as a lock is
 	Pending []int64 `json:",omitempty"` // what has been pushed, and not yet flushed
 	Ratio   float64 `json:",omitempty"`
@@ -50,14 +54,14 @@ type slot struct {
 
 // order and exec mirror Order and Exec in ../record.go.
 type order struct {
-	Op             int64
-	Pad, Fat, Seq  int
-	Work, In       time.Duration
-	Name, Relation string
-	Noise, Cargo   int
-	Bytes          string `json:",omitempty"`
-	Fails, Cursor  bool
-	Batch          []int64
+	Op                 int64
+	Pad, Fat, Seq      int
+	Work, In           time.Duration
+	Name, Relation     string
+	Noise, Cargo, Bulk int
+	Bytes              string `json:",omitempty"`
+	Fails, Cursor      bool
+	Batch              []int64
 }
 
 type exec struct {
@@ -114,7 +118,7 @@ func torn(c *actor.Context, s *state) string {
 		return "the write of a failed handler is there"
 	}
 	done, _ := checked.Get(c)
-	if done == nil || *done {
+	if done == nil || *done || strings.Contains(c.Key(), "shelf") { // a scan would load all of a shelf
 		return ""
 	}
 	*done = true
@@ -162,6 +166,9 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 			c.Put("noise", noise)
 		}
 	}
+	if strings.Contains(c.Key(), "shelf") && e.Torn == "" {
+		e.Torn = cmp.Or(restock(c, s, what != "get"), rewrite(c, s, o.Bulk))
+	}
 	if e.N, e.Head = s.N, s.Head; finish != nil {
 		finish(e)
 	}
@@ -172,7 +179,7 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 	if _, err := file.Write(append(line, '\n')); err != nil {
 		log.Fatal(err)
 	}
-	if strings.Contains("sri", kind) && what != "get" && what != "connect" {
+	if strings.Contains("srio", kind) && what != "get" && what != "connect" {
 		c.Broadcast(actor.Text(strings.TrimSpace(string(line) + "\n" + string(filler(s.Head, e.Pad)))))
 		if strings.HasPrefix(c.Key(), "cursors") {
 			c.BroadcastEphemeral(aside("ephemeral", s.Head, 0))
@@ -229,7 +236,10 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					if o.Cargo > 0 && os.Getenv("AUDIT_MIXED") == "" { // the last release's host would send another body
 						inner = fmt.Appendf(inner[:len(inner)-1], `,"Cargo":%d,"Bytes":"%s"}`, o.Cargo, o.Bytes)
 					}
-					if o.Name == "" {
+					if o.Name == "fickle" && e.Gen%2 == 0 { // as if each generation were another deploy
+						o.Name = ""
+					}
+					if o.Name == "" || o.Name == "both" {
 						reply, err = c.Call(name, key, method, inner)
 					}
 					for i := 0; o.Name != "" && err == nil && i <= int(e.Gen%3); i++ { // each generation repeats it a different number of times
@@ -269,7 +279,7 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			}
 		}
 	}
-	k := actor.Spec[state]{Name: kind, SleepAfter: sleepAfter, CallTimeout: callTimeout, Methods: methods,
+	k := actor.Spec[state]{Name: kind, SleepAfter: sleepAfter, CallTimeout: callTimeout, Methods: methods, Lazy: os.Getenv("AUDIT_LAZY") != "",
 		OnStateLost: func(c *actor.Context, s *state) error {
 			step(kind, c, s, "told", order{}, func(e *exec) {
 				if asOf, older := c.StateAsOf(); older {
@@ -326,8 +336,8 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			})
 			return err
 		}
-	case "r":
-		k.Durability = actor.Replicated
+	case "r", "o":
+		k.Durability, k.AutoFailover = actor.Replicated, kind == "o"
 		fallthrough
 	case "s", "i":
 		k.OnConnect = func(c *actor.Context, s *state, conn actor.Conn, r actor.ConnectRequest) error {
@@ -479,6 +489,9 @@ func main() {
 		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second),
 		spec("v", time.Second), spec("z", 300*time.Millisecond), spec("r", 300*time.Millisecond), spec("i", 300*time.Millisecond), spec("c", 60*time.Millisecond),
 		roomKind(), rulesKind()}
+	if os.Getenv("AUDIT_FAILOVER") != "" {
+		kinds = append(kinds, spec("o", time.Second))
+	}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}

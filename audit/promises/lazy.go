@@ -1,0 +1,75 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+)
+
+// lazy has every kind load its keys on demand, into a cache that is far too small. The hosts check each read (host/shelf.go).
+func lazy(r *run, d T) {
+	r.more = r.stock
+	switch r.variant("mayhem", "hosts pause", "power cuts", "a datacenter is destroyed", "disks go back") {
+	case "mayhem":
+		mayhem(r, d)
+	case "hosts pause":
+		pauses(r, d)
+	case "power cuts":
+		powerCuts(r, d)
+	case "a datacenter is destroyed":
+		r.destroyBusiest(r.beginCopied())
+	default:
+		r.farApart = true
+		copied(losses)(r, d)
+	}
+}
+
+// stock adds every sort of request to actors that have a shelf.
+func (r *run) stock() {
+	r.every(80, func() {
+		i := rand.N(1 + rand.N(36))
+		r.mixed(fmt.Sprintf("%c/shelf-%d", "aqh"[i%3], i), i >= 30, 0.01)
+	})
+}
+
+// bulk has handlers write more than a frame holds, and reads, moves and exports their actors at once.
+func bulk(r *run, d T) {
+	how := r.variant("nodes and hosts die often", "power cuts", "a datacenter is destroyed")
+	r.more = func() {
+		key := func() string { i := rand.N(6); return fmt.Sprintf("%c/bulk-shelf-%d", "ar"[i%2], i) }
+		r.every(6, func() { r.mixed(key(), false, 0.02) })
+		r.every(0.8, func() {
+			values := map[bool]int{true: 240, false: 9 + rand.N(20)}[chance(0.03)]
+			a := r.repeat(Attempt{Order: Order{Bulk: values}, Kind: pick([]string{"add", "add", "add", "fail"}), Class: "hot", Key: key(), DC: r.somewhere(), Keyed: true})
+			if chance(0.3) {
+				r.repeat(Attempt{Kind: pick([]string{"move", "reschedule"}), Class: "hot", Key: a.Key, DC: a.DC, To: r.somewhere()})
+			} else if chance(0.3) && how != "a datacenter is destroyed" {
+				r.duplicate(a.Key)
+			}
+		})
+	}
+	switch how {
+	case "power cuts":
+		powerCuts(r, d)
+	case "a datacenter is destroyed":
+		r.destroyBusiest(r.beginCopied())
+	default:
+		chaos(r, d, sec, 5, 11)
+	}
+}
+
+// upgradeLazy deploys such kinds while every node is old. Faults then strike nodes of both releases, and again once the upgrade is finished.
+func upgradeLazy(r *run, d T) {
+	r.begin(2)
+	r.deployNew(1, 2, 3)
+	r.stock()
+	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 3*sec, nil)
+	r.change(true, someNodes)
+	r.phase(Phase{Name: "faults among both releases"}, 0, nil)
+	r.disturb(d, sec, 5, 9)
+	r.change(true, nodesOf)
+	r.command("U3", "upgrade", "finish", "--yes")
+	r.disturb(d, sec, 5, 9)
+	r.heal("both releases", "U4", nil)
+}
