@@ -33,7 +33,7 @@ func newBigLoad(t *testing.T) *bigLoad {
 	l := &bigLoad{stage: s, host: h, first: h.woken, want: []byte("0")}
 	for i := range loadPages {
 		s.say(h, &wire.Save{
-			Term: h.term, Key: loadKey, Id: l.first.Id, Generation: 1, Seq: uint64(i + 1),
+			Term: h.term, Key: loadKey, Id: l.first.Id, Generation: 1, Seq: uint64(i + 1), StateBytes: int64(i+1) * wire.EntrySize(2, wire.PageBytes),
 			Entries: []*wire.Entry{{Key: fmt.Append([]byte{wire.UserPrefix}, i), Value: make([]byte, wire.PageBytes)}},
 		})
 		s.run(3 * tick)

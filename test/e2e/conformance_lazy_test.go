@@ -35,7 +35,7 @@ func tellLazy(s *story) {
 	s.call("k", "fill", `{"from": 100, "keys": 800}`, "800")
 	s.call("k", "fill", `{"from": 50, "keys": 1, "bytes": 1500000, "mark": 101}`, "1")
 	s.call("k", "fill", `{"from": 3000, "keys": 60, "bytes": 100000, "mark": 10}`, "60")
-	s.fails("fill", `{"from": 0, "keys": 1, "bytes": 2097153}`, "too_large")
+	s.refusesAsTooLarge(`{"from": 0, "keys": 1, "bytes": 2097153}`)
 	s.serves(s.host(s.firstLanguage, euWest), euWest, "k")
 	s.change("POST", "k/move", `{"home": "eu-west"}`)
 	s.call("k", "sum", `{"reverse": true}`, `"2260 5900 00000000"`)
@@ -47,7 +47,7 @@ func (w *oldWorld) lazyAcrossTheUpgrade(languages []language) (afterwards func()
 	s.withLazyKeys()
 	s.fillLazily()
 	const large = `{"from": 0, "keys": 3000, "bytes": 1000, "mark": 4}`
-	s.fails("fill", large, "too_large")
+	s.refusesAsTooLarge(large)
 	s.change("POST", "k/reschedule", "")
 	s.call("k", "sum", `{"reverse": true}`, `"3000 6000 00000000"`)
 	return func() {
@@ -64,5 +64,11 @@ func (w *oldWorld) lazyAcrossTheUpgrade(languages []language) (afterwards func()
 		s.expect(<-answer, "3")
 		s.call("k", "fill", large, "3000")
 		s.call("k", "sum", "{}", `"3000 12000 00002999"`)
+	}
+}
+
+func (s *story) refusesAsTooLarge(fill string) {
+	if a := <-s.begin("k", "fill", fill); a.Code != "too_large" {
+		s.Fatalf("%s got %d %s", fill, a.Status, a.Body)
 	}
 }

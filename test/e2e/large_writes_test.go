@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -54,7 +58,7 @@ func TestWritesOf64MiBAreAllOrNone(t *testing.T) {
 		s.each(s.Start, node)
 		restart(round)
 		a := <-answer
-		if got := found(); got != 2*round+1 && (got != 2*round || a.Status == 200) || got != 2*round && a.Executed == "no" {
+		if got := found(); got != 2*round+1 && (got != 2*round || a.Status == http.StatusOK) || got != 2*round && a.Executed == "no" {
 			t.Fatalf("round %d was answered %d %s, and left the mark %d", round, a.Status, a.Body, got)
 		}
 	}
@@ -74,4 +78,64 @@ func TestWritesOf64MiBAreAllOrNone(t *testing.T) {
 	restart(0)
 	s.declareLost(usWest)
 	require(101, "the loss of its home")
+}
+
+var lazyActorMB = flag.Int("lazy-actor-mb", 120, "the size of the actor in TestALargeLazyActorOutlastsEachOperation")
+
+func TestALargeLazyActorOutlastsEachOperation(t *testing.T) {
+	soak(t)
+	s := &story{world: startWith(t, dev.Options{Datacenters: 3, NodesPerDC: 3}), kind: "large", dc: usEast, firstLanguage: buildProbes(t)[0]}
+	s.succeed("namespace", "set", "default", "--limit", "actor_bytes=20000000000", "--limit", "state_bytes=40000000000")
+	s.withLazyKeys("BERTH_HOST_CACHE=")
+	for _, dc := range []string{usWest, euWest} {
+		s.serves(s.host(s.firstLanguage, dc), dc, "k")
+	}
+	step := func(name string, do func()) {
+		began := time.Now()
+		do()
+		t.Logf("%s took %v", name, time.Since(began).Round(100*time.Millisecond))
+		for i := range *lazyActorMB {
+			s.call("k", "mark", fmt.Sprintf(`{"from": %d}`, 1000*i+rand.IntN(1000)), fmt.Sprint(i%251))
+		}
+	}
+	answers := func(headers ...string) func() {
+		return func() {
+			s.until("the actor answers", func() bool { return s.try("k", "get", "", headers...).Status == http.StatusOK })
+		}
+	}
+	file := filepath.Join(t.TempDir(), "backup")
+
+	step("filling", func() {
+		for i := range *lazyActorMB {
+			s.call("k", "fill", fmt.Sprintf(`{"from": %d, "keys": 1000, "bytes": 1000, "mark": %d}`, 1000*i, i%251), "1000")
+		}
+	})
+	step("the rest of the standby copy", answers("Berth-Durability", "replicated"))
+	step("a refill", func() {
+		node := s.processes("node", usEast)[2]
+		s.each(s.Wipe, node)
+		s.each(s.Start, node)
+		s.ready(node)
+	})
+	step("a backup", func() { s.succeed("backup", file, "--dc", usEast) })
+	step("a move", func() {
+		s.change("POST", "k/move", `{"home": "us-west"}`)
+		s.dc = usWest
+	})
+	step("the next standby copy", answers("Berth-Durability", "replicated"))
+	step("a recovery", func() {
+		s.must(s.Lose(s.ctx, usWest))
+		s.declareLost(usWest)
+		s.dc = usEast
+		answers()()
+		s.dc = s.try("k", "get", "").Home
+	})
+	step("a restore into another cluster", func() {
+		s.must(s.cluster.Stop())
+		s.must(os.RemoveAll(s.options.Dir))
+		s.options.Datacenters, s.dc = 1, usEast
+		s.up()
+		s.serves(s.host(s.firstLanguage, usEast), usEast, "k")
+		s.succeed("restore", file)
+	})
 }

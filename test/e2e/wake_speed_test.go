@@ -35,22 +35,36 @@ func TestTimeLazyKinds(t *testing.T) {
 	_, err := w.berth("", "namespace", "set", "default", "--limit", "actor_bytes=20000000000", "--limit", "state_bytes=40000000000")
 	w.must(err)
 	s := &story{world: w, kind: "large", dc: usEast}
-	for i, l := range buildProbes(t) {
-		s.firstLanguage = l
-		s.withLazyKeys("PROBE_SLEEP_MS=1", "BERTH_HOST_CACHE=", map[bool]string{false: "PROBE_LAZY=1", true: "PROBE_LAZY=no"}[*wakeWhole])
+	sleepy := []string{"PROBE_SLEEP_MS=1", "BERTH_HOST_CACHE=", map[bool]string{false: "PROBE_LAZY=1", true: "PROBE_LAZY=no"}[*wakeWhole]}
+	languages := buildProbes(t)
+	eachSize := func(do func(key string, megabytes int)) {
 		for size := range strings.SplitSeq(*wakeSizes, ",") {
 			megabytes, err := strconv.Atoi(size)
-			if s.must(err); i == 0 {
-				s.fillMegabytes(size, megabytes)
-			}
-			s.timeWakes(size, megabytes)
+			s.must(err)
+			do(size, megabytes)
 		}
+	}
+	for i, l := range languages {
+		s.firstLanguage = l
+		if i == 0 { // a wake loads the receipts of the last 30 s in which the actor was awake
+			s.withLazyKeys("BERTH_HOST_CACHE=")
+			eachSize(s.fillMegabytes)
+			time.Sleep(32 * time.Second)
+		}
+		s.withLazyKeys(sleepy...)
+		eachSize(s.timeWakes)
+	}
+	for i, l := range languages {
+		s.firstLanguage = l
 		s.withLazyKeys("PROBE_SLEEP_MS=600000", "BERTH_HOST_MEMORY=256MiB", "BERTH_HOST_CACHE=")
-		for size := range strings.SplitSeq(*wakeSizes, ",") {
-			megabytes, _ := strconv.Atoi(size)
-			s.timeAwake(size, megabytes)
-		}
+		eachSize(s.timeAwake)
 		s.timeCrowd(i == 0)
+		s.withLazyKeys(sleepy...)
+		key := "1,000 receipts and 1"
+		for n := 0; i == 0 && n < 1000; n++ {
+			s.expect(s.admitted(key, "fill", fmt.Sprintf(`{"from": %d, "keys": 1, "bytes": 1000, "mark": 7}`, n)), "1")
+		}
+		s.timeWakes(key, 1)
 	}
 }
 

@@ -12,6 +12,9 @@ const [LONGEST_MISS, LONGEST_RUN] = [100, 200];
 /** More than a page with the largest value. */
 const PAGE_ROOM = 3 << 20;
 
+/** The buffers of pages are freed only by collections, so those must be frequent. */
+const THREAD_LIMITS = { maxYoungGenerationSizeMb: 3 };
+
 /** What the thread is started with. */
 export interface Shared {
   /** The ticket of the last request that it has answered; the length of that frame, or 0; and 1 once it has tried a node. */
@@ -45,11 +48,13 @@ export class BlockingReader {
   constructor(warn: (message: string) => void) {
     const lose = (error: unknown) => {
       this.#thread = undefined;
-      warn(`cannot run reader-thread.js, so each key that is not in memory will have its handler run again: ${error}`);
+      warn(
+        `cannot run reader-thread.js, so each key that is not in memory will have its handler run again; a bundle needs it as a second entry: ${error}`,
+      );
     };
     try {
       // It must not load the modules that the program's options name.
-      const options = { workerData: this.#shared, execArgv: [], env: {} };
+      const options = { workerData: this.#shared, execArgv: [], env: {}, resourceLimits: THREAD_LIMITS };
       this.#thread = new Worker(new URL("./reader-thread.js", import.meta.url), options);
       this.#thread.on("error", lose).unref();
     } catch (error) {
