@@ -445,6 +445,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Namespace"}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteNamespace
+      summary: Delete a namespace with all its actors, for good
+      description: The first answer comes once that is decided. Repeat the request until it is done, which is when the state has left the nodes' files.
+      tags: [operator]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, required: [name], properties: {name: {type: string, description: The namespace again.}}}}
+      responses:
+        "200":
+          description: How far it has come.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Progress"}}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: putNamespace
       summary: Create a namespace, or replace its record

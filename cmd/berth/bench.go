@@ -60,7 +60,7 @@ type benchPrepareCmd struct {
 	Hosts           []string `required:"" placeholder:"ADDRESS" help:"The machine of each host process."`
 	Generators      []string `placeholder:"ADDRESS" help:"The machine of each generator; by default, those of the hosts. The first one writes the report."`
 	HostsPerProcess int      `default:"1" help:"Separate hosts in each host process."`
-	Shards          int      `placeholder:"N" help:"The default is four for each node of a datacenter."`
+	Shards          int      `placeholder:"N" help:"The default is that of 'berth init'."`
 	Port            int      `default:"${port}" help:"The first port. A run uses two more for each node, and one for each host process."`
 	Binary          string   `placeholder:"FILE" help:"Another build of berth, if that is to run the nodes and hosts."`
 }

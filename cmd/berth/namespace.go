@@ -16,7 +16,11 @@ type namespaceCmd struct {
 	Get    struct {
 		Name string `arg:"" help:"The namespace."`
 	} `cmd:"" aliases:"show" help:"Show one namespace, and how much of its quotas it has used."`
-	List struct{} `cmd:"" help:"List the namespaces."`
+	List   struct{} `cmd:"" help:"List the namespaces."`
+	Delete struct {
+		nameArg
+		Yes bool `help:"Do not ask for confirmation."`
+	} `cmd:"" help:"Erase a namespace and all its actors, for good. It waits for every node, and is safe to stop and repeat."`
 
 	Top       struct{}     `cmd:"" help:"Show the busiest namespaces and subjects of the last few seconds."`
 	Suspend   nameArg      `cmd:"" help:"Refuse all of a namespace's requests, and disconnect its hosts. Nothing is deleted."`
@@ -53,6 +57,12 @@ func (c *namespaceCmd) Run(ctx context.Context, command *kong.Context) error {
 		return s.End(s.CreateNamespace(ctx, cli.NamespaceChange(c.Create)))
 	case "set":
 		return s.End(s.SetNamespace(ctx, cli.NamespaceChange(c.Set)))
+	case "delete":
+		const risk = "This erases every actor of %[1]s, with its state, and runs no hook. It cannot be undone, and the name can never be used again."
+		if err := (&vouchFlags{Yes: c.Delete.Yes}).confirm(c.Delete.Name, risk); err != nil {
+			return err
+		}
+		return s.End(s.DeleteNamespace(ctx, c.Delete.Name))
 	case "top":
 		return s.End(s.Top(ctx))
 	case "suspend":

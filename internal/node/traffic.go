@@ -70,7 +70,7 @@ func (s scraper) namespaceTraffic(p page) {
 	refusals := p.metric("berth_namespace_refusals_total", "Those that were refused for a limit, an overload, or their token.", "namespace")
 	suspended := p.metric("berth_namespace_suspended", "Whether an operator has suspended the namespace.", "namespace")
 	counts := s.countsByNamespace()
-	for _, record := range s.namespaces.All() { // only an operator can add a label
+	for _, record := range s.namespaces.Live() { // only an operator can add a label
 		requests(float64(counts[record.Name].Requests), record.Name)
 		refusals(float64(counts[record.Name].Refusals), record.Name)
 		suspended(one(record.Suspended), record.Name)

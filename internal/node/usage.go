@@ -42,7 +42,7 @@ func (s scraper) usage(p page) {
 	state := p.metric("berth_namespace_state_bytes", "The size of its actors' state, in the whole cluster and without replicas.", "namespace")
 	receipts := p.metric("berth_namespace_receipt_bytes", "The size of their receipts and their WebSockets' entries.", "namespace")
 	quotas := p.metric("berth_namespace_quota", "Each of its quotas that is not unlimited.", "namespace", "quota")
-	for _, record := range s.namespaces.All() {
+	for _, record := range s.namespaces.Live() {
 		used := s.ledger.Total(record.Name)
 		actors(float64(used.Actors), record.Name)
 		keys(float64(used.Keys), record.Name)

@@ -38,3 +38,11 @@ func (l *Leader) announce(record *wire.Namespace) {
 		l.t.Send(node, &wire.Namespaces{Namespaces: []*wire.Namespace{record}})
 	}
 }
+
+func (l *Leader) onErase(from wire.Addr, m *wire.Erase) {
+	answer := &wire.Erased{Seq: m.Seq, Waiting: l.dir.Deletions.Waiting(m.Namespace)}
+	if err := l.dir.Waiting(); err != nil {
+		answer.Waiting = err.Error()
+	}
+	l.t.Confirm(func() { l.t.SendNow(from, answer) })
+}

@@ -33,6 +33,8 @@ type reclaiming struct {
 	sinceFlushAll int         // ticks
 	unflushed     int         // bytes applied since then that may have made garbage
 	compactDue    atomic.Bool // garbage has been flushed since the last compaction began
+
+	scrub *scrub // nil unless one is under way
 }
 
 // noteGarbage counts a batch that is being applied.
@@ -49,7 +51,9 @@ func (n *node) noteGarbage(batch kv.Batch) {
 }
 
 // flushAllDue reports whether the next flush is to take all shards, to free space.
-func (n *node) flushAllDue() bool { return n.space.short() && n.sinceFlushAll >= reclaimTicks }
+func (n *node) flushAllDue() bool {
+	return (n.space.short() || n.scrub != nil) && n.sinceFlushAll >= reclaimTicks
+}
 
 // beginFlushAll returns what to call once that flush is done.
 func (n *node) beginFlushAll() (done func()) {

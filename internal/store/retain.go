@@ -176,7 +176,8 @@ func (n *node) trim() {
 	n.log.Trim(min(needed, max(wanted, newest-min(newest, mostWanted)), max(pinned, newest-min(newest, mostPinned))))
 
 	files := int(n.flushSpan())
-	if n.space.short() {
+	n.tickScrub()
+	if n.space.short() || n.scrub != nil {
 		files = 0
 		n.log.Release()
 	}

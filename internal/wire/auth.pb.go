@@ -416,6 +416,166 @@ func (x *Namespaces) GetAddedDatacenters() uint32 {
 	return 0
 }
 
+// Erase asks a shard's leader how far it has come with a deleted namespace.
+type Erase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erase) Reset() {
+	*x = Erase{}
+	mi := &file_berth_v1_auth_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erase) ProtoMessage() {}
+
+func (x *Erase) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_auth_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erase.ProtoReflect.Descriptor instead.
+func (*Erase) Descriptor() ([]byte, []int) {
+	return file_berth_v1_auth_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Erase) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Erase) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+// Scrub follows once every shard is done. It has a node rid its files of all that has been erased, once for each namespace.
+type Scrub struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scrub) Reset() {
+	*x = Scrub{}
+	mi := &file_berth_v1_auth_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scrub) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scrub) ProtoMessage() {}
+
+func (x *Scrub) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_auth_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scrub.ProtoReflect.Descriptor instead.
+func (*Scrub) Descriptor() ([]byte, []int) {
+	return file_berth_v1_auth_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Scrub) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Scrub) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+// Erased answers both.
+type Erased struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// What is left, for people. Empty once it is done.
+	Waiting       string `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erased) Reset() {
+	*x = Erased{}
+	mi := &file_berth_v1_auth_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erased) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erased) ProtoMessage() {}
+
+func (x *Erased) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_auth_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erased.ProtoReflect.Descriptor instead.
+func (*Erased) Descriptor() ([]byte, []int) {
+	return file_berth_v1_auth_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Erased) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Erased) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 var File_berth_v1_auth_proto protoreflect.FileDescriptor
 
 const file_berth_v1_auth_proto_rawDesc = "" +
@@ -450,7 +610,16 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\tstaleness\x18\a \x01(\x03R\tstaleness\x12\x1e\n" +
 	"\n" +
 	"sole_voter\x18\xd2\x01 \x01(\bR\tsoleVoter\x12,\n" +
-	"\x11added_datacenters\x18\xd3\x01 \x01(\rR\x10addedDatacentersB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x11added_datacenters\x18\xd3\x01 \x01(\rR\x10addedDatacenters\"7\n" +
+	"\x05Erase\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"7\n" +
+	"\x05Scrub\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"4\n" +
+	"\x06Erased\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
+	"\awaiting\x18\x02 \x01(\tR\awaitingB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_auth_proto_rawDescOnce sync.Once
@@ -464,7 +633,7 @@ func file_berth_v1_auth_proto_rawDescGZIP() []byte {
 	return file_berth_v1_auth_proto_rawDescData
 }
 
-var file_berth_v1_auth_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_berth_v1_auth_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_berth_v1_auth_proto_goTypes = []any{
 	(*Refresh)(nil),    // 0: berth.v1.Refresh
 	(*Define)(nil),     // 1: berth.v1.Define
@@ -472,21 +641,24 @@ var file_berth_v1_auth_proto_goTypes = []any{
 	(*Census)(nil),     // 3: berth.v1.Census
 	(*Canvass)(nil),    // 4: berth.v1.Canvass
 	(*Namespaces)(nil), // 5: berth.v1.Namespaces
-	(*Binding)(nil),    // 6: berth.v1.Binding
-	(*Error)(nil),      // 7: berth.v1.Error
-	(*Namespace)(nil),  // 8: berth.v1.Namespace
+	(*Erase)(nil),      // 6: berth.v1.Erase
+	(*Scrub)(nil),      // 7: berth.v1.Scrub
+	(*Erased)(nil),     // 8: berth.v1.Erased
+	(*Binding)(nil),    // 9: berth.v1.Binding
+	(*Error)(nil),      // 10: berth.v1.Error
+	(*Namespace)(nil),  // 11: berth.v1.Namespace
 }
 var file_berth_v1_auth_proto_depIdxs = []int32{
-	6, // 0: berth.v1.Define.binding:type_name -> berth.v1.Binding
-	7, // 1: berth.v1.Defined.error:type_name -> berth.v1.Error
-	6, // 2: berth.v1.Defined.binding:type_name -> berth.v1.Binding
-	7, // 3: berth.v1.Namespaces.error:type_name -> berth.v1.Error
-	8, // 4: berth.v1.Namespaces.namespaces:type_name -> berth.v1.Namespace
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9,  // 0: berth.v1.Define.binding:type_name -> berth.v1.Binding
+	10, // 1: berth.v1.Defined.error:type_name -> berth.v1.Error
+	9,  // 2: berth.v1.Defined.binding:type_name -> berth.v1.Binding
+	10, // 3: berth.v1.Namespaces.error:type_name -> berth.v1.Error
+	11, // 4: berth.v1.Namespaces.namespaces:type_name -> berth.v1.Namespace
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_auth_proto_init() }
@@ -503,7 +675,7 @@ func file_berth_v1_auth_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_auth_proto_rawDesc), len(file_berth_v1_auth_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

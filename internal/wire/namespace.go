@@ -16,6 +16,8 @@ const (
 	// A record of up to SmallNamespaceBytes is always taken. Larger ones share MaxLargeNamespaceBytes.
 	SmallNamespaceBytes    = 2 << 10
 	MaxLargeNamespaceBytes = 4 << 20
+	// MaxNamespacesEver counts those that have been deleted too. Each of those leaves a record of about 100 bytes.
+	MaxNamespacesEver = 16 << 10
 )
 
 // MaxSubject bounds a token's subject, so that any subject fits in a record that revokes it.
@@ -30,3 +32,19 @@ func (m *Namespace) Claim() *Binding {
 // records of a majority of the voters. An addition is acknowledged only once a majority has had it for that long.
 // Any two majorities meet, so no final refusal follows an acknowledged addition.
 const DenialLease = 3 * time.Second
+
+// erasedVersion is above any that a key can reach.
+const erasedVersion = 1 << 62
+
+// ErasedBinding returns the last version of a key whose namespace has been deleted. It is never proposed or stored.
+func ErasedBinding(key string) *Binding {
+	return &Binding{Key: key, Version: erasedVersion, Destroyed: true}
+}
+
+// Erased reports whether b, which may be nil, is such a version.
+func (b *Binding) Erased() bool { return b.GetVersion() == erasedVersion }
+
+// DeletedNamespace is the refusal of anything in one.
+func DeletedNamespace(name string) *Error {
+	return Errorf(CodeUnknownNamespace, "the namespace %s has been deleted, and its name is never used again", name)
+}

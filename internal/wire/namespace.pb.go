@@ -94,8 +94,10 @@ type Namespace struct {
 	Datacenters uint32 `protobuf:"varint,7,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	// The version at which datacenters last changed.
 	DatacentersVersion uint64 `protobuf:"varint,8,opt,name=datacenters_version,json=datacentersVersion,proto3" json:"datacenters_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// This is its last version, and every shard erases what it has of it. Such a record is suspended too, and has no standby.
+	Deleted       bool `protobuf:"varint,210,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -196,6 +198,13 @@ func (x *Namespace) GetDatacentersVersion() uint64 {
 		return x.DatacentersVersion
 	}
 	return 0
+}
+
+func (x *Namespace) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 // Limits hold at each node by itself. Zero leaves one at the node's default.
@@ -316,7 +325,7 @@ var File_berth_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\xf5\x02\n" +
+	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\x90\x03\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
@@ -327,7 +336,8 @@ const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\astandby\x18\x05 \x01(\x0e2\x17.berth.v1.StandbyChoiceR\astandby\x12'\n" +
 	"\x0fstandby_version\x18\x06 \x01(\x04R\x0estandbyVersion\x12 \n" +
 	"\vdatacenters\x18\a \x01(\rR\vdatacenters\x12/\n" +
-	"\x13datacenters_version\x18\b \x01(\x04R\x12datacentersVersion\"\xf7\x02\n" +
+	"\x13datacenters_version\x18\b \x01(\x04R\x12datacentersVersion\x12\x19\n" +
+	"\adeleted\x18\xd2\x01 \x01(\bR\adeleted\"\xf7\x02\n" +
 	"\x06Limits\x12=\n" +
 	"\x1bsubject_requests_per_second\x18P \x01(\rR\x18subjectRequestsPerSecond\x12=\n" +
 	"\x1bbackend_requests_per_second\x18Q \x01(\rR\x18backendRequestsPerSecond\x12.\n" +

@@ -32,6 +32,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.StandbyVersion = m.StandbyVersion
 	r.Datacenters = m.Datacenters
 	r.DatacentersVersion = m.DatacentersVersion
+	r.Deleted = m.Deleted
 	if rhs := m.Origins; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -107,6 +108,18 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Deleted {
+		i--
+		if m.Deleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.RevokedSubjects) > 0 {
 		for iNdEx := len(m.RevokedSubjects) - 1; iNdEx >= 0; iNdEx-- {
@@ -320,6 +333,9 @@ func (m *Namespace) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Deleted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -638,6 +654,26 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedSubjects = append(m.RevokedSubjects, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

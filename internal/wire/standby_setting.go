@@ -42,6 +42,8 @@ type StandbySettings struct {
 	on     []string
 	listed []string // those that have or had a list of datacenters
 	sum    uint64
+
+	deleted []string
 }
 
 // NoStandby says of every name that it is not copied.
@@ -53,6 +55,10 @@ func NewStandbySettings(records ...*Namespace) *StandbySettings {
 	for _, r := range records {
 		s.byName[r.Name] = StandbySetting{
 			Known: true, On: r.Standby == StandbyOn, Version: r.StandbyVersion, Within: Within(r.Datacenters), WithinVersion: r.DatacentersVersion,
+		}
+		if r.Deleted { // its list still holds, but nothing need be moved to meet it
+			s.deleted = append(s.deleted, r.Name)
+			continue
 		}
 		if r.DatacentersVersion != 0 {
 			s.listed = append(s.listed, r.Name)
@@ -91,9 +97,17 @@ func (s *StandbySettings) On() []string {
 	return s.on
 }
 
+// Deleted lists the namespaces that have been deleted. The caller must not change the list.
+func (s *StandbySettings) Deleted() []string {
+	if s == nil {
+		return nil
+	}
+	return s.deleted
+}
+
 // Equal reports whether two that are not nil say the same of every namespace.
 func (s *StandbySettings) Equal(other *StandbySettings) bool {
-	return s.others == other.others && maps.Equal(s.byName, other.byName)
+	return s.others == other.others && maps.Equal(s.byName, other.byName) && len(s.deleted) == len(other.deleted)
 }
 
 // EverListed lists the namespaces that have, or have had, a list of datacenters. The caller must not change it.

@@ -221,6 +221,8 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		t.Errorf("an actor that has yet to be told of its older state: %s", text)
 	}
 	a.expect(200, node, "PUT "+namespaces+"/late", "") // which the lost one does not confirm
+	a.expect(400, node, "DELETE "+namespaces+"/late", `{"name": "early"}`)
+	a.expect(200, node, "DELETE "+namespaces+"/late", `{"name": "late"}`)
 
 	// A handler's error says which durability it got, if that is replicated.
 	a.expect(200, node, "PUT "+namespaces+"/default", `{"standby": "on"}`)

@@ -214,7 +214,7 @@ func (w *world) inspectVoters(v version, next *wire.Voting) {
 		g := dc.groups[v.shard]
 		var lacking []string
 		for old, under := range w.growth.decidedUnder {
-			if old.shard == v.shard && under < v.number && g.intact() && g.data.binding(old.key).GetVersion() < old.number {
+			if old.shard == v.shard && under < v.number && g.intact() && !w.deleted(old.key) && g.data.binding(old.key).GetVersion() < old.number {
 				lacking = append(lacking, fmt.Sprintf("version %d of %s", old.number, old.key))
 			}
 		}

@@ -21,7 +21,7 @@ import (
 //   - An import that has had its verdict makes no actor afterwards, and the last one finishes once faults have ended.
 const importSeeds = 1 << 36
 
-const parcelKind = namespace + "/parcel"
+const parcelSpace, parcelKind = "depot", "depot/parcel"
 
 // A parcel has the same value under each of these. In a large one the middle entry is a page by itself.
 var parcelEntries = []string{"a", "m", "z"}
@@ -30,6 +30,7 @@ type imports struct {
 	keys    []string
 	written map[string]bool // by ID: a write has been acknowledged
 	ended   map[uint64]bool // by token: the import has had its verdict
+	deletion
 }
 
 func isParcel(key string) bool { return strings.HasPrefix(key, parcelKind) }
@@ -46,6 +47,10 @@ func (w *world) offerImports() {
 	if w.imports == nil {
 		return
 	}
+	if len(w.standbySetting.changes) == 0 {
+		w.setStandby(false, 0)
+	}
+	w.troubleDeletion()
 	w.whileTurmoil(1500*time.Millisecond, func() {
 		w.importParcel(pick(w, w.datacenters...), pick(w, w.imports.keys...), pick(w, 1, 2, 3, 12, 12), func(wire.Verdict_Kind) {})
 	})
@@ -139,6 +144,10 @@ func (w *world) anyDataLost() bool {
 // dismissParcels requires that an import of each key can finish, and leaves no parcel.
 func (w *world) dismissParcels(alive []*datacenter) {
 	if w.imports == nil {
+		return
+	}
+	if w.imports.deletes {
+		w.finishDeletion(alive)
 		return
 	}
 	forEach := func(what string, try func(key string, report func(bool))) {

@@ -11,3 +11,7 @@ func TestImports(t *testing.T) {
 
 // aboutImports tells the notes that TestImports must reach.
 func aboutImports(note string) bool { return strings.HasPrefix(note, "sim: a parcel") }
+
+func TestDeletingANamespace(t *testing.T) {
+	cover(t, seedsToRun(12), inTurn(importSeeds|deletionSeeds, 0, standbySeeds, growthSeeds), nil)
+}

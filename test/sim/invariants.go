@@ -213,7 +213,7 @@ func (t *term) inspectFrame(f wire.Frame) {
 		told = g.inspectStandbyFrame(m)
 	}
 	for _, b := range told {
-		if b == nil {
+		if b == nil || b.Erased() && w.deleted(b.Key) {
 			continue
 		}
 		if decided := w.decided[version{f.Shard, b.Key, b.Version}]; decided == nil || !same(decided, b) {
@@ -252,7 +252,7 @@ func (w *world) inspectRun(h *host, key, id string, generation uint64) {
 
 func (w *world) inspectGeneration(h *host, key, id string, generation uint64) {
 	g := h.dc.groups[wire.ShardOf(key, len(h.dc.groups))]
-	if !g.intact() {
+	if !g.intact() || w.deleted(key) {
 		return // its leases outlive its memory of them
 	}
 	if g.failedOver(key) {

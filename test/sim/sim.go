@@ -27,7 +27,7 @@
 // one with growthSeeds adds datacenters and changes the voters (growth.go), and with retirementSeeds too retires one (retirement.go);
 // one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
 // one with evacuationSeeds empties a datacenter (evacuation.go);
-// one with importSeeds imports actors of another cluster (imports.go);
+// one with importSeeds imports actors of another cluster (imports.go), and with deletionSeeds too deletes their namespace (deletion.go);
 // one with turnoverSeeds and storeSeeds adds and removes nodes (turnover.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.

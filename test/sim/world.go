@@ -146,6 +146,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&importSeeds != 0 && w.operator == nil {
 		w.planImports()
+		w.imports.deletes = seed&deletionSeeds != 0
 	}
 	if seed&afreshSeeds != 0 {
 		w.planAfresh()

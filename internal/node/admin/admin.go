@@ -49,6 +49,8 @@ type Config struct {
 	Sweep func()
 	// Vouch gives the node's store and leaders an operator's word. It does not block.
 	Vouch func(*wire.Vouch)
+	// Scrub begins to rid the node's files of a namespace that has been erased, and says what is left of that. It does not block.
+	Scrub func(namespace string) (waiting string)
 	// Versions returns the node's. RaiseVersions durably raises them, and the other nodes then follow.
 	Versions      func() *wire.Versions
 	RaiseVersions func(*wire.Versions) error
@@ -85,7 +87,7 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Evacuating, *wire.Canvass:
+		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Evacuating, *wire.Canvass, *wire.Scrub, *wire.Erased:
 		return true
 	}
 	return false
@@ -99,6 +101,8 @@ func (a *Admin) Receive(f wire.Frame) {
 		offer(a.polls, f)
 	} else if v, ok := f.Body.(*wire.Vouch); ok {
 		a.onVouch(f, v)
+	} else if m, ok := f.Body.(*wire.Scrub); ok {
+		a.onScrub(f, m)
 	} else if m, ok := f.Body.(*wire.Canvass); ok {
 		a.onCanvass(f, m)
 	} else if m, ok := f.Body.(*wire.Namespaces); ok && m.Seq == 0 {

@@ -25,7 +25,7 @@ func (a *Admin) Status() *status.Status {
 			reports, _ = a.poll(slices.Collect(maps.Keys(reports)))
 		}
 		s := status.Assemble(c, a.cfg.Self, now, reports)
-		for _, record := range a.cfg.Namespaces.All() {
+		for _, record := range a.cfg.Namespaces.Live() {
 			if !slices.Contains(a.cfg.Cluster.Namespaces, record.Name) {
 				s.Namespaces = append(s.Namespaces, record.Name)
 			}
@@ -33,6 +33,7 @@ func (a *Admin) Status() *status.Status {
 				s.NoteSuspended(record.Name)
 			}
 		}
+		s.Namespaces = slices.DeleteFunc(s.Namespaces, func(name string) bool { return a.cfg.Namespaces.Get(name).GetDeleted() })
 		s.NoteResidency(c, a.cfg.Namespaces.StandbySettings(), reports)
 		s.NoteUnchosenStandby(a.unchosenStandby())
 		s.DropRetired(c)

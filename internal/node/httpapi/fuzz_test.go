@@ -195,3 +195,7 @@ func (*hostileBackend) SureOfDatacenters() bool { return true }
 func (b *hostileBackend) Retire(context.Context, string) (string, *wire.Error) {
 	return "", b.refuse(operated)
 }
+
+func (b *hostileBackend) DeleteNamespace(context.Context, string) (string, *wire.Error) {
+	return "", b.refuse(operated)
+}

@@ -23,6 +23,8 @@ type Growth interface {
 	AddDatacenter(context.Context, *wire.AddDatacenter) (*cluster.Cluster, *wire.Error)
 	// Retire says what that waits for, which is nothing once it is done.
 	Retire(ctx context.Context, name string) (waiting string, _ *wire.Error)
+	// DeleteNamespace says what is left of it, which is nothing once it is done.
+	DeleteNamespace(ctx context.Context, name string) (waiting string, _ *wire.Error)
 	// SureOfDatacenters reports whether the node knows of every addition that has been acknowledged. Ask it before Cluster.
 	SureOfDatacenters() bool
 	// ChangeVoters only asks if names is nil.

@@ -53,7 +53,7 @@ func (h *handler) namespaceOf(record *wire.Namespace) Namespace {
 
 func (h *handler) serveNamespaces(w http.ResponseWriter, _ *http.Request, _ target) {
 	var all Namespaces
-	for _, record := range h.backend.Namespaces().All() {
+	for _, record := range h.backend.Namespaces().Live() {
 		all.Namespaces = append(all.Namespaces, h.namespaceOf(record))
 	}
 	h.answerFromMemory(w, all)
@@ -135,4 +135,18 @@ func (h *handler) listDatacenters(record *wire.Namespace, names []string) *wire.
 		record.Datacenters |= 1 << dc
 	}
 	return nil
+}
+
+func (h *handler) deleteNamespace(w http.ResponseWriter, r *http.Request, t target) {
+	// A proxy that cleans paths, or a variable that is not set, must not turn some other DELETE into this one.
+	var confirmed Confirmation
+	err := readOptions(w, r, &confirmed)
+	if err == nil && confirmed.Name != t.namespace {
+		err = badRequest(`to delete the namespace and all its actors, send {"name": %.64q}`, t.namespace)
+	}
+	var waiting string
+	if err == nil {
+		waiting, err = h.backend.DeleteNamespace(r.Context(), t.namespace)
+	}
+	answerJSON(w, Progress{waiting == "", waiting}, err)
 }

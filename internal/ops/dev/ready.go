@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/internal/wire"
 )
 
 const (
@@ -56,6 +57,8 @@ func await(ctx context.Context, method, url string, needed ...*member) error {
 		status, answer, err := fetch(ctx, method, url, nil)
 		switch {
 		case status == http.StatusOK, status == http.StatusNotFound && method == http.MethodDelete:
+			return nil
+		case bytes.Contains(answer, []byte(wire.CodeUnknownNamespace)): // an operator has deleted it
 			return nil
 		case err == nil:
 			last = fmt.Sprintf("%d %s", status, bytes.TrimSpace(answer))

@@ -20,6 +20,8 @@ func (d *Directory) record(key string) *wire.Record {
 	if value := d.stored(key); value != nil {
 		lead.Decode(value, r)
 		r.Binding.Key = key
+	} else if d.Deletions.covers(key) {
+		r.Binding = wire.ErasedBinding(key)
 	}
 	return r
 }
@@ -45,7 +47,9 @@ func (d *Directory) stored(key string) []byte {
 
 // Learn takes in a decision that was made durable elsewhere. An old or nil one is ignored.
 func (d *Directory) Learn(b *wire.Binding) {
-	if b != nil {
+	if b.Erased() {
+		d.Deletions.erase(b.Key)
+	} else if b != nil {
 		d.learn(b, false)
 	}
 }
@@ -98,6 +102,11 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 		d.Voters.adopt(b.Roster)
 	}
 	d.checkNewcomer(b)
+	d.announce(record, b)
+}
+
+// announce tells the home, and the queries that waited, of the version that follows a record.
+func (d *Directory) announce(record *wire.Record, b *wire.Binding) {
 	waiting := d.closeVersion(b.Key)
 	d.dropMark(b.Key)
 	d.Changed(record, b)

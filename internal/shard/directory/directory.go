@@ -25,7 +25,7 @@
 //     lineage.go stops a founder whose disks hold decisions that it made alone, and that the others never inherited.
 //   - closure.go says which datacenters are being evacuated, and residency.go where else an actor may go. retire.go takes one out for good.
 //   - hold.go says which actors that have lost their state wait for a restore.
-//   - namespace.go keeps the namespaces' records.
+//   - namespace.go keeps the namespaces' records, and deletion.go erases one that has been deleted.
 //   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
 //   - list.go scans the bindings, for listings and backups.
 //
@@ -60,9 +60,10 @@ type Directory struct {
 	// SeededUntil gives the field of that name for the Adoption of an orphan.
 	SeededUntil func(orphan *wire.Binding) uint64
 
-	Voters   *Voters
-	Closure  *Closure
-	Failover *Failover
+	Voters    *Voters
+	Deletions *Deletions
+	Closure   *Closure
+	Failover  *Failover
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -101,6 +102,7 @@ func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
 	d.undecided.byNamespace = map[string]int{}
 	d.cache = lead.NewCache(t.CacheBytes)
+	d.Deletions = newDeletions(d)
 	d.consensus.Self = t.DC()
 	d.seatPeers()
 	d.remind.Fire = d.remindOfMarks
@@ -135,6 +137,7 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 	d.t.Every(trimEvery, d.trimChangeLog)
 	d.t.Every(renewEvery, d.followLogs)
 	d.t.Every(renewEvery, d.surveyAfterLosses)
+	d.t.Every(renewEvery, d.Deletions.watch)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)
 }

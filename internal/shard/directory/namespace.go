@@ -56,7 +56,8 @@ func (d *Directory) Census(m *wire.Census) *wire.Namespaces {
 // is decided, for this claim or another, it calls done as a Query does, with the latest.
 func (d *Directory) Define(claim *wire.Binding, expires time.Duration, done func(Result)) {
 	q := &Query{Key: claim.Key, Need: Routine, Version: claim.Version, Done: done, Expires: expires}
-	if claim.Version == d.Binding(claim.Key).GetVersion()+1 && !d.InFlight(claim.Key) {
+	last := d.Binding(claim.Key)
+	if claim.Version == last.GetVersion()+1 && !d.InFlight(claim.Key) && !last.GetNamespace().GetDeleted() {
 		if err := d.NeedMajority(); err != nil {
 			q.fail(err)
 			return

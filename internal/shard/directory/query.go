@@ -77,6 +77,8 @@ func (d *Directory) advance(q *Query) {
 	record := d.record(q.Key)
 	b, next := record.Binding, d.open[q.Key]
 	switch {
+	case b.Erased():
+		q.fail(wire.DeletedNamespace(wire.NamespaceOf(q.Key)))
 	case next != nil && d.mustAwait(q, b):
 		next.waiting = append(next.waiting, q)
 		q.hear(next.candidates...)

@@ -241,13 +241,18 @@ func (h *Home) fill(c *change) {
 		h.eraseForRestore(b)
 	}
 	in.pages++
+	_, last := h.placement(b)
+	h.states.Renumber(b, last.generation)
 	note := in.partial
 	if r.Last {
 		h.countSave() // or a host that loads this state would be no witness of its loss
 		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.offered.time, Revision: in.offered.revision, AsOf: in.asOf, Accepted: true}
-		if r.Overwrite || r.Import { // it is a write, or a backup of the state that it discarded would pass for newer
+		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
 			h.stampWrite()
 			note.WrittenUntil, note.Revision = max(note.WrittenUntil, h.t.Progress.WrittenUntil), h.overwriteRevision(b)
+		} else if r.Import { // likewise, and the backup's revision is another actor's
+			h.stampWrite()
+			note.WrittenUntil, note.Revision = h.t.Progress.WrittenUntil, h.states.Last(b.Id).Revision(b)
 		} else { // another file may be newer, and the actor's next home would know of no loss for which to keep that
 			note.LostLives = wire.MergeLives(livesOfLosses(h.losses, b), livesOfStays(b))
 		}
@@ -260,8 +265,6 @@ func (h *Home) fill(c *change) {
 	h.auditor.allow(b.Key, weigh(r.Entries))
 	in.size = in.size.Plus(wire.SizeOf(r.Entries))
 	h.resizeAsleep(b.Key, in.size)
-	_, last := h.placement(b)
-	h.states.Renumber(b, last.generation)
 	if i := slices.IndexFunc(r.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey }); i >= 0 {
 		in.due = r.Entries[i : i+1]
 	}

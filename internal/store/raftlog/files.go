@@ -31,6 +31,7 @@ type files struct {
 	taking   bool       // the first is being renamed or deleted
 
 	hasBlank atomic.Bool
+	fresh    atomic.Bool // see Log.ReuseSegments
 
 	file vfs.File // the last segment, once it has been written to
 	size int
@@ -72,7 +73,7 @@ func (f *files) begin(segment uint32) (err error) {
 	}
 	var file vfs.File
 	path := segmentPath(f.disk, segment)
-	if spare, ok := f.takeFirst(func() bool { return f.spare(0) }); ok {
+	if spare, ok := f.takeFirst(func() bool { return f.spare(0) && !f.fresh.Load() }); ok {
 		defer f.taken()
 		file, err = f.disk.FS.ReuseForWrite(spare, path, vfs.WriteCategoryUnspecified)
 	} else if f.hasBlank.Load() {

@@ -19,7 +19,10 @@ import (
 const reclaimBytes = 32 << 20
 
 // garbageLimit is the fraction of the blob files that may be garbage, as the bits of a float64. Zero leaves it to tune.
-type garbageLimit struct{ bits atomic.Uint64 }
+type garbageLimit struct {
+	bits atomic.Uint64
+	none atomic.Bool // during a Scrub
+}
 
 // LimitGarbage has blob files rewritten while more than a fraction of them is garbage. Zero restores the default.
 // Pebble looks at it after its next flush or compaction.
@@ -33,12 +36,15 @@ func (g *garbageLimit) govern(o *pebble.Options) {
 		if bits := g.bits.Load(); bits != 0 {
 			p.TargetGarbageRatio = min(p.TargetGarbageRatio, math.Float64frombits(bits))
 		}
+		if g.none.Load() {
+			p.TargetGarbageRatio = 0
+		}
 		return p
 	}
 	// Rewriting a blob file has the lowest priority, and would never get its turn if one compaction ran at a time.
 	o.CompactionConcurrencyRange = func() (lower, upper int) {
 		lower, upper = concurrency()
-		if g.bits.Load() != 0 {
+		if g.bits.Load() != 0 || g.none.Load() {
 			lower = max(lower, 2)
 		}
 		return lower, max(lower, upper)

@@ -213,7 +213,7 @@ func (g *Gate) Admit(p *Pass, right Right, namespace, name, key string) *wire.Er
 		return err
 	}
 	record := g.namespaces.Get(namespace)
-	if record == nil {
+	if record == nil || record.Deleted {
 		return cmp.Or(g.RetryableIfStale(g.namespaces.Need(namespace)), err, g.needCurrent(p, right))
 	}
 	if err != nil {

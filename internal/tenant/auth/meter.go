@@ -123,6 +123,9 @@ func (g *Gate) Blocked(p *Pass, namespace string) *wire.Error {
 }
 
 func (p *Pass) blockedBy(record *wire.Namespace) *wire.Error {
+	if record.GetDeleted() {
+		return wire.DeletedNamespace(record.Name)
+	}
 	if record.GetSuspended() {
 		return wire.Suspended(record.Name)
 	}
