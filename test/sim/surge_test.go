@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"berth.dev/berth/test/knownbug"
 )
 
 // Hosts that repeat Saves which are only queued fail about one of these seeds in six. Only the surge without faults is run.
@@ -18,9 +16,8 @@ func TestASurgeWithAlarmsKeepsItsThroughput(t *testing.T) {
 	}
 }
 
-// About one of these seeds in five fails.
+// On the real store, commits wait behind the queue too.
 func TestASurgeWithAlarmsKeepsItsThroughputOnTheRealStore(t *testing.T) {
-	knownbug.Expect(t, "surge-with-alarms-collapses")
 	const features = surgeSeeds + alarmSeeds + storeSeeds + nodeMemorySeeds + handoverSeeds
 	for n := range uint64(64) {
 		if problem := firstSurge(newWorld(features+n, nil)); problem != "" {

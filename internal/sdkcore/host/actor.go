@@ -180,8 +180,9 @@ func (s *Shard) advance(a *actor) {
 
 // progress is how far the leader has got through this host's Saves.
 type progress struct {
-	sentAt time.Duration // of the last that it answered
-	until  time.Duration // when it counts as silent, if it answers no other
+	newestAt time.Duration // when the newest was first sent
+	sentAt   time.Duration // of the last that it answered
+	until    time.Duration // when it counts as silent, if it answers no other
 }
 
 // stillAhead reports whether the leader is still answering Saves that were sent before a question. That question is then
@@ -190,13 +191,21 @@ func (p progress) stillAhead(now, sentAt time.Duration) bool {
 	return now < p.until && p.sentAt < sentAt
 }
 
+// leftToNewest reports whether a later Save is unanswered too. Only the newest is then repeated, since its answer shows which of
+// the others are lost. A leader whose commits wait behind its queue answers none for a while, and repeats of all would keep it so.
+// The newest may never be answered, if its generation ends, so the others wait no longer than between their last repeats.
+func (p progress) leftToNewest(now, sentAt time.Duration) bool {
+	return p.sentAt < sentAt && sentAt < p.newestAt && now < sentAt+resendEvery<<maxResendDoublings
+}
+
 // ask sends the actor's one open question to the leader, if it is new or overdue, or the leader is.
 func (s *Shard) ask(a *actor) {
 	w := a.work
 	if s.leader == 0 || w.inLine {
 		return
 	}
-	if w.askedIn == s.term && (s.now < w.askAt || w.askAt != 0 && s.progress.stillAhead(s.now, w.sentAt)) {
+	queued := s.progress.stillAhead(s.now, w.sentAt) || w.saving != nil && s.progress.leftToNewest(s.now, w.sentAt)
+	if w.askedIn == s.term && (s.now < w.askAt || w.askAt != 0 && queued) {
 		return
 	}
 	switch {
@@ -217,7 +226,9 @@ func (s *Shard) ask(a *actor) {
 		return
 	}
 	if w.askedIn != s.term || w.askAt == 0 {
-		w.repeats, w.firstSentAt = 0, s.now
+		if w.repeats, w.firstSentAt = 0, s.now; w.saving != nil {
+			s.progress.newestAt = s.now
+		}
 	} else if w.repeats < maxResendDoublings {
 		w.repeats++
 	}

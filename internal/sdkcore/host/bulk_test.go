@@ -116,3 +116,29 @@ func TestASaveIsNotRepeatedWhileEarlierOnesAreBeingAnswered(t *testing.T) {
 	c.pass(time.Millisecond)
 	c.wantAsked("lost") // since a later one has been answered
 }
+
+func TestOnlyTheNewestSaveIsRepeatedToASilentLeader(t *testing.T) {
+	for _, then := range []string{"answer", "reconnect", "silence"} {
+		c := newCrowd(t)
+		for _, id := range []string{"older", "newest"} {
+			c.load(id, "", "")
+			c.finish("", "k=v")
+			c.pass(time.Millisecond)
+		}
+		c.wantAsked("older", "newest")
+		c.pass(resendEvery)
+		c.wantAsked("newest")
+		if then == "answer" {
+			c.hear(c.leader, &wire.Saved{Term: c.term, Id: "newest", Generation: c.generation, Seq: 1})
+		}
+		c.hear(c.leader, &wire.Order{Term: c.term, Kind: wire.Order_EVICT, Key: testKey, Id: "newest", Generation: c.generation})
+		switch then {
+		case "reconnect":
+			c.shard.Reconnected(c.now, c.leader)
+		case "silence":
+			c.pass(7 * resendEvery)
+		}
+		c.pass(time.Millisecond)
+		c.wantAsked("older")
+	}
+}

@@ -16,6 +16,8 @@ export interface Progress {
   sentAt: number;
   /** When it counts as silent, if it answers no other. */
   until: number;
+  /** When the newest was first sent. */
+  newestAt: number;
 }
 
 /** Says when to send an actor's one open question to the leader: a Load, a Save, an AwaitCopy or Stopped. */
@@ -25,6 +27,7 @@ export class Question {
   #askedAfter = 0; // so many reconnections
   #againAt = 0;
   #repeats = 0;
+  #isSave = false;
   // Its first and last copies on this connection.
   #firstSentAt = Number.NEGATIVE_INFINITY;
   #sentAt = Number.NEGATIVE_INFINITY;
@@ -51,7 +54,17 @@ export class Question {
     // Repeats would keep that queue long, since alarms pass no gateway that could refuse them.
     const now = shard.host.now();
     const queued = now < shard.progress.until && shard.progress.sentAt < this.#sentAt;
-    return now >= this.#againAt && !queued;
+    return now >= this.#againAt && !queued && !this.#leftToNewest(now);
+  }
+
+  /**
+   * Whether a later Save is unanswered too. Only the newest is then repeated, since its answer shows which of the others are lost.
+   * A leader whose commits wait behind its queue answers none for a while, and repeats of all would keep it so.
+   * The newest may never be answered, if its generation ends, so the others wait no longer than between their last repeats.
+   */
+  #leftToNewest(now: number): boolean {
+    const { sentAt, newestAt } = this.#actor.shard.progress;
+    return this.#isSave && sentAt < this.#sentAt && this.#sentAt < newestAt && now < this.#sentAt + LONGEST_PATIENCE;
   }
 
   ask(message: Load | Save | AwaitCopy | Stopped): void {
@@ -60,6 +73,8 @@ export class Question {
     this.#repeats = this.#sentOnThisConnection ? this.#repeats + 1 : 0;
     this.#sentAt = shard.host.now();
     if (this.#repeats === 0) this.#firstSentAt = this.#sentAt;
+    this.#isSave = message.$typeName === "berth.v1.Save";
+    if (this.#repeats === 0 && this.#isSave) shard.progress.newestAt = this.#sentAt;
     this.#askedIn = shard.term;
     this.#askedAfter = shard.reconnections;
     this.#againAt = shard.host.now() + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
@@ -75,7 +90,8 @@ export class Question {
 
   saved(): void {
     const { shard } = this.#actor;
-    shard.progress = { sentAt: this.#firstSentAt, until: shard.host.now() + RESEND_EVERY };
+    shard.progress.sentAt = this.#firstSentAt;
+    shard.progress.until = shard.host.now() + RESEND_EVERY;
     this.answered();
   }
 

@@ -48,7 +48,7 @@ export class Shard {
   readonly streams = new Map<string, Stream>();
   readonly admitted = new Usage(32 << 10, 128 << 20);
   readonly bulk = new BulkLine();
-  progress: Progress = { sentAt: 0, until: Number.NEGATIVE_INFINITY };
+  progress: Progress = { sentAt: 0, until: Number.NEGATIVE_INFINITY, newestAt: 0 };
   readonly quotas = new Quotas();
   readonly outgoing = new Outgoing(this);
   readonly runaways = new Runaways(this);
