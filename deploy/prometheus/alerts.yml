@@ -142,7 +142,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Actors failed over from {{ $labels.home }} {{ $value | humanizeDuration }} ago.
-          description: They go on elsewhere, and none goes back by itself. Until that datacenter is back or declared lost, no other can fail over. `berth status` says what happened.
+          description: They go on elsewhere, and none goes back by itself. Until that datacenter is back or declared lost, the homes whose standby it is cannot fail over. `berth status` says what happened.
 
       - alert: BerthFailoverStuck
         expr: max(berth_failover_waiting_actors) > 0 or max(berth_failover_stopped_shards) > 0

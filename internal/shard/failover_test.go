@@ -281,6 +281,22 @@ func TestACopyCountsOnlyOnceAMajorityKnowsItsHolder(t *testing.T) {
 	s.wantRunning("two")
 }
 
+func TestAHolderIsNeededOnlyUntilTheStandbyHasCaughtUp(t *testing.T) {
+	s := newFailoverStage(t)
+	resume := s.withholdCopies()
+	s.put("two")
+	s.leaders[dcA].dir.Failover.Name(dcE)
+	if s.run(5 * time.Second); !s.leaders[dcC].dir.Failover.Holders(dcA).Has(dcE) {
+		t.Fatal("its name is taken back too soon")
+	}
+	resume()
+	s.run(8 * time.Second)
+	s.cut[dcA], s.cut[dcE] = true, true
+	s.awaitEnding(4 * time.Second)
+	s.run(time.Second)
+	s.wantRunning("two")
+}
+
 // B has an older copy. Only E and A have the last write, and A has never named E.
 func TestAFailoverJustAfterAMoveWaitsForEveryone(t *testing.T) {
 	s := newFailoverStage(t)

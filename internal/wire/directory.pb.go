@@ -834,7 +834,9 @@ type FailoverNews struct {
 	// The sender hears a majority, and has surveyed everyone.
 	HasMajority bool `protobuf:"varint,5,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
 	// A bit for each datacenter whose copies the sender may count for actors that fail over.
-	Holders       uint32 `protobuf:"varint,6,opt,name=holders,proto3" json:"holders,omitempty"`
+	Holders uint32 `protobuf:"varint,6,opt,name=holders,proto3" json:"holders,omitempty"`
+	// The sender's beat when it last took any out. A higher one replaces the holders that are known, and any other adds to them.
+	HoldersSince  uint64 `protobuf:"varint,7,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +909,13 @@ func (x *FailoverNews) GetHasMajority() bool {
 func (x *FailoverNews) GetHolders() uint32 {
 	if x != nil {
 		return x.Holders
+	}
+	return 0
+}
+
+func (x *FailoverNews) GetHoldersSince() uint64 {
+	if x != nil {
+		return x.HoldersSince
 	}
 	return 0
 }
@@ -1001,10 +1010,11 @@ type Grant struct {
 	// The promise covers an actor that fails over only if it has that lease, and only until then.
 	FailoverHeld    uint64 `protobuf:"varint,182,opt,name=failover_held,json=failoverHeld,proto3" json:"failover_held,omitempty"`
 	FailoverHeldFor int64  `protobuf:"varint,183,opt,name=failover_held_for,json=failoverHeldFor,proto3" json:"failover_held_for,omitempty"`
-	// Those of FailoverNews.holders that the sender has saved.
-	FailoverHolders uint32 `protobuf:"varint,184,opt,name=failover_holders,json=failoverHolders,proto3" json:"failover_holders,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the sender has saved of FailoverNews.
+	FailoverHolders      uint32 `protobuf:"varint,184,opt,name=failover_holders,json=failoverHolders,proto3" json:"failover_holders,omitempty"`
+	FailoverHoldersSince uint64 `protobuf:"varint,185,opt,name=failover_holders_since,json=failoverHoldersSince,proto3" json:"failover_holders_since,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -1145,6 +1155,13 @@ func (x *Grant) GetFailoverHeldFor() int64 {
 func (x *Grant) GetFailoverHolders() uint32 {
 	if x != nil {
 		return x.FailoverHolders
+	}
+	return 0
+}
+
+func (x *Grant) GetFailoverHoldersSince() uint64 {
+	if x != nil {
+		return x.FailoverHoldersSince
 	}
 	return 0
 }
@@ -1554,19 +1571,20 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\x12&\n" +
 	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\x123\n" +
 	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\"\n" +
-	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\xbc\x01\n" +
+	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\xe1\x01\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
 	"\bsuspects\x18\x03 \x01(\rR\bsuspects\x12)\n" +
 	"\x10suspected_leases\x18\x04 \x01(\x04R\x0fsuspectedLeases\x12!\n" +
 	"\fhas_majority\x18\x05 \x01(\bR\vhasMajority\x12\x18\n" +
-	"\aholders\x18\x06 \x01(\rR\aholders\"^\n" +
+	"\aholders\x18\x06 \x01(\rR\aholders\x12#\n" +
+	"\rholders_since\x18\a \x01(\x04R\fholdersSince\"^\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12\x1d\n" +
 	"\n" +
-	"fails_over\x18\x03 \x01(\bR\tfailsOver\"\xf7\x03\n" +
+	"fails_over\x18\x03 \x01(\bR\tfailsOver\"\xae\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1a\n" +
@@ -1586,7 +1604,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x14failover_granted_for\x18\xb5\x01 \x01(\x03R\x12failoverGrantedFor\x12$\n" +
 	"\rfailover_held\x18\xb6\x01 \x01(\x04R\ffailoverHeld\x12+\n" +
 	"\x11failover_held_for\x18\xb7\x01 \x01(\x03R\x0ffailoverHeldFor\x12*\n" +
-	"\x10failover_holders\x18\xb8\x01 \x01(\rR\x0ffailoverHolders\"\x80\x01\n" +
+	"\x10failover_holders\x18\xb8\x01 \x01(\rR\x0ffailoverHolders\x125\n" +
+	"\x16failover_holders_since\x18\xb9\x01 \x01(\x04R\x14failoverHoldersSince\"\x80\x01\n" +
 	"\bLossPoll\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1f\n" +

@@ -281,6 +281,7 @@ func (m *FailoverNews) CloneVT() *FailoverNews {
 	r.SuspectedLeases = m.SuspectedLeases
 	r.HasMajority = m.HasMajority
 	r.Holders = m.Holders
+	r.HoldersSince = m.HoldersSince
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +332,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.FailoverHeld = m.FailoverHeld
 	r.FailoverHeldFor = m.FailoverHeldFor
 	r.FailoverHolders = m.FailoverHolders
+	r.FailoverHoldersSince = m.FailoverHoldersSince
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1261,6 +1263,11 @@ func (m *FailoverNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldersSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersSince))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Holders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holders))
 		i--
@@ -1388,6 +1395,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailoverHoldersSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverHoldersSince))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.FailoverHolders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverHolders))
@@ -2129,6 +2143,9 @@ func (m *FailoverNews) SizeVT() (n int) {
 	if m.Holders != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holders))
 	}
+	if m.HoldersSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2209,6 +2226,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.FailoverHolders != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverHolders))
+	}
+	if m.FailoverHoldersSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverHoldersSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4432,6 +4452,25 @@ func (m *FailoverNews) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldersSince", wireType)
+			}
+			m.HoldersSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldersSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4918,6 +4957,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailoverHolders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 185:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverHoldersSince", wireType)
+			}
+			m.FailoverHoldersSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverHoldersSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1874,8 +1874,9 @@ type FailoverHome struct {
 	// The number of its lease then, and its first life that was not lost. That word does not hold for the actors of earlier ones.
 	CopiedFromLease uint64 `protobuf:"varint,3,opt,name=copied_from_lease,json=copiedFromLease,proto3" json:"copied_from_lease,omitempty"`
 	CopiedFromLife  uint32 `protobuf:"varint,4,opt,name=copied_from_life,json=copiedFromLife,proto3" json:"copied_from_life,omitempty"`
-	// All that it has ever named in FailoverNews.
+	// As in FailoverNews.
 	Holders       uint32 `protobuf:"varint,5,opt,name=holders,proto3" json:"holders,omitempty"`
+	HoldersSince  uint64 `protobuf:"varint,6,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1941,6 +1942,13 @@ func (x *FailoverHome) GetCopiedFromLife() uint32 {
 func (x *FailoverHome) GetHolders() uint32 {
 	if x != nil {
 		return x.Holders
+	}
+	return 0
+}
+
+func (x *FailoverHome) GetHoldersSince() uint64 {
+	if x != nil {
+		return x.HoldersSince
 	}
 	return 0
 }
@@ -2177,13 +2185,14 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\tResidency\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03met\x18\x02 \x01(\bR\x03met\x12 \n" +
-	"\vdatacenters\x18\x03 \x01(\rR\vdatacenters\"\xc6\x01\n" +
+	"\vdatacenters\x18\x03 \x01(\rR\vdatacenters\"\xeb\x01\n" +
 	"\fFailoverHome\x12.\n" +
 	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
 	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
 	"\x11copied_from_lease\x18\x03 \x01(\x04R\x0fcopiedFromLease\x12(\n" +
 	"\x10copied_from_life\x18\x04 \x01(\rR\x0ecopiedFromLife\x12\x18\n" +
-	"\aholders\x18\x05 \x01(\rR\aholders\":\n" +
+	"\aholders\x18\x05 \x01(\rR\aholders\x12#\n" +
+	"\rholders_since\x18\x06 \x01(\x04R\fholdersSince\":\n" +
 	"\fLeasedActors\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05countB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"

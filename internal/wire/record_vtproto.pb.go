@@ -534,6 +534,7 @@ func (m *FailoverHome) CloneVT() *FailoverHome {
 	r.CopiedFromLease = m.CopiedFromLease
 	r.CopiedFromLife = m.CopiedFromLife
 	r.Holders = m.Holders
+	r.HoldersSince = m.HoldersSince
 	if rhs := m.Actors; rhs != nil {
 		tmpContainer := make([]*LeasedActors, len(rhs))
 		for k, v := range rhs {
@@ -2208,6 +2209,11 @@ func (m *FailoverHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldersSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersSince))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Holders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holders))
 		i--
@@ -2940,6 +2946,9 @@ func (m *FailoverHome) SizeVT() (n int) {
 	}
 	if m.Holders != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holders))
+	}
+	if m.HoldersSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7074,6 +7083,25 @@ func (m *FailoverHome) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Holders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldersSince", wireType)
+			}
+			m.HoldersSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldersSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

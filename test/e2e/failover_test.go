@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/dev"
 )
 
@@ -68,4 +70,37 @@ func TestActorsFailOverByThemselves(t *testing.T) {
 	began := time.Now()
 	counter.call("k", "add", "", `{"count":2}`)
 	t.Logf("the count went on %v after its home was destroyed", time.Since(began))
+}
+
+// failoverAcrossTheUpgrade creates an actor under release 0.1.0, and another under this one. Neither may have a failover lease
+// while an old node could return, which would ignore that. Both get one afterwards, and then keep off old hosts.
+func (w *oldWorld) failoverAcrossTheUpgrade(l language) (beforeFinish, afterFinish func()) {
+	s := &story{world: w.world, kind: "failing-over", dc: usEast}
+	newer := s.host(l, usEast, "PROBE_FAILOVER=1")
+	create := func(key string) {
+		w.until("an actor is created", func() bool { return fetch("PUT", s.url(key), "").ID != "" })
+	}
+	leased := func(actors int64) func() bool {
+		return func() bool {
+			cluster := w.status(usEast)
+			f := cluster.Named(usEast).Failover
+			return f != nil && f.Actors == actors
+		}
+	}
+	create("k")
+	beforeFinish = func() {
+		create("later")
+		w.until("no actor has a failover lease", leased(0))
+	}
+	return beforeFinish, func() {
+		w.run(0, "namespace set default --standby on")
+		w.until("both actors have one", leased(2))
+		older := s.host(w.oldProbes()[0], usEast)
+		w.until("the old host has joined", func() bool {
+			return slices.ContainsFunc(w.status(usEast).Hosts, func(h status.Host) bool { return h.Name == older.name })
+		})
+		s.call("k", "add", "", "1")
+		s.change("POST", "k/reschedule", "") // which prefers any other host
+		s.expectFrom(newer, s.call("k", "add", "", "2"))
+	}
 }

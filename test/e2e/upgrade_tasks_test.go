@@ -16,6 +16,7 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	s := &story{world: w.world, kind: "worker", dc: usEast}
 	languages := buildProbes(t)
 	lazyAfterwards := w.lazyAcrossTheUpgrade(languages)
+	beforeFinish, afterFinish := w.failoverAcrossTheUpgrade(languages[0])
 	newer := s.host(languages[1], usEast, "PROBE_TASKS=1")
 	s.serves(newer, usEast, "k")
 	const order = `{"task": "work", "input": ""}`
@@ -28,6 +29,7 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	refused()
 	w.roll(binary, w.processes("node", "")...)
 	refused()
+	beforeFinish()
 	w.finishUpgrade()
 	s.until("a task starts", func() bool { return s.try("k", "start", order).Status == http.StatusOK })
 
@@ -53,6 +55,7 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 		oldHostRefusesAnUpload(s)
 		oldHostEndsNoSchedule(s, buildProbes(t)[i])
 	}
+	afterFinish()
 }
 
 // oldHostRefusesAnUpload requires that it gets no part of a large message, and that nothing follows that on its socket.

@@ -178,6 +178,9 @@ func (g *group) wakes(key string, p *wire.Placement) bool {
 	var old wire.Placement
 	g.data.record(lead.Placements, key, &old)
 	repeats := old.Generation == p.Generation && old.Session == p.Session
+	if p.Refused && repeats { // that ends a generation, as when its failover lease has ended
+		return false
+	}
 	return p.Session != 0 && (!repeats || g.data.record(lead.Sessions, lead.Number(p.Session), new(wire.Session)))
 }
 

@@ -142,6 +142,6 @@ func (a *assembly) diagnoseFailovers() {
 	}
 	for _, obstacle := range slices.Compact(slices.Sorted(slices.Values(obstacles))) {
 		a.report(Warning, "", fmt.Sprintf("The actors of %s cannot fail over now: %s.", list(hindered[obstacle]), obstacle),
-			"A failover needs three voters, and each datacenter that has held their copies, unless that is declared lost. Until then only `berth dc declare-lost` gives those actors a new home.")
+			"A failover needs three voters, and each datacenter that holds their copies, unless that is declared lost. Until then only `berth dc declare-lost` gives those actors a new home.")
 	}
 }

@@ -37,6 +37,7 @@ type Failover struct {
 
 	heldUntil time.Duration // this home's present lease
 	copied    copiedState
+	naming    naming
 	suspects  quorum.Set // as last told to the others
 	review    timer.Timer
 }
@@ -58,10 +59,9 @@ type failoverLease struct {
 	ending *wire.Binding // the last version of that, or nil
 	saved  wire.FailoverHome
 
-	grantedUntil    time.Duration // by this shard
-	withheldUntil   time.Duration // it grants no more, so as to be free to vote
-	backsUsUntil    time.Duration // that datacenter's grant of this home's lease
-	knowsOurHolders quorum.Set
+	grantedUntil  time.Duration // by this shard
+	withheldUntil time.Duration // it grants no more, so as to be free to vote
+	backsUsUntil  time.Duration // that datacenter's grant of this home's lease
 
 	watch leaseWatch
 }
@@ -137,7 +137,8 @@ func (f *Failover) fill(m *wire.Renew) *wire.Renew {
 	if asks := f.asks(); asks || f.suspects != 0 {
 		m.Failover = &wire.FailoverNews{Held: f.d.t.Now < f.heldUntil, Suspects: uint32(f.suspects), SuspectedLeases: f.sumOfNumbers(f.suspects)}
 		if asks {
-			m.Failover.Lease, m.Failover.HasMajority, m.Failover.Holders = number, f.hasMajority(), f.holders()
+			m.Failover.Lease, m.Failover.HasMajority = number, f.hasMajority()
+			f.nameHolders(m.Failover)
 		}
 	}
 	return m
@@ -149,8 +150,7 @@ func (f *Failover) onRenew(from *peer, m *wire.Renew, answer *wire.Grant) {
 	f.noteCopied(from.dc, m)
 	f.hear(l, m.Failover)
 	l.watch.noteKinds(m.Newest)
-	f.addHolders(from.dc, quorum.Set(m.Failover.GetHolders()))
-	answer.FailoverHolders = l.saved.Holders
+	f.noteHolders(from.dc, m.Failover, answer)
 	switch asked := m.Failover.GetLease(); {
 	case asked == l.number():
 		answer.FailoverGranted, answer.FailoverGrantedFor = asked, int64(f.grant(l))
@@ -165,8 +165,7 @@ func (f *Failover) onRenew(from *peer, m *wire.Renew, answer *wire.Grant) {
 // onGrant extends this home's lease as far as a majority backs it.
 func (f *Failover) onGrant(from *peer, m *wire.Grant) {
 	d := f.d
-	backer := f.of(from.dc)
-	backer.knowsOurHolders = quorum.Set(m.FailoverHolders)
+	f.noteKnownHolders(from.dc, m)
 	if m.FailoverGranted == 0 || m.HolderTerm != d.t.NumberInLife() || m.FailoverGranted != f.of(d.t.DC()).number() {
 		return
 	}
@@ -175,6 +174,7 @@ func (f *Failover) onGrant(from *peer, m *wire.Grant) {
 	if _, unsurveyed := d.Unsurveyed(); unsurveyed {
 		return
 	}
+	backer := f.of(from.dc)
 	backer.backsUsUntil = max(backer.backsUsUntil, time.Duration(m.AskedAt+m.FailoverGrantedFor))
 	var until time.Duration
 	for _, p := range d.peers {

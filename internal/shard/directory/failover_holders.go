@@ -7,14 +7,61 @@ import (
 
 // A home may send a copy to any datacenter, so an ordinary recovery asks them all. If a failover did, any one that is down would
 // prevent it. So an actor that fails over counts a copy only in a datacenter that its home has *named* to a majority. Any majority can
-// then say who must be asked. A name is never taken back, and a home seldom has more than two or three.
+// then say who must be asked. The home takes a name back once its standbys have all that it ever counted on that datacenter for.
 
-// holders returns those that this home names in a Renew. It names its standbys before any actor has to wait for that.
-func (f *Failover) holders() uint32 {
-	for _, stream := range f.d.t.Progress.Streams {
-		f.addHolders(f.d.t.DC(), quorum.Of(stream.Standby))
+// naming is this home's own part in that.
+type naming struct {
+	// spareSince is a beat after which it has counted on none but its standbys, or 0 if it has yet to look.
+	spareSince uint64
+	knownTo    [quorum.MaxDatacenters]quorum.Set // by holder: those that have saved its name since the last was taken back
+}
+
+// nameHolders adds to a Renew. It names the standbys before any actor has to wait for that.
+func (f *Failover) nameHolders(m *wire.FailoverNews) {
+	t, n, own := f.d.t, &f.naming, f.of(f.d.t.DC())
+	standbys := f.standbys()
+	switch added := f.addHolders(t.DC(), standbys); {
+	case added || f.Holders(t.DC()) == standbys:
+		n.spareSince = 0
+	case n.spareSince == 0:
+		n.spareSince = t.OwnBeat()
+	case f.Home.CopiedPast(n.spareSince):
+		t.Note("took back the name of a holder for a failover")
+		own.saved.Holders, own.saved.HoldersSince, n.spareSince = uint32(standbys), t.OwnBeat(), 0
+		f.save(own)
+		for dc := range (t.Cluster.Everyone() &^ standbys).All() {
+			n.knownTo[dc] = 0
+		}
 	}
-	return f.of(f.d.t.DC()).saved.Holders
+	m.Holders, m.HoldersSince = own.saved.Holders, own.saved.HoldersSince
+}
+
+func (f *Failover) standbys() (all quorum.Set) {
+	for _, stream := range f.d.t.Progress.Streams {
+		all = all.With(stream.Standby)
+	}
+	return all
+}
+
+// noteHolders takes another home's news, and adds to the answer.
+func (f *Failover) noteHolders(home wire.DC, m *wire.FailoverNews, answer *wire.Grant) {
+	l := f.of(home)
+	if m.GetHoldersSince() > l.saved.HoldersSince {
+		l.saved.Holders, l.saved.HoldersSince = m.Holders, m.HoldersSince
+		f.save(l)
+	}
+	f.addHolders(home, quorum.Set(m.GetHolders()))
+	answer.FailoverHolders, answer.FailoverHoldersSince = l.saved.Holders, l.saved.HoldersSince
+}
+
+// noteKnownHolders takes that answer, unless its sender may yet hear that a name has been taken back.
+func (f *Failover) noteKnownHolders(from wire.DC, m *wire.Grant) {
+	if m.FailoverHoldersSince < f.of(f.d.t.DC()).saved.HoldersSince {
+		return
+	}
+	for dc := range quorum.Set(m.FailoverHolders).All() {
+		f.naming.knownTo[dc] = f.naming.knownTo[dc].With(from)
+	}
 }
 
 func (f *Failover) addHolders(home wire.DC, holders quorum.Set) (added bool) {
@@ -37,8 +84,10 @@ func (f *Failover) Name(holder wire.DC) bool {
 		d.t.SaveProgress()
 		d.renewEach()
 	}
-	knowing := d.peersThat(func(p *peer) bool { return f.of(p.dc).knowsOurHolders.Has(holder) })
-	return d.consensus.Voters.Quorum(knowing.With(d.t.DC()))
+	if !f.standbys().Has(holder) {
+		f.naming.spareSince = 0
+	}
+	return d.consensus.Voters.Quorum(f.naming.knownTo[holder].With(d.t.DC()))
 }
 
 // Needless returns the datacenters that are out of reach, and that none of some others has named as a holder of a home's copies.
