@@ -146,6 +146,7 @@ func (g *group) noteRevision(b *wire.Binding) {
 		return
 	}
 	state := slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.CopiedFor(b, []byte(e.key)) })
+	state = g.w.comparable(b.Id, state)
 	at := revisedAt(b.Id, revision)
 	if earlier, known := g.w.revisions[at]; !known {
 		g.w.revisions[at] = state
@@ -183,6 +184,7 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 }
 
 func (g *group) inspectExact(id string, revision *wire.Revision, held contents) {
+	held = g.w.comparable(id, held)
 	state, committed := g.w.revisions[revisedAt(id, revision)]
 	if beforeAnySave := revision.Compare(new(wire.Revision)) == 0; !committed && !beforeAnySave {
 		g.w.failf("wrong copy: %s has {%v} of %s, which no home has committed", g.dc.name, revision, id)

@@ -35,6 +35,8 @@ type failovers struct {
 
 	granted map[*group][]failoverGrant
 	needed  map[generationName]uint64 // the lease in each generation's binding
+
+	onceUnleased map[string]bool // by ID
 }
 
 type failoverGrant struct {
@@ -54,6 +56,7 @@ func (w *world) planFailover() {
 		return
 	}
 	w.failovers = failovers{used: true, switched: w.oneIn(5), granted: map[*group][]failoverGrant{}, needed: map[generationName]uint64{}}
+	w.failovers.onceUnleased = map[string]bool{}
 	w.failovers.optionOff = w.failovers.switched && w.oneIn(2)
 	if !p.hostsWitness && !p.realStore && w.surge == nil && !w.oneIn(4) { // a failover takes one long fault, and calm elsewhere
 		p.faults = append(p.faults, slices.Repeat([]faultKind{{name: "silence a home", strike: (*world).silenceHome, cuts: true}}, len(p.faults))...)
@@ -123,10 +126,23 @@ func (g *group) failedOver(key string) bool {
 	return b.GetFailoverLease() != 0 && b.Home == g.dc.index && b.FailoverLease <= g.endedLeases()
 }
 
+// replacedByFailover reports whether an actor has gone on elsewhere, so that what this home makes of its state will never run.
+func (g *group) replacedByFailover(b *wire.Binding) bool {
+	return g.failedOver(b.Key) && g.w.latest[b.Key].Generation != b.Generation
+}
+
 // outlivedLease reports whether a generation needs a failover lease that has ended.
 func (g *group) outlivedLease(id string, generation uint64) bool {
 	needed := g.w.failovers.needed[generationName{id, generation}]
 	return needed != 0 && needed <= g.endedLeases()
+}
+
+// comparable leaves out connections if an actor has ever had no failover lease. Whether a copy has those then depends on when it was sent.
+func (w *world) comparable(id string, state contents) contents {
+	if !w.failovers.onceUnleased[id] {
+		return state
+	}
+	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key != "" && e.key[0] == wire.ConnectionPrefix })
 }
 
 // noteKeptState takes a copy that a former home has made of its own state. If that home heard of a failover in the very batch in
@@ -134,7 +150,7 @@ func (g *group) outlivedLease(id string, generation uint64) bool {
 func (g *group) noteKeptState(r *wire.CopyRecord, held contents) {
 	at := revisedAt(r.Id, r.Revision)
 	if _, known := g.w.revisions[at]; !known && r.Copy == r.Revision.Arrival && g.endedLeases() > 0 {
-		g.w.revisions[at] = held
+		g.w.revisions[at] = g.w.comparable(r.Id, held)
 	}
 }
 
@@ -189,6 +205,9 @@ func (g *group) inspectFailoverLeases() {
 
 // inspectFailover takes each new decision.
 func (w *world) inspectFailover(shard wire.Shard, b *wire.Binding) {
+	if w.failovers.used && b.Live() && b.FailoverLease == 0 {
+		w.failovers.onceUnleased[b.Id] = true
+	}
 	if b.Failover == nil {
 		return
 	}

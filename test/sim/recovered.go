@@ -108,7 +108,7 @@ func (g *group) beforeCommit(batch kv.Batch) (actors []unrecoveredActor) {
 // inspectRecoveries follows that commit.
 func (g *group) inspectRecoveries(actors []unrecoveredActor) {
 	for _, a := range actors {
-		if b := a.binding; g.own(b.Key).GetVersion() == b.Version && !g.data.unrecovered(b) {
+		if b := a.binding; g.own(b.Key).GetVersion() == b.Version && !g.data.unrecovered(b) && !g.replacedByFailover(b) {
 			g.inspectRecovery(b, a.own)
 		}
 	}

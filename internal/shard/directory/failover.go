@@ -70,8 +70,14 @@ func (l *failoverLease) number() uint64 { return l.ending.GetVersion() + 1 }
 
 func newFailover(d *Directory) *Failover {
 	f := &Failover{d: d}
-	f.review.Fire = f.reviewSuspects
+	f.review.Fire = f.advance
 	return f
+}
+
+// advance runs twice a second, and whenever it may find something new.
+func (f *Failover) advance() {
+	f.answerNames()
+	f.reviewSuspects()
 }
 
 func (f *Failover) of(dc wire.DC) *failoverLease {

@@ -101,7 +101,7 @@ func (f *Failover) Expected(b *wire.Binding) bool {
 	return home != nil && f.mayEnd(b.Home) && f.d.t.Now < f.suspectAt(home)+wire.MaxTimeout
 }
 
-// reviewSuspects runs twice a second, and whenever it may find something new.
+// reviewSuspects tells the others at once of any change, and sets the timer for the next that falls before a Renew.
 func (f *Failover) reviewSuspects() {
 	d, told, next := f.d, f.suspects, f.d.t.Now+renewEvery
 	f.suspects = 0

@@ -14,14 +14,22 @@ type naming struct {
 	// spareSince is a beat after which it has counted on none but its standbys, or 0 if it has yet to look.
 	spareSince uint64
 	knownTo    [quorum.MaxDatacenters]quorum.Set // by holder: those that have saved its name since the last was taken back
+	waiting    []awaitedName
 }
+
+type awaitedName struct {
+	holder wire.DC
+	done   func(named bool)
+}
+
+const maxAwaitingNames = 16 << 10
 
 // nameHolders adds to a Renew. It names the standbys before any actor has to wait for that.
 func (f *Failover) nameHolders(m *wire.FailoverNews) {
 	t, n, own := f.d.t, &f.naming, f.of(f.d.t.DC())
 	standbys := f.standbys()
 	switch added := f.addHolders(t.DC(), standbys); {
-	case added || f.Holders(t.DC()) == standbys:
+	case added || f.Holders(t.DC()) == standbys || len(n.waiting) > 0:
 		n.spareSince = 0
 	case n.spareSince == 0:
 		n.spareSince = t.OwnBeat()
@@ -62,6 +70,9 @@ func (f *Failover) noteKnownHolders(from wire.DC, m *wire.Grant) {
 	for dc := range quorum.Set(m.FailoverHolders).All() {
 		f.naming.knownTo[dc] = f.naming.knownTo[dc].With(from)
 	}
+	if len(f.naming.waiting) > 0 {
+		f.d.t.Timers.Set(&f.review, f.d.t.Now)
+	}
 }
 
 func (f *Failover) addHolders(home wire.DC, holders quorum.Set) (added bool) {
@@ -76,18 +87,42 @@ func (f *Failover) addHolders(home wire.DC, holders quorum.Set) (added bool) {
 // Holders returns the datacenters that a home is known here to have named.
 func (f *Failover) Holders(home wire.DC) quorum.Set { return quorum.Set(f.of(home).saved.Holders) }
 
-// Name reports whether a majority has saved that a datacenter holds this home's copies. If not, it soon will have.
-func (f *Failover) Name(holder wire.DC) bool {
-	d := f.d
+// Name calls done once a majority has saved that a datacenter holds this home's copies, which is usually at once, or with false
+// if that cannot be had soon.
+func (f *Failover) Name(holder wire.DC, done func(named bool)) {
+	d, n := f.d, &f.naming
+	if !f.standbys().Has(holder) {
+		n.spareSince = 0
+	}
+	if named := f.named(holder); named || len(n.waiting) == maxAwaitingNames {
+		done(named)
+		return
+	}
+	n.waiting = append(n.waiting, awaitedName{holder, done})
 	if f.addHolders(d.t.DC(), quorum.Of(holder)) {
 		d.t.Note("named another holder for a failover")
 		d.t.SaveProgress()
 		d.renewEach()
 	}
-	if !f.standbys().Has(holder) {
-		f.naming.spareSince = 0
+}
+
+func (f *Failover) named(holder wire.DC) bool {
+	here := f.d.t.DC()
+	return f.Holders(here).Has(holder) && f.d.consensus.Voters.Quorum(f.naming.knownTo[holder].With(here))
+}
+
+// answerNames ends the waits that are over, or hopeless.
+func (f *Failover) answerNames() {
+	waiting := f.naming.waiting
+	f.naming.waiting = nil
+	for _, w := range waiting {
+		if named := f.named(w.holder); named || !f.asks() || f.d.NeedMajority() != nil {
+			w.done(named)
+			f.d.t.FlushIfFull()
+		} else {
+			f.naming.waiting = append(f.naming.waiting, w)
+		}
 	}
-	return d.consensus.Voters.Quorum(f.naming.knownTo[holder].With(d.t.DC()))
 }
 
 // Needless returns the datacenters that are out of reach, and that none of some others has named as a holder of a home's copies.

@@ -113,6 +113,7 @@ func (e *enroller) propose(c *change) {
 		h.propose(c, next)
 		return
 	}
+	e.k.recopyConnections(c.Binding)
 	e.k.onceCopied(c, func() {
 		h.t.Note("enrolled an actor for failover")
 		next.FailoverLease, _ = h.dir.Failover.Lease()

@@ -53,10 +53,10 @@ func (k *FailoverKinds) FailsOver(kind string) bool {
 	return n > 0 && n == len(k.h.byKind[kind]) && k.h.t.ClusterVersion() >= wire.Version2
 }
 
-// Enrolling reports whether a key's actor is getting a failover lease, or giving one up.
+// Enrolling reports whether a key's actor is getting a failover lease.
 func (k *FailoverKinds) Enrolling(key string) bool {
 	c := k.h.changes[key]
-	return c != nil && c.togglesLease
+	return c != nil && c.togglesLease && c.Binding.FailoverLease == 0
 }
 
 // CopiedPast reports whether the standby has all that was saved up to a beat.
@@ -167,7 +167,7 @@ func (k *FailoverKinds) onBinding(old, next *wire.Binding, stays bool) {
 		if a, _ := h.placement(next); a != nil { // its host waits for a lease that has ended
 			h.t.Note("ended a generation whose failover lease had ended")
 			h.refuseSaves(a)
-		} else if next.FailoverLease == 0 || old.FailoverLease == 0 {
+		} else if next.FailoverLease == 0 {
 			k.recopyConnections(next)
 		}
 	}

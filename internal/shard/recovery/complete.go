@@ -81,13 +81,18 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 	silent := r.t.Cluster.Everyone() &^ quorum.Set(r.dir.Lost()) &^ answered
 
 	// Going back to the home that wrote the copy, each must have answered nothing newer. Either it or its holders can show that.
-	var holdersVouch bool
+	holdersVouch, doubtsNow := false, r.dir.Failover.Doubts(source)
 	for i, a := range directory.FormerHomes(source) {
 		home, wrote, missing := quorum.Of(a.Home), best.GetArrival() == a.Generation, silent
 		if i == 0 && wrote { // a home names the holders of only its own state
 			missing &^= r.dir.Failover.Needless(a.Home, answered, e.named)
 		}
-		holdersVouch = (e.doubtful[i]|missing)&^home == 0 && sentSince
+		// The answers may be from before a holder was declared lost. A former home keeps no such account of its own holders.
+		upset := doubtsNow&(1<<i) != 0
+		if a.Home == r.t.DC() {
+			upset = r.dir.Lost() != 0
+		}
+		holdersVouch = (e.doubtful[i]|missing)&^home == 0 && sentSince && !upset
 		homeVouches := answered&^e.doubtful[i]&home != 0
 		if a.FailoverLease == 0 || !holdersVouch && !homeVouches {
 			return false

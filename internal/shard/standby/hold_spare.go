@@ -33,7 +33,7 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	}
 	own, last := states.Of(old), h.states.Last(old.Id)
 	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
-	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration
+	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration && directory.Adoption(next) == nil
 	// An empty copy, with the lowest revision of all, shows that an actor had saved nothing. Otherwise it would be held for a restore.
 	neverSaved := sawMove && old.Generation == 0 && !next.StateLost
 	if h.states.Note(own).Partial || last == (states.SaveNumber{}) && h.states.Revision(old) == nil && !neverSaved {

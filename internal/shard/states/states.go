@@ -50,8 +50,11 @@ func Copied(key []byte) bool { return wire.BackedUpEntry(key) }
 // CopiedFor is Copied for one actor. One that fails over has its connections copied too, since no hook for lost state will
 // tell it that they are gone. Its next home runs their close hooks.
 func CopiedFor(b *wire.Binding, key []byte) bool {
-	return Copied(key) || b.FailoverLease != 0 && len(key) > 0 && key[0] == wire.ConnectionPrefix
+	return Copied(key) || b.FailoverLease != 0 && IsConnection(key)
 }
+
+// IsConnection reports whether an entry's key is that of a WebSocket.
+func IsConnection(key []byte) bool { return len(key) > 0 && key[0] == wire.ConnectionPrefix }
 
 // Observer hears of each new revision of a state that this home runs from, when that is written and before it is durable.
 type Observer interface {

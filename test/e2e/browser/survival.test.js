@@ -23,7 +23,12 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   // "Up to date" allows a lag of 0.5 s, measured up to 0.25 s ago. Any sooner, it would not show that the strokes are copied.
   const strokesAreOverdue = ann.waitForTimeout(750);
 
+  const node = manifest().processes.find((p) => p.role === "node" && p.dc === HOME);
+  const counter = `${node.url}/v1/namespaces/default/actors/failover-counter/k`;
+  assert.equal((await fetch(counter, { method: "PUT" })).status, 201);
+
   const page = await open(browser, t, manifest().console);
+  await see(page, copiesOf(HOME), "1 ready to fail over");
   await click(page, `Destroy ${HOME}…`);
   await page.getByLabel("Token").fill(manifest().token);
   await strokesAreOverdue;
@@ -41,6 +46,7 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   assert.equal(await misled.count(), 0, "a home is shown as copied to a datacenter that has been destroyed");
   await state(bob, "Reconnecting");
   await draw(bob, harbour.beams); // while the board has no home
+  await see(page, copiesOf(HOME), /1 failed over at .*: silent/);
   await screenshot(page, "survival-destroyed");
   await screenshot(bob, "survival-waiting");
 
