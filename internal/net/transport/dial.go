@@ -24,6 +24,11 @@ const (
 	connectTimeout = time.Second
 	greetTimeout   = 1500 * time.Millisecond
 
+	// maxPatience bounds the wait for a handshake, which doubles after each that was too slow. Otherwise nodes that are short of CPU
+	// would spend all of it on handshakes that they then give up, and never connect (journal/bugs/redials-starve-handshakes.md).
+	// A cut is not waited out in this way, since it fails the connect.
+	maxPatience = 8 * greetTimeout
+
 	minRedial = 20 * time.Millisecond
 	maxRedial = 500 * time.Millisecond
 )
@@ -31,8 +36,14 @@ const (
 // ErrRefused means that a node was reached, and turned the dialler away.
 var ErrRefused = errors.New("refused")
 
+var errBusy = fmt.Errorf("it shook hands, but did not answer the greeting: %w", context.DeadlineExceeded)
+
 // Dial connects to a node and says hello, in this build's protocol. Once it has returned, ctx no longer matters.
 func Dial(ctx context.Context, address string, config *tls.Config, hello *wire.Hello) (*Conn, *wire.Welcome, error) {
+	return dial(ctx, address, config, hello, greetTimeout)
+}
+
+func dial(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, patience time.Duration) (*Conn, *wire.Welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -43,10 +54,19 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello *wire.H
 
 	c := newConn(raw, tls.Client, config)
 	var welcome *wire.Welcome
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	if _, err := c.greet(ctx, true, func() (_ *wire.Hello, err error) {
+		// Each side learns its peer's clock from the greeting, so that gets no more time, or deadlines would be read as later.
+		defer time.AfterFunc(greetTimeout, func() { giveUp(errBusy) }).Stop()
 		welcome, err = c.sayHello(hello)
 		return hello, err
 	}); err != nil {
+		if errors.Is(context.Cause(ctx), errBusy) {
+			err = errBusy
+		}
 		return nil, nil, fmt.Errorf("greeting %s: %w", address, err)
 	}
 	return c, welcome, nil
@@ -78,10 +98,13 @@ func Keep(ctx context.Context, address string, config *tls.Config, hello *wire.H
 func KeepAs(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, tokens *bearer.Keeper,
 	serve func(*Conn, *wire.Welcome), ended func(*Refusal),
 ) {
-	backoff, warned := minRedial, false
+	backoff, patience, warned := minRedial, greetTimeout, false
 	for ctx.Err() == nil {
 		began := clock.Now()
-		c, welcome, err := DialAs(ctx, address, config, hello, tokens)
+		c, welcome, err := dialAs(ctx, address, config, hello, tokens, patience)
+		if patience = min(2*patience, maxPatience); err == nil || clock.Now()-began < greetTimeout {
+			patience = greetTimeout
+		}
 		if err == nil {
 			c.lend(ctx, func() { serve(c, welcome) })
 			if err = c.why(); clock.Now()-began > maxRedial {
@@ -93,6 +116,9 @@ func KeepAs(ctx context.Context, address string, config *tls.Config, hello *wire
 		if misconfigured(err) && !warned {
 			slog.WarnContext(ctx, "cannot connect to a node; still trying", "address", address, "error", err)
 			warned = true
+		}
+		if errors.Is(err, errBusy) {
+			sleep(ctx, rand.N(patience-greetTimeout))
 		}
 		// The wait counts from the start of the attempt, so one that timed out is followed at once.
 		sleep(ctx, began+backoff/2+rand.N(backoff/2)-clock.Now())

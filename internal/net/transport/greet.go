@@ -23,7 +23,7 @@ const (
 func (c *Conn) greet(ctx context.Context, dialled bool, exchange func() (*wire.Hello, error)) (*wire.Hello, error) {
 	timeout := wire.MaxFrameAge
 	if dialled {
-		timeout = greetTimeout
+		timeout = maxPatience
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

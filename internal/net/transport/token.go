@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,8 +28,12 @@ func (c *Conn) Dismiss(why *wire.Error) {
 
 // DialAs is Dial with a token, which it refreshes for as long as the connection lasts.
 func DialAs(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, tokens *bearer.Keeper) (*Conn, *wire.Welcome, error) {
+	return dialAs(ctx, address, config, hello, tokens, greetTimeout)
+}
+
+func dialAs(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, tokens *bearer.Keeper, patience time.Duration) (*Conn, *wire.Welcome, error) {
 	if tokens == nil {
-		return Dial(ctx, address, config, hello)
+		return dial(ctx, address, config, hello, patience)
 	}
 	token, err := tokens.ForDial(ctx)
 	if errors.Is(err, bearer.ErrSlow) {
@@ -38,7 +43,7 @@ func DialAs(ctx context.Context, address string, config *tls.Config, hello *wire
 	}
 	hello = proto.CloneOf(hello)
 	hello.Token = token
-	c, welcome, err := Dial(ctx, address, config, hello)
+	c, welcome, err := dial(ctx, address, config, hello, patience)
 	if err != nil {
 		if errors.Is(err, ErrRefused) {
 			tokens.Doubt()

@@ -20,8 +20,9 @@ const (
 // courier moves the bytes of many pipes on one goroutine. A goroutine and a timer for each would cost two wake-ups for each packet.
 type courier struct {
 	poller *poller
-
-	mu      sync.Mutex
+	// Others ask the courier to change a pipe, and share no lock with it. It would queue for that behind every connection that
+	// was being made or ended, and so delay their handshakes until they were given up and made again.
+	errands chan func()
 	holding []*pipe // those that have something to pass on
 }
 
@@ -29,7 +30,7 @@ var (
 	couriers = sync.OnceValue(func() []*courier {
 		all := make([]*courier, max(1, runtime.GOMAXPROCS(0)/2))
 		for i := range all {
-			all[i] = &courier{poller: newPoller()}
+			all[i] = &courier{poller: newPoller(), errands: make(chan func(), 1024)}
 			go all[i].run()
 		}
 		return all
@@ -65,8 +66,9 @@ func (c *courier) run() {
 
 // round reads what has come and passes on what is due. It returns when more will be, or next if that is sooner.
 func (c *courier) round(next time.Time) time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	for range len(c.errands) {
+		(<-c.errands)()
+	}
 	c.poller.poll(func(p *pipe) bool {
 		defer c.follow(p)
 		return p.fill(p.from)
@@ -98,19 +100,29 @@ func (c *courier) watch(p *pipe, wanted bool) {
 	}
 }
 
-// connect gives a pipe its ends. Until it has the second, it only holds what it reads.
-func (c *courier) connect(p *pipe, from, to *socket) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	p.from, p.to, p.connected = from, to, time.Now()
-	c.follow(p)
+func (c *courier) ask(errand func()) {
+	c.errands <- errand
 	c.poller.rouse()
 }
 
-// drop returns once the courier will not use a pipe's sockets again.
-func (c *courier) drop(p *pipe) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	p.atEnd, p.done, p.queue = true, true, nil
-	c.watch(p, false)
+// connect gives a pipe its ends. Until it has the second, it only holds what it reads.
+func (c *courier) connect(p *pipe, from, to *socket) {
+	now := time.Now()
+	c.ask(func() {
+		p.from, p.to, p.connected = from, to, now
+		c.follow(p)
+	})
+}
+
+// drop returns once the courier will not use some pipes' sockets again.
+func (c *courier) drop(pipes ...*pipe) {
+	dropped := make(chan struct{})
+	c.ask(func() {
+		for _, p := range pipes {
+			p.atEnd, p.done, p.queue = true, true, nil
+			c.watch(p, false)
+		}
+		close(dropped)
+	})
+	<-dropped
 }

@@ -37,7 +37,7 @@ type segment struct {
 }
 
 // pipe is one direction of one connection: fill puts segments in, and drain lets them out when they are due.
-// Neither waits. Its courier's lock guards it.
+// Neither waits. Only its courier uses it.
 type pipe struct {
 	link     *Link
 	from, to *socket

@@ -33,8 +33,7 @@ func relay(ctx context.Context, accepted *net.TCPConn, target string, out, back 
 	c, there, home := nextCourier(), newPipe(out), newPipe(back)
 	var sockets []*socket
 	defer func() {
-		c.drop(there)
-		c.drop(home)
+		c.drop(there, home)
 		for _, s := range sockets {
 			s.close()
 		}

@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/net/pki/pkitest"
+	"berth.dev/berth/internal/wire"
+)
+
+func TestKeepWaitsLongerForANodeThatIsShortOfCPU(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ca := pkitest.New(t)
+	config := ca.Node("dc", "server")
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		time.Sleep(greetTimeout)
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*greetTimeout)
+	defer cancel()
+	served := make(chan error)
+	go func() {
+		admit := func(*wire.Hello, tls.ConnectionState) (*wire.Welcome, error) { return &wire.Welcome{}, nil }
+		served <- Serve(ctx, l, config, admit, func(*Conn, *wire.Hello) {})
+	}()
+
+	connected := false
+	Keep(ctx, l.Addr().String(), ca.Client(), &wire.Hello{}, func(*Conn, *wire.Welcome) { connected = true; cancel() })
+	if err := <-served; err != nil || !connected {
+		t.Errorf("connected is %t, and the server ended with %v", connected, err)
+	}
+}
