@@ -75,6 +75,7 @@ type run struct {
 	held             sync.Map // "from to" to how many faults hold that back
 	order0           []string // the datacenters, if a scenario has drawn them before the load
 	added            []string // the datacenters that have joined since the load began
+	retired          []string // and those that have left
 	focus            []string // where most of the contended load goes
 	replicating      bool     // the load has calls that ask for a second datacenter
 	more             func()   // adds to the whole load

@@ -39,18 +39,52 @@ func (r *run) reopen(e *Evacuation) {
 	e.To = now()
 }
 
-// evacuated empties the busiest datacenter, and turns it off the moment that the command has returned. Every actor must then be served.
-func evacuated(r *run, _ T) {
-	how := r.variant("with no fault", "cancelled, and begun again", "amid faults")
-	o := r.beginCopied()
-	dc := o[0]
+// crowd starts the whole load, and gives its busiest datacenter many actors.
+func (r *run) crowd() (dc string, k *keepsake) {
+	dc = r.beginCopied()[0]
 	r.shuttle(6)
 	r.fatten(dc, 4)
 	each(upTo(1500), func(i int) {
 		r.send(Attempt{Order: Order{Noise: 2000}, Kind: "add", Class: "seed", Key: fmt.Sprint("q/seed-", i), DC: dc})
 	})
-	k := r.entrust(dc, 8*sec)
+	k = r.entrust(dc, 8*sec)
 	time.Sleep(2 * sec)
+	return dc, k
+}
+
+// retired takes the busiest datacenter out for good, and then destroys the one that took its actors. Their copies must by then be elsewhere.
+func retired(r *run, _ T) {
+	how := r.variant("with no fault", "while leaders die")
+	dc, k := r.crowd()
+	heir, done := r.nearest(dc), make(chan bool, 1)
+	left, e := except(dc, heir), r.close(dc)
+	r.phase(Phase{Name: dc + " retires", Owed: map[bool]string{true: "V4"}[how == "with no fault"], Off: []string{dc}}, 0, nil)
+	each(nodesOf(dc), func(n string) { r.note("retire", n, never) })
+	go func() { done <- r.reshape("V4", "dc", "retire", dc, "--yes") }()
+	for how != "with no fault" && len(done) == 0 {
+		_, upset := r.upset(except(dc)[r.rng.IntN(4)])
+		upset()
+	}
+	if !<-done {
+		return
+	}
+	e.Done, r.retired = now(), []string{dc}
+	r.do("kill", hostsOf(dc)...)
+	r.reclaim(k, "V4", left[0], now()+patience)
+	r.sweep("evacuated", left)
+
+	r.awaitNoLag(catchUpTime, left[0])
+	r.lastWords(heir, left)
+	l := r.demolish(heir, never)
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
+	r.recovered(l, dc, left[0])
+	r.phase(Phase{Name: "replaced"}, 10*sec, func() { r.replace([]string{heir}) })
+}
+
+// evacuated empties the busiest datacenter, and turns it off the moment that the command has returned. Every actor must then be served.
+func evacuated(r *run, _ T) {
+	how := r.variant("with no fault", "cancelled, and begun again", "amid faults")
+	dc, k := r.crowd()
 	var e *Evacuation
 	r.amid(strings.HasSuffix(how, "faults"), "V2", func() {
 		if strings.HasPrefix(how, "cancelled") {

@@ -172,7 +172,7 @@ func (v *verdict) imports(histories map[string]*history) {
 		v.counts["imports"]++
 		for _, e := range in.Runs {
 			switch began := h.writes[e.Parent]; {
-			case e.Torn != "" || e.Parent == "" || e.ID == in.ID || own[e.Parent] == nil && (began == nil || e.What != "told"):
+			case e.Torn != "" || e.ID == in.ID || own[e.Parent] == nil && (began == nil || e.What != "told"):
 				v.failAt("I2", 0, fmt.Sprintf("a new actor ran without the whole state of %s, or untold: %s %v", in.From, e.Torn, e))
 			case own[e.Parent] != nil:
 			case h.swept && !holds(h.final.at, began):

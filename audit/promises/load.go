@@ -307,7 +307,7 @@ func (r *run) list(dc string) (all []string) {
 func (r *run) finish() {
 	r.stopped.Store(true)
 	r.busy.Wait()
-	dcs = append(dcs, r.added...)
+	dcs = append(except(r.retired...), r.added...)
 	if !within(60*sec, func() bool { return !slices.ContainsFunc(dcs, func(dc string) bool { return !r.allReady(dc) }) }) {
 		r.saw("R8", "a minute after the last fault, not every node is ready: %q", r.problems(dcs[0]))
 	}
