@@ -19,7 +19,7 @@ The binding has a hash of the source's ID and the backup's time. So a repeat fin
 
 ## What we had to take back
 
-- **Setting `state_lost` in the claim.** The hold would then be "blank and imported", for ever. An imported actor that later lost everything could never have been released. The hold now ends at the first real loss, which has its own.
+- **Setting `state_lost` in the claim.** The hold would then be "blank and imported", for ever. An imported actor that later lost everything could never have been released. The hold now ends at the first real loss, which has its own. An automatic failover is no such loss: `TestGrowthWithFailovers` found that one in the middle of an import let the actor run empty.
 - **Letting a newer file replace an older one's import,** for a migration in two rounds. The note would keep the source's revision. The new actor's generations start at 1, so its own later backups would have ranked below that. An import is stamped as a write instead, and the command picks each key's newest file beforehand.
 - **Leaving backups as they were.** They skipped actors that had saved nothing, whose keys would have vanished. Those are now in a field that 0.1.0 ignores.
 

@@ -121,9 +121,9 @@ func (l *Leader) refuseRestore(m *wire.Restore) *wire.Error {
 func (l *Leader) restore(m *wire.Restore, p *wire.Piece, done func(*wire.Verdict)) {
 	found := func(r directory.Result) {
 		switch b := r.Binding; {
-		case r.Err != nil:
+		case r.Err != nil && r.Err.Code != wire.CodeUnknownNamespace: // which a shard says only of a deleted one
 			done(&wire.Verdict{Error: r.Err})
-		case !b.Live() || b.Id != p.Id:
+		case r.Err != nil || !b.Live() || b.Id != p.Id:
 			l.t.Note("did not restore a destroyed actor")
 			done(&wire.Verdict{Kind: wire.Verdict_DESTROYED})
 		case !l.dir.Owns(b):

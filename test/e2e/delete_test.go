@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -35,6 +36,8 @@ func TestADeletedNamespaceLeavesTheDisks(t *testing.T) {
 	file(2)
 	old := w.processes("node", usWest)[0]
 	w.each(w.Snapshot, old)
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.run(0, "backup --dc us-east "+backup)
 
 	w.run(0, "namespace delete --yes default")
 	wantGone := func() {
@@ -56,6 +59,13 @@ func TestADeletedNamespaceLeavesTheDisks(t *testing.T) {
 	w.wantRefusal("namespace delete --yes nothing", "no namespace")
 	if listed := w.run(0, "namespace list"); strings.Contains(listed, "\ndefault") {
 		t.Errorf("the namespaces are %s", listed)
+	}
+
+	if out := w.run(0, "restore --dc us-east "+backup); !strings.Contains(out, " 4 have been destroyed") {
+		t.Errorf("a restore says %s", out)
+	}
+	if out := w.run(1, "restore --as-new --yes "+backup); !strings.Contains(out, " 4 failed") || !strings.Contains(out, " 1 have keys that other") {
+		t.Errorf("a restore as new actors says %s", out)
 	}
 
 	w.each(w.Rollback, old)

@@ -40,7 +40,11 @@ func (w *world) planImports() {
 }
 
 func (w *world) parcelKind() *hosting.Kind {
-	return &hosting.Kind{Name: parcelKind, Methods: []string{method}, SleepAfter: w.plan.sleepAfter, CallTimeout: w.plan.callTimeout, Restores: true}
+	failsOver := w.failovers.used && !w.failovers.optionOff
+	return &hosting.Kind{
+		Name: parcelKind, Methods: []string{method}, SleepAfter: w.plan.sleepAfter, CallTimeout: w.plan.callTimeout, Restores: true,
+		Replicated: failsOver, FailsOver: failsOver,
+	}
 }
 
 func (w *world) offerImports() {

@@ -15,3 +15,7 @@ func aboutImports(note string) bool { return strings.HasPrefix(note, "sim: a par
 func TestDeletingANamespace(t *testing.T) {
 	cover(t, seedsToRun(12), inTurn(importSeeds|deletionSeeds, 0, standbySeeds, growthSeeds), nil)
 }
+
+func TestGrowthWithFailovers(t *testing.T) {
+	cover(t, seedsToRun(12), inTurn(allFailOver, importSeeds, importSeeds|deletionSeeds, retirementSeeds|growthSeeds), nil)
+}

@@ -28,15 +28,19 @@ func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *
 	if m.Identify {
 		return &wire.Restored{Cluster: a.cfg.Cluster.ID, Shards: uint32(a.cfg.Cluster.Shards)}, nil
 	}
-	if err := a.mayImport(m); err != nil {
-		return nil, err
+	if m.Import {
+		return a.importPieces(ctx, m)
 	}
+	return a.restorePieces(ctx, m, m.Pieces)
+}
+
+func (a *Admin) restorePieces(ctx context.Context, m *wire.Restore, pieces []*wire.Piece) (*wire.Restored, *wire.Error) {
 	if dc, known := a.cluster().DC(m.Datacenter); known && a.cfg.View().CutOff(dc) {
 		err := wire.Errorf(wire.CodeUnknownHome, "its home, %s, cannot be reached; if that is lost, declare it so", m.Datacenter)
-		return &wire.Restored{Verdicts: slices.Repeat([]*wire.Verdict{{Error: err}}, len(m.Pieces))}, nil
+		return &wire.Restored{Verdicts: slices.Repeat([]*wire.Verdict{{Error: err}}, len(pieces))}, nil
 	}
 	restored, err := relay[*wire.Restored](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
-		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: m.Pieces, Overwrite: m.Overwrite, Import: m.Import, Again: m.Again}
+		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: pieces, Overwrite: m.Overwrite, Import: m.Import, Again: m.Again}
 	})
 	// A full disk may have refused only a repeat.
 	if code := err.GetCode(); code == wire.CodeUnavailable || code == wire.CodeDiskFull {
@@ -45,19 +49,33 @@ func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *
 	return restored, err
 }
 
-func (a *Admin) mayImport(m *wire.Restore) *wire.Error {
-	if !m.Import {
-		return nil
-	}
+// importPieces passes on those whose namespaces exist, and refuses the others.
+func (a *Admin) importPieces(ctx context.Context, m *wire.Restore) (*wire.Restored, *wire.Error) {
 	if !a.cfg.Namespaces.Complete() {
-		return wire.Errorf(wire.CodeUnavailable, "the node has yet to hear which namespaces there are")
+		return nil, wire.Errorf(wire.CodeUnavailable, "the node has yet to hear which namespaces there are")
 	}
-	for _, p := range m.Pieces {
-		if err := a.cfg.Namespaces.Need(wire.NamespaceOf(p.Key)); err != nil {
-			return err
+	if err := a.NeedVersion(wire.Version2, "an import"); err != nil {
+		return nil, err
+	}
+	verdicts := make([]*wire.Verdict, len(m.Pieces))
+	var passed []*wire.Piece
+	var places []int
+	for i, p := range m.Pieces {
+		verdicts[i] = &wire.Verdict{Error: a.cfg.Namespaces.Need(wire.NamespaceOf(p.Key))}
+		if verdicts[i].Error == nil {
+			passed, places = append(passed, p), append(places, i)
 		}
 	}
-	return a.NeedVersion(wire.Version2, "an import")
+	if len(passed) > 0 {
+		restored, err := a.restorePieces(ctx, m, passed)
+		if err != nil || len(restored.Verdicts) != len(passed) {
+			return restored, err
+		}
+		for i, v := range restored.Verdicts {
+			verdicts[places[i]] = v
+		}
+	}
+	return &wire.Restored{Verdicts: verdicts}, nil
 }
 
 type refusable interface {

@@ -10,9 +10,9 @@ import (
 // Like an overwritten actor, it counts from then on as one that has lost state. See journal/importing.md.
 
 // awaitsImport reports whether an actor has yet to get the state that it was made for. After a loss, a blank state says
-// nothing of that, and the loss's own hold applies instead, which an operator can release.
+// nothing of that, and the loss's own hold applies instead, which an operator can release. A failover is no loss.
 func awaitsImport(h *Home, b *wire.Binding) bool {
-	return b.Import != nil && !everLostState(b, h.t.Progress.IntactSince, h.losses) && h.states.Blank(states.Of(b))
+	return b.Import != nil && (b.Adoption.GetUndeclared() || !everLostState(b, h.t.Progress.IntactSince, h.losses)) && h.states.Blank(states.Of(b))
 }
 
 // importVerdict returns why an import must leave its actor as it is, or startAgain if it need not.

@@ -196,7 +196,7 @@ func (r *Recoverer) choose(j *job) {
 	}
 	usableAt := min(s.usableAt, s.savedBy+wire.BriefReceiptLife) // another holder may have had that revision for longer
 	switch {
-	case s.best == nil && own == nil && (complete || source.Generation == 0 && !s.released && s.seeded > 0):
+	case s.best == nil && own == nil && (complete || source.Generation == 0 && !s.released && s.seeded > 0 && b.Import == nil):
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
 		r.t.Note("recovered an actor that had no state")
 		r.home.Replace(b, Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete})(nil, true)
