@@ -276,7 +276,7 @@ func (h *Home) fill(c *change) {
 	h.t.Note("restored an actor")
 	h.saveAlarm(b, in.due)
 	if last.hostVersion < r.HostVersion {
-		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)
+		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, in.size)
 	}
 	h.afterWrites(c, func() {
 		h.Failover.onceCopied(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
