@@ -2,8 +2,10 @@
 
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { actor, type Context, type ScanOptions } from "@berth/sdk";
 import { TestCluster } from "@berth/sdk/testing";
+import { BlockingBudget } from "../src/host/blocking.js";
 import { Home } from "../src/testing/home.js";
 
 const log = { info() {}, warn() {}, error() {} };
@@ -157,4 +159,18 @@ test("a handler that is run again does not repeat its calls to other actors", as
   await a.call.fill();
   a.crash();
   deepEqual(await a.call.twice(), [1, "here", 2]);
+});
+
+test("misses that are each quick enough stop a host for only a quarter of its time", async () => {
+  let [time, blocked] = [0, 0];
+  const budget = new BlockingBudget(() => time);
+  for (; time < 10_000; time++) {
+    if (budget.deadline(false) !== undefined) {
+      [time, blocked] = [time + 12, blocked + 12];
+      budget.waitedSince(time - 12);
+    }
+    await setImmediate();
+  }
+  ok(blocked > 2400 && blocked < 2800, `it was stopped for ${blocked} ms of 10 s`);
+  ok(budget.deadline(true));
 });

@@ -44,8 +44,8 @@ export interface Host {
   wall(): number;
   /** Sends a message to a node, or loses it. It must not call back. */
   send(node: number, shard: number, message: Message): void;
-  /** Blocks until a node has answered, unless that takes too long. The page lasts until the next. */
-  readNow?(node: number, shard: number, message: ReadPage): Page | undefined;
+  /** Blocks until a node has answered, unless that takes too long. It tries harder if the caller insists. The page lasts until the next. */
+  readNow?(node: number, shard: number, message: ReadPage, insists: boolean): Page | undefined;
   /** Asks for a heartbeat ahead of time, because a shard has a new leader. */
   heartbeat(): void;
 }

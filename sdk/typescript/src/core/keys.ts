@@ -48,7 +48,8 @@ export function nextEntry({ draft, actor }: Turn, left: Range): [key: Bytes, val
 export function demand(turn: Turn, miss: Miss): void {
   const { pages, phase, runner } = turn.actor;
   if (!pages || phase === "over") throw new StateFreed();
-  if (pages.fetchNow(miss)) return;
+  // Giving up would break a stream, or close an instance's sockets.
+  if (pages.fetchNow(miss, Boolean(turn.call?.stream ?? turn.instance))) return;
   // The turn ends first, since the handler may catch what is thrown and take the key for absent.
   if (!turn.over && pages.cache.heldBytes > MAX_HELD) {
     runner.fail(turn, HELD_TOO_MUCH);

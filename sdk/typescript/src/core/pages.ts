@@ -91,8 +91,8 @@ export class Pages {
   }
 
   /** Blocks the host for a page, and reports whether that came in time. */
-  fetchNow(miss: Miss): boolean {
-    return this.#readerOf(miss).fetchNow(miss);
+  fetchNow(miss: Miss, insists: boolean): boolean {
+    return this.#readerOf(miss).fetchNow(miss, insists);
   }
 
   onPage(page: Page): void {
@@ -157,10 +157,10 @@ class Reader {
     return new Promise((resume) => this.#read?.waiters.push(resume));
   }
 
-  fetchNow(miss: Miss): boolean {
+  fetchNow(miss: Miss, insists: boolean): boolean {
     this.drop(); // that page could overlap this one
     const read = this.#prepare(miss);
-    const page = this.#actor.shard.readNow(read.message);
+    const page = this.#actor.shard.readNow(read.message, insists);
     this.#excuseWait(read);
     if (page) this.#take(read, page);
     return page !== undefined;

@@ -123,8 +123,8 @@ export class Shard {
     this.host.send(node, this.#index, message);
   }
 
-  readNow(message: ReadPage): Page | undefined {
-    return this.host.readNow?.(this.leader, this.#index, message);
+  readNow(message: ReadPage, insists: boolean): Page | undefined {
+    return this.host.readNow?.(this.leader, this.#index, message, insists);
   }
 
   receive(from: number, message: Message): void {

@@ -2,13 +2,11 @@
 // to the nodes, and this one sleeps until that has put the page into shared memory. See journal/loading-on-demand.md.
 
 import { Worker } from "node:worker_threads";
-import { asHost } from "../core/origin.js";
 import { Decoder, Encoder } from "../wire/frame.js";
 import type { Page, ReadPage } from "../wire/messages.js";
+import { BlockingBudget } from "./blocking.js";
 import { now } from "./clock.js";
 
-/** The longest that the event loop stops for one page, and for the pages of one of its turns. A lease must outlast two of those. */
-const [LONGEST_MISS, LONGEST_RUN] = [100, 200];
 /** More than a page with the largest value. */
 const PAGE_ROOM = 3 << 20;
 
@@ -43,7 +41,7 @@ export class BlockingReader {
   readonly #encoder = new Encoder();
   #thread: Worker | undefined;
   #ticket = 0;
-  #runEnds: number | undefined;
+  readonly #budget = new BlockingBudget(now);
 
   constructor(warn: (message: string) => void) {
     const lose = (error: unknown) => {
@@ -77,21 +75,20 @@ export class BlockingReader {
   }
 
   /** Returns a page, unless that would take too long. */
-  read(node: number, shard: number, message: ReadPage): Page | undefined {
-    const began = now();
-    if (this.#runEnds === undefined) {
-      this.#runEnds = began + LONGEST_RUN;
-      asHost(() => setImmediate(() => (this.#runEnds = undefined)));
-    }
-    if (!this.#thread || began >= this.#runEnds || this.#silent.has(node)) return undefined;
+  read(node: number, shard: number, message: ReadPage, insists: boolean): Page | undefined {
+    const [began, limit] = [now(), this.#budget.deadline(insists)];
+    if (!this.#thread || limit === undefined || this.#silent.has(node)) return undefined;
     const { status, frame } = this.#shared;
     this.#ticket = (this.#ticket + 1) | 0;
     this.#encoder.add(shard, message);
     this.#tell({ node, ticket: this.#ticket, frame: this.#encoder.take().toString("latin1") });
 
-    const limit = Math.min(began + LONGEST_MISS, this.#runEnds + LONGEST_MISS / 2);
-    for (let answered = Atomics.load(status, 0); answered !== this.#ticket; answered = Atomics.load(status, 0)) {
-      if (Atomics.wait(status, 0, answered, limit - now()) !== "timed-out") continue;
+    let answered = Atomics.load(status, 0);
+    while (answered !== this.#ticket && Atomics.wait(status, 0, answered, limit - now()) !== "timed-out") {
+      answered = Atomics.load(status, 0);
+    }
+    this.#budget.waitedSince(began);
+    if (answered !== this.#ticket) {
       this.#silent.add(node);
       return undefined;
     }

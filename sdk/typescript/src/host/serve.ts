@@ -115,8 +115,8 @@ class Server implements Host {
     this.#links.send(node, shard, message);
   }
 
-  readNow(node: number, shard: number, message: ReadPage): Page | undefined {
-    return this.#reader?.read(node, shard, message);
+  readNow(node: number, shard: number, message: ReadPage, insists: boolean): Page | undefined {
+    return this.#reader?.read(node, shard, message, insists);
   }
 
   /** Many shards get a new leader at once, and one heartbeat does for all. */
