@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -129,6 +130,17 @@ func (g *group) failedOver(key string) bool {
 // replacedByFailover reports whether an actor has gone on elsewhere, so that what this home makes of its state will never run.
 func (g *group) replacedByFailover(b *wire.Binding) bool {
 	return g.failedOver(b.Key) && g.w.latest[b.Key].Generation != b.Generation
+}
+
+// savesInVain reports whether an entry is written at a home whose actor has failed over, and has been recovered elsewhere.
+func (g *group) savesInVain(entry []byte) bool {
+	return g.w.failovers.used && slices.ContainsFunc(g.w.keys, func(k *key) bool {
+		if k.shard != g.shard || !slices.Contains(k.ids, states.ActorOfKey(entry)) || !g.failedOver(k.name) {
+			return false
+		}
+		b := g.own(k.name)
+		return b.GetId() == states.ActorOfKey(entry) && g.replacedByFailover(b) && g.w.awaitsRecovery(k.name) == nil
+	})
 }
 
 // outlivedLease reports whether a generation needs a failover lease that has ended.

@@ -33,7 +33,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 	if w.operator != nil {
 		w.inspectOperatorsWrite(g, op, key, value)
 	}
-	if op == kv.Put && lead.Table(key[0]) == lead.States {
+	if op == kv.Put && lead.Table(key[0]) == lead.States && !g.savesInVain(key) {
 		w.inspectReceipts(key[1:], value)
 		w.inspectDeeds(key[1:], value)
 		g.inspectJournal(key)

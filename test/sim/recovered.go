@@ -186,6 +186,9 @@ func (w *world) requireWritesUntil(b *wire.Binding, taken *wire.Revision, state 
 	for _, e := range w.executions {
 		madeBySave := taken.Seq < states.AfterSaves
 		lacks := e.Generation > taken.Generation || e.Generation == taken.Generation && madeBySave && e.Wrote > parseResult(stored).count
+		if e.ID == check.IDOf(b.Id) && !e.Released && e.Wrote > 0 && lacks && b.Adoption.GetFailoverLease() != 0 {
+			w.ops[e.Op].savedBy = "" // a failover has dropped that Save, of which nobody was told
+		}
 		if e.ID == check.IDOf(b.Id) && e.Released && e.Wrote > 0 && lacks && e.End < asOf {
 			w.failf("wrong time: %s is recovered as of %v, without the count %d that generation %d answered at %v", b.Id, asOf, e.Wrote, e.Generation, e.End)
 		}

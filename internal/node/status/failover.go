@@ -32,6 +32,14 @@ type LastFailover struct {
 	Summary    string `json:"summary"`
 }
 
+// exception qualifies what is said of all of a silent home's actors.
+func (f *Failover) exception() string {
+	if f == nil || f.Last == nil || f.Actors > 0 {
+		return ""
+	}
+	return ", except those that have failed over"
+}
+
 // sameFailover is how far apart the shards' decisions may be, and count as one event.
 const sameFailover = 10 * time.Second
 
@@ -110,13 +118,13 @@ func lastFailover(home string, shards []*wire.FailoverReport) *LastFailover {
 	}
 	kinds, rest := "", "All have a home again."
 	if last.Kinds = slices.Compact(slices.Sorted(slices.Values(last.Kinds))); len(last.Kinds) > 0 {
-		kinds = " (" + list(last.Kinds) + ")"
+		kinds = " Kinds that ask for it there: " + list(last.Kinds) + "."
 	}
 	if last.ActorsLeft > 0 {
 		rest = fmt.Sprintf("Yet to get a home: %d.", last.ActorsLeft)
 	}
-	last.Summary = fmt.Sprintf("%d of the actors of %s%s failed over on %s, because %s. %s",
-		last.Actors, home, kinds, last.At.Format("2 January at 15:04:05 MST"), why, rest)
+	last.Summary = fmt.Sprintf("%d of the actors of %s failed over on %s, because %s. %s%s",
+		last.Actors, home, last.At.Format("2 January at 15:04:05 MST"), why, rest, kinds)
 	return last
 }
 

@@ -78,7 +78,7 @@ func (a *assembly) diagnoseReach() {
 				continue
 			}
 			a.report(Error, dc,
-				fmt.Sprintf("No node of %s answers: it is cut off, or down. The actors that are homed there cannot be called from elsewhere.", dc),
+				fmt.Sprintf("No node of %s answers: it is cut off, or down. The actors that are homed there cannot be called from elsewhere%s.", dc, a.Named(dc).Failover.exception()),
 				fmt.Sprintf("Mend its links, or start its nodes. Only if it is off for good, run `berth dc declare-lost %s`. %s", dc, a.Named(dc).Outlook()))
 		}
 		a.diagnoseVoters()
