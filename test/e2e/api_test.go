@@ -301,9 +301,17 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		}
 		return standby != ""
 	})
+	w.until("an actor that fails over has its home there", func() bool {
+		status, _ := a.try(node, "POST "+listing+"/failover-counter/k/call/add?home="+standby, "")
+		return status == 200
+	})
 	time.Sleep(3 * time.Second) // watermarks are sent once a second
 	w.isolate(standby)
 	untilStatusHas("copied_until")
+	untilStatusHas("cause")
+	w.until("it says that it has stopped that actor", func() bool {
+		return strings.Contains(string(a.expect(200, w.processes("node", standby)[0].URL, "GET /v1/admin/status", "")), `"stopped_shards"`)
+	})
 	a.expect(200, node, "PUT "+namespaces+"/copied", `{"standby": "on"}`)
 	untilStatusHas("seeded_percent")
 	w.must(w.Heal(w.ctx))

@@ -151,7 +151,7 @@ func (g *group) noteRevision(b *wire.Binding) {
 	if earlier, known := g.w.revisions[at]; !known {
 		g.w.revisions[at] = state
 		g.w.noteReceipts(b.Id, state)
-	} else if difference := state.differs(earlier); difference != "" {
+	} else if difference := state.differs(g.w.comparable(b.Id, earlier)); difference != "" {
 		g.w.failf("one revision, two states: %s has {%v} of %s again, but now %s", g.dc.name, revision, b.Id, difference)
 	}
 }
@@ -189,7 +189,7 @@ func (g *group) inspectExact(id string, revision *wire.Revision, held contents) 
 	if beforeAnySave := revision.Compare(new(wire.Revision)) == 0; !committed && !beforeAnySave {
 		g.w.failf("wrong copy: %s has {%v} of %s, which no home has committed", g.dc.name, revision, id)
 	}
-	if difference := held.differs(state); difference != "" {
+	if difference := held.differs(g.w.comparable(id, state)); difference != "" {
 		g.w.failf("wrong copy: %s has {%v} of %s, and %s", g.dc.name, revision, id, difference)
 	}
 }
