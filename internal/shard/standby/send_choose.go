@@ -30,9 +30,14 @@ type choice struct {
 	untried bool          // the standby has replaced one that worked, and has yet to show that it takes copies
 }
 
-// allowed reports whether a datacenter may hold this sender's copies.
+// allowed reports whether a datacenter may be this sender's standby.
 func (s *sender) allowed(dc wire.DC) bool {
 	return s.dir.Closure.Standbys(s.t.DC(), s.within).Has(dc)
+}
+
+// permitted is also true of a datacenter that is evacuated. A call that waits may use that if no other takes its copy.
+func (s *sender) permitted(dc wire.DC) bool {
+	return dc != s.t.DC() && s.within.Allows(dc) && s.dir.Lost()&(1<<dc) == 0
 }
 
 // savedStream returns the stream that the shard has saved for this sender's list, or nil if it has none that may go on.
@@ -48,7 +53,7 @@ func (s *sender) savedStream() *wire.Stream {
 // inReach reports whether some datacenter that may hold a copy has been heard of late.
 func (s *sender) inReach() bool {
 	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
-		if s.allowed(dc) && s.dir.Hears(dc) {
+		if s.permitted(dc) && s.dir.Hears(dc) {
 			return true
 		}
 	}
@@ -57,9 +62,13 @@ func (s *sender) inReach() bool {
 
 // nearest returns the allowed datacenter in reach with the shortest round trip, but for those that skip names.
 func (s *sender) nearest(skip func(wire.DC) bool) (best wire.DC, found bool) {
+	return s.nearestPermitted(func(dc wire.DC) bool { return !s.allowed(dc) || skip(dc) })
+}
+
+func (s *sender) nearestPermitted(skip func(wire.DC) bool) (best wire.DC, found bool) {
 	var shortest time.Duration
 	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
-		if !s.allowed(dc) || !s.dir.MayTell(dc) || skip(dc) {
+		if !s.permitted(dc) || !s.dir.MayTell(dc) || skip(dc) {
 			continue
 		}
 		if trip := s.trip(dc); !found || trip+sameTrip < shortest {

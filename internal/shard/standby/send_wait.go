@@ -138,7 +138,11 @@ func (s *sender) divert(w *waiter) {
 		return
 	}
 	if s.detour == nil {
-		to, found := s.nearest(func(dc wire.DC) bool { return s.main.addressed && dc == s.main.to || s.waits.failed&(1<<dc) != 0 })
+		tried := func(dc wire.DC) bool { return s.main.addressed && dc == s.main.to || s.waits.failed&(1<<dc) != 0 }
+		to, found := s.nearest(tried)
+		if !found {
+			to, found = s.nearestPermitted(tried)
+		}
 		if !found {
 			s.waits.failed = 0
 			return
@@ -167,7 +171,7 @@ func (s *sender) closeDetour() {
 func (s *sender) reviewWaiters() {
 	switch d := s.detour; {
 	case d == nil:
-	case !d.open() || d.noRoom || !s.allowed(d.to):
+	case !d.open() || d.noRoom || !s.allowed(d.to) && !s.standbyFails():
 		s.waits.failed |= 1 << d.to
 		s.closeDetour()
 	case len(d.all) == 0:
