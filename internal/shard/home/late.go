@@ -17,9 +17,9 @@ import (
 // loss of its own, and first stops the actor if that is running.
 
 const (
-	// stopPage placements are read every stopEvery, so that the search does not hold up calls.
-	stopPage  = 256
-	stopEvery = 10 * time.Millisecond
+	// stopPage placements are read every stopEvery, so that the search does not hold up calls. At most stopReads of them are looked up.
+	stopPage, stopReads = 256, 24
+	stopEvery           = 10 * time.Millisecond
 )
 
 // stopper searches the placements for actors that are running, and have yet to be told of a late loss,
@@ -139,14 +139,17 @@ func (h *Home) stopUntold() {
 	var placed []string
 	s.next = nil
 	h.t.Scan(lead.Placements, "", from, func(key, value []byte) bool {
-		if read == stopPage {
+		if read == stopPage || len(placed) == stopReads {
 			s.next = slices.Clone(key)
 			return false
 		}
 		read++
 		var p wire.Placement
 		lead.Decode(value, &p)
-		if h.sessions[p.Session] != nil {
+		if a := h.awake[string(key)]; a != nil && lateLoss(h.losses.Late, a.binding) == nil && !h.stateLost(a.binding) {
+			return true
+		}
+		if h.sessions[p.Session] != nil && p.ReservedIn != h.t.Number() {
 			placed = append(placed, string(key))
 		}
 		return true

@@ -179,6 +179,7 @@ func (r *Recoverer) choose(j *job) {
 	if r.dir.InFlight(b.Key) || !r.Awaits(b) { // it may be about to leave. The job is nudged
 		return
 	}
+	r.sweep.found(b.Key, r.t.Now)
 	own := s.query.Has
 	source, adopted := r.source(b)
 	for _, p := range s.partial {

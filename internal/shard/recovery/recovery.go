@@ -147,13 +147,18 @@ func (r *Recoverer) Withholds(b *wire.Binding) bool {
 
 // unrecovered is also true during a change that began before the actor's namespace had a standby. That is left to end first.
 func (r *Recoverer) unrecovered(b *wire.Binding) bool {
-	lossLife := r.home.LossLife()
-	if lossLife <= b.HomeLife && directory.Adoption(b) == nil {
+	if !r.metLoss(b) {
 		return false
 	}
+	lossLife := r.home.LossLife()
 	// A setting that is not known may be on. An orphan that has run out of generations can only be destroyed.
 	setting, floor := r.t.StandbyOf(wire.NamespaceOf(b.Key)), directory.GenerationFloor(b, lossLife)
 	return (setting.On || !setting.Known) && floor < directory.MaxGeneration && r.home.Unrecovered(b, floor)
+}
+
+// metLoss reports whether an actor has had to be recovered since it came here. It reads nothing.
+func (r *Recoverer) metLoss(b *wire.Binding) bool {
+	return r.home.LossLife() > b.HomeLife || directory.Adoption(b) != nil
 }
 
 // Need returns nil unless an actor awaits recovery. Then it begins that, ahead of the actors that nobody waits for,

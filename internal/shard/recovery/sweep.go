@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
@@ -15,22 +16,20 @@ import (
 // copies of. Their state is then on its own disks already.
 //
 // A pass reads the records of copies three times: for the orphans whose alarms are due, for those that were at work, and for the
-// rest. Then it reads all bindings. Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
+// rest. After a failover alone, the kinds that fail over come first. Then it reads all bindings.
+// Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
 const (
 	// Every shard of every survivor makes a pass, and most find nothing. So a page that the loss has not touched is followed by
 	// idleStep, or reading millions of them would delay the survivors' own actors. But no pass is slowed once an actor has been missed,
 	// or after a loss of this home's own, or if the last leader may have left adopted actors unrecovered.
 	sweepStep, idleStep = 10 * time.Millisecond, 250 * time.Millisecond
-	// A step reads at most so many records of copies, or bindings.
-	sweepPage = 256
+	// A step reads at most so many records of copies, or bindings. It looks up at most sweepReads by their keys, and so begins on no more.
+	// That takes about a millisecond here, and as long wherever their claims and questions arrive together.
+	sweepPage, sweepReads = 256, 24
 	// An alarm counts as due this long before its time, and an actor was at work if it saved this long before its home was lost.
 	dueWithin, workedWithin = time.Minute, 5 * time.Minute
 
-	// The sweep has between minWindow and maxWindow actors under way. The window grows while they take less than quickRecovery,
-	// which is a few round trips, and otherwise shrinks. So it leaves no long queue anywhere for a call to wait in.
-	minWindow, maxWindow = 32, 1024
-	quickRecovery        = 700 * time.Millisecond
-	adoptionTimeout      = 3 * time.Second
+	adoptionTimeout = 3 * time.Second
 
 	// The pause between passes doubles, since a kind may have no host for good.
 	firstPause, longestPause = time.Second, time.Minute
@@ -48,6 +47,7 @@ const (
 	resting phase = iota
 	dueOrphans
 	workingOrphans
+	leasedOrphans
 	otherOrphans
 	allBindings
 )
@@ -82,8 +82,9 @@ type sweep struct {
 	r     *Recoverer
 	timer timer.Timer
 
-	cause cause
-	saved uint64 // under sweptKey
+	cause    cause
+	saved    uint64 // under sweptKey
+	declared uint64 // Directory.Declarations, when no work was last left
 	// ownLoss is set if this home may have lost the state of actors that only a pass over all bindings can find.
 	ownLoss bool
 	// inherited is set until the first pass of a leader has ended, if the last left its work unfinished. Only that pass finds the
@@ -101,14 +102,14 @@ type sweep struct {
 	passOnAt, passOnAfter time.Duration
 	inReach               uint32 // a bit for each datacenter, when it last looked
 
-	window   int
-	begun    map[string]time.Duration // the actors under way, and since when
-	adopting map[string]time.Duration // those of them that have yet to be adopted
+	window
+	adopting map[string]time.Duration // those in it that have yet to be adopted
+	reads    int                      // in this step
 }
 
 func (s *sweep) open(r *Recoverer) {
-	s.r, s.window, s.timer.Fire = r, 2*minWindow, s.step
-	s.begun, s.adopting = map[string]time.Duration{}, map[string]time.Duration{}
+	s.r, s.window, s.timer.Fire = r, newWindow(), s.step
+	s.adopting = map[string]time.Duration{}
 	if value, ok := r.t.Read(lead.Progress, sweptKey); ok {
 		s.saved = lead.ParseNumber(value)
 	}
@@ -139,7 +140,8 @@ func (s *sweep) watch() {
 		s.phase, s.next, s.again, s.lastChange = dueOrphans, "", false, map[wire.DC]uint64{}
 		r.t.Then(func() { r.t.Timers.Set(&s.timer, r.t.Now) }) // a pass sees only what is durable
 	case !s.again && r.Pending() == 0:
-		s.pause = 0
+		s.pause, s.declared = 0, r.dir.Declarations()
+		clear(s.quickest) // the next loss changes the round trips
 		s.save(s.cause.sum())
 	}
 }
@@ -190,26 +192,13 @@ func (s *sweep) missed() {
 	s.again = true
 }
 
-// ended makes room in the window, if the sweep began the work on that actor.
-func (s *sweep) ended(key string) {
-	since, ok := s.begun[key]
-	if !ok {
-		return
-	}
-	delete(s.begun, key)
-	if s.r.t.Now-since < quickRecovery {
-		s.window = min(maxWindow, s.window+1)
-	} else {
-		s.window = max(minWindow, s.window-1)
-	}
-}
-
 func (s *sweep) step() {
 	t := s.r.t
 	s.expireAdoptions()
 	touched := true
+	s.reads = 0
 	switch {
-	case t.Congested() || len(s.begun) >= s.window || len(s.r.jobs) > maxJobs/2: // the other half is for callers
+	case t.Congested() || s.full() || len(s.r.jobs) > maxJobs/2: // the other half is for callers
 	case s.phase == allBindings:
 		touched = s.readBindings()
 	case s.phase != resting:
@@ -255,29 +244,36 @@ func (s *sweep) readRecords() (touched bool) {
 		keys, records = r.Holder.Records(s.next, sweepPage)
 	}
 	for i, record := range records {
-		if len(s.begun) >= s.window {
+		if s.full() || s.reads >= sweepReads {
 			s.next = keys[i]
+			return true
+		}
+		if kind := wire.KindOf(keys[i]); s.phase < otherOrphans && s.onlyFailovers() && !r.dir.Failover.Home.FailsOver(kind) {
+			s.next = string(kv.PrefixEnd([]byte(kind + "/")))
 			return true
 		}
 		touched = touched || r.hasOrphans(record.Home) && record.HasState()
 		if r.hasOrphans(record.Home) && record.HasState() && s.comesFirst(record) {
-			s.take(r.dir.Binding(keys[i]))
+			s.take(keys[i])
 		}
 	}
 	if len(keys) == sweepPage {
 		s.next = keys[len(keys)-1] + "\x00"
-	} else {
-		s.phase, s.next = s.phase+1, ""
+	} else if s.phase, s.next = s.phase+1, ""; s.phase == leasedOrphans && !s.onlyFailovers() {
+		s.phase++
 	}
 	return touched
 }
+
+// onlyFailovers reports whether no datacenter has been declared lost since the last complete pass.
+func (s *sweep) onlyFailovers() bool { return s.r.dir.Declarations() == s.declared }
 
 func (s *sweep) comesFirst(record *wire.CopyRecord) bool {
 	if s.phase == dueOrphans {
 		s.lastChange[record.Home] = max(s.lastChange[record.Home], record.ChangedAt)
 		return record.Due != 0 && record.Due < wire.Millis(s.r.t.Wall().Add(dueWithin))
 	}
-	return s.phase == otherOrphans || record.ChangedAt+uint64(workedWithin.Milliseconds()) > s.lastChange[record.Home]
+	return s.phase > workingOrphans || record.ChangedAt+uint64(workedWithin.Milliseconds()) > s.lastChange[record.Home]
 }
 
 // readBindings adopts and recovers whatever is left in a page of bindings, and reports whether anything was.
@@ -289,12 +285,12 @@ func (s *sweep) readBindings() (touched bool) {
 		return len(page) < sweepPage
 	})
 	for _, b := range page {
-		if len(s.begun) >= s.window {
+		if s.full() || s.reads >= sweepReads {
 			s.next = b.Key
 			return true
 		}
-		if s.r.dir.Owns(b) || s.r.dir.Orphan(b) && s.hasCopy(b) {
-			s.take(s.r.dir.Binding(b.Key)) // the scan does not see what is yet to commit
+		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && s.hasCopy(b) {
+			s.take(b.Key)
 		}
 	}
 	if s.next = string(next); next == nil {
@@ -306,26 +302,28 @@ func (s *sweep) readBindings() (touched bool) {
 }
 
 func (s *sweep) hasCopy(b *wire.Binding) bool {
-	keys, records := s.r.Holder.Records(b.Key, 1)
-	return len(keys) > 0 && keys[0] == b.Key && records[0].HasState()
+	s.reads++
+	return s.r.Holder.HasCopy(b.Key)
 }
 
 // take begins to adopt or to recover an actor, if it needs that and nobody has begun.
-func (s *sweep) take(b *wire.Binding) {
+func (s *sweep) take(key string) {
 	r := s.r
-	if _, begun := s.begun[b.GetKey()]; begun || !b.Live() || r.jobs[b.Key] != nil || !r.t.StandbyOf(wire.NamespaceOf(b.Key)).On {
+	if _, begun := s.begun[key]; begun || r.jobs[key] != nil || !r.t.StandbyOf(wire.NamespaceOf(key)).On {
 		return
 	}
+	s.reads++
+	b := r.dir.Binding(key) // a scan does not see what is yet to commit
 	switch {
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
-		s.begun[b.Key], s.adopting[b.Key] = r.t.Now, r.t.Now
+		s.begun[b.Key], s.adopting[b.Key] = work{r.t.Now, true}, r.t.Now
 		r.dir.Resolve(&directory.Query{
 			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,
 			Done: func(directory.Result) { s.failAdoption(b.Key) }, // OnBinding has come first if it succeeded
 		})
 	case r.dir.Owns(b) && r.Awaits(b):
-		s.begun[b.Key] = r.t.Now
+		s.begun[b.Key] = work{r.t.Now, false}
 		r.begin(b)
 	case r.dir.Owns(b) && r.home.Changing(b.Key) && r.unrecovered(b):
 		s.missed() // the change may fail
