@@ -1326,8 +1326,11 @@ type Copy struct {
 	Generation uint64   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Page       uint64   `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
 	Entries    []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Only in the first page.
+	// Only in the first page after the actor has stopped.
 	Origin *CopyOrigin `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// In the last page of a move that copied first: by how much all the pages together are larger than the state.
+	ExcessStateBytes   int64 `protobuf:"varint,240,opt,name=excess_state_bytes,json=excessStateBytes,proto3" json:"excess_state_bytes,omitempty"`
+	ExcessReceiptBytes int64 `protobuf:"varint,241,opt,name=excess_receipt_bytes,json=excessReceiptBytes,proto3" json:"excess_receipt_bytes,omitempty"`
 	// The datacenters of its namespace, as in Namespace. No other may relay it.
 	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1397,6 +1400,20 @@ func (x *Copy) GetOrigin() *CopyOrigin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Copy) GetExcessStateBytes() int64 {
+	if x != nil {
+		return x.ExcessStateBytes
+	}
+	return 0
+}
+
+func (x *Copy) GetExcessReceiptBytes() int64 {
+	if x != nil {
+		return x.ExcessReceiptBytes
+	}
+	return 0
 }
 
 func (x *Copy) GetDatacenters() uint32 {
@@ -1619,7 +1636,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\vfirst_lives\x18\x03 \x03(\rR\n" +
 	"firstLives\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\rR\x05hears\x12$\n" +
-	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\xe2\x01\n" +
+	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\xc4\x02\n" +
 	"\x04Copy\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1e\n" +
 	"\n" +
@@ -1627,7 +1644,9 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\x04R\x04page\x12)\n" +
 	"\aentries\x18\x04 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12,\n" +
-	"\x06origin\x18\x05 \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\x12 \n" +
+	"\x06origin\x18\x05 \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\x12-\n" +
+	"\x12excess_state_bytes\x18\xf0\x01 \x01(\x03R\x10excessStateBytes\x121\n" +
+	"\x14excess_receipt_bytes\x18\xf1\x01 \x01(\x03R\x12excessReceiptBytes\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\x9d\x01\n" +
 	"\x06Copied\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +

@@ -419,6 +419,8 @@ func (m *Copy) CloneVT() *Copy {
 	r.Generation = m.Generation
 	r.Page = m.Page
 	r.Origin = m.Origin.CloneVT()
+	r.ExcessStateBytes = m.ExcessStateBytes
+	r.ExcessReceiptBytes = m.ExcessReceiptBytes
 	r.Datacenters = m.Datacenters
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
@@ -1687,6 +1689,20 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcessReceiptBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessReceiptBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ExcessStateBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessStateBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Datacenters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
 		i--
@@ -2323,6 +2339,12 @@ func (m *Copy) SizeVT() (n int) {
 	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
+	}
+	if m.ExcessStateBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessStateBytes))
+	}
+	if m.ExcessReceiptBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessReceiptBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5607,6 +5629,44 @@ func (m *Copy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Datacenters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessStateBytes", wireType)
+			}
+			m.ExcessStateBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessStateBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessReceiptBytes", wireType)
+			}
+			m.ExcessReceiptBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessReceiptBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

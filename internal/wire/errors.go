@@ -103,3 +103,6 @@ func UnknownDatacenter(name string) *Error {
 func UnheardDatacenter(name string) *Error {
 	return Errorf(CodeUnavailable, "this node knows no datacenter named %.64q, but has not heard from most voters lately", name)
 }
+
+// StillMoving starts the detail of the error of a move that outlasts its request, and goes on.
+const StillMoving = "the actor is still being copied, and serves meanwhile"

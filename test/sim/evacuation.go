@@ -21,11 +21,12 @@ const closedKey = "/closed"
 
 // evacuation is the operator's view.
 type evacuation struct {
-	used    bool
-	dc      *datacenter // nil until it is first asked for
-	since   time.Duration
-	wanted  bool
-	decided map[wire.Shard]*wire.Closure
+	used         bool
+	precopyBytes int         // in half of the seeds, every move of an actor that has state copies first
+	dc           *datacenter // nil until it is first asked for
+	since        time.Duration
+	wanted       bool
+	decided      map[wire.Shard]*wire.Closure
 }
 
 // troubleEvacuation begins one while faults strike.

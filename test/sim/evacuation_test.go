@@ -12,4 +12,6 @@ func TestEvacuation(t *testing.T) {
 }
 
 // aboutEvacuation tells the notes of corePackages that TestEvacuation must reach.
-func aboutEvacuation(note string) bool { return strings.Contains(note, "evacuat") }
+func aboutEvacuation(note string) bool {
+	return strings.Contains(note, "evacuat") || strings.Contains(note, "before its move stopped it")
+}

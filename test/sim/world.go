@@ -186,6 +186,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&standbySeeds != 0 && seed&residencySeeds != 0 && w.plan.datacenters > 2 {
 		w.planResidency()
 	}
+	if seed&evacuationSeeds != 0 {
+		w.evacuation.precopyBytes = int(seed / 8 % 2)
+	}
 	w.evacuation.used = seed&evacuationSeeds != 0 && w.plan.datacenters > 1
 	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)

@@ -7,9 +7,11 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/wire"
@@ -109,8 +111,15 @@ func (s *Session) Call(ctx context.Context, a Action, c Call) error {
 // Move rehomes an actor.
 func (s *Session) Move(ctx context.Context, a Action, home string) error {
 	body, _ := json.Marshal(map[string]string{"home": home}) // strings never fail
-	o, _, err := s.act(ctx, a, http.MethodPost, "/move", body)
-	return s.tell(o, err, "%v (%s) is now homed in %s.", a, o.ID, o.Home)
+	for {
+		o, _, err := s.act(ctx, a, http.MethodPost, "/move", body)
+		p, ok := errors.AsType[*Problem](err)
+		if !ok || !strings.HasPrefix(p.Detail, wire.StillMoving) {
+			return s.tell(o, err, "%v (%s) is now homed in %s.", a, o.ID, o.Home)
+		}
+		fmt.Fprintf(s.Notes, "Waiting: %s.\n", p.Detail)
+		a.IdempotencyKey, a.ID = p.IdempotencyKey, p.ID
+	}
 }
 
 // Reschedule restarts an actor on another host.

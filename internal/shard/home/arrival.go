@@ -8,7 +8,8 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// An arrival is a move as its next home sees it. No two pages share a key, so they may come in any order, and twice.
+// An arrival is a move as its next home sees it. Pages may come in any order, and twice. Two share a key only if the
+// first was durable here before the second was sent, so it is enough to write none a second time.
 
 func (h *Home) loadArrivals() {
 	h.t.Scan(lead.Arrivals, "", nil, func(key, value []byte) bool {
@@ -53,9 +54,11 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 		}
 		h.arrivals[b.Key] = &wire.Arrival{Id: b.Id, Generation: m.Generation}
 	}
-	notePage(h.arrivals[b.Key], m)
-	h.t.Put(lead.Arrivals, b.Key, h.arrivals[b.Key])
-	h.states.Write(states.Copy{ID: b.Id, Number: m.Generation}, m.Entries...)
+	if arrival := h.arrivals[b.Key]; m.Page > arrival.HighestPage || slices.Contains(arrival.MissingPages, m.Page) {
+		notePage(arrival, m)
+		h.t.Put(lead.Arrivals, b.Key, arrival)
+		h.states.Write(states.Copy{ID: b.Id, Number: m.Generation}, m.Entries...)
+	}
 	beat := h.dir.BeatFor(from)
 	copied := h.t.Frame(wire.LeaderAddr(from), &wire.Copied{
 		Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Beat: beat,
@@ -72,14 +75,12 @@ func hasParties(e *wire.Entry) bool {
 
 // notePage records that a page has come. No more can be missing than the old home has unanswered.
 func notePage(arrival *wire.Arrival, m *wire.Copy) {
-	if m.Page > arrival.HighestPage || slices.Contains(arrival.MissingPages, m.Page) { // else it is a duplicate
-		size := wire.SizeOf(m.Entries)
-		arrival.StateBytes += size.State
-		arrival.ReceiptBytes += size.Receipts
-		for _, e := range m.Entries {
-			if len(e.Key) > 0 && e.Key[0] == wire.PostsPrefix {
-				arrival.PostBytes += int64(len(e.Value))
-			}
+	size := wire.SizeOf(m.Entries).Plus(wire.Size{State: -m.ExcessStateBytes, Receipts: -m.ExcessReceiptBytes})
+	arrival.StateBytes += size.State
+	arrival.ReceiptBytes += size.Receipts
+	for _, e := range m.Entries {
+		if len(e.Key) > 0 && e.Key[0] == wire.PostsPrefix {
+			arrival.PostBytes += int64(len(e.Value))
 		}
 	}
 	for page := arrival.HighestPage + 1; page < m.Page; page++ {

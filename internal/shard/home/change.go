@@ -26,7 +26,8 @@ const (
 type stage int
 
 const (
-	marking stage = iota
+	marking    stage = iota
+	precopying       // see precopy.go
 	stopping
 	copying
 	committing // these two are a restore's
@@ -80,7 +81,7 @@ type heldRequest struct {
 // Hold reports whether an actor is being stopped for a change. If so, retry is called when that is over, unless it has expired.
 func (h *Home) Hold(key string, retry func(), expires time.Duration) bool {
 	c := h.changes[key]
-	if c == nil || c.stage == marking {
+	if c == nil || c.stage < stopping {
 		return false
 	}
 	c.hold(retry, expires)
@@ -104,9 +105,15 @@ func (c *change) fail(err *wire.Error) {
 func (h *Home) Change(request Change) {
 	key := request.Binding.Key
 	if c := h.changes[key]; c != nil {
-		if c.Token == request.Token {
+		switch copies := c.stage == precopying; {
+		case copies && request.Op == wire.Op_DESTROY:
+			c.hold(request.Retry, request.Expires)
+			c.giveUpMove(h, wire.Errorf(wire.CodeUnavailable, "the actor is being destroyed"))
+		case copies && request.Expires < h.t.Now+lastWord:
+			request.Failed(c.copy.precopy.progress())
+		case c.Token == request.Token:
 			c.Change = request // answer the newest attempt
-		} else {
+		default:
 			c.hold(request.Retry, request.Expires)
 		}
 		return
@@ -140,7 +147,11 @@ func (h *Home) Change(request Change) {
 		return
 	}
 	h.enter(c, marking)
-	h.dir.Mark(key, func() { h.stop(c) })
+	h.dir.Mark(key, func() {
+		if !beginPrecopy(h, c) {
+			h.stop(c)
+		}
+	})
 }
 
 // begin counts a change until finish.
@@ -256,7 +267,7 @@ func (h *Home) nudge(c *change) {
 	case marking, committing, filling:
 	case stopping:
 		h.stop(c)
-	case copying:
+	case precopying, copying:
 		h.resendPages(c)
 	}
 }
@@ -394,6 +405,10 @@ func (h *Home) finish(c *change, answer func()) {
 	delete(h.changes, c.Binding.Key)
 	h.t.Timers.Stop(&c.resend)
 	h.endCopy(c)
+	if p := c.copy.precopy; p != nil {
+		p.watch.Close()
+		c.copy.precopy = nil
+	}
 	if answer == nil {
 		answer = c.Retry
 	}

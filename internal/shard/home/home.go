@@ -15,7 +15,7 @@
 //     pages.go serves the keys that are loaded on demand.
 //     witness.go shows no write before its host has heard of the commit.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
-//     copy, and history.go knows a repeat.
+//     copy, which precopy.go begins early for a large actor. history.go knows a repeat.
 //   - remains.go keeps a destroyed actor's receipts for a while.
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
@@ -460,6 +460,9 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	old := was.Binding
 	stays := h.dir.Owns(next) && next.Id == old.GetId() && next.Generation == old.Generation
 	h.Failover.onBinding(old, next, stays)
+	if h.dir.Owns(old) {
+		forgetPrecopy(h.t, old.Key)
+	}
 	if h.dir.Owns(old) && !stays {
 		a, last := h.placement(old)
 		if a != nil { // only after a failover, or if this home was wrongly declared lost, or an earlier leader ignored its own reservation

@@ -22,15 +22,37 @@ const (
 // outgoing is a stopped actor's state on its way to the next home.
 type outgoing struct {
 	generation   uint64
-	life         uint32       // of the next home when the copy began
-	pages        uint64       // how many have been read
-	unanswered   []*wire.Copy // oldest first
-	next         []byte       // where the next page starts, if there is one
-	overdue      []*wire.Copy // unanswered for so long that they are to be sent again
-	beat         uint64       // the highest in any answer
-	stays        []*wire.Stay // as of the mark in the state that is copied
-	secondCopies []uint64     // likewise
-	beganAt      uint64       // on the wall clock
+	life         uint32           // of the next home when the copy began
+	pages        uint64           // how many have been read
+	unanswered   []*wire.Copy     // oldest first
+	next         []byte           // where the next page starts, if there is one
+	until        string           // and where those pages end, if not with the state
+	changed      []string         // the keys to send after them
+	precopy      *precopy         // or nil
+	origin       *wire.CopyOrigin // until it has been sent
+	overdue      []*wire.Copy     // unanswered for so long that they are to be sent again
+	beat         uint64           // the highest in any answer
+	stays        []*wire.Stay     // as of the mark in the state that is copied
+	secondCopies []uint64         // likewise
+}
+
+// unread reports whether the round has more pages.
+func (out *outgoing) unread() bool { return out.next != nil || len(out.changed) > 0 }
+
+func (out *outgoing) readPage(table *states.Table, own states.Copy) (entries []*wire.Entry) {
+	if out.next != nil {
+		entries, out.next = table.Page(own, out.next, wire.PageBytes)
+		if out.until != "" && string(out.next) >= out.until {
+			out.next = nil
+		}
+		return slices.DeleteFunc(entries, func(e *wire.Entry) bool { return out.until != "" && string(e.Key) >= out.until })
+	}
+	for size := 0; len(out.changed) > 0 && len(entries) < changesPerPage && size < wire.PageBytes; out.changed = out.changed[1:] {
+		value, found := table.StoredValue(own, out.changed[0])
+		entries = append(entries, &wire.Entry{Key: []byte(out.changed[0]), Value: value, Deleted: !found})
+		size += len(out.changed[0]) + len(value)
+	}
+	return entries
 }
 
 // copier shares the way abroad among a shard's moves.
@@ -43,9 +65,12 @@ type copier struct {
 
 // startCopy uses up a generation to name the copy, so that no two attempts at a move share one.
 func (h *Home) startCopy(c *change, generation uint64) {
+	pre := c.copy.precopy
+	if pre == nil {
+		generation = max(generation, lastPrecopy(h.t, c.Binding.Key)+1)
+	}
 	if err := h.needGenerations(c.Binding, generation-1, 1); err != nil {
-		h.dir.Unmark(c.Binding.Key)
-		h.finish(c, func() { c.Failed(err) })
+		c.giveUpMove(h, err)
 		return
 	}
 	h.enter(c, copying)
@@ -56,11 +81,28 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	if h.stateLost(c.Binding) && h.states.Last(c.Binding.Id) == (states.SaveNumber{}) {
 		h.states.Renumber(c.Binding, generation-1)
 	}
-	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses)}
-	c.copy.secondCopies, c.copy.beganAt = secondCopiesAfterLeaving(c.Binding, h.losses), wire.Millis(h.t.Wall())
+	if pre == nil {
+		c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), next: []byte{wire.PostsPrefix}}
+	} else if !pre.finalRound(generation - 1) {
+		return
+	}
+	out := &c.copy
+	out.stays, out.secondCopies = staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses), secondCopiesAfterLeaving(c.Binding, h.losses)
+	out.origin = &wire.CopyOrigin{BeganAt: wire.Millis(h.t.Wall()), HostVersion: c.hostVersion, Stays: out.stays, SecondCopies: out.secondCopies}
 	h.states.ForgetVouch(c.Binding.Id)
 	_, last := h.placement(c.Binding)
-	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
+	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: out.generation, HostVersion: c.hostVersion}, last.size)
+	c.sendOnceDurable(h)
+}
+
+// giveUpMove ends a move that has not been proposed.
+func (c *change) giveUpMove(h *Home, why *wire.Error) {
+	h.dir.Unmark(c.Binding.Key)
+	h.finish(c, func() { c.Failed(why) })
+}
+
+// sendOnceDurable begins a round of pages, which are read from the store.
+func (c *change) sendOnceDurable(h *Home) {
 	h.t.Then(func() {
 		if h.changes[c.Binding.Key] == c {
 			h.sendPage(c) // out of turn: most actors have only the one
@@ -98,17 +140,19 @@ func (h *Home) sendPage(c *change) {
 	out, k := &c.copy, &h.copier
 	out.pages++
 	page := &wire.Copy{Binding: c.Binding, Generation: out.generation, Page: out.pages}
-	page.Datacenters = uint32(c.within)
-	if page.Page == 1 {
-		page.Origin = &wire.CopyOrigin{BeganAt: out.beganAt, HostVersion: c.hostVersion, Stays: out.stays, SecondCopies: out.secondCopies}
-	}
-	if page.Entries, out.next = readPage(h.states, c.Binding, wire.PostsPrefix, out.next); out.next != nil {
+	page.Datacenters, page.Origin, out.origin = uint32(c.within), out.origin, nil
+	page.Entries = out.readPage(h.states, states.Of(c.Binding))
+	last := !out.unread() && c.stage == copying
+	if out.unread() {
 		k.queue = append(k.queue, c)
-	} else { // in one page only, so that a late duplicate of another cannot undo it
+	} else if last { // in one page only, so that a late duplicate of another cannot undo it
 		page.Entries = append(page.Entries, &wire.Entry{Value: wire.Marshal(h.historyAfter(c.Change))})
 	}
+	if out.precopy != nil {
+		out.precopy.count(page, last)
+	}
 	if len(out.unanswered) == 0 {
-		h.enter(c, copying)
+		h.enter(c, c.stage)
 	}
 	out.unanswered, k.unanswered = append(out.unanswered, page), k.unanswered+1
 	k.freeAt = max(k.freeAt, h.t.Now) + time.Duration(page.SizeVT())*time.Second/copyBytesPerSecond
@@ -142,8 +186,11 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	}
 	// A page is unanswered, so the move has not been proposed, and can still be given up. The next home may have taken it before it was closed.
 	if refusal := cmp.Or(m.Refusal, h.dir.Closure.NeedOpen(c.Target)); refusal != nil {
-		h.dir.Unmark(c.Binding.Key)
-		h.finish(c, func() { c.Failed(refusal) })
+		c.giveUpMove(h, refusal)
+		return
+	}
+	if out.life != h.t.Life(c.Target) && out.precopy != nil {
+		out.precopy.giveUp()
 		return
 	}
 	if out.life != h.t.Life(c.Target) {
@@ -153,13 +200,17 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	}
 	out.unanswered, out.beat = slices.Delete(out.unanswered, i, i+1), max(out.beat, m.Beat)
 	h.copier.unanswered--
-	if len(out.unanswered) > 0 || out.next != nil {
-		h.enter(c, copying)
+	if len(out.unanswered) > 0 || out.unread() {
+		h.enter(c, c.stage)
 		if slices.ContainsFunc(out.overdue, answered) {
 			out.overdue = nil // one that was sent only once has arrived, so they were slow and not lost
 		}
 		h.resend(c, 2)
 		h.pump()
+		return
+	}
+	if c.stage == precopying {
+		out.precopy.nextRound()
 		return
 	}
 	// Keep the next home's beat, so that it is found out if it goes back to a disk from before the copy.

@@ -285,7 +285,7 @@ func (h *Home) ring(r *ring) {
 		h.unlist(r.listing) // its deletion has yet to commit, or this home was declared lost
 	case h.alarmsWait(key):
 		h.giveUp(r)
-	case h.dir.InFlight(key) || c != nil && c.stage != marking:
+	case h.dir.InFlight(key) || c != nil && c.stage >= stopping:
 		h.t.Note("held an alarm for a change")
 		h.tryAgain(r)
 	default:

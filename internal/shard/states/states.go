@@ -70,6 +70,7 @@ type Table struct {
 
 	t       *lead.Term
 	erasing map[Copy]bool // see EraseNow
+	watches watches
 
 	renumbered uint64 // counts calls of Renumber: see Known
 }
@@ -165,16 +166,23 @@ func IsPartial(key, value []byte) bool {
 
 // Put writes an entry that is read before it is durable. The value must not be nil, nor be changed afterwards.
 func (s *Table) Put(c Copy, key string, value []byte) {
+	s.watches.written(c, key, len(value))
 	s.t.PutValue(lead.States, c.prefix()+key, value)
 }
 
 // Delete removes an entry that is read before it is durable.
-func (s *Table) Delete(c Copy, key string) { s.t.Delete(lead.States, c.prefix()+key) }
+func (s *Table) Delete(c Copy, key string) {
+	s.watches.written(c, key, 0)
+	s.t.Delete(lead.States, c.prefix()+key)
+}
 
 // Write writes or deletes entries, which show only once they are durable.
 func (s *Table) Write(c Copy, entries ...*wire.Entry) {
 	prefix := c.prefix()
 	for _, e := range entries {
+		if len(s.watches.open) > 0 {
+			s.watches.written(c, string(e.Key), len(e.Value))
+		}
 		if e.Deleted {
 			s.t.Write(kv.Delete, lead.States, prefix, e.Key, nil)
 		} else {
@@ -184,7 +192,10 @@ func (s *Table) Write(c Copy, entries ...*wire.Entry) {
 }
 
 // Erase removes a whole copy.
-func (s *Table) Erase(c Copy) { s.t.Erase(lead.States, c.prefix(), c.end()) }
+func (s *Table) Erase(c Copy) {
+	s.watches.erased(c)
+	s.t.Erase(lead.States, c.prefix(), c.end())
+}
 
 // EraseNow is Erase for a copy that must count as Blank before that is durable.
 func (s *Table) EraseNow(c Copy) {
@@ -195,6 +206,7 @@ func (s *Table) EraseNow(c Copy) {
 
 // EraseRestorable removes all that a restore can write, which leaves the history and the posts.
 func (s *Table) EraseRestorable(c Copy) {
+	s.watches.erased(c)
 	s.t.Erase(lead.States, c.prefix()+wire.RestorationKey, c.end())
 	s.Delete(c, wire.RestorationKey)
 }
@@ -212,6 +224,9 @@ func (s *Table) EraseUncopied(b *wire.Binding) {
 // EraseRange removes the entries from one key up to, and not including, another.
 func (s *Table) EraseRange(c Copy, from, to string) {
 	prefix := c.prefix()
+	if to > FirstWatched {
+		s.watches.erased(c)
+	}
 	s.t.Erase(lead.States, prefix+from, prefix+to)
 }
 
