@@ -88,6 +88,9 @@ func (e *Evacuator) start() {
 
 // OnBinding belongs in the batch that saves a key's next binding.
 func (e *Evacuator) OnBinding(old, next *wire.Binding) {
+	if old.Live() && e.dir.Closure.Closed(old.Home) { // in every datacenter
+		e.t.Remember()
+	}
 	if !e.dir.Closure.Closed(e.t.DC()) {
 		return
 	}

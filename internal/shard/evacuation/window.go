@@ -1,6 +1,7 @@
 package evacuation
 
 import (
+	"fmt"
 	"time"
 
 	"berth.dev/berth/internal/cluster/quorum"
@@ -73,6 +74,7 @@ func (w *window) advance() {
 		return
 	}
 	w.batchAt = w.t.Now + batchEvery
+	w.t.Remember()
 	for key := range w.moving {
 		if !w.keeper.Moving(key) { // it has failed, and the next pass finds it
 			w.remove(key)
@@ -100,13 +102,13 @@ func (w *window) begin(b *wire.Binding, refused quorum.Set) bool {
 	target, err := w.dir.HomeForEvacuee(b.Key, refused)
 	if err != nil {
 		if refused == 0 {
-			w.obstruct(err)
+			w.obstruct(b, err)
 		}
 		return true
 	}
 	w.t.Note("began to move an actor out of an evacuated datacenter")
 	return w.keeper.Move(b, target, within, func(err *wire.Error) {
-		w.obstruct(err)
+		w.obstruct(b, err)
 		// A full disk, or hosts that are too old, are the target's own trouble.
 		if ownTrouble := err.Code == wire.CodeNoHost || err.Code == wire.CodeDiskFull; ownTrouble && w.dir.Closure.Closed(w.t.DC()) {
 			w.begin(b, refused.With(target))
@@ -114,7 +116,9 @@ func (w *window) begin(b *wire.Binding, refused quorum.Set) bool {
 	})
 }
 
-func (w *window) obstruct(err *wire.Error) { w.obstacle, w.obstructed = err.Detail, true }
+func (w *window) obstruct(b *wire.Binding, err *wire.Error) {
+	w.obstacle, w.obstructed = fmt.Sprintf("for %.100q, %s", b.Key, err.Detail), true
+}
 
 // decided is told of every new binding.
 func (w *window) decided(key string) {

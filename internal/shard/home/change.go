@@ -42,6 +42,8 @@ type Change struct {
 	Token   uint64  // the same in every attempt
 	// KeepToken puts the token in the binding. For a move that takes a new version even if the actor is in Target already.
 	KeepToken bool
+	// Fresh says that the token has just been drawn, which spares looking for it in the history.
+	Fresh bool
 	// Failed or Done ends the request, and what Done says may leave only once all writes are durable.
 	// Otherwise Retry is called, when it is worth
 	// resolving the key again: the change has been proposed, or the one in its way has ended.

@@ -33,6 +33,9 @@ func (h *Home) remember(c Change) {
 
 // reusesKey reports whether the idempotency key of a change is that of a different one which the actor remembers.
 func (h *Home) reusesKey(c Change) bool {
+	if c.Fresh {
+		return false
+	}
 	differs := func(token uint64) bool { return wire.ReusesKey(token, c.Token) }
 	return slices.ContainsFunc(c.Binding.Moves, differs) || slices.ContainsFunc(h.history(c.Binding).Tokens, differs)
 }
@@ -40,7 +43,7 @@ func (h *Home) reusesKey(c Change) bool {
 // needless ends a change that has been made already, or that would move an actor to where it is.
 func (h *Home) needless(c Change) bool {
 	switch {
-	case slices.Contains(c.Binding.Moves, c.Token), slices.Contains(h.history(c.Binding).Tokens, c.Token):
+	case slices.Contains(c.Binding.Moves, c.Token), !c.Fresh && slices.Contains(h.history(c.Binding).Tokens, c.Token):
 		h.t.Note("recognised a repeated change")
 	case c.Op == wire.Op_MOVE && c.Target == h.t.DC() && !c.KeepToken:
 		h.remember(c) // its commit also shows that no later leader has moved the actor

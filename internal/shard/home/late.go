@@ -167,7 +167,7 @@ func (h *Home) stopUntold() {
 	}
 	switch {
 	case s.next != nil:
-		h.t.Timers.Set(&s.timer, h.t.Now+stopEvery)
+		h.t.Timers.Set(&s.timer, h.t.Now+h.t.Pace.Stretch(stopEvery))
 	case s.found:
 		s.found = false
 		h.t.Timers.Set(&s.timer, h.t.Now+resendEvery)

@@ -10,7 +10,7 @@
 //
 //   - ask.go asks the datacenters, in batches, and chooses among their answers.
 //   - fetch.go brings a copy that did not come with its answer.
-//   - sweep.go adopts and recovers the actors that nobody calls.
+//   - sweep.go adopts and recovers the actors that nobody calls, as fast as window.go allows.
 package recovery
 
 import (
@@ -238,6 +238,7 @@ func (r *Recoverer) begin(b *wire.Binding) *job {
 	if len(r.jobs) == maxJobs {
 		return nil
 	}
+	r.t.Remember()
 	j := &job{binding: b}
 	j.timer.Fire = func() { r.nudge(j) }
 	r.jobs[b.Key] = j

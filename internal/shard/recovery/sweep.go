@@ -204,7 +204,7 @@ func (s *sweep) step() {
 	case s.phase != resting:
 		touched = s.readRecords()
 	}
-	wait := sweepStep
+	wait := t.Pace.Stretch(sweepStep)
 	if !touched && s.next != "" && !s.again && !s.inherited && !s.ownLoss {
 		wait = idleStep
 	}
@@ -239,28 +239,30 @@ func (s *sweep) failAdoption(key string) {
 func (s *sweep) readRecords() (touched bool) {
 	r := s.r
 	var keys []string
-	var records []*wire.CopyRecord
-	if s.cause.declarations > 0 {
-		keys, records = r.Holder.Records(s.next, sweepPage)
+	from, read := s.next, 0
+	if s.next = ""; s.cause.declarations > 0 {
+		r.Holder.EachRecord(from, func(key string, record *wire.CopyRecord) bool {
+			switch kind := wire.KindOf(key); {
+			case read == sweepPage || len(keys) >= min(sweepReads, s.size-len(s.begun)):
+				s.next = key
+			case s.phase < otherOrphans && s.onlyFailovers() && !r.dir.Failover.Home.FailsOver(kind):
+				s.next, touched = string(kv.PrefixEnd([]byte(kind+"/"))), true
+			case r.hasOrphans(record.Home) && record.HasState():
+				if touched = true; s.comesFirst(record) {
+					keys = append(keys, key)
+				}
+			}
+			read++
+			return s.next == ""
+		})
 	}
-	for i, record := range records {
-		if s.full() || s.reads >= sweepReads {
-			s.next = keys[i]
-			return true
-		}
-		if kind := wire.KindOf(keys[i]); s.phase < otherOrphans && s.onlyFailovers() && !r.dir.Failover.Home.FailsOver(kind) {
-			s.next = string(kv.PrefixEnd([]byte(kind + "/")))
-			return true
-		}
-		touched = touched || r.hasOrphans(record.Home) && record.HasState()
-		if r.hasOrphans(record.Home) && record.HasState() && s.comesFirst(record) {
-			s.take(keys[i])
-		}
+	for _, key := range keys {
+		s.take(key)
 	}
-	if len(keys) == sweepPage {
-		s.next = keys[len(keys)-1] + "\x00"
-	} else if s.phase, s.next = s.phase+1, ""; s.phase == leasedOrphans && !s.onlyFailovers() {
-		s.phase++
+	if s.next == "" {
+		if s.phase++; s.phase == leasedOrphans && !s.onlyFailovers() {
+			s.phase++
+		}
 	}
 	return touched
 }

@@ -186,7 +186,7 @@ func (k *Keeper) Move(b *wire.Binding, target wire.DC, within wire.Within, faile
 		}
 	}
 	k.Change(home.Change{
-		Op: wire.Op_MOVE, Binding: b, Target: target, Token: k.token(target), Expires: k.t.Now + moveTimeout,
+		Op: wire.Op_MOVE, Binding: b, Target: target, Token: k.token(target), Fresh: true, Expires: k.t.Now + moveTimeout,
 		Retry: ended, Done: func(uint64) { ended() },
 		Failed: func(err *wire.Error) {
 			ended()

@@ -51,7 +51,11 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	h.t.Note("kept a copy of an actor that had left")
 	h.records.retire(r, revision, recoveredFrom(h.states, old, last))
 	h.records.dropTransfer(r)
-	h.states.EraseUncopied(old)
+	if sawMove {
+		h.states.EraseSettledUncopied(old)
+	} else {
+		h.states.EraseUncopied(old)
+	}
 	due, has := h.states.Read(own, wire.DueKey)
 	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)
 	// This home may just have confirmed that very revision, to release an earlier copy here. That must not release this one.
@@ -74,7 +78,11 @@ func (h *Holder) release(acknowledged []*wire.CopyVersion) {
 		}
 		h.t.Note("released a spare copy")
 		h.coverage.noteRelease(r.Home, wire.NamespaceOf(v.Key), v.Beat)
-		h.records.retire(r, v.Revision, v.RecoveredFrom)
+		erase := h.states.Erase
+		if h.records.durable(v.Key) {
+			erase = h.states.EraseSettled
+		}
+		h.records.retireWith(erase, r, v.Revision, v.RecoveredFrom)
 		// The record stays, or a late whole state would bring back an older copy that nobody knows of.
 		r.Revision, r.Beat, r.Released, r.Traits = v.Revision, v.Beat, true, nil
 		h.records.put(v.Key, r)
