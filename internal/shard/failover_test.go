@@ -110,6 +110,40 @@ func TestAnActorFailsOverWithNoCallAndNoSignOfALoss(t *testing.T) {
 	}
 }
 
+func TestAnActorThatHasSavedNothingFailsOverWithNoCall(t *testing.T) {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	s.deployAll(true)
+	s.stage.create(wire.Op_GET_OR_CREATE, savedKey)
+	s.run(time.Second)
+	s.cut[dcA] = true
+	if s.run(5 * time.Second); s.latest().Home == dcA {
+		t.Fatal("nobody has adopted it")
+	}
+}
+
+func TestAFormerHomeSendsNoPostThatWasNotCopied(t *testing.T) {
+	s := newFailoverStage(t)
+	a := &audience{stage: s.stage, host: s.first, parties: []string{party}}
+	home := s.leaders[dcA].t
+	transmit := home.Transmit
+	home.Transmit = func(f wire.Frame) {
+		if m, ok := f.Body.(*wire.Push); !ok {
+			transmit(f)
+		} else if len(m.Posts) > 0 {
+			t.Errorf("not replicated: %v", m)
+		}
+	}
+	s.cut[dcA] = true
+	a.post("", 1)
+	s.run(5 * time.Second)
+	a.ask(0)
+	s.run(10 * tick)
+	s.commitDelay = 2 * time.Second // the followers stay until the news has committed
+	s.leaders[dcA].dir.Learn(s.latest())
+	s.run(3 * time.Second)
+}
+
 func TestAHomeWithNoLeaseAnswersNothingAboutAnActorThatFailsOver(t *testing.T) {
 	s := newFailoverStage(t)
 	b := s.latest()

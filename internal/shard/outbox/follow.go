@@ -223,6 +223,9 @@ func (o *Outboxes) vet(x *box) {
 
 // release publishes a Save's posts, and any before them. Those may be waiting for a host that has since lost the actor.
 func (o *Outboxes) release(x *box, last *wire.Outbox) {
+	if x.erased {
+		return
+	}
 	o.vet(x)
 	for range slices.Index(x.withheld, last) + 1 {
 		m := x.withheld[0]

@@ -77,6 +77,8 @@ type box struct {
 	ephemeral ephemeralQueue
 	// The store may have posts from an earlier leader, whose host never heard of their commit. None leaves until vetted is set.
 	vetting, vetted bool
+	// erased is set if it has ended with posts that must never leave. Its followers stay until that has committed.
+	erased bool
 
 	absent      map[string]time.Duration // the parties that have connections and no follower, and since when
 	sweeping    timer.Timer
@@ -470,6 +472,7 @@ func (o *Outboxes) Clear() {
 
 func (o *Outboxes) end(x *box, next *wire.Binding) {
 	o.remove(x)
+	x.erased = next == nil
 	o.t.Then(func() {
 		// Other datacenters have voted on a move or a destroy, and are witnesses of all before it.
 		if last := len(x.withheld) - 1; next != nil && last >= 0 {

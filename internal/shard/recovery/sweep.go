@@ -291,7 +291,7 @@ func (s *sweep) readBindings() (touched bool) {
 			s.next = b.Key
 			return true
 		}
-		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && s.hasCopy(b) {
+		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && (s.wouldHaveCopy(b) || s.hasCopy(b)) {
 			s.take(b.Key)
 		}
 	}
@@ -301,6 +301,12 @@ func (s *sweep) readBindings() (touched bool) {
 		s.inherited = false
 	}
 	return len(s.begun) > begun
+}
+
+// wouldHaveCopy picks who adopts an actor that fails over and has saved nothing. A failover is not over until someone has.
+func (s *sweep) wouldHaveCopy(b *wire.Binding) bool {
+	f := s.r.dir.Failover
+	return f.Ended(b) && f.Holders(b.Home).Has(s.r.t.DC())
 }
 
 func (s *sweep) hasCopy(b *wire.Binding) bool {
