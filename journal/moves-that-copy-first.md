@@ -28,6 +28,20 @@ Once under 1 MiB is listed, or after eight rounds, the actor stops. The last rou
 - **A destroy ends the copy.** It would otherwise wait for minutes behind a move that it makes pointless.
 - **The move outlasts its request.** A caller whose time is nearly up is told how far it has come, with `"maybe"`, and `berth actor move` asks again.
 
-## What it does not do
+## The second copy
 
-The next home sends the whole state to its standby, as after any move. A replicated call to a large actor waits for that, although the old home still has the very same entries under another revision.
+The first real run showed a pause of a quarter of a second, and then no answer to a replicated call for 24 s. The next home was sending the whole state to its standby, as after any move.
+Yet the former home keeps those very entries, under the revision that they had there. Its record now says which arrival they became, so it takes the next home's deltas.
+If it is that home's standby, nothing is sent whole at all. Otherwise it serves as the detour until the standby has the state.
+
+## Figures
+
+An `archive` of 1,030 MiB in entries of 4 KiB was moved twice, with one caller writing 16 KiB after another. Three datacenters of one node shared four cores of a busy machine, and each figure is from one run.
+
+| | The move took | The slowest write, with its round trip |
+|---|---|---|
+| To us-west | 23.7 s | 0.26 s |
+| From there to eu-west | 23.6 s | 0.32 s |
+| The same, with every write replicated | 23.7 s | 0.46 s |
+
+In that last run the first move began 8 s after the gigabyte had been written, and two replicated writes failed before the actor had stopped. The likely cause is that its standby was still catching up with that gigabyte.

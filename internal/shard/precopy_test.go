@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -137,5 +138,31 @@ func TestADestroyDoesNotWaitForALargeCopy(t *testing.T) {
 	m.change(wire.Op_DESTROY, 2)
 	if m.run(10 * remote); m.leaders[0].dir.Binding(m.b.Key).Live() {
 		t.Error("the actor is still alive")
+	}
+}
+
+func TestALargeActorIsCopiedAtOnceAfterItsMove(t *testing.T) {
+	for name, evacuated := range map[string]bool{"the former home is the standby": false, "it is not": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newBusyMove(t)
+			m.setStandby(true)
+			m.run(10 * time.Second)
+			if evacuated {
+				m.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Evacuate{Close: 1}})
+			}
+			m.change(wire.Op_MOVE, 1)
+			for m.leaders[1].dir.Binding(m.b.Key).Home != 1 {
+				m.run(tick)
+			}
+			copied := false
+			m.leaders[1].sender.Await(m.leaders[1].dir.Binding(m.b.Key), func(_ standby.Copied, ok bool) { copied = ok })
+			if m.run(4 * remote); !copied {
+				t.Fatal("not copied within two round trips")
+			}
+			m.run(20 * time.Second)
+			if m.leaders[0].holder.HasCopy(m.b.Key) == evacuated || m.leaders[2].holder.HasCopy(m.b.Key) != evacuated {
+				t.Error("the copy is not at the standby alone")
+			}
+		})
 	}
 }

@@ -644,7 +644,9 @@ type CopyRecord struct {
 	// The small entries of the last delta, as a batch of puts in the order of their keys. They count in place of any in the table.
 	Inlined []byte `protobuf:"bytes,19,opt,name=inlined,proto3" json:"inlined,omitempty"`
 	// What it adds to the shard's count of the bytes in its copies.
-	CountedBytes  int64 `protobuf:"varint,40,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
+	CountedBytes int64 `protobuf:"varint,40,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
+	// If this is above the revision's arrival, the copy is the very state that a move took to the binding with this generation.
+	MovedAs       uint64 `protobuf:"varint,240,opt,name=moved_as,json=movedAs,proto3" json:"moved_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,13 @@ func (x *CopyRecord) GetInlined() []byte {
 func (x *CopyRecord) GetCountedBytes() int64 {
 	if x != nil {
 		return x.CountedBytes
+	}
+	return 0
+}
+
+func (x *CopyRecord) GetMovedAs() uint64 {
+	if x != nil {
+		return x.MovedAs
 	}
 	return 0
 }
@@ -2096,7 +2105,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\x80\x05\n" +
+	"\rPAGES_MISSING\x10\x05\"\x9c\x05\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -2120,7 +2129,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\x12\x1b\n" +
 	"\tusable_at\x18\x12 \x01(\x04R\busableAt\x12\x18\n" +
 	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
-	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\"\xc1\x01\n" +
+	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1a\n" +
+	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\"\xc1\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +

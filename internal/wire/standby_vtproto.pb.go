@@ -203,6 +203,7 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.MayHaveReceipts = m.MayHaveReceipts
 	r.UsableAt = m.UsableAt
 	r.CountedBytes = m.CountedBytes
+	r.MovedAs = m.MovedAs
 	if rhs := m.SetAside; rhs != nil {
 		tmpContainer := make([]*CopySetAside, len(rhs))
 		for k, v := range rhs {
@@ -1152,6 +1153,13 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MovedAs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.CountedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedBytes))
@@ -2678,6 +2686,9 @@ func (m *CopyRecord) SizeVT() (n int) {
 	}
 	if m.CountedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedBytes))
+	}
+	if m.MovedAs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedAs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4803,6 +4814,25 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CountedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAs", wireType)
+			}
+			m.MovedAs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedAs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

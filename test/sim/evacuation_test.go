@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -8,10 +9,11 @@ import (
 func TestEvacuation(t *testing.T) {
 	const copied = standbySeeds
 	cover(t, seedsToRun(4), inTurn(evacuationSeeds, 0, copied, copied|linkSeeds, copied|residencySeeds, alarmSeeds, copied|longSeeds, SocketSeeds, copied|replicatedKindSeeds),
-		append(notesInSource(t, "internal/shard/evacuation"), required(t, aboutEvacuation)...))
+		slices.Concat(notesInSource(t, "internal/shard/evacuation"), required(t, aboutEvacuation),
+			slices.DeleteFunc(notesInSource(t, "internal/shard/standby"), func(note string) bool { return !aboutEvacuation(note) })))
 }
 
 // aboutEvacuation tells the notes of corePackages that TestEvacuation must reach.
 func aboutEvacuation(note string) bool {
-	return strings.Contains(note, "evacuat") || strings.Contains(note, "before its move stopped it")
+	return strings.Contains(note, "evacuat") || strings.Contains(note, "move stopped it")
 }

@@ -111,7 +111,7 @@ func (h *Home) lacksCopy(b *wire.Binding) bool {
 }
 
 // settleArrival keeps a copy if the key's next version names it, and otherwise erases it.
-func (h *Home) settleArrival(b *wire.Binding) {
+func (h *Home) settleArrival(old, b *wire.Binding) {
 	arrival := h.arrivals[b.Key]
 	if arrival == nil {
 		return
@@ -129,6 +129,9 @@ func (h *Home) settleArrival(b *wire.Binding) {
 		return
 	}
 	h.states.Arrive(b)
+	if arrival.StateBytes+arrival.ReceiptBytes >= precopyBytes(h.t) {
+		h.Replicated.Standby.Arrived(b, old.Home)
+	}
 	h.resizeAsleep(b.Key, wire.Size{State: arrival.StateBytes, Receipts: arrival.ReceiptBytes})
 	h.outboxes.Arrive(b, int(arrival.PostBytes))
 	if h.listAlarm(b) {

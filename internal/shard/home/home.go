@@ -497,7 +497,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	if !stays && h.awaitsWaking(h.dir.Holds(), next) {
 		h.wakeAgain()
 	}
-	h.settleArrival(next)
+	h.settleArrival(old, next)
 	if !stays {
 		h.schedules.list(next)
 	}

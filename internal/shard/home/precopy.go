@@ -36,6 +36,8 @@ type precopy struct {
 	sent   wire.Size // by which the next home would count an entry as often as it came
 }
 
+func precopyBytes(t *lead.Term) int64 { return int64(cmp.Or(t.PrecopyBytes, defaultPrecopyBytes)) }
+
 // beginPrecopy reports whether a change that has been marked is a move that copies first.
 // A node of the first release would let a late duplicate of a page overwrite a later round.
 func beginPrecopy(h *Home, c *change) bool {
@@ -43,7 +45,7 @@ func beginPrecopy(h *Home, c *change) bool {
 		return false
 	}
 	_, last := h.placement(c.Binding)
-	if last.size.State+last.size.Receipts < int64(cmp.Or(h.t.PrecopyBytes, defaultPrecopyBytes)) || h.states.Note(states.Of(c.Binding)).Partial {
+	if last.size.State+last.size.Receipts < precopyBytes(h.t) || h.states.Note(states.Of(c.Binding)).Partial {
 		return false
 	}
 	generation := max(last.generation, lastPrecopy(h.t, c.Binding.Key)) + precopyWakes

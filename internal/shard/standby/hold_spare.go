@@ -61,6 +61,9 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	// This home may just have confirmed that very revision, to release an earlier copy here. That must not release this one.
 	r.Beat, r.MayHaveReceipts = h.t.OwnBeat(), true
 	r.Traits, r.ChangedAt, r.Setting = &wire.CopyTraits{HostVersion: hostVersion}, h.records.age(), max(r.Setting, setting.Version)
+	if sawMove && last.Generation < next.Generation { // or else it has been marked since it was sent
+		r.MovedAs = next.Generation
+	}
 	if sawMove && int(old.Home) < len(next.LeftAt) {
 		r.CompleteUntil = next.LeftAt[old.Home]
 	}

@@ -134,7 +134,8 @@ func (a *queued) awaited() bool {
 
 // divert also sends a waiter's actor by the detour, if the standby takes nothing.
 func (s *sender) divert(w *waiter) {
-	if w.afterBeat != 0 || !s.standbyFails() {
+	arrived := s.detour != nil && slices.Contains(s.detour.arrivals, w.binding.Key)
+	if w.afterBeat != 0 || !s.standbyFails() && !arrived {
 		return
 	}
 	if s.detour == nil {
@@ -169,9 +170,12 @@ func (s *sender) closeDetour() {
 
 // reviewWaiters runs at each tick.
 func (s *sender) reviewWaiters() {
+	if d := s.detour; d != nil {
+		d.arrivals = slices.DeleteFunc(d.arrivals, func(key string) bool { return !s.unsentArrival(key) })
+	}
 	switch d := s.detour; {
 	case d == nil:
-	case !d.open() || d.noRoom || !s.allowed(d.to) && !s.standbyFails():
+	case !d.open() || d.noRoom || !s.allowed(d.to) && !s.standbyFails() && len(d.arrivals) == 0:
 		s.waits.failed |= 1 << d.to
 		s.closeDetour()
 	case len(d.all) == 0:

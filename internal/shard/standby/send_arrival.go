@@ -1,0 +1,49 @@
+package standby
+
+import (
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// Sending a large actor whole after its move takes long enough to fail every call that waits for a copy. But its former home has
+// kept the very state that arrived. So its Saves go there as deltas: for good if that is the standby, and otherwise by the detour,
+// until the standby has the state too. If the former home says that it lacks the state, that goes whole, as after any mismatch.
+
+// Arrived follows the numbering of a large state that a move has brought here.
+func (g *Senders) Arrived(b *wire.Binding, from wire.DC) {
+	s := g.of(b.Key)
+	a := s.main.actors[b.Key]
+	switch {
+	case a == nil || !s.permitted(from):
+		return
+	case s.main.addressed && s.main.to == from:
+		a.whole = false
+		return
+	case s.detour == nil:
+		s.detour = newOutbound(s)
+		s.detour.address(from, 0)
+	case s.detour.to != from:
+		return
+	}
+	s.detour.check(b, a.namespace, s.now()).keepUntil = s.t.Now + detourLife
+	s.detour.arrivals = append(s.detour.arrivals, b.Key)
+}
+
+// unsentArrival reports whether the standby has yet to get an actor that has arrived, and if so keeps it in the detour's queue.
+func (s *sender) unsentArrival(key string) bool {
+	a, detoured := s.main.actors[key], s.detour.actors[key]
+	if a == nil || a.acked.Revision != nil || detoured == nil {
+		return false
+	}
+	detoured.keepUntil = s.t.Now + detourLife
+	return true
+}
+
+// rebase gives the state that a former home has kept the revision that its next home knows it by.
+func (h *Holder) rebase(o offer, r *wire.CopyRecord) {
+	arrived := states.SaveNumber{Generation: r.MovedAs}.Revision(&wire.Binding{Generation: r.MovedAs})
+	if r.HasState() && r.Revision.Arrival < r.MovedAs && arrived.Compare(o.Base) == 0 {
+		h.t.Note("took deltas for the copy that it kept when a move stopped its actor")
+		r.Revision, r.Beat, r.MovedAs = arrived, 0, 0
+	}
+}
