@@ -23,6 +23,6 @@ The design stopped at "unreadable through Berth". On a quiet node the state woul
 - **The feed and the change log** name keys until every datacenter has read them. A shard is done only once both are trimmed past its last erasure.
 - **The Raft log** reuses its segments, so even the newest has an older one's end. A scrub begins a new file, flushes every shard, and deletes all earlier segments.
 - **Tables** keep what was deleted until a compaction reaches it. A scrub compacts all of them.
-- **Blob files** may be a quarter garbage. A scrub allows none, and waits for a moment at which there is none, since Pebble does not say which garbage is old. Under heavy overwrites that moment may be long in coming, so a scrub gives up after an hour, and the command starts another.
+- **Blob files** may be a quarter garbage. A scrub allows none, and waits until each file that had any after the compaction has been rewritten. At first it waited for a moment with no garbage at all, which never comes under steady overwrites (`TestAScrubEndsAmidOverwrites`). Only `DebugCurrentVersion` tells of single files, so check that at each upgrade of Pebble.
 
 Most of that is what a node already did when its disk was nearly full. Encrypting each namespace under a key of its own would erase backups and lost disks too, but it would cost every Save, and the keys would need erasing in just this way.

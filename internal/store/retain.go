@@ -177,7 +177,7 @@ func (n *node) trim() {
 
 	files := int(n.flushSpan())
 	n.tickScrub()
-	if n.space.short() || n.scrub != nil {
+	if n.space.short() || n.scrubsLog() {
 		files = 0
 		n.log.Release()
 	}

@@ -27,12 +27,15 @@ func (s *Store) Scrub(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+	n.log.ReuseSegments(true)
 	return n.state.Scrub(ctx, func() bool { return sleep(ctx, tickInterval) })
 }
 
+func (n *node) scrubsLog() bool { return n.scrub != nil && !n.scrub.logClean.Load() }
+
 // tickScrub comes with each trim. Meanwhile the node flushes and trims as it does when space is short.
 func (n *node) tickScrub() {
-	if n.scrub != nil && !n.scrub.logClean.Load() {
+	if n.scrubsLog() {
 		n.log.EndSegment(n.scrub.segment)
 		n.scrub.logClean.Store(!n.log.HasFilesUpTo(n.scrub.segment))
 	}
