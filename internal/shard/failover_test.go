@@ -8,6 +8,7 @@ import (
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -424,6 +425,29 @@ func TestAFailoverWaitsForItsFormerHomeIfTheStandbyHasGoneBackInTime(t *testing.
 	s.cut[dcA] = false
 	s.run(3 * time.Second)
 	s.wantRunning("two")
+}
+
+func TestAWatermarkFromAfterAFailoverDoesNotProveThatNothingWasSaved(t *testing.T) {
+	s := newFailoverStage(t)
+	standby := s.standbyOf(dcA)
+	adopter := s.anyBut(dcA, standby)
+	s.cut[dcA], s.drops = true, func(f wire.Frame) bool {
+		_, found := f.Body.(*wire.FoundCopy)
+		vote, _ := f.Body.(*wire.Consensus)
+		return found || vote.GetKey() == savedKey && f.From.DC() == standby
+	}
+	s.awaitEnding(5 * time.Second)
+	s.lead(t, standby, true)
+	s.run(2 * remote)
+	s.ask(adopter, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: savedKey})
+	s.cut[dcA] = false
+	s.lead(t, dcA, true)
+	s.run(4 * prologue)
+	s.drops = nil
+	s.run(5 * time.Second)
+	if mark := entryOf(s.call(s.latest().Home).woken.Entries, wire.OlderKey); mark != nil && lead.ParseNumber(mark) != 0 {
+		t.Fatalf("wrong time: an empty state passes for complete until %d", lead.ParseNumber(mark))
+	}
 }
 
 func TestAHomeThatRestartsDuringItsFailoverReportsNoLoss(t *testing.T) {
