@@ -11,7 +11,7 @@ func TestTasks(t *testing.T) {
 }
 
 // aboutTasks tells the notes that TestTasks must reach.
-func aboutTasks(note string) bool { return strings.Contains(note, " a task ") }
+func aboutTasks(note string) bool { return strings.Contains(note, " a task") }
 
 func TestTasksWithMixedFeatures(t *testing.T) {
 	cover(t, seedsToRun(20), mixed(taskSeeds|standbySeeds), nil)
