@@ -121,3 +121,41 @@ func BenchmarkOneAmongMany(b *testing.B) {
 		db.Reader(0).Scan(prefix, kv.PrefixEnd(prefix), func(_, _ []byte) bool { return true })
 	}
 }
+
+// withManyRecords returns a DB whose buffer has so many writes to a table of records, in no order.
+func withManyRecords(t testing.TB, writes int) (*DB, model) {
+	db, random, m := openSized(t, vfs.NewMem(), "data", 1<<20, 64<<20), rand.New(rand.NewPCG(4, 4)), model{}
+	for n := range writes {
+		var batch kv.Batch
+		key := fmt.Sprintf("hdefault/room/%05d", random.IntN(writes/4))
+		if m[key] = fmt.Sprint(n); n%7 == 0 {
+			delete(m, key)
+			batch.Add(kv.Delete, []byte(key), nil)
+		} else {
+			batch.Add(kv.Put, []byte(key), []byte(m[key]))
+		}
+		batch.Add(kv.Put, statePrefix(n), make([]byte, 1024))
+		apply(t, db, 0, batch)
+	}
+	return db, m
+}
+
+func TestAScanOfManyRecordsSortsOnlyWhatItReaches(t *testing.T) {
+	const writes = 30_000
+	db, m := withManyRecords(t, writes)
+	m.checkScan(t, db.Reader(0), "h", "i")
+	m.checkScan(t, db.Reader(0), "hdefault/room/01234", "hdefault/room/06543")
+	w := &db.shards[0].filling.writes
+	if found, _ := w.take(w.stretches(span{[]byte("h"), []byte("i")}), firstHelping); len(found) == 0 || len(found) > len(m)/4 {
+		t.Errorf("the first helping has %d of %d keys", len(found), len(m))
+	}
+}
+
+// BenchmarkAPageOfRecords reads 256, as a sweep of the standby's copies does.
+func BenchmarkAPageOfRecords(b *testing.B) {
+	db, _ := withManyRecords(b, 30_000)
+	for b.Loop() {
+		room := 256
+		db.Reader(0).Scan([]byte("h"), []byte("i"), func(_, _ []byte) bool { room--; return room > 0 })
+	}
+}
