@@ -257,3 +257,24 @@ func TestANearerStandbyThatHasNoRoomIsSoonGivenUp(t *testing.T) {
 	s.run(time.Second)
 	s.wantCopied(2, w)
 }
+
+func TestABusyShardsCopiesDoNotGatherUntilTheTick(t *testing.T) {
+	s := newSenderStage(t)
+	var savers []*saver
+	for i := range 20 {
+		savers = append(savers, s.newSaver(fmt.Sprint(i)))
+		s.put(savers[i], entry("u", "1"))
+	}
+	s.run(time.Second)
+	s.sentSince()
+	for _, w := range savers {
+		s.put(w, entry("u", string(make([]byte, 10<<10))))
+	}
+	s.run(time.Second)
+	s.wantCopied(1, savers...)
+	for _, m := range s.sent {
+		if len(m.Deltas) > 8 {
+			t.Fatalf("%d of 20 Saves went in one frame", len(m.Deltas))
+		}
+	}
+}
