@@ -15,8 +15,8 @@ import (
 
 const (
 	blankName = "blank"
-	// blankStep is how much of it is synced at a time, so that the log's own syncs never wait behind much.
-	blankStep = 1 << 20
+	// blankStep is how much of it goes to the disk at a time, so that the log's own syncs never wait behind much.
+	blankStep = 256 << 10
 )
 
 func (f *files) blankPath() string { return f.disk.Path(disk.Incoming, blankName) }
@@ -34,13 +34,15 @@ func (l *Log) MakeBlank() error {
 	} else if err != nil {
 		return err
 	}
+	var w directWriter
+	w.use(file)
+	_ = file.Preallocate(0, int64(f.segmentBytes)) // it only keeps the file in one piece
 	zeros := make([]byte, min(blankStep, f.segmentBytes))
 	for offset := 0; offset < f.segmentBytes && err == nil; offset += len(zeros) {
-		if _, err = file.WriteAt(zeros, int64(offset)); err == nil {
+		if err = w.writeAt(zeros, offset); err == nil && (!w.direct || offset+len(zeros) >= f.segmentBytes) {
 			err = file.SyncData()
 		}
 	}
-	uncache(file, 0, f.segmentBytes)
 	err = errors.Join(err, file.Close())
 	f.hasBlank.Store(err == nil)
 	if errors.Is(err, syscall.ENOSPC) {

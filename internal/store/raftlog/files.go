@@ -33,7 +33,7 @@ type files struct {
 	hasBlank atomic.Bool
 	fresh    atomic.Bool // see Log.ReuseSegments
 
-	file vfs.File // the last segment, once it has been written to
+	last directWriter // has no file until a segment has been written to
 	size int
 }
 
@@ -48,21 +48,15 @@ func (f *files) write(segment uint32, offset int, frame []byte) error {
 		}
 	}
 	end := offset + len(frame)
-	grows := end > f.size
-	if grows {
+	if end > f.size {
 		f.size = max(end, min(end+growBytes, f.segmentBytes))
 		frame = append(frame, make([]byte, f.size-end)...)
 	}
-	if _, err := f.file.WriteAt(frame, int64(offset)); err != nil {
+	if err := f.last.writeAt(frame, offset); err != nil {
 		return fmt.Errorf("writing the log: %w", err)
 	}
-	if err := f.file.SyncData(); err != nil {
+	if err := f.last.file.SyncData(); err != nil {
 		return fmt.Errorf("syncing the log: %w", err)
-	}
-	// The kernel caches the zeros in a few large folios, and charges the process for a whole folio whenever one block
-	// of it is written. If they are dropped, the small frames of an idle node get folios of their own size.
-	if grows && end-offset == blockSize {
-		uncache(f.file, offset, len(frame))
 	}
 	return nil
 }
@@ -85,8 +79,9 @@ func (f *files) begin(segment uint32) (err error) {
 	if err != nil {
 		return err
 	}
+	f.last.use(file)
 	f.mu.Lock()
-	f.file, f.segments = file, append(f.segments, segment)
+	f.segments = append(f.segments, segment)
 	f.mu.Unlock()
 	info, err := file.Stat()
 	if err != nil {
@@ -154,8 +149,8 @@ func (l *Log) RemoveSurplus(usual int) error {
 func (f *files) syncDir() error { return disk.SyncDir(f.disk.FS, f.disk.Path(disk.Log)) }
 
 func (f *files) close() error {
-	file := f.file
-	if f.file = nil; file == nil {
+	file := f.last.file
+	if f.last.file = nil; file == nil {
 		return nil
 	}
 	return file.Close()

@@ -4,4 +4,4 @@ package raftlog
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func uncache(vfs.File, int, int) {}
+func setDirect(vfs.File, bool) bool { return false }
