@@ -13,7 +13,7 @@ func (r *reader) ScanBack(from, to []byte, visit func(key, value []byte) bool) {
 	}
 	v, err := r.db.view(r.shard, span{from, to})
 	r.check(err)
-	defer func() { r.check(v.it.Close()) }()
+	defer func() { r.check(v.finish()) }()
 	v.back = true
 	_, err = v.each(visit)
 	r.check(err)

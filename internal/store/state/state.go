@@ -9,6 +9,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -111,7 +112,7 @@ func (p *pending) get(key []byte) (value []byte, ok, known bool) {
 			value, ok, known = b.get(key)
 		}
 	}
-	return value, ok, known
+	return bytes.Clone(value), ok, known // before the page can be reused
 }
 
 // Open opens the data.

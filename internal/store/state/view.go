@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,6 +22,7 @@ type view struct {
 // layer is what one buffer held, and which of its entries are yet to be visited.
 type layer struct {
 	writes
+	views    *atomic.Int32 // the buffer's
 	left     []ordered
 	unsorted []stretch // all after those
 	helping  int
@@ -56,7 +58,8 @@ func (db *DB) view(shard wire.Shard, s span) (*view, error) {
 	defer pending.Unlock() // not before the iterator is made, or it could be newer than the layers
 	for _, b := range pending.buffers() {
 		if b != nil {
-			v.layers = append(v.layers, layer{writes: b.capture(s)})
+			b.views.Add(1)
+			v.layers = append(v.layers, layer{writes: b.capture(s), views: &b.views})
 		}
 	}
 	var err error
