@@ -106,9 +106,7 @@ func (s *Store) takeTurn() {
 	if more := n.settle(); more {
 		s.wake()
 	}
-	if n.log.Due() {
-		s.sync()
-	}
+	s.syncOrGather()
 	if n.paced {
 		n.paced = false
 		s.retryLater()
