@@ -21,6 +21,9 @@ const (
 
 func (f *files) blankPath() string { return f.disk.Path(disk.Incoming, blankName) }
 
+// GrowWithZeros says whether a new segment that was no blank is filled with zeros ahead of its frames. Any goroutine may call it.
+func (l *Log) GrowWithZeros(on bool) { l.files.noZeros.Store(!on) }
+
 // HasBlank reports whether a blank segment is ready.
 func (l *Log) HasBlank() bool { return l.files.hasBlank.Load() }
 

@@ -31,6 +31,7 @@ type files struct {
 	taking   bool       // the first is being renamed or deleted
 
 	hasBlank atomic.Bool
+	noZeros  atomic.Bool
 	fresh    atomic.Bool // see Log.ReuseSegments
 
 	last directWriter // has no file until a segment has been written to
@@ -48,7 +49,7 @@ func (f *files) write(segment uint32, offset int, frame []byte) error {
 		}
 	}
 	end := offset + len(frame)
-	if end > f.size {
+	if end > f.size && !f.noZeros.Load() {
 		f.size = max(end, min(end+growBytes, f.segmentBytes))
 		frame = append(frame, make([]byte, f.size-end)...)
 	}
