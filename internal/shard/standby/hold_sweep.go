@@ -10,10 +10,12 @@ import (
 
 const (
 	sweepEvery = lead.ConfirmEvery // in a turn that the leader takes anyway
-	// Between passes the sweep rests for at least minRest. After a pass that found nothing to do, it rests idleRest times as
-	// long as that took. So an idle shard reads at most about 50 records a second, however many it has.
+	// Between passes the sweep rests for minRest. While it finds little to do, it also rests about idleRest ticks after each step.
+	// So a shard then reads about 50 records a second, however many it has, and the shards do not all hold up callers at once.
 	minRest  = 2 * time.Second
 	idleRest = 20
+	// much is more records in one step than moves and large states account for.
+	much = 8
 	// abandonedAfter is how long a transfer may have no page before its pages are erased.
 	abandonedAfter = 10 * time.Minute
 )
@@ -29,17 +31,17 @@ type sweeper struct {
 
 	settings  *wire.StandbySettings // when the pass began
 	next      string                // empty between passes
-	beganAt   time.Duration
 	restUntil time.Duration
-	found     bool // something to do in this pass
+	hurry     int // passes that are yet to end before it rests between steps again
 }
 
 func (s *sweeper) step() {
-	if s.next == "" {
-		if s.t.Now < s.restUntil && s.settings == s.t.StandbySettings() {
-			return
-		}
-		s.settings, s.beganAt, s.found = s.t.StandbySettings(), s.t.Now, false
+	changed := s.settings != s.t.StandbySettings() // as they have at the start of a term
+	if s.t.Now < s.restUntil && !changed {
+		return
+	}
+	if s.next == "" && changed {
+		s.settings, s.hurry = s.t.StandbySettings(), 1
 	}
 	var keys []string
 	s.next = s.records.scan(s.next, MaxSpares, func(key string, r *wire.CopyRecord) {
@@ -49,12 +51,16 @@ func (s *sweeper) step() {
 	})
 	for _, key := range keys {
 		if r := s.records.get(key); r != nil { // the scan missed what is yet to commit
-			s.found = true
 			s.tend(key, r)
 		}
 	}
-	if s.restUntil = s.t.Now + minRest; !s.found {
-		s.restUntil += idleRest * (s.t.Now - s.beganAt)
+	if len(keys) >= much {
+		s.hurry = 2
+	}
+	if s.next == "" {
+		s.restUntil, s.hurry = s.t.Now+minRest, max(0, s.hurry-1)
+	} else if s.hurry == 0 {
+		s.restUntil = s.t.Now + (idleRest+(time.Duration(s.t.Shard)+time.Duration(s.t.DC()))%5)*sweepEvery
 	}
 }
 
