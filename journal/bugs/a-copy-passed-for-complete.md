@@ -9,8 +9,9 @@ None of these was released. `TestFailover` in the simulator found them, and each
 | A former home took an adoption for a move that it had seen, and so vouched for its own copy up to then. | Only a move counts. |
 | The home and its standby were both wiped. The home came back without the actor, and its new watermarks passed for proof that the actor had never saved. | A watermark from after the adoption says nothing of it. That compares two wall clocks. |
 
-The same runs found three smaller faults:
+The same runs found four smaller faults:
 
+- A release with `--afresh` did not wake an actor that had failed over to an older copy, since its binding names no loss. A later loss at its former home now counts.
 - Close hooks never ran after a failover, since connections were not copied. They now are, for these actors.
 - An actor that was being enrolled had its connections copied only after its new binding, so a failover in between lacked them.
 - A home could take back a holder's name before the copy there was confirmed, and so name it again, for ever.

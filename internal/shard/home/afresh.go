@@ -63,6 +63,10 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 	}
 	lives := wire.MergeLives(holds.Losses(b), livesOfLosses(h.losses, b))
 	lives = wire.MergeLives(lives, livesOfStays(b))
+	// One that has failed over lacks writes only if its former home has lost them too, which its binding does not say.
+	if a := directory.Adoption(b); len(lives) == 0 && a.GetUndeclared() {
+		lives = wire.WithLife(nil, a.Home, a.FirstLife)
+	}
 	return len(lives) > 0 && holds.Decided.StartsAfresh(lives)
 }
 
