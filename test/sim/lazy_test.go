@@ -14,3 +14,7 @@ func TestLazyKeys(t *testing.T) {
 func aboutPages(note string) bool {
 	return strings.HasPrefix(note, "sim: a page") || strings.HasPrefix(note, "sim: a journal")
 }
+
+func TestLazyKeysWithMixedFeatures(t *testing.T) {
+	cover(t, seedsToRun(20), mixed(lazySeeds|standbySeeds), nil)
+}
