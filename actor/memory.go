@@ -16,6 +16,7 @@ type relief struct {
 	monitor *memory.Monitor
 	cycle   uint64 // of the last reading that it acted on
 	cache   int    // its budget, or 0 if no kind is lazy
+	given   int    // of that, which it has given up because memory was short
 	full    bool   // as the homes were last told
 }
 
@@ -47,14 +48,27 @@ func (c *Config) completeCache() error {
 // shareCache divides the cache's budget among the shards, which have no lock in common. Each may have an equal part, and
 // keeps what it has beyond that until the others need it. So one large actor can use the whole.
 func (s *server) shareCache() {
-	shards, free := len(s.allShards()), s.cache
-	if free == 0 {
+	if s.cache == 0 {
 		return
 	}
-	s.eachShard(func(core *host.Shard, _ time.Duration) { free -= core.CachedBytes() })
+	s.given = max(0, s.given-s.cache/1024) // so it has all of that back in about a minute
+	shards, limit := len(s.allShards()), s.cache-s.given
+	free := limit - s.cachedBytes()
 	s.eachShard(func(core *host.Shard, _ time.Duration) {
-		core.LimitCache(max(s.cache/shards, core.CachedBytes()+min(free, free/shards)))
+		core.LimitCache(max(limit/shards, core.CachedBytes()+min(free, free/shards)))
 	})
+}
+
+func (s *server) cachedBytes() (bytes int) {
+	s.eachShard(func(core *host.Shard, _ time.Duration) { bytes += core.CachedBytes() })
+	return bytes
+}
+
+// shrinkCache gives up so many bytes, and reports whether it could without falling below a quarter of its budget.
+func (s *server) shrinkCache(bytes int) bool {
+	limit := max(min(s.cache-s.given, s.cachedBytes()-bytes), s.cache/4)
+	s.given = s.cache - limit
+	return limit > s.cache/4
 }
 
 func (s *server) watchMemory(cfg Config) {
@@ -83,6 +97,10 @@ func (s *server) relieveMemory() {
 		return
 	}
 	s.cycle = reading.Cycle
+	// The cache gives way first. The actors that have been idle longest have nothing in it, so their sleep would free little.
+	if s.shrinkCache(int(reading.Excess() * float64(reading.Live))) {
+		return
+	}
 	idleness := new(host.Idleness)
 	s.eachShard(func(core *host.Shard, now time.Duration) { core.AddIdleness(now, idleness) })
 	cutoff := idleness.Cutoff(reading.Excess())

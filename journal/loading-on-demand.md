@@ -55,6 +55,8 @@ Reads are synchronous, and Node.js has no synchronous sockets. A second thread h
 
 Go's shards share no lock, so each tick divides the budget: a shard may always have an equal part, and keeps more until the others need it. A page stays for 20 ms whatever the budget, which replaces pinning for running handlers.
 With a quarter of 256 MiB for the cache, a Go host reached the pressure at which it puts actors to sleep, and 111 of 200 slept. With a fifth, none of 1,000 did.
+Under pressure the cache now shrinks first, since the longest idle actors have nothing in it. A TypeScript host of 256 MiB still put them all to sleep during heavy scans. Only 22 MiB was live, but its monitor read up to 66, since it counts buffers that V8 has yet to free.
+We left that, because the memory is really taken, and a lazy actor wakes cheaply.
 
 ## Measured
 
@@ -62,6 +64,9 @@ With a quarter of 256 MiB for the cache, a Go host reached the pressure at which
 They cannot be removed, since only the handler knows its key. The rest is the wake itself, on processes that had been idle for 350 ms. In TypeScript that is 1.9 ms, which we did not profile.
 
 A call of another kind takes about 0.2 µs more in Go's core, or 0.5 if it writes, of 100 to 180 µs in all. That is from `BenchmarkCall` on a busy machine. TypeScript's was not measured.
+
+One actor of 500 MB went through each operation once, on a busy machine (`TestALargeLazyActorOutlastsEachOperation`). Its standby copy was complete 34 s after a fill of 12 s. A refill took 5.5 s, a backup 17, a move 9.5, a recovery 12, and a restore into another cluster 36.
+Nothing was tried at 10 GiB, so `actor_bytes` stays at 128 MiB.
 
 ## Checked by
 

@@ -82,7 +82,23 @@ export class CacheBudget {
   /** The spans of generations that have ended. */
   readonly ended: Iterator<[Bytes, Span]>[] = [];
 
-  constructor(readonly limit: number) {}
+  /** It is below the budget after memory has been short. */
+  limit: number;
+
+  constructor(private readonly budget: number) {
+    this.limit = budget;
+  }
+
+  /** Gives up so many bytes, and reports whether it could without falling below a quarter of its budget. */
+  shrink(bytes: number): boolean {
+    this.limit = Math.max(Math.min(this.limit, this.bytes - bytes), this.budget / 4);
+    return this.limit > this.budget / 4;
+  }
+
+  /** Is called at each tick, and takes about a minute to undo that. */
+  regrow(): void {
+    this.limit = Math.min(this.limit + this.budget / 1024, this.budget);
+  }
 
   /** Evicts spans until the host is within its budget, or one step has done enough. */
   trim(now: number): void {

@@ -67,6 +67,10 @@ export class Memory {
     this.#observer.observe({ entryTypes: ["gc"] });
   }
 
+  get live(): number {
+    return this.#live;
+  }
+
   get high(): boolean {
     return this.#live >= HIGH * this.limit;
   }

@@ -10,6 +10,8 @@ import { now } from "./clock.js";
 /** More than a page with the largest value. */
 const PAGE_ROOM = 3 << 20;
 
+/** About how much memory the thread takes, which its host's heap does not show. */
+export const THREAD_BYTES = 24 << 20;
 /** The buffers of pages are freed only by collections, so those must be frequent. */
 const THREAD_LIMITS = { maxYoungGenerationSizeMb: 3 };
 

@@ -19,7 +19,7 @@ import { Links } from "./links.js";
 import { Memory } from "./memory.js";
 import { type ServeOptions, type Settings, settle } from "./options.js";
 import { pausedTime } from "./paused-time.js";
-import { BlockingReader } from "./reader.js";
+import { BlockingReader, THREAD_BYTES } from "./reader.js";
 import { containHandlerErrors } from "./uncaught.js";
 
 const HEARTBEAT_EVERY = 500;
@@ -77,13 +77,14 @@ class Server implements Host {
     settings: Settings,
     readonly kinds: ReadonlyMap<string, Kind>,
   ) {
+    const lazy = [...kinds.values()].some((kind) => kind.lazy);
     this.name = settings.name;
     this.#settings = settings;
-    this.#memory = new Memory(settings.memory);
+    this.#memory = new Memory(settings.memory - (lazy ? THREAD_BYTES : 0));
     this.receipts = { left: Math.floor(this.#memory.limit / HEAP_PER_RECEIPT) };
     this.cache = new CacheBudget(settings.cache);
     const warn = (message: string) => settings.log.warn(`berth: ${message}`);
-    if ([...kinds.values()].some((kind) => kind.lazy)) this.#reader = new BlockingReader(warn);
+    if (lazy) this.#reader = new BlockingReader(warn);
     this.#links = new Links(settings.nodes, {
       tls: settings.tls,
       rootWithdrawn: settings.rootWithdrawn,
@@ -156,7 +157,9 @@ class Server implements Host {
       this.#sendBeat(false);
     }
     const excess = this.#memory.takeExcess();
-    if (excess > 0) sleepLeastRecentlyUsed(this.#shards, excess);
+    this.cache.regrow();
+    // The cache gives way first. The actors that have been idle longest have nothing in it, so their sleep would free little.
+    if (excess > 0 && !this.cache.shrink(excess * this.#memory.live)) sleepLeastRecentlyUsed(this.#shards, excess);
   }
 
   #tick(): void {
