@@ -3,6 +3,8 @@ package wire
 import (
 	"cmp"
 	"fmt"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // Protocol is the version of the messages and framing, and OldestProtocol the oldest that this build still speaks.
@@ -29,4 +31,22 @@ func (m *Hello) Agree() (uint32, error) {
 			dialler, oldest, Protocol)
 	}
 	return agreed, nil
+}
+
+// FirstProtocol is that of release 0.1.0.
+const FirstProtocol = 7
+
+// InFirstProtocol returns a message as that release must get it. It takes an error's code for final unless it knows it.
+func InFirstProtocol(m Message) Message {
+	type failure interface {
+		proto.Message
+		GetError() *Error
+	}
+	failed, ok := m.(failure)
+	if !ok || failed.GetError().GetCode() != CodeNotReplicated {
+		return m
+	}
+	failed = proto.CloneOf(failed)
+	failed.GetError().Code = CodeUnavailable
+	return failed.(Message)
 }

@@ -84,6 +84,7 @@ func (c *Conn) sayHello(hello *wire.Hello) (*wire.Welcome, error) {
 	if welcome.Error != "" {
 		return nil, &Refusal{welcome.Code, welcome.Error}
 	}
+	c.protocol = welcome.Protocol
 	return welcome, nil
 }
 

@@ -103,6 +103,7 @@ func (c *Conn) answerHello(admit func(*wire.Hello, tls.ConnectionState) (*wire.W
 	}
 	welcome = welcome.CloneVT() // one may serve many diallers at once
 	welcome.Protocol, welcome.SentAt = protocol, int64(clock.Now())
+	c.protocol = protocol
 	return hello, c.writeGreeting(welcome)
 }
 

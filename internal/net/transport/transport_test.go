@@ -276,6 +276,33 @@ func TestTheNextReleaseIsUnderstood(t *testing.T) {
 	}
 }
 
+func TestTheFirstReleaseGetsACodeThatItKnowsToBeRetryable(t *testing.T) {
+	reply := &wire.Reply{Error: &wire.Error{Code: wire.CodeNotReplicated, Maybe: true}}
+	s := listen(t, func(c *Conn, _ *wire.Hello) { _ = c.Run(func(wire.Frame) { c.Send(wire.Frame{Body: reply}) }) })
+	for i, want := range []string{wire.CodeUnavailable, wire.CodeNotReplicated} {
+		c, err := tls.Dial("tcp", s.address, s.ca.Client())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		hello := wire.Frame{Body: &wire.Hello{Protocol: wire.FirstProtocol + uint32(i)}}
+		if _, err := c.Write(request(1, 0).Append(hello.Append(nil))); err != nil {
+			t.Fatal(err)
+		}
+		var got *wire.Reply
+		for in := new(decoder); got == nil; {
+			f, err := in.read(c, maxGreeting)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got, _ = f.Body.(*wire.Reply)
+		}
+		if got.Error.Code != want || !got.Error.Maybe {
+			t.Errorf("after %v came %v, want %s", hello.Body, got, want)
+		}
+	}
+}
+
 // swallowFirst never answers the first connection, like a link that was cut when it was made.
 type swallowFirst struct {
 	net.Listener
