@@ -8,7 +8,7 @@ interface State {
   lastDeletedAt: number;
 }
 
-/** A transaction may write 2 MiB, and a paste may be larger. */
+/** A transaction of over 2 MiB is written twice, and a paste may be larger. */
 const BYTES_PER_TRANSACTION = 1 << 20;
 
 // A message may be dropped if it has only moves of cursors, which the next move replaces, and results of pushes. A client that misses
