@@ -13,12 +13,12 @@ start() {
   until "$berth" status >/dev/null 2>&1 || ! kill -0 $dev; do sleep 1; done
 }
 
-# load CLUSTER-FILE CHANGES PHASES: the last two are in jq's language.
+# load CHANGES PHASES [FLAGS]: the first two are in jq's language.
 load() {
   jq ".population = $actors | .awake = 500 | .state_bytes = [200, 2000] | .replicated_share = 0
     | .phases[0] += {duration_s: 2, weights: [1], rates: {call: 300, get_or_create: 40, lookup_auth: 5, destroy: 3, reschedule: 2}}
-    | $2 | .phases = [.phases[0], $3]" "$template" >load.json
-  "$berth" bench load.json --cluster "$1" >load.log 2>&1 &
+    | $1 | .phases = [.phases[0], $2]" "$template" >load.json
+  "$berth" bench load.json --cluster .berth/cluster.json "${@:3}" >load.log 2>&1 &
   bench=$!
   until grep -qs '^Time 0' load.log || ! kill -0 $bench; do sleep 0.2; done
 }
@@ -28,20 +28,18 @@ timed() { time "$berth" "$@" --yes 2>&1 | tail -1 | cut -c1-60; }
 case $mode in
 grow) # from one datacenter to nine, and then without the first
   start --datacenters 1 --nodes-per-dc 1
-  load .berth/cluster.json . '{name: "growing", duration_s: 75}'
+  load . '{name: "growing", duration_s: 75}'
   for dc in us-west eu-west eu-central ap-northeast us-central eu-north ap-southeast ap-south; do timed dc add $dc; done
   "$berth" dc voters us-east us-west eu-west 2>&1 | tail -1
   verdict
-  # The clients of the first have gone over to the second.
-  jq 'def node(dc): .processes[] | select(.role == "node" and .dc == dc); node("us-east") += (node("us-west") | {address, url})' .berth/cluster.json >.berth/moved.json
-  load .berth/moved.json '.population = 2000 | .replicated_share = 0.25 | .phases[0].weights = [0, 1, 1, 1, 1, 1, 1, 1, 1]' '{name: "retiring", duration_s: 40}'
+  load '.population = 2000 | .replicated_share = 0.25 | .phases[0].weights = [0, 1, 1, 1, 1, 1, 1, 1, 1]' '{name: "retiring", duration_s: 40}' --retiring us-east
   sleep 5
   timed dc retire us-east
   verdict
   ;;
 keys) # a second datacenter fetches many bindings, and then they are deleted
   start --datacenters 1 --nodes-per-dc 1 --shards 12 --node-memory 8GiB
-  load .berth/cluster.json . '{name: "short", duration_s: 1}'
+  load . '{name: "short", duration_s: 1}'
   verdict
   timed dc add us-west
   timed namespace delete default
@@ -49,7 +47,7 @@ keys) # a second datacenter fetches many bindings, and then they are deleted
 neighbours) # what the deletion of one namespace costs another, which overwrites large values
   start --datacenters 1 --nodes-per-dc 3 --node-memory 2GiB
   "$berth" namespace create other >/dev/null
-  load .berth/cluster.json ".awake = $actors / 2 | .state_bytes = [16384, 65536] | .phases[0] += {rates: {call: 3000}, cold_share: {}, payload_bytes: [4096, 16384]}" \
+  load ".awake = $actors / 2 | .state_bytes = [16384, 65536] | .phases[0] += {rates: {call: 3000}, cold_share: {}, payload_bytes: [4096, 16384]}" \
     '{name: "before", duration_s: 15}, {name: "during", duration_s: 30}'
   sleep 17
   timed namespace delete other

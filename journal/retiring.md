@@ -33,3 +33,8 @@ Two datacenters must stay. Going back to one voter would bring back [the sole vo
 
 `TestRetirement` retires a datacenter amid additions, changes of voters and all the usual faults, and lets it run on for a while afterwards. With one shard its operator asks too early all the time.
 Its first nine failures were all that operator's own: it called a change of voters back to a set with the leaving datacenter, or required a quorum to serve that included it.
+
+## Under load
+
+`experiments/growth.sh bin/berth grow 20000` grows one datacenter to nine and retires the first, with 350 checked operations a second throughout, on three cores of a busy machine. No operation failed and every promise held.
+Each addition took 7 to 11 s, and the retirement, which moved about 20,000 actors, 15 to 17 s. An earlier run could not verify its writes, since a ninth of its final reads went to the retired datacenter; hence `berth bench --retiring`.

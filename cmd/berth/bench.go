@@ -33,7 +33,8 @@ func (f benchLoadFlags) options(cluster string) bench.Options {
 
 type benchRunCmd struct {
 	benchLoadFlags
-	Cluster string `placeholder:"FILE" help:"Use the running cluster that this cluster.json describes."`
+	Cluster  string `placeholder:"FILE" help:"Use the running cluster that this cluster.json describes."`
+	Retiring string `placeholder:"DC" help:"A datacenter of it that you retire during the run. The last reads go through the others."`
 
 	Dir        string `group:"A fresh cluster" placeholder:"DIR" help:"Its folder, which is kept. The default is a temporary one."`
 	Port       int    `group:"A fresh cluster" help:"The first of at most 500 ports. The default is any that are free."`
@@ -48,6 +49,7 @@ type benchRunCmd struct {
 
 func (c *benchRunCmd) Run(ctx context.Context) error {
 	o := c.options(c.Cluster)
+	o.Retiring = c.Retiring
 	o.Fresh = dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC}
 	o.Fresh.NodeMemory, o.Fresh.HostMemory = c.NodeMemory, c.HostMemory
 	o.Fresh.Standby = isOn(c.Standby)

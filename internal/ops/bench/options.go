@@ -25,6 +25,8 @@ type Options struct {
 	Fresh   dev.Options
 
 	Output
+
+	Retiring string // a datacenter that will be gone by the sweep
 }
 
 // Output says where a run tells of itself.

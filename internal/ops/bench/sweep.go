@@ -28,7 +28,7 @@ func (g *generator) sweep(ctx context.Context) error {
 	}
 	var survivors []workload.DC
 	for dc := range workload.DC(g.w.DCs()) {
-		if !g.w.Lost(dc, g.w.End()) {
+		if !g.w.Lost(dc, g.w.End()) && dc.String() != g.Retiring {
 			survivors = append(survivors, dc)
 		}
 	}
