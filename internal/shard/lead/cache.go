@@ -26,7 +26,7 @@ type shelf struct {
 	bytes []byte
 }
 
-// A span is where a key lies on its shelf, and its record right after it.
+// A span is where a key lies on its shelf, and its record right after it. The next byte says by how much the record may grow there.
 type span struct {
 	start       uint32
 	key, record uint16
@@ -65,7 +65,7 @@ func (c *Cache) Put(key string, record []byte) {
 		c.fresh, c.old = shelf{spans: map[uint64]span{}}, c.fresh
 	}
 	s.spans[wire.HashKey(key)] = span{uint32(len(s.bytes)), uint16(len(key)), uint16(len(record))}
-	s.bytes = append(append(s.bytes, key...), record...)
+	s.bytes = append(append(append(s.bytes, key...), record...), 0)
 }
 
 // Drop forgets a key's record.
@@ -75,15 +75,28 @@ func (c *Cache) Drop(key string) {
 	delete(c.old.spans, hash)
 }
 
-// Replace is Drop and Put, but writes over a record of the same length. So a key that is written often does not push the others out.
+// Replace is Drop and Put, but writes over the old record if there is room. So a key that is written often does not push the others out.
 // What Get has returned for the key must no longer be in use.
 func (c *Cache) Replace(key string, record []byte) {
 	hash := wire.HashKey(key)
-	if old := c.fresh.get(hash, key); old != nil && len(old) == len(record) {
-		copy(old, record)
+	if c.fresh.get(hash, key) != nil && c.fresh.overwrite(hash, record) {
 		delete(c.old.spans, hash) // or it would show again once another key took this hash
 		return
 	}
 	c.Drop(key)
 	c.Put(key, record)
+}
+
+func (s *shelf) overwrite(hash uint64, record []byte) (fits bool) {
+	at := s.spans[hash]
+	room := s.bytes[at.start+uint32(at.key):]
+	spare := int(at.record) + int(room[at.record]) - len(record)
+	if spare < 0 {
+		return false
+	}
+	room[copy(room, record)] = byte(min(spare, math.MaxUint8))
+	if len(record) != int(at.record) {
+		s.spans[hash] = span{at.start, at.key, uint16(len(record))}
+	}
+	return true
 }

@@ -2,6 +2,7 @@ package lead
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -42,4 +43,24 @@ func TestTheCacheKeepsWhatIsUsed(t *testing.T) {
 
 	c.fresh.spans[wire.HashKey("alike")] = c.fresh.spans[wire.HashKey("used")]
 	holds("alike", "")
+}
+
+func TestARecordWhoseLengthVariesDoesNotPushOthersOut(t *testing.T) {
+	c, random := NewCache(1<<20), rand.New(rand.NewPCG(1, 1))
+	c.Put("quiet", []byte("stays"))
+	want := map[string]string{}
+	for i := range 100_000 {
+		key, size := fmt.Sprint(random.IntN(10)), 1+random.IntN(250)
+		if i%1000 == 0 {
+			size = 1000
+		}
+		if got := string(c.Get(key)); got != want[key] {
+			t.Fatalf("%s has %q, want %q", key, got, want[key])
+		}
+		want[key] = strings.Repeat(fmt.Sprint(i%10), size)
+		c.Replace(key, []byte(want[key]))
+	}
+	if c.Get("quiet") == nil {
+		t.Error("ten busy keys have turned the cache over")
+	}
 }
