@@ -265,3 +265,23 @@ func TestUsageIsReportedAgainInANewLife(t *testing.T) {
 		t.Fatalf("wrong report: {%v}, though nothing has changed", again)
 	}
 }
+
+func TestWhileCoresAreShortOnlyAHurriedWriteOvertakes(t *testing.T) {
+	s := begin(t)
+	s.ShortOfCores = func() bool { return true }
+	inFlight := func(want int) {
+		t.Helper()
+		if s.Flush(); len(s.proposed) != want {
+			t.Fatalf("%d batches are in flight, want %d", len(s.proposed), want)
+		}
+	}
+	for range 2 {
+		s.put("a", 1)
+		inFlight(1)
+	}
+	s.commit()
+	inFlight(1) // the second write
+	s.put("a", 2)
+	s.Hurry()
+	inFlight(2)
+}
