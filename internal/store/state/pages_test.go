@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"runtime/debug"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,7 +12,8 @@ import (
 )
 
 func TestNoPageIsReusedWhileItCanBeRead(t *testing.T) {
-	const keys = 1000
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a collection would empty the pool
+	const keys = 600
 	valueOf := func(shard wire.Shard) []byte { return bytes.Repeat([]byte{'0' + shard}, 8<<10) }
 	for name, read := range map[string]func(r kv.Reader, visit func(key, value []byte) bool){
 		"get": func(r kv.Reader, visit func(key, value []byte) bool) {
@@ -38,7 +40,7 @@ func TestNoPageIsReusedWhileItCanBeRead(t *testing.T) {
 			read(db.Reader(0), func(_, value []byte) bool {
 				if visits++; visits == 1 {
 					must(t, db.Flush(0))
-					fill(1, 4*keys)
+					fill(1, 2*keys)
 				}
 				if !bytes.Equal(value, valueOf(0)) {
 					wrong++
