@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"berth.dev/berth/internal/store/disk"
 )
 
 // directBytes is the most that one system call writes.
@@ -45,4 +47,18 @@ func (w *directWriter) writeAt(blocks []byte, offset int) error {
 	}
 	_, err := w.file.WriteAt(blocks, int64(offset))
 	return err
+}
+
+// readUncached reads a whole segment. If the kernel read ahead during a direct write, it may have cached the old bytes,
+// and the last frames would then seem never to have been written.
+func readUncached(fsys vfs.FS, path string) ([]byte, error) {
+	file, err := fsys.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	uncache(file)
+	if err := file.Close(); err != nil {
+		return nil, err
+	}
+	return disk.ReadFile(fsys, path)
 }

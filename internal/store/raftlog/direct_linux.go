@@ -18,3 +18,9 @@ func setDirect(file vfs.File, on bool) bool {
 	_, err := unix.FcntlInt(fd, unix.F_SETFL, flags)
 	return err == nil
 }
+
+// uncache asks the kernel to drop a file from its cache, and reports whether it could ask.
+func uncache(file vfs.File) bool {
+	fd := file.Fd()
+	return fd != vfs.InvalidFd && unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) == nil
+}

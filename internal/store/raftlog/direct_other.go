@@ -5,3 +5,5 @@ package raftlog
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 func setDirect(vfs.File, bool) bool { return false }
+
+func uncache(vfs.File) bool { return false }

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"berth.dev/berth/internal/store/disk"
 )
 
 // pickyFile refuses one write, as a disk with larger blocks refuses a direct one.
@@ -43,6 +46,36 @@ func TestDirectWritesOfAnySizeArriveEvenIfTheDiskRefusesThem(t *testing.T) {
 			if !bytes.Equal(got, want) || w.direct != (refuseIn == 0) {
 				t.Fatalf("write %d was refused: the file is wrong, or direct is wrongly %v", refuseIn, w.direct)
 			}
+		}
+	}
+}
+
+// staleFile shows zeros in its first few reads.
+type staleFile struct {
+	vfs.File
+	stale int
+}
+
+func (f *staleFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.stale--; f.stale >= 0 {
+		return len(p), nil
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func TestAStaleCacheIsNoCorruption(t *testing.T) {
+	path, entry := filepath.Join(t.TempDir(), "segment"), data(1, 1)
+	must(t, os.WriteFile(path, entry, 0o600))
+	file, err := vfs.Default.Open(path)
+	must(t, err)
+	t.Cleanup(func() { must(t, file.Close()) })
+	if !uncache(file) {
+		t.Skip("this system has no direct I/O")
+	}
+	for stale, want := range []error{nil, nil, disk.ErrCorrupt} {
+		r := reader{file: &staleFile{file, stale}}
+		if _, err := r.read(placeOf(1, 0, 0, entry)); !errors.Is(err, want) {
+			t.Errorf("after %d wrong reads: %v, want %v", stale, err, want)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func listSegments(d *disk.Disk) ([]uint32, error) {
 // replaySegment looks for a frame at every block. What is not a frame is unwritten, left over or
 // torn; or else it is damaged, and then the next frame's sequence number gives it away.
 func (l *Log) replaySegment(segment uint32) error {
-	data, err := disk.ReadFile(l.disk.FS, segmentPath(l.disk, segment))
+	data, err := readUncached(l.disk.FS, segmentPath(l.disk, segment))
 	if err != nil {
 		return err
 	}

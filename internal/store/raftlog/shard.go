@@ -324,13 +324,18 @@ func (r *reader) read(p place) ([]byte, error) {
 		r.segment, r.file = p.segment, file
 	}
 	data := make([]byte, p.size)
-	if _, err := r.file.ReadAt(data, int64(p.offset)); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	for again := true; ; again = false {
+		if _, err := r.file.ReadAt(data, int64(p.offset)); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if crc32.Checksum(data, castagnoli) == p.checksum {
+			return data, nil
+		}
+		// If the kernel read ahead during a direct write, it may have cached the old bytes. That must not condemn a good disk.
+		if !again || !uncache(r.file) {
+			return nil, disk.Corruptf("log segment %d fails its checksum at %d", p.segment, p.offset)
+		}
 	}
-	if crc32.Checksum(data, castagnoli) != p.checksum {
-		return nil, disk.Corruptf("log segment %d fails its checksum at %d", p.segment, p.offset)
-	}
-	return data, nil
 }
 
 func (r *reader) close() {
