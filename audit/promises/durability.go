@@ -56,6 +56,18 @@ func (v *verdict) awaitsReceipts(a *Attempt) bool {
 	return false
 }
 
+// behindARecovery says whether an alarm had to wait for its actor's turn, which a relay held from before the alarm was late until
+// just before it rang, because the actor that it called was in the wait for receipts.
+func (v *verdict) behindARecovery(ring *Exec, due T) bool {
+	return slices.ContainsFunc(v.runs[ring.Key], func(e *Exec) bool {
+		if e.What != "relay" || e.At > due+3*sec || v.ops[e.Op] == nil {
+			return false
+		}
+		held := slices.ContainsFunc(v.ops[e.Op], func(a *Attempt) bool { return a.Sent <= e.At && a.Done > ring.At-sec })
+		return held && v.awaitsReceipts(&Attempt{Key: v.ops[e.Op][0].Relation, Sent: e.At, Done: ring.At})
+	})
+}
+
 // durabilities checks what each answer says that it got.
 func (v *verdict) durabilities() {
 	for _, a := range v.Attempts {

@@ -448,7 +448,7 @@ func (h *history) walk() {
 			}
 			if h.Quiet != 0 && e.At > h.Quiet && due < h.Quiet-5*sec {
 				h.failAt("T1", 0, "an alarm rang only once its actor was called: "+e.String())
-			} else if e.At > due+3*sec && h.during(due-25*sec, e.At, func(*Fault) bool { return true }) == nil {
+			} else if e.At > due+3*sec && h.during(due-25*sec, e.At, func(*Fault) bool { return true }) == nil && !h.behindARecovery(e, due) {
 				h.failAt(h.timely("T2", due, e.At), e.At, "an alarm was late, with no fault: "+e.String())
 			}
 		case "told":
