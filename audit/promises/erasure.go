@@ -27,7 +27,7 @@ func (r *run) admit(name string) *tenant {
 		return strings.TrimSpace(out)
 	}
 	for _, dc := range dcs {
-		env := []string{"BERTH_NAMESPACE=" + name, "BERTH_TOKEN=" + token("host"), "BERTH_NODES=" + r.addresses(dc)}
+		env := []string{"AUDIT_NAMESPACE=" + name, "AUDIT_KIND=a", "BERTH_TOKEN=" + token("host"), "BERTH_NODES=" + r.addresses(dc)}
 		r.bridges = append(r.bridges, r.spawn("tenants.log", env, r.host, r.dir+"/"+name+".execs.apart"))
 	}
 	return &tenant{run: r, name: name, token: token("client")}
@@ -39,7 +39,7 @@ func (t *tenant) post(node, path, body string) (int, string) {
 
 // write reports whether it was answered. No count may go back.
 func (t *tenant) write(node string) bool {
-	key := fmt.Sprintf("%c/apart-%d", "aqr"[rand.N(3)], rand.N(60))
+	key := fmt.Sprint("a/apart-", rand.N(150))
 	before, _ := t.last.LoadOrStore(key, &Exec{})
 	if chance(0.05) {
 		t.post(node, key+"/move", `{"home":"`+pick(dcs)+`"}`)

@@ -279,7 +279,8 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			}
 		}
 	}
-	k := actor.Spec[state]{Name: kind, SleepAfter: sleepAfter, CallTimeout: callTimeout, Methods: methods, Lazy: os.Getenv("AUDIT_LAZY") != "",
+	k := actor.Spec[state]{Namespace: os.Getenv("AUDIT_NAMESPACE"), Name: kind, SleepAfter: sleepAfter, CallTimeout: callTimeout, Methods: methods,
+		Lazy: os.Getenv("AUDIT_LAZY") != "",
 		OnStateLost: func(c *actor.Context, s *state) error {
 			step(kind, c, s, "told", order{}, func(e *exec) {
 				if asOf, older := c.StateAsOf(); older {
