@@ -34,7 +34,7 @@ type node struct {
 // startNode does nothing if the machine has a node, or its datacenter is lost.
 func (w *world) startNode(dc *datacenter, index int) {
 	old := dc.nodes[index]
-	if old != nil && old.state != dead || dc.loss != nil || dc.isRetired(index) {
+	if old != nil && old.state != dead || dc.loss != nil && w.retirement.running != dc || dc.isRetired(index) {
 		return
 	}
 	addr := wire.NodeAddr(dc.index, index)

@@ -19,6 +19,7 @@ const retirementSeeds = 1 << 35
 type retirement struct {
 	used    bool
 	decided map[wire.Shard]*wire.Retirement
+	running *datacenter // some shard has retired it, and its machines have yet to be switched off
 }
 
 func (w *world) troubleRetirement() {
@@ -121,10 +122,10 @@ func (w *world) takeOut(dc *datacenter) {
 	w.note("sim: retired a datacenter")
 	dc.loss = &loss{declared: len(dc.groups), record: check.Fault{Kind: check.Lose, In: dc.set(), Start: w.now, End: w.now, Nodes: len(dc.nodes), AllHosts: true}}
 	dc.losses = append(dc.losses, dc.loss)
-	off := false
+	w.retirement.running = dc
 	w.every(w.upTo(8*time.Second), func() {
-		if !off && len(w.retirement.decided) == w.plan.shards {
-			off = true
+		if w.retirement.running != nil && len(w.retirement.decided) == w.plan.shards {
+			w.retirement.running = nil
 			for _, p := range dc.processes() {
 				p.powerOff()
 			}
