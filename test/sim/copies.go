@@ -271,7 +271,7 @@ func (g *group) uncopied(earlier *disk) string {
 	standby := w.datacenters[streams[0].Standby]
 	for _, key := range slices.Sorted(maps.Keys(w.latest)) {
 		b := earlier.binding(key)
-		if !b.Live() || b.Home != g.dc.index || b.Version != w.latest[key].Version || b.HomeLife < g.data.firstLife(b.Home) || earlier.revision(b) == nil {
+		if !b.Live() || w.deleted(key) || b.Home != g.dc.index || b.Version != w.latest[key].Version || b.HomeLife < g.data.firstLife(b.Home) || earlier.revision(b) == nil {
 			continue
 		}
 		for _, dc := range w.datacenters {
