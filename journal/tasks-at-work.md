@@ -27,4 +27,6 @@ A new leader, a move, a restore and a recovery from the standby copy need no new
 
 An actor that has saved nothing for a minute is rung anyway, in case a lost order has left the home thinking that it runs. That is 200 rings a second for 12,000.
 
+**Measured.** With 12,000 tasks at work on one shard and two TypeScript hosts, on three cores of a busy machine, twenty alarms were 1 to 6 ms late. Under [a thousand agents](task-output.md#a-thousand-agents), the last task of a killed host resumed after 1.3 to 2.2 s.
+
 **Tests.** `internal/shard/working_test.go` has the home's rules, and `test/transcripts/tasks.txt` the hosts'.

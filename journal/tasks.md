@@ -49,7 +49,7 @@ Odd runs are of `86d5c0d3`, and even ones of `1f929195`. Every token came, in or
 | Tokens a second from each | 45 | 45 | 45 | 40 | 40 | 43 |
 | Steal, s, in 140 s that also timed tldraw | 68 | 78 | 30 | 282 | 216 | 221 |
 
-**The target of 25 ms at p99 is missed in every run,** though narrowly in Go with the least steal. That of 3 s for resuming is met in eleven of twelve.
+[Later work](task-output.md#a-thousand-agents) has halved these. **The target of 25 ms at p99 was missed in every run,** though narrowly in Go with the least steal. That of 3 s for resuming is met in eleven of twelve.
 The TypeScript agents emitted 10 to 20% fewer tokens than asked, so their load was lighter than Go's. We did not find out whether their timer or `emit` held them back.
 
 ## What it costs others
@@ -78,3 +78,5 @@ The older tests that changed with tasks are as strict as before. The agent's wer
 ## Left open
 
 - Steps' results are loaded with the actor. They sort after its keys, so that a lazy load can leave them out.
+- A caller reads a task's output with a second request. The first design had a header, `Berth-Follow`, with which the call itself went on into the output. That gains a round trip less the time to the first event, and so nothing if a model takes longer than the round trip.
+  It was left out, since both clients would need a call's rules for retries a second time, over server-sent events.

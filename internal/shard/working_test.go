@@ -82,3 +82,23 @@ func TestAnActorAtWorkLeavesADeadHostWithNoCallButNotOneThatPauses(t *testing.T)
 		t.Fatal("the task was not resumed")
 	}
 }
+
+func TestOutputSharesItsCommits(t *testing.T) {
+	commits := func(entry byte) uint64 {
+		s := newWorkStage(t, 100)
+		term := s.leaders[0].t
+		before := term.OwnBeat()
+		for i := range 100 {
+			b := s.leaders[0].dir.Binding(fmt.Sprint(kind, i))
+			s.say(s.hostOf[b.Key], &wire.Save{
+				Term: term.Number(), Key: b.Key, Id: b.Id, Generation: 1, Seq: s.saves[b.Key] + 1, RingAt: wire.NeverDue,
+				Entries: []*wire.Entry{{Key: []byte{entry, 1}, Value: []byte("word")}},
+			})
+			s.run(time.Millisecond)
+		}
+		return term.OwnBeat() - before
+	}
+	if output, writes := commits(wire.OutputPrefix), commits(wire.UserPrefix); output > 25 || writes < 50 {
+		t.Errorf("in 100 ms, output took %d commits and handlers' writes %d", output, writes)
+	}
+}

@@ -196,7 +196,11 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 	case *wire.ReadPage:
 		h.pages.onRead(from, m)
 	case *wire.Save:
-		h.onSave(from, m)
+		if onlyOutput(m) {
+			h.t.AtNextTick(func() { h.onSave(from, m) })
+		} else {
+			h.onSave(from, m)
+		}
 	case *wire.Recall:
 		h.onRecall(from, m)
 	case *wire.Witness:

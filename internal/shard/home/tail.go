@@ -68,7 +68,7 @@ func (k *Tails) Tail(node wire.Addr, b *wire.Binding, m *wire.Tail) {
 		t.Timers.Set(&f.expiry, t.Now+followFor)
 	}
 	// A deposed leader would say that a task or a batch is missing, or keep its reader waiting for ever.
-	t.Confirm(k.sender(f, answer))
+	t.AtNextTick(func() { t.Confirm(k.sender(f, answer)) })
 }
 
 func (k *Tails) read(b *wire.Binding, m *wire.Tail, f *follower) *wire.Tailed {

@@ -22,6 +22,21 @@ func withoutOutput(entries []*wire.Entry, next []byte) ([]*wire.Entry, []byte) {
 	return entries, next
 }
 
+// onlyOutput reports whether a Save has a little of tasks' output, and nothing that a caller or a step waits for.
+// One that has more comes from a task that emits as fast as it can, and would only be slowed by a wait.
+func onlyOutput(m *wire.Save) (only bool) {
+	if m.RingAt == 0 || m.Outbox != nil {
+		return false
+	}
+	for _, e := range m.Entries {
+		if len(e.Key) == 0 || e.Key[0] != wire.TaskPrefix && e.Key[0] != wire.OutputPrefix || len(e.Value) > 4<<10 {
+			return false
+		}
+		only = only || e.Key[0] == wire.OutputPrefix
+	}
+	return only
+}
+
 // placeWithTasks keeps an actor with tasks from hosts of release 0.1.0. One of those would overwrite the time at which the
 // tasks are due, or settle a loss of state without ending them. It would also show half of a large write, since it ignores journals.
 // It returns neither a host nor an error if any host will do.
