@@ -55,7 +55,10 @@ The TypeScript agents emitted 10 to 20% fewer tokens than asked, so their load w
 ## What it costs others
 
 `BenchmarkCall` in the Go host's core, twelve runs each in turn on a busy machine, before and after `c2c34ff1`: a read went from a median of 610 to 649 ns, and a write from 2,954 to 2,980 ns.
-Each takes 32 bytes more, and no more allocations. A whole call costs over 100 µs, so that is under 0.1%. The TypeScript host was not measured.
+Each takes 32 bytes more, and no more allocations. A whole call costs over 100 µs, so that is under 0.1%.
+
+Two TypeScript hosts ran side by side on the same three cores, and got the same calls to a counter, half of them writes. One was `ec9f26a7`, and the other was from just before that and `79069225`, which added tasks, instances, ephemeral and large messages, and schedules.
+In five runs of about 60,000 calls at about 100 µs each, the newer took 0.8, 0.9, −1.4, 0.6 and 1.2% more CPU. The limit is 2%.
 
 ## An attempt to break them
 

@@ -22,6 +22,7 @@
 //     late.go does that for an actor that had moved away when the loss showed. afresh.go wakes such actors on an operator's word.
 //     recovered.go writes the state that package recovery has found in another datacenter.
 //   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
+//   - working.go holds back the rings of actors whose tasks are at work, and schedules.go starts a new actor's schedules.
 //   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
 //   - inspect.go, backup.go and restore.go are for operators.
 package home
