@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/base/loop"
 	"berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/wire"
 )
 
 // Range selects some of an actor's keys. The zero Range selects all.
@@ -68,7 +69,20 @@ func (r Range) bounds() host.Range {
 	return bounds
 }
 
+// first steps over the keys of the actor's database.
 func (c *Context) first(r host.Range) (key string, value []byte, ok bool) {
+	if key, value, ok = c.firstStored(r); !wire.InDatabase(key) {
+		return key, value, ok
+	}
+	if r.Reverse {
+		r.To = wire.DatabasePrefix
+	} else {
+		r.From = wire.DatabaseEnd
+	}
+	return c.firstStored(r)
+}
+
+func (c *Context) firstStored(r host.Range) (key string, value []byte, ok bool) {
 	c.readKeys(func(call *host.Call) (miss *host.Miss) {
 		if key, value, ok, miss = call.First(r); miss != nil {
 			r = miss.Rest(r)

@@ -82,7 +82,7 @@ func State[S any](a *Actor) (state S) {
 
 // Get returns what the actor has saved under a key.
 func (a *Actor) Get(key string) (value []byte, ok bool) {
-	if key == "" {
+	if key == "" || wire.InDatabase(key) {
 		return nil, false
 	}
 	value, ok = a.entries[userPrefix+key]
@@ -93,7 +93,8 @@ func (a *Actor) Get(key string) (value []byte, ok bool) {
 func (a *Actor) Scan(prefix string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for _, key := range slices.Sorted(maps.Keys(a.entries)) {
-			if key != userPrefix && strings.HasPrefix(key, userPrefix+prefix) && !yield(key[len(userPrefix):], bytes.Clone(a.entries[key])) {
+			wanted := key != userPrefix && strings.HasPrefix(key, userPrefix+prefix) && !wire.InDatabase(key[len(userPrefix):])
+			if wanted && !yield(key[len(userPrefix):], bytes.Clone(a.entries[key])) {
 				return
 			}
 		}

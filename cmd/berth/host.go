@@ -17,6 +17,7 @@ import (
 	"berth.dev/berth/actor"
 	"berth.dev/berth/examples/archive"
 	"berth.dev/berth/examples/counter"
+	"berth.dev/berth/examples/database"
 	"berth.dev/berth/examples/reminder"
 	"berth.dev/berth/examples/ticker"
 	"berth.dev/berth/examples/whiteboard"
@@ -64,7 +65,8 @@ func (c *hostCmd) Run(ctx context.Context) error {
 			config.Name = fmt.Sprintf("%s-%d", c.Name, n+1)
 		}
 		hosts.Go(func() error {
-			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), counter.Failover(), archive.Kind(), reminder.Kind(), ticker.Kind(), whiteboard.Kind(),
+			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), counter.Failover(), archive.Kind(), database.Kind(),
+				reminder.Kind(), ticker.Kind(), whiteboard.Kind(),
 				testactor.Kind(), testactor.Failover(), testactor.Board())
 		})
 	}

@@ -21,6 +21,8 @@ test("an answer outlives its host, and its tool is called once", async (t) => {
   match(entries[1].content, /^One moment\. Booked: Table 7\. .* Goodbye!$/);
   equal(ada.output(id).join(""), entries[1].content);
   equal(booked.mock.callCount(), 1);
+  deepEqual(await ada.call.search('tables "goodbye'), [entries[1]]);
+  deepEqual(await ada.call.search("*"), []);
 });
 
 test("an answer can be cancelled", async () => {

@@ -1,6 +1,7 @@
 // One actor for each conversation. Each answer is a task, so the actor takes calls while the model talks.
 
 import { actor, BadRequest, type Context, type StepContext, type TaskContext } from "@berth/sdk";
+import { sqlite } from "@berth/sdk/sqlite";
 import { type LanguageModel, type ModelMessage, streamText } from "ai";
 import type { Tools } from "./tools.js";
 
@@ -9,13 +10,22 @@ const WINDOW = 100;
 /** How often the model is asked for one answer. */
 const MAX_ROUNDS = 8;
 
+const db = sqlite({
+  migrations: [
+    `create table entries(id integer primary key, role text not null, content text not null);
+     create virtual table words using fts5(content, content=entries, content_rowid=id, tokenize=porter);
+     create trigger indexed after insert on entries begin
+       insert into words(rowid, content) values (new.id, new.content);
+     end`,
+  ],
+});
+
 interface Entry {
   role: "user" | "assistant";
   content: string;
 }
 
 interface State {
-  entries: number;
   /** The ID of the task that is answering. */
   answering: string | null;
 }
@@ -24,7 +34,7 @@ export const agentWith = (model: LanguageModel, tools: Tools) =>
   actor({
     name: "agent",
     lazy: true, // a conversation may grow without end, and only its last entries are read
-    state: { entries: 0, answering: null } as State,
+    state: { answering: null } as State,
     tasks: { answer: (t) => answer(t, model, tools) },
     methods: {
       chat(c, text: string) {
@@ -37,6 +47,7 @@ export const agentWith = (model: LanguageModel, tools: Tools) =>
       },
       cancel: (c) => c.tasks.cancel(c.state.answering ?? ""),
       history: (c) => ({ entries: recent(c), answering: c.state.answering }),
+      search,
     },
     onTaskEnd(c, { result, error }) {
       c.state.answering = null;
@@ -81,13 +92,19 @@ async function ask({ emit, signal }: StepContext, model: LanguageModel, tools: T
 }
 
 function remember(c: Context<State>, entry: Entry): void {
-  c.kv.put(keyOf(c.state.entries++), entry);
+  db.exec(c, "insert into entries(role, content) values (?, ?)", entry.role, entry.content.toWellFormed());
   c.broadcast("changed");
 }
 
 function recent(c: Context<State>): Entry[] {
-  const from = keyOf(Math.max(0, c.state.entries - WINDOW));
-  return Array.from(c.kv.scan<Entry>({ prefix: "entry/", from }), ([, entry]) => entry);
+  return db.query<Entry>(c, "select role, content from entries order by id desc limit ?", WINDOW).reverse();
 }
 
-const keyOf = (index: number) => `entry/${String(index).padStart(9, "0")}`;
+/** Returns the entries that have all of the words, the best match first. */
+function search(c: Context<State>, text: string): Entry[] {
+  if (typeof text !== "string") throw new BadRequest("search takes some text");
+  // In quotes, no word of a user's is taken for an operator.
+  const words = (text.match(/[\p{L}\p{M}\p{N}]+/gu) ?? [""]).map((word) => `"${word}"`).join(" ");
+  const sql = "select role, entries.content from words(?) join entries on id = words.rowid order by rank limit 20";
+  return db.query<Entry>(c, sql, words);
+}

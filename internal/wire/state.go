@@ -33,6 +33,12 @@ const (
 	TaskValuePrefix  = 'v' // then a task's ID and a name: see TaskInput
 )
 
+// The handlers' keys from DatabasePrefix up to DatabaseEnd hold the actor's SQLite database. No UTF-8 text starts as they do.
+const DatabasePrefix, DatabaseEnd = "\xffsqlite/", "\xffsqlite0"
+
+// InDatabase reports whether a handler's key is one of those, which neither scans nor inspections show.
+func InDatabase(key string) bool { return DatabasePrefix <= key && key < DatabaseEnd }
+
 // OutputPrefix starts the keys that hosts write and never load: see OutputKey. Whatever they load must sort before it.
 const OutputPrefix = 'x'
 

@@ -29,7 +29,7 @@ var stories = map[string]func(*story){
 	"abandon": tellAbandon, "reuse": tellReuse, "fence": tellFence,
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"lazy": tellLazy, "overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
-	"tasks": tellTasks, "task-ends": tellTaskEnds,
+	"tasks": tellTasks, "task-ends": tellTaskEnds, "sql": tellSQL,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
 	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "renamed": tellRenamed, "wait": tellWait, "bound": tellBound, "shared": tellShared, "carry": tellCarry,
 	"cursors": tellCursors, "timers": tellTimers, "large": tellLarge, "schedules": tellSchedules,

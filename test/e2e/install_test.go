@@ -53,6 +53,14 @@ const greeter = actor({ name, state: {}, methods: { greet: (_, who: string) => "
 if (process.argv[2] === "host") await serve([greeter]);
 else console.log(await new Client().actor<typeof greeter>(name, "k").call.greet("Ada"));
 `
+	firstQueryInTypeScript = `import { actor } from "@berth/sdk";
+import { sqlite } from "@berth/sdk/sqlite";
+import { TestCluster } from "@berth/sdk/testing";
+
+const db = sqlite({ migrations: ["create table t as select 42 v"] });
+const kind = actor({ name: "db", methods: { read: (c) => db.query(c, "select v from t") } });
+console.log(JSON.stringify(await new TestCluster([kind]).actor(kind, "k").call.read()));
+`
 )
 
 // TestInstalling follows docs/install.md outside the checkout. The cluster runs the binary of `make release`, and each way to
@@ -89,10 +97,19 @@ func TestInstalling(t *testing.T) {
 		project := t.TempDir()
 		w.must(os.WriteFile(filepath.Join(project, "package.json"), []byte(`{"type": "module"}`), 0o600))
 		w.must(os.WriteFile(filepath.Join(project, "first.ts"), []byte(firstCallInTypeScript), 0o600))
+		w.must(os.WriteFile(filepath.Join(project, "query.ts"), []byte(firstQueryInTypeScript), 0o600))
 		run(t, project, "npm", "install", "--prefer-offline", "--no-audit", source)
 		run(t, project, filepath.Join(sdk, "node_modules/.bin/tsc"), "--strict", "--module", "nodenext",
-			"--types", "node", "--typeRoots", filepath.Join(sdk, "node_modules/@types"), "first.ts")
+			"--types", "node", "--typeRoots", filepath.Join(sdk, "node_modules/@types"), "first.ts", "query.ts")
 		firstCall(kind, "node", filepath.Join(project, "first.js"))
+
+		if _, err := os.Stat(filepath.Join(project, "node_modules/@sqlite.org/sqlite-wasm")); err == nil {
+			t.Errorf("%s: SQLite was installed without being asked for", kind)
+		}
+		run(t, project, "npm", "install", "--prefer-offline", "--no-audit", "--save-exact", "@sqlite.org/sqlite-wasm@3.55.0-build1")
+		if got := run(t, project, "node", "query.js"); got != `[{"v":42}]`+"\n" {
+			t.Errorf("%s: the query printed %q", kind, got)
+		}
 	}
 
 	// Go takes no file's URL, so git is told that this host means the repository's folder.

@@ -72,8 +72,11 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 }
 
 func inspectKeys(table *states.Table, b *wire.Binding, from []byte, limit uint32) (entries []*wire.Entry, next []byte) {
-	room := wire.PageBytes
-	cut := scanKeys(table, b, from, func(key, value []byte) bool {
+	room, atDatabase := wire.PageBytes, false
+	visit := func(key, value []byte) bool {
+		if atDatabase = wire.InDatabase(string(key)); atDatabase {
+			return false
+		}
 		if len(key) > 0 { // the typed state is not one of the entries that were asked for
 			if room <= 0 || limit == 0 {
 				next = bytes.Clone(key)
@@ -85,7 +88,11 @@ func inspectKeys(table *states.Table, b *wire.Binding, from []byte, limit uint32
 		entries = append(entries, entry)
 		room -= entry.SizeVT()
 		return true
-	})
+	}
+	cut := scanKeys(table, b, from, visit)
+	if atDatabase {
+		cut = scanKeys(table, b, []byte(wire.DatabaseEnd), visit)
+	}
 	if cut != nil {
 		return entries, cut
 	}

@@ -8,6 +8,9 @@ type Order = { from?: number; keys?: number; bytes?: number; mark?: number; reve
 
 const keyOf = (i: number) => String(i).padStart(8, "0");
 
+// The other probes need not wait for SQLite to load.
+const sqlMethods = process.env.PROBE_LAZY ? (await import("./sql.js")).methods : {};
+
 export const lazy = actor({
   name: process.argv[2] as string,
   lazy: process.env.PROBE_LAZY !== "no",
@@ -15,6 +18,7 @@ export const lazy = actor({
   onStateLost() {},
   methods: {
     get() {},
+    ...sqlMethods,
     fill(c, { from = 0, keys = 0, bytes = 0, mark = 0 }: Order) {
       for (let i = from; i < from + keys; i++) {
         if (bytes === 0) c.kv.delete(keyOf(i));

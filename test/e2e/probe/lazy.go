@@ -29,6 +29,7 @@ func lazyKind() actor.Kind {
 		OnStateLost: func(*actor.Context, *actor.NoState) error { return nil },
 		Methods: actor.Methods[actor.NoState]{
 			"get": func(*actor.Context, *actor.NoState, []byte) ([]byte, error) { return nil, nil },
+			"sql": actor.JSON(runSQL), "export": exportSQL,
 			"fill": actor.JSON(func(c *actor.Context, _ *actor.NoState, o lazyOrder) (int, error) {
 				for i := range o.Keys {
 					value := make([]byte, o.Bytes)

@@ -1,0 +1,267 @@
+package actorsql
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"berth.dev/berth/actor"
+	"berth.dev/berth/actor/actortest"
+)
+
+// subject is an actor whose handler is whatever the test gives it.
+type subject struct {
+	*testing.T
+	*actortest.Actor
+	host *actortest.Host
+	next func(*actor.Context) error
+}
+
+func newSubject(t *testing.T) *subject {
+	s := &subject{T: t}
+	s.host = actortest.NewHost(actor.Spec[actor.NoState]{Name: "db", Lazy: true, Methods: actor.Methods[actor.NoState]{
+		"run": func(ctx *actor.Context, _ *actor.NoState, _ []byte) ([]byte, error) { return nil, s.next(ctx) },
+	}, OnStateLost: func(*actor.Context, *actor.NoState) error { return nil }})
+	t.Cleanup(s.host.Close)
+	s.Actor = s.host.Actor("db", "k")
+	return s
+}
+
+func (s *subject) handle(handler func(*actor.Context) error) error {
+	s.next = handler
+	_, err := s.Call("run", nil)
+	return err
+}
+
+// expect runs SQL in a handler that succeeds whether or not the SQL does. want is as in testdata/statements.txt.
+func (s *subject) expect(db *DB, sql, want string, args ...any) {
+	s.Helper()
+	var result Result
+	var err error
+	if failed := s.handle(func(ctx *actor.Context) error { result, err = db.Exec(ctx, sql, args...); return nil }); failed != nil {
+		err = failed
+	}
+	rows, _ := json.Marshal(result.Rows)
+	if part, fails := strings.CutPrefix(want, "!"); fails != (err != nil) || fails && !strings.Contains(err.Error(), part) || !fails && string(rows) != want {
+		s.Errorf("%s gave %.200s, %v; want %s", sql, rows, err, want)
+	}
+}
+
+var table = New("create table t(v)")
+
+func TestStatements(t *testing.T) {
+	text, err := os.ReadFile("testdata/statements.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(t.TempDir())
+	s := newSubject(t)
+	for line := range strings.Lines(string(text)) {
+		if sql, want, ok := strings.Cut(strings.TrimSpace(line), " => "); ok {
+			s.expect(New(), sql, want)
+		}
+	}
+	if files, _ := os.ReadDir("."); len(files) > 0 {
+		t.Errorf("SQL has made %v", files)
+	}
+}
+
+func TestAConnectionForgetsWhatItsActorDid(t *testing.T) {
+	s := newSubject(t)
+	s.expect(table, "insert into t values (1)", "[]")
+	backup := s.Backup()
+	if s.handle(func(ctx *actor.Context) error {
+		_, err := table.Exec(ctx, "insert into t values (2)")
+		return errors.Join(err, errors.New("no"))
+	}) == nil {
+		t.Fatal("the handler succeeded")
+	}
+	s.expect(table, "insert into t values (3); select v from t", "[[1],[3]]")
+	s.RollBack(backup)
+	s.expect(table, "select v from t", "[[1]]")
+	s.LoseState()
+	s.expect(table, "select v from t", "[]")
+}
+
+func TestTooManyPagesFailTheCall(t *testing.T) {
+	const fill = "with recursive n(i) as (select 1 union all select i+1 from n limit ?) insert into t select zeroblob(1000000) from n"
+	s := newSubject(t)
+	s.expect(table, fill, "[]", 3)
+	s.expect(table, fill, "!too_large", -1)
+	s.Crash()
+	s.expect(table, "select count(*), integrity_check from t, pragma_integrity_check", `[[3,"ok"]]`)
+}
+
+func TestMigrations(t *testing.T) {
+	const (
+		first   = "create table p(id integer primary key); create table c(id references p on delete cascade); insert into p values (1); insert into c values (1)"
+		rebuild = "create table q(id integer primary key, name); insert into q select id, 'n' from p; drop table p; alter table q rename to p"
+	)
+	s := newSubject(t)
+	s.expect(New(first), "select * from p", "[[1]]")
+	s.expect(New(first, rebuild, "oops"), "select 1", "!migration 3")
+	s.expect(New(first, "delete from p"), "select 1", "!foreign key of the table c")
+	s.expect(New(first), "select * from p", "[[1]]")
+	s.expect(New(first, rebuild), "select * from p, c", `[[1,"n",1]]`)
+	s.Crash()
+	s.expect(New(first), "select * from p", `[[1,"n"]]`) // a deploy is rolled back
+	s.expect(New(first, rebuild), "delete from p; select * from c", "[]")
+}
+
+func TestValues(t *testing.T) {
+	type row struct {
+		UserID int64
+		Name   string `sql:"n"`
+		Ratio  float64
+		Done   bool
+		Data   []byte
+		Note   *string
+	}
+	s := newSubject(t)
+	err := s.handle(func(ctx *actor.Context) error {
+		want := row{math.MaxInt64, "a\x00'; --", 2, true, []byte{}, nil}
+		got, err := Query[row](ctx, table, "select ? user_id, ? n, 2 ratio, ? done, ? data, ? note", want.UserID, want.Name, true, want.Data, want.Note)
+		if !reflect.DeepEqual(got, []row{want}) {
+			t.Errorf("got %+v, %v", got, err)
+		}
+		for _, value := range []any{300, 1.5, "1", nil} {
+			if got, err := Query[int8](ctx, table, "insert into t values (?) returning v", value); err == nil {
+				t.Errorf("%v read as the int8 %v", value, got)
+			}
+		}
+		result, err := table.Exec(ctx, "insert into t values (?), (?); create table u(v); delete from t where v = ?", 1, 2, 1)
+		if result.Changes != 3 || result.LastInsertRowID != 2 {
+			t.Errorf("got %+v", result)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.expect(table, "select typeof(?), typeof(?)", `[["text","blob"]]`, "", []byte{})
+	s.expect(table, "select ?", "!NaN", math.NaN())
+	s.expect(table, "select ?", "!no type", time.Now())
+	s.expect(table, "select 1", "!fewer parameters", 1)
+	s.expect(table, "delete from t\x00 where 0", "!NUL")
+}
+
+func TestPagesAreNotAmongTheKeys(t *testing.T) {
+	s, want := newSubject(t), []string{"a", "\xff\xff"}
+	s.expect(table, "select 1", "[[1]]")
+	_ = s.handle(func(ctx *actor.Context) error {
+		ctx.Put(want[0], nil)
+		ctx.Put(want[1], nil)
+		for _, reverse := range []bool{false, true} {
+			if got := slices.Sorted(maps.Keys(maps.Collect(ctx.Range(actor.Range{Reverse: reverse})))); !slices.Equal(got, want) {
+				t.Errorf("a scan found %q", got)
+			}
+		}
+		return nil
+	})
+	if got := slices.Sorted(maps.Keys(maps.Collect(s.Scan("")))); !slices.Equal(got, want) {
+		t.Errorf("the test kit found %q", got)
+	}
+}
+
+func TestAHandlerMayReturnAmidItsGoroutinesStatements(t *testing.T) {
+	s := newSubject(t)
+	for range 20 {
+		var writers, started sync.WaitGroup
+		started.Add(4)
+		err := s.handle(func(ctx *actor.Context) error {
+			for range 4 {
+				writers.Go(func() {
+					once := sync.OnceFunc(started.Done)
+					for err := error(nil); err == nil; once() {
+						_, err = table.Exec(ctx, "insert into t values (zeroblob(9000))")
+					}
+				})
+			}
+			started.Wait()
+			return nil
+		})
+		if writers.Wait(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.Crash()
+	s.expect(table, "select count(*) >= 80, integrity_check from t, pragma_integrity_check", `[[1,"ok"]]`)
+}
+
+// failingKeys serves so many reads.
+type failingKeys struct {
+	values map[string][]byte
+	reads  int
+}
+
+var errUnserved = errors.New("the page did not come")
+
+func (k *failingKeys) Read(key string) ([]byte, error) {
+	if k.reads--; k.reads < 0 {
+		return nil, errUnserved
+	}
+	return k.values[key], nil
+}
+
+func (k *failingKeys) Write(values map[string][]byte) error { maps.Copy(k.values, values); return nil }
+
+// The check of integrity is a statement that goes on after a failed read.
+func TestEachReadThatFailsFailsItsStatement(t *testing.T) {
+	keys := &failingKeys{values: map[string][]byte{}}
+	run := func(reads int, sql string) error {
+		keys.reads = reads
+		f, err := openFile(keys)
+		if err != nil {
+			return err
+		}
+		c := new(conn)
+		defer c.close()
+		if _, err := c.run(t.Context(), f, table.migrations, sql, nil); err != nil {
+			return err
+		}
+		return f.save()
+	}
+	if err := run(100, "insert into t values (zeroblob(50000))"); err != nil {
+		t.Fatal(err)
+	}
+	for reads := range 15 {
+		if err := run(reads, "pragma integrity_check"); !errors.Is(err, errUnserved) {
+			t.Errorf("after %d reads: %v", reads, err)
+		}
+	}
+}
+
+func TestErrorsHaveSQLitesCodes(t *testing.T) {
+	_ = newSubject(t).handle(func(ctx *actor.Context) error {
+		if _, err := table.Exec(ctx, "create unique index i on t(v); insert into t values (1), (1)"); !errors.Is(err, sqlite3.CONSTRAINT_UNIQUE) {
+			t.Errorf("got %v", err)
+		}
+		return nil
+	})
+}
+
+func TestIdleConnectionsAreBounded(t *testing.T) {
+	const actors = 400
+	s := newSubject(t)
+	for round := range 2 {
+		for i := range actors {
+			s.Actor = s.host.Actor("db", fmt.Sprint(i))
+			s.expect(table, "insert into t values (?); select sum(v) from t", fmt.Sprintf("[[%d]]", i*(round+1)), i)
+		}
+	}
+	t.Logf("%d connections take %d bytes", len(idle.byActor), idle.memory)
+	if open := len(idle.byActor); open < 50 || open >= actors || idle.memory > maxIdleMemory {
+		t.Error("that is too many or too few")
+	}
+}

@@ -1,0 +1,103 @@
+package actorsql
+
+import (
+	"database/sql"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"berth.dev/berth/actor"
+)
+
+// Query is [DB.Exec], but returns each row as a T. A struct takes each column in the field that is tagged `sql:"name"`, or
+// else in that of the same name, whatever its case and underscores. Any other T takes the only column.
+//
+// It fails if a column has no field, or a value does not fit. NULL fits a pointer, a []byte, an any or a [sql.Scanner].
+// The statements have then changed nothing.
+func Query[T any](ctx *actor.Context, db *DB, sql string, args ...any) (rows []T, _ error) {
+	_, err := db.exec(ctx, sql, args, func(result Result) (err error) {
+		rows, err = convertRows[T](result)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+func convertRows[T any](result Result) ([]T, error) {
+	fields, err := fieldsFor(reflect.TypeFor[T](), result.Columns)
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]T, len(result.Rows))
+	for r, values := range result.Rows {
+		for i, value := range values {
+			to := reflect.ValueOf(&rows[r]).Elem()
+			if fields != nil {
+				to, err = to.FieldByIndexErr(fields[i])
+			}
+			if err == nil {
+				err = assign(to, value)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("the column %s: %w", result.Columns[i], err)
+			}
+		}
+	}
+	return rows, nil
+}
+
+// fieldsFor returns the index of each column's field, or nil if the row itself takes the column.
+func fieldsFor(row reflect.Type, columns []string) (indexes [][]int, _ error) {
+	if row.Kind() != reflect.Struct || reflect.PointerTo(row).Implements(reflect.TypeFor[sql.Scanner]()) {
+		if len(columns) != 1 {
+			return nil, fmt.Errorf("a %v takes one column, and there are %d", row, len(columns))
+		}
+		return nil, nil
+	}
+	fields := slices.DeleteFunc(reflect.VisibleFields(row), func(f reflect.StructField) bool { return !f.IsExported() })
+	for _, column := range columns {
+		i := slices.IndexFunc(fields, func(f reflect.StructField) bool {
+			if name, tagged := f.Tag.Lookup("sql"); tagged {
+				return name == column
+			}
+			return strings.EqualFold(strings.ReplaceAll(f.Name, "_", ""), strings.ReplaceAll(column, "_", ""))
+		})
+		if i < 0 {
+			return nil, fmt.Errorf("the column %s has no field of its own in %v", column, row)
+		}
+		indexes = append(indexes, fields[i].Index)
+		fields = slices.Delete(fields, i, i+1)
+	}
+	return indexes, nil
+}
+
+func assign(to reflect.Value, value any) error {
+	if scanner, ok := reflect.TypeAssert[sql.Scanner](to.Addr()); ok {
+		return scanner.Scan(value)
+	}
+	from, kind := reflect.ValueOf(value), to.Kind()
+	integer, isInteger := value.(int64)
+	switch {
+	case value == nil && (kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Interface):
+	case value == nil:
+		return fmt.Errorf("NULL does not fit a %v: use a pointer", to.Type())
+	case kind == reflect.Pointer:
+		to.Set(reflect.New(to.Type().Elem()))
+		return assign(to.Elem(), value)
+	case isInteger && kind == reflect.Bool && (integer == 0 || integer == 1):
+		to.SetBool(integer == 1)
+	case isInteger && to.CanInt() && !to.OverflowInt(integer):
+		to.SetInt(integer)
+	case isInteger && to.CanUint() && integer >= 0 && !to.OverflowUint(uint64(integer)):
+		to.SetUint(uint64(integer))
+	case to.CanFloat() && from.CanConvert(to.Type()) && from.Convert(to.Type()).Convert(from.Type()).Equal(from),
+		(kind == from.Kind() || kind == reflect.Interface || kind == reflect.Slice) && from.CanConvert(to.Type()):
+		to.Set(from.Convert(to.Type()))
+	default:
+		return fmt.Errorf("its %T does not fit a %v", value, to.Type())
+	}
+	return nil
+}

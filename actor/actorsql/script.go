@@ -1,0 +1,113 @@
+package actorsql
+
+import (
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// maxResult bounds a statement's rows, in bytes, with valueOverhead more for each value.
+const maxResult, valueOverhead = 32 << 20, 32
+
+// runScript runs each statement to its end.
+func runScript(db *sqlite3.Conn, sql string, args []any) (result Result, _ error) {
+	given := len(args)
+	result.Rows = [][]any{}
+	for sql != "" {
+		stmt, rest, err := db.Prepare(sql)
+		if err != nil {
+			return result, err
+		}
+		if sql = rest; stmt == nil {
+			continue
+		}
+		count, before := stmt.BindCount(), db.TotalChanges()
+		if count > len(args) {
+			_ = stmt.Close() // it has not run
+			return result, fmt.Errorf("the SQL has more parameters than its %d arguments", given)
+		}
+		if result.Columns, result.Rows, err = runStatement(stmt, args[:count]); err != nil {
+			return result, err
+		}
+		if args = args[count:]; db.TotalChanges() != before { // or else Changes is that of an earlier statement
+			result.Changes += db.Changes()
+		}
+	}
+	if len(args) > 0 {
+		return result, fmt.Errorf("the SQL has fewer parameters than its %d arguments", given)
+	}
+	result.LastInsertRowID = db.LastInsertRowID()
+	return result, nil
+}
+
+func runStatement(stmt *sqlite3.Stmt, args []any) (columns []string, rows [][]any, _ error) {
+	defer stmt.Close()
+	for i, arg := range args {
+		if err := bind(stmt, i+1, arg); err != nil {
+			return nil, nil, fmt.Errorf("parameter %d: %w", i+1, err)
+		}
+	}
+	rows = [][]any{}
+	for size := 0; stmt.Step(); {
+		row := make([]any, stmt.ColumnCount())
+		for i := range row {
+			value, bytes := column(stmt, i)
+			if row[i], size = value, size+bytes+valueOverhead; size > maxResult {
+				return nil, nil, fmt.Errorf("the rows take over %d bytes: ask for fewer, with LIMIT", maxResult)
+			}
+		}
+		rows = append(rows, row)
+	}
+	for i := range stmt.ColumnCount() {
+		columns = append(columns, stmt.ColumnName(i))
+	}
+	return columns, rows, stmt.Err()
+}
+
+func column(stmt *sqlite3.Stmt, i int) (value any, bytes int) {
+	switch stmt.ColumnType(i) {
+	case sqlite3.INTEGER:
+		return stmt.ColumnInt64(i), 0
+	case sqlite3.FLOAT:
+		return stmt.ColumnFloat(i), 0
+	case sqlite3.TEXT:
+		text := stmt.ColumnText(i)
+		return text, len(text)
+	case sqlite3.BLOB:
+		blob := stmt.ColumnBlob(i, []byte{})
+		return blob, len(blob)
+	default:
+		return nil, 0
+	}
+}
+
+func bind(stmt *sqlite3.Stmt, i int, arg any) error {
+	value, err := driver.DefaultParameterConverter.ConvertValue(arg)
+	if err != nil {
+		return err
+	}
+	switch v := value.(type) {
+	case nil:
+		return stmt.BindNull(i)
+	case bool:
+		return stmt.BindBool(i, v)
+	case int64:
+		return stmt.BindInt64(i, v)
+	case float64:
+		if math.IsNaN(v) {
+			return errors.New("NaN would be stored as NULL")
+		}
+		return stmt.BindFloat(i, v)
+	case string:
+		return stmt.BindText(i, v)
+	case []byte:
+		if v == nil {
+			return stmt.BindNull(i)
+		}
+		return stmt.BindBlob(i, v)
+	}
+	return fmt.Errorf("SQLite has no type for a %T: pass a number or text", value)
+}

@@ -1,0 +1,13 @@
+// Package dbfile lets package actorsql reach the keys that hold an actor's database, which package actor hides from handlers.
+package dbfile
+
+// Keys are those keys, as one handler sees them. Both methods fail once its writes can no longer be saved.
+type Keys interface {
+	// Read returns nil only if the key is absent. The value must not be changed.
+	Read(key string) ([]byte, error)
+	// Write adds all of the values to the handler's writes, or none. It keeps them, and a nil one deletes its key.
+	Write(values map[string][]byte) error
+}
+
+// KeysOf takes an *actor.Context. Package actor sets it.
+var KeysOf func(ctx any) Keys

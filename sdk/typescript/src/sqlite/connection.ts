@@ -1,0 +1,127 @@
+// The twin of actor/actorsql/conn.go.
+
+import type { DatabaseFile } from "./file.js";
+import { refusal } from "./guard.js";
+import { capi, check, native, OUT, type Pointer, wasm } from "./library.js";
+import { runScript } from "./script.js";
+import { type SqlArgument, SqlError, type SqlResult } from "./values.js";
+import { VFS_NAME, withFile } from "./vfs.js";
+
+/** Bounds the heap that all connections share. A statement that rewrites 64 MiB needs as much again to undo that, and may sort as well. */
+const MAX_MEMORY = 256 << 20;
+/** Bounds a string, blob or row. */
+const MAX_VALUE = 16 << 20;
+
+/** An exclusive lock spares each commit a write of the first page. Durability is Berth's job. */
+const SETTINGS = `pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
+  pragma cache_size=-256; pragma foreign_keys=on; pragma recursive_triggers=off; pragma trusted_schema=on;
+  pragma hard_heap_limit=${MAX_MEMORY}`;
+const FORMAT = "pragma journal_mode=memory; pragma page_size=4096; pragma auto_vacuum=incremental;";
+/** Each write gives back some free pages, or an actor that had reached its quota could never get below it. */
+const COMMIT_WRITES = "pragma incremental_vacuum(256); commit";
+
+export interface Work {
+  readonly file: DatabaseFile;
+  readonly migrations: readonly string[];
+  readonly sql: string;
+  readonly args: readonly SqlArgument[];
+  readonly overdue: () => boolean;
+}
+
+/** Set while the program's SQL runs. */
+let guard: { readonly overdue: () => boolean; refused?: string } | undefined;
+
+// Each of these compiles a WebAssembly module, so all connections share them.
+const onProgress = wasm.installFunction("i(p)", () => Number(guard?.overdue() ?? false));
+const authorize = wasm.installFunction("i(pipppp)", (_: Pointer, action: number, ...details: Pointer[]) => {
+  const why = guard && refusal(action, (which) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "");
+  if (!guard || !why) return capi.SQLITE_OK;
+  guard.refused = why;
+  return capi.SQLITE_DENY;
+});
+
+/** A connection to one actor's database, which opens on first use. After any error it must be closed. */
+export class Connection {
+  #db: Pointer = 0;
+  #wrote = false;
+
+  /** Leaves the writes of one `exec` in its file. */
+  run(work: Work): { result: SqlResult; wrote: boolean } {
+    return withFile(work.file, () => {
+      this.#wrote = false;
+      if (!this.#db) this.#open(work.file);
+      if (work.file.migrations < work.migrations.length) this.#migrate(work);
+      native.sqlite3_set_last_insert_rowid(this.#db, work.file.lastRowId);
+      return { result: this.#transact(work), wrote: this.#wrote };
+    });
+  }
+
+  close(): void {
+    native.sqlite3_close_v2(this.#db);
+    this.#db = 0;
+  }
+
+  #open({ pages }: DatabaseFile): void {
+    const flags = capi.SQLITE_OPEN_READWRITE | capi.SQLITE_OPEN_CREATE | capi.SQLITE_OPEN_EXRESCODE;
+    const code = capi.sqlite3_open_v2("actor", OUT, flags, VFS_NAME);
+    const db = wasm.peek32(OUT);
+    this.#db = db;
+    check(db, code);
+    capi.sqlite3_limit(db, capi.SQLITE_LIMIT_ATTACHED, 0);
+    capi.sqlite3_limit(db, capi.SQLITE_LIMIT_LENGTH, MAX_VALUE);
+    check(db, capi.sqlite3_db_config(db, capi.SQLITE_DBCONFIG_DEFENSIVE, 1, 0));
+    check(db, native.sqlite3_set_authorizer(db, authorize, 0));
+    native.sqlite3_progress_handler(db, 100, onProgress, 0);
+    this.#exec(pages === 0 ? FORMAT + SETTINGS : SETTINGS);
+  }
+
+  /** Checks foreign keys only at the end. To drop a table that is being rebuilt would otherwise delete the rows that refer to it. */
+  #migrate(work: Work): void {
+    this.#exec("pragma foreign_keys=off");
+    for (const sql of work.migrations.slice(work.file.migrations)) {
+      work.file.migrations++;
+      try {
+        this.#transact({ ...work, sql, args: [] });
+      } catch (error) {
+        if (error instanceof SqlError)
+          throw new SqlError(`migration ${work.file.migrations}: ${error.message}`, error.code);
+        throw error;
+      }
+    }
+    const [broken] = runScript(this.#db, 'select "table" from pragma_foreign_key_check limit 1', []).rows;
+    if (broken) {
+      throw new SqlError(
+        `the migrations break a foreign key of the table ${broken[0]}`,
+        "SQLITE_CONSTRAINT_FOREIGNKEY",
+      );
+    }
+    this.#wrote = true;
+    this.#exec("pragma foreign_keys=on");
+  }
+
+  #transact(work: Work): SqlResult {
+    this.#exec("begin");
+    const result = this.#runGuarded(work);
+    const wrote = native.sqlite3_txn_state(this.#db, 0) === capi.SQLITE_TXN_WRITE;
+    this.#exec(wrote ? COMMIT_WRITES : "commit");
+    this.#wrote ||= wrote;
+    return result;
+  }
+
+  #runGuarded({ sql, args, overdue }: Work): SqlResult {
+    guard = { overdue };
+    try {
+      return runScript(this.#db, sql, args);
+    } catch (error) {
+      if (guard.refused) throw new SqlError(guard.refused, "SQLITE_AUTH");
+      if (!(error instanceof SqlError) || error.code !== "SQLITE_INTERRUPT") throw error;
+      throw new SqlError("the statement was interrupted at its timeLimit or its handler's deadline", error.code);
+    } finally {
+      guard = undefined;
+    }
+  }
+
+  #exec(sql: string): void {
+    runScript(this.#db, sql, []);
+  }
+}

@@ -1,0 +1,53 @@
+// Loads SQLite. Its own wrappers log failures and cut strings at a NUL, so statements use its C functions directly.
+
+import load from "@sqlite.org/sqlite-wasm";
+import { SqlError } from "./values.js";
+
+export const library = await load();
+export const { capi, wasm } = library;
+
+export type Pointer = number;
+
+interface Functions {
+  sqlite3_prepare_v2(db: Pointer, sql: Pointer, bytes: number, statement: Pointer, rest: Pointer): number;
+  sqlite3_step(statement: Pointer): number;
+  sqlite3_finalize(statement: Pointer): number;
+  sqlite3_bind_parameter_count(statement: Pointer): number;
+  sqlite3_bind_null(statement: Pointer, i: number): number;
+  sqlite3_bind_int64(statement: Pointer, i: number, value: bigint): number;
+  sqlite3_bind_double(statement: Pointer, i: number, value: number): number;
+  sqlite3_bind_text(statement: Pointer, i: number, value: Pointer, bytes: number, free: Pointer): number;
+  sqlite3_bind_blob(statement: Pointer, i: number, value: Pointer, bytes: number, free: Pointer): number;
+  sqlite3_column_count(statement: Pointer): number;
+  sqlite3_column_type(statement: Pointer, i: number): number;
+  sqlite3_column_int64(statement: Pointer, i: number): bigint;
+  sqlite3_column_double(statement: Pointer, i: number): number;
+  sqlite3_column_blob(statement: Pointer, i: number): Pointer;
+  sqlite3_column_bytes(statement: Pointer, i: number): number;
+  sqlite3_changes(db: Pointer): number;
+  sqlite3_total_changes(db: Pointer): number;
+  sqlite3_last_insert_rowid(db: Pointer): bigint;
+  sqlite3_set_last_insert_rowid(db: Pointer, id: bigint): void;
+  sqlite3_txn_state(db: Pointer, schema: Pointer): number;
+  sqlite3_set_authorizer(db: Pointer, callback: Pointer, argument: Pointer): number;
+  sqlite3_progress_handler(db: Pointer, steps: number, callback: Pointer, argument: Pointer): void;
+  sqlite3_status(what: number, current: Pointer, highest: Pointer, reset: number): number;
+  sqlite3_close_v2(db: Pointer): number;
+}
+
+export const native = wasm.exports as Functions;
+
+/** Where a C function leaves up to two results. They must be read before the next is called. */
+export const [OUT, SECOND_OUT] = [wasm.alloc(8), wasm.alloc(8)];
+
+/** A view of SQLite's heap, which lasts until that next grows. */
+export const heap = (at: Pointer, bytes: number): Buffer => Buffer.from(wasm.heap8u().buffer, at, bytes);
+
+export function check(db: Pointer, code: number): void {
+  if (code !== capi.SQLITE_OK) throw new SqlError(capi.sqlite3_errmsg(db), capi.sqlite3_js_rc_str(code as never));
+}
+
+export function memoryUsed(): number {
+  native.sqlite3_status(capi.SQLITE_STATUS_MEMORY_USED, OUT, SECOND_OUT, 0);
+  return wasm.peek32(OUT);
+}

@@ -1,0 +1,180 @@
+import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { actor, type Context } from "@berth/sdk";
+import { type Database, type SqlArgument, sqlite } from "@berth/sdk/sqlite";
+import { TestCluster } from "@berth/sdk/testing";
+import { memoryUsed } from "../src/sqlite/library.js";
+import { Home } from "../src/testing/home.js";
+
+const log = { info() {}, warn() {}, error() {} };
+const patient = (...migrations: string[]) => sqlite({ migrations, timeLimit: 120_000 });
+const table = patient("create table t(v)");
+const FILL =
+  "with recursive n(i) as (select 1 union all select i+1 from n limit ?) insert into t select zeroblob(?) from n";
+
+/** An actor whose handler is whatever the test gives it. */
+function subject() {
+  let next: (c: Context) => unknown;
+  const kind = actor({ name: "db", lazy: true, onStateLost() {}, methods: { run: async (c) => void (await next(c)) } });
+  const cluster = new TestCluster([kind], { log });
+  return {
+    key: "k",
+    get actor() {
+      return cluster.actor(kind, this.key);
+    },
+    handle(handler: typeof next) {
+      next = handler;
+      return this.actor.call.run();
+    },
+    /** Runs SQL in a handler that succeeds whether or not the SQL does. `want` is as in statements.txt. */
+    async expect(db: Database, sql: string, want: string, ...args: SqlArgument[]) {
+      let got = "";
+      await this.handle((c) => {
+        try {
+          got = JSON.stringify(db.exec(c, sql, ...args).rows);
+        } catch (error) {
+          got = `!${error}`;
+        }
+      });
+      ok(want[0] === "!" ? got[0] === "!" && got.includes(want.slice(1)) : got === want, `${sql} gave ${got}`);
+    },
+  };
+}
+
+for (const late of [false, true]) {
+  test(`statements give what they give in Go${late ? ", with every page late" : ""}`, async (t) => {
+    if (late) t.mock.method(Home.prototype, "readNow", () => undefined);
+    const s = subject();
+    const text = readFileSync(new URL("../../../../actor/actorsql/testdata/statements.txt", import.meta.url), "utf8");
+    for (const [, sql, want] of text.matchAll(/^(.*) => (.*)$/gm)) {
+      await s.expect(patient(), sql as string, want as string);
+      if (late) s.actor.crash();
+    }
+  });
+}
+
+test("a handler that is run again inserts once", async (t) => {
+  const s = subject();
+  await s.expect(table, FILL, "[]", 20, 3000);
+  s.actor.crash();
+  t.mock.method(Home.prototype, "readNow", () => undefined);
+  await s.expect(table, "fail, and so close the connection", "!syntax");
+  let inserts = 0;
+  await s.handle((c) => {
+    inserts += table.exec(c, "insert into t values (1)").changes;
+    table.exec(c, "select count(v) from t");
+  });
+  ok(inserts > 1);
+  await s.expect(table, "select count(*) from t", "[[21]]");
+});
+
+test("a connection forgets what its actor did", async () => {
+  const s = subject();
+  await s.expect(table, "insert into t values (1)", "[]");
+  const backup = s.actor.backup();
+  await rejects(
+    s.handle((c) => {
+      table.exec(c, "insert into t values (2)");
+      throw new Error("no");
+    }),
+  );
+  await s.expect(table, "insert into t values (3); select v from t", "[[1],[3]]");
+  s.actor.rollBack(backup);
+  await s.expect(table, "select v from t", "[[1]]");
+  s.actor.loseState();
+  await s.expect(table, "select v from t", "[]");
+});
+
+test("too many pages fail the call", async () => {
+  const s = subject();
+  await s.expect(table, FILL, "[]", 3, 1e6);
+  await rejects(s.expect(table, FILL, "", -1, 1e6), { code: "too_large" });
+  s.actor.crash();
+  await s.expect(table, "select count(*), integrity_check from t, pragma_integrity_check", '[[3,"ok"]]');
+});
+
+test("an endless query is interrupted", async () => {
+  const endless = "with recursive n(i) as (select 1 union all select i+1 from n) select count(*) from n";
+  await subject().expect(sqlite({ timeLimit: 20 }), endless, "!interrupted");
+});
+
+test("migrations", async () => {
+  const first = `create table p(id integer primary key); create table c(id references p on delete cascade);
+    insert into p values (1); insert into c values (1)`;
+  const rebuild = `create table q(id integer primary key, name); insert into q select id, 'n' from p;
+    drop table p; alter table q rename to p`;
+  const s = subject();
+  await s.expect(patient(first), "select * from p", "[[1]]");
+  await s.expect(patient(first, rebuild, "oops"), "select 1", "!migration 3");
+  await s.expect(patient(first, "delete from p"), "select 1", "!foreign key of the table c");
+  await s.expect(patient(first), "select * from p", "[[1]]");
+  await s.expect(patient(first, rebuild), "select * from p, c", '[[1,"n",1]]');
+  s.actor.crash();
+  await s.expect(patient(first), "select * from p", '[[1,"n"]]'); // a deploy is rolled back
+  await s.expect(patient(first, rebuild), "delete from p; select * from c", "[]");
+});
+
+test("values read back as they were, or are refused", async () => {
+  const s = subject();
+  await s.handle((c) => {
+    for (const v of [
+      2n ** 63n - 1n,
+      -5,
+      1.5,
+      1e300,
+      "",
+      "\ufeffa\0'; --😀",
+      new Uint8Array(),
+      Uint8Array.of(0, 255),
+      null,
+    ]) {
+      deepEqual(table.query(c, "select ? v", v), [{ v }]);
+    }
+    for (const v of [2n ** 63n, Number.NaN, "\ud800", undefined, new Date(), [1]]) {
+      throws(() => table.exec(c, "select ?", v as never), { code: "SQLITE_MISUSE" });
+    }
+    throws(() => table.query(c, "insert into t values (1) returning v, v"), /two columns/);
+    const result = table.exec(
+      c,
+      "insert into t values (?), (?); create table u(v unique); delete from t where v = ?",
+      1,
+      2,
+      1,
+    );
+    deepEqual([result.changes, result.lastInsertRowId], [3, 2]);
+    throws(() => table.exec(c, "insert into u values (1), (1)"), { code: "SQLITE_CONSTRAINT_UNIQUE" });
+  });
+  await s.expect(table, "select 1", "!fewer parameters", 1);
+  await s.expect(table, "delete from t\0 where 0", "!NUL");
+});
+
+test("pages are not among the keys, and a context is of no use after its handler", async () => {
+  let kept: Context;
+  await subject().handle((c) => {
+    kept = c;
+    table.exec(c, "select 1");
+    c.kv.put("a", 1);
+    for (const reverse of [false, true]) deepEqual([...c.kv.scan({ reverse })], [["a", 1]]);
+  });
+  throws(() => table.exec(kept, "insert into t values (1)"), /after its handler/);
+});
+
+test("an export fails if the database changes under it", async () => {
+  await subject().handle(async (c) => {
+    table.exec(c, FILL, 1, 400_000);
+    const parts = table.export(c);
+    equal(Buffer.from((await parts.next()).value as Uint8Array).toString("latin1", 0, 15), "SQLite format 3");
+    table.exec(c, "insert into t values (1)");
+    await rejects(parts.next(), /changed during/);
+  });
+});
+
+test("idle connections are bounded", async () => {
+  const s = subject();
+  for (let i = 0; i < 400; i++) {
+    s.key = String(i % 200);
+    await s.expect(table, `${FILL}; select count(*) from t`, i < 200 ? "[[60]]" : "[[120]]", 60, 3000);
+  }
+  ok(memoryUsed() > 16 << 20 && memoryUsed() <= 32 << 20, `${memoryUsed()} bytes`);
+});
