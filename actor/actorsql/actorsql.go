@@ -46,6 +46,12 @@ func (db *DB) exec(ctx *actor.Context, sql string, args []any, accept func(Resul
 	if err != nil {
 		return Result{}, err
 	}
+	select {
+	case running <- struct{}{}:
+		defer func() { <-running }()
+	case <-ctx.Done():
+		return Result{}, ctx.Err()
+	}
 	c := idle.take(ctx.ID(), f.stamp)
 	defer func() { c.close() }() // unless it is put back, its cache may have pages that the actor does not
 	result, err := c.run(ctx, f, db.migrations, sql, args)

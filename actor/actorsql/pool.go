@@ -11,6 +11,8 @@ import (
 const maxIdleMemory, maxIdleConn = 64 << 20, 8 << 20
 
 var (
+	// running has an element for each connection that is in use. A crowd that waits for pages would otherwise open one each.
+	running  = make(chan struct{}, 256)
 	idle     = pool{byActor: map[string]*list.Element{}}
 	handlers = handlerLocks{held: map[*actor.Context]*handlerLock{}}
 )

@@ -131,7 +131,9 @@ func tellSQL(s *story) {
 	s.change("POST", "k/move", `{"home": "eu-west"}`)
 	contents := s.inJSON(plain.answer(sqlContents))
 	s.call("k", "sql", s.sqlOrder("pragma integrity_check", sqlContents), `[[["ok"]],`+contents+"]")
-	if shown := s.expect(s.ask("GET", "k/inspect", "", unique()), "").Body; !strings.Contains(shown, `"mark"`) || len(shown) > 2000 {
+	shown, err := s.berth("", "actor", "get", s.kind, "k")
+	s.must(err)
+	if !strings.Contains(shown, "mark") || len(shown) > 2000 {
 		s.Errorf("an inspection should show the one key, and no page: %.2000s", shown)
 	}
 

@@ -15,6 +15,8 @@ import (
 
 const (
 	firstRead = 4 << 10 // which doubles while each miss is where the last page ended
+	// A database's header comes with its first pages, which have the schema and the tables' roots.
+	databaseRead = 32 << 10
 	// No page is asked for while this much of a shard's is unanswered, or pages would queue ahead of leases and calls.
 	pageWindow = 512 << 10
 	// A longer wait for a page is Berth's fault, and is given back to the handler.
@@ -189,6 +191,9 @@ func (k *cache) describe(miss *Miss, m *wire.ReadPage) {
 	m.From, m.To, m.Reverse, m.Bytes = entryKey(miss.gap.From), entryKey(miss.gap.To), miss.gap.Reverse, firstRead
 	if miss.measure == nil && (m.Reverse && k.edge == miss.gap.To || !m.Reverse && k.edge == miss.gap.From) {
 		m.Bytes = uint32(k.ahead)
+	}
+	if miss.measure == nil && miss.gap.From == wire.DatabasePrefix {
+		m.Bytes = max(m.Bytes, databaseRead)
 	}
 	for _, key := range miss.measure {
 		if m.Bytes < wire.SmallEntry { // the question takes room in the window too

@@ -10,6 +10,8 @@ import { type Range, rank, Table } from "./table.js";
 /** The range of the entries that are loaded on demand. */
 export const FIRST_KEY = "u\0" as Bytes;
 export const KEYS_END = "v" as Bytes;
+/** Starts the keys that hold the actor's database. They sort after all UTF-8, so no handler can name one. */
+export const DATABASE = "u\xffsqlite/" as Bytes;
 
 export const isLazyKey = (key: Bytes): boolean => key >= FIRST_KEY && key < KEYS_END;
 

@@ -8,12 +8,14 @@ import { newReadPage } from "../wire/generated/codec.js";
 import type { Page, ReadPage } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
-import { Cache, CacheBudget } from "./cache.js";
+import { Cache, CacheBudget, DATABASE } from "./cache.js";
 import { type Host, RESEND_EVERY } from "./host.js";
 import type { Range } from "./table.js";
 
 /** It doubles, up to the most, while each miss is where the last page ended. */
 export const [FIRST_READ, MOST_READ] = [4 << 10, 256 << 10];
+/** A database's header comes with its first pages, which have the schema and the tables' roots. */
+const DATABASE_READ = 32 << 10;
 /** The largest entry that a page brings without having been asked for so many bytes. */
 export const SMALL_ENTRY = 32 << 10;
 /** No page is asked for while this much of a shard's is unanswered, or pages would queue ahead of leases and calls. */
@@ -223,6 +225,7 @@ class Reader {
     message.from = toArray(gap.from);
     message.to = toArray(gap.to);
     message.bytes = !sizes && this.#edge === (gap.reverse ? gap.to : gap.from) ? this.#ahead : FIRST_READ;
+    if (!sizes && gap.from === DATABASE) message.bytes = Math.max(message.bytes, DATABASE_READ);
     if (miss.values) message.bytes = miss.values.bytes;
     for (const measured of sizes?.keys.slice(sizes.done, sizes.done + MAX_MEASURED) ?? []) {
       if (message.bytes >= SMALL_ENTRY) break; // the question takes room in the window too

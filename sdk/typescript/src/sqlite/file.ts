@@ -2,11 +2,11 @@
 
 import { randomFillSync } from "node:crypto";
 import { type Bytes, fromArray, toArray, view } from "../core/bytes.js";
+import { DATABASE } from "../core/cache.js";
 import { demand, readKey } from "../core/keys.js";
 import { Miss } from "../core/pages.js";
 import { StateFreed } from "../core/table.js";
 import { MAX_WRITTEN_VALUES, type Turn } from "../core/turn.js";
-import { DATABASE } from "../host/kv.js";
 
 export const PAGE_SIZE = 4096;
 const [STAMP_SIZE, HEADER_SIZE] = [12, 28];
