@@ -100,7 +100,7 @@ func TestTooManyPagesFailTheCall(t *testing.T) {
 	s.expect(table, fill, "[]", 3)
 	s.expect(table, fill, "!too_large", -1)
 	s.Crash()
-	s.expect(table, "select count(*), integrity_check from t, pragma_integrity_check", `[[3,"ok"]]`)
+	s.expect(table, "select count(*), (select * from pragma_integrity_check) from t", `[[3,"ok"]]`)
 }
 
 func TestMigrations(t *testing.T) {
@@ -183,8 +183,9 @@ func TestAHandlerMayReturnAmidItsGoroutinesStatements(t *testing.T) {
 			for range 4 {
 				writers.Go(func() {
 					once := sync.OnceFunc(started.Done)
-					for err := error(nil); err == nil; once() {
+					for n, err := 0, error(nil); err == nil && n < 1000; n++ { // more would not fit in one call
 						_, err = table.Exec(ctx, "insert into t values (zeroblob(9000))")
+						once()
 					}
 				})
 			}
@@ -196,7 +197,7 @@ func TestAHandlerMayReturnAmidItsGoroutinesStatements(t *testing.T) {
 		}
 	}
 	s.Crash()
-	s.expect(table, "select count(*) >= 80, integrity_check from t, pragma_integrity_check", `[[1,"ok"]]`)
+	s.expect(table, "select count(*) >= 80, (select * from pragma_integrity_check) from t", `[[1,"ok"]]`)
 }
 
 // failingKeys serves so many reads.

@@ -91,7 +91,7 @@ test("too many pages fail the call", async () => {
   await s.expect(table, FILL, "[]", 3, 1e6);
   await rejects(s.expect(table, FILL, "", -1, 1e6), { code: "too_large" });
   s.actor.crash();
-  await s.expect(table, "select count(*), integrity_check from t, pragma_integrity_check", '[[3,"ok"]]');
+  await s.expect(table, "select count(*), (select * from pragma_integrity_check) from t", '[[3,"ok"]]');
 });
 
 test("an endless query is interrupted", async () => {
