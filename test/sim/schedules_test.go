@@ -10,3 +10,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func aboutSchedules(note string) bool { return strings.HasPrefix(note, "sim: a schedule") }
+
+func TestSchedulesWithMixedFeatures(t *testing.T) {
+	cover(t, seedsToRun(40), mixed(scheduleSeeds), nil)
+}
