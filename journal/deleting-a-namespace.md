@@ -26,3 +26,15 @@ The design stopped at "unreadable through Berth". On a quiet node the state woul
 - **Blob files** may be a quarter garbage. A scrub allows none, and waits until each file that had any after the compaction has been rewritten. At first it waited for a moment with no garbage at all, which never comes under steady overwrites (`TestAScrubEndsAmidOverwrites`). Only `DebugCurrentVersion` tells of single files, so check that at each upgrade of Pebble.
 
 Most of that is what a node already did when its disk was nearly full. Encrypting each namespace under a key of its own would erase backups and lost disks too, but it would cost every Save, and the keys would need erasing in just this way.
+
+## Measured
+
+These are single runs of `experiments/growth.sh`, on three cores of a busy machine.
+
+| `keys`, in two datacenters of one node | 1,000,000 actors | 10,000,000 |
+|---|---|---|
+| Adding the second datacenter | 25 s | 291 s. It served after 38 s, and the rest was the change of voters. |
+| Deleting the namespace | 42 s | 611 s |
+
+In `neighbours`, three nodes took 3,000 calls a second to states of 16 to 64 KiB while another namespace, which was empty, was deleted. That took 23 s, and no call failed.
+Their p99 was 18 ms meanwhile, 21 ms in the warm-up, and 266 ms in between. So the machine's noise hides whatever the scrub costs. A large store has not been scrubbed.

@@ -16,3 +16,7 @@ The first release cannot read it, so nodes send the list until `berth upgrade fi
 The time falls because of the same bits, and because each node's leaders are looked up once and not once for each shard. Those two were not timed apart.
 
 Most of what is left is a term for each of 120 shards, nearly all zero. Clients read the same field, so it was left alone.
+
+## Heartbeats
+
+With 6,000 idle hosts, a node that leads three shards uses 0.46 to 0.62 cores and about 700 MiB (`experiments/heartbeats`, on a busy machine). Two fifths of that is system calls. Nothing has been done to lower it.
