@@ -52,9 +52,9 @@ type request struct {
 
 	plan     attempt.Plan
 	attempts uint16
-	detours  int      // how many nodes to pass over, after the one that leads the shard
-	link     *link    // that the attempt in flight was sent on, if there is one
-	traced   *Attempt // that attempt, if anyone is watching
+	detours  int     // how many nodes to pass over, after the one that leads the shard
+	link     *link   // that the attempt in flight was sent on, if there is one
+	traced   Attempt // that attempt, if anyone is watching
 
 	datacenters uint64          // a bit for each that has been sent a get-or-create
 	keyScope    bearer.KeyScope // of the last attempt
@@ -159,7 +159,11 @@ func (c *Client) receive(from *link, shard wire.Shard, reply *wire.Reply) {
 	if !over {
 		return
 	}
+	awaited, ctx := r.awaited, r.ctx
 	r.report()
+	if !awaited {
+		recycle(ctx, reply)
+	}
 }
 
 // sweep ends the requests that are overdue. If a link is in trouble, it also fails over those that were sent on it.
@@ -220,7 +224,7 @@ func (r *request) attempt(now time.Duration) {
 	}
 	r.attempts++
 	req.Seq, req.Throttled = r.seq(), r.window.Limited(now)
-	r.traced = r.describe(req)
+	r.describe(req)
 	// Sending each shard to the node that leads it saves a hop, and keeps each route in one cache.
 	first := int(r.client.leaders[r.shard].Load()) + r.detours
 	var scope *bearer.KeyScope

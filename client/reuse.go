@@ -1,6 +1,11 @@
 package client
 
-import "berth.dev/berth/internal/base/limiter"
+import (
+	"context"
+
+	"berth.dev/berth/internal/base/limiter"
+	"berth.dev/berth/internal/wire"
+)
 
 // newRequest returns an empty request, which is one that was released if there is any.
 func (c *Client) newRequest() *request {
@@ -22,4 +27,12 @@ func (r *request) release() {
 		*r = request{client: r.client, over: r.over}
 		r.client.released.Put(r)
 	}
+}
+
+// recycle follows the callback that was given a reply's result. The body is the caller's, unless it only borrowed that.
+func recycle(ctx context.Context, reply *wire.Reply) {
+	if caller, ok := ctx.(wire.BodyBorrower); !ok || !caller.BorrowsBerthReply() {
+		reply.Body = nil
+	}
+	reply.Recycle()
 }

@@ -22,6 +22,7 @@ func TestEachCallerGetsItsOwnAnswer(t *testing.T) {
 	var callers sync.WaitGroup
 	for caller := range 24 {
 		callers.Go(func() {
+			var last, lastWanted []byte
 			for i := range 400 {
 				req := client.Request{Op: client.OpCall, Method: "echo", Body: fmt.Append(nil, caller, i)}
 				ctx, cancel := context.WithCancel(t.Context())
@@ -33,7 +34,14 @@ func TestEachCallerGetsItsOwnAnswer(t *testing.T) {
 				if caller%2 == 0 {
 					call = begin(ctx, counter(c), req)
 				}
-				if result, err := call(); err != nil && !givesUp || err == nil && string(result.Body) != string(req.Body) {
+				result, err := call()
+				if string(last) != string(lastWanted) {
+					t.Errorf("the reply %q has since become %q", lastWanted, last)
+				}
+				if err == nil {
+					last, lastWanted = result.Body, req.Body
+				}
+				if err != nil && !givesUp || err == nil && string(result.Body) != string(req.Body) {
 					t.Errorf("the call %q got %q, %v", req.Body, result.Body, err)
 				}
 				cancel()

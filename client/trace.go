@@ -31,11 +31,11 @@ type Attempt struct {
 }
 
 // describe notes the attempt that is about to be sent, if anyone is watching.
-func (r *request) describe(req *wire.Request) *Attempt {
+func (r *request) describe(req *wire.Request) {
 	if t := r.client.trace; t.Sent == nil && t.Answered == nil {
-		return nil
+		return
 	}
-	return &Attempt{
+	r.traced = Attempt{
 		Request:        r.number,
 		Number:         int(r.attempts),
 		Op:             Op(req.Op),
@@ -48,18 +48,15 @@ func (r *request) describe(req *wire.Request) *Attempt {
 }
 
 func (r *request) traceSent() {
-	if r.traced == nil {
-		return
-	}
 	r.traced.Node = r.link.address
 	if sent := r.client.trace.Sent; sent != nil {
-		sent(r.ctx, *r.traced)
+		sent(r.ctx, r.traced)
 	}
 }
 
 func (r *request) traceAnswered(reply *wire.Reply) {
 	if answered := r.client.trace.Answered; answered != nil {
 		result, err := outcome(reply, nil)
-		answered(r.ctx, *r.traced, result, err)
+		answered(r.ctx, r.traced, result, err)
 	}
 }

@@ -35,3 +35,6 @@ func wiped(body []byte) []byte {
 	clear(body)
 	return body[:0]
 }
+
+// BodyBorrower is the context of a client's request. It reports whether the callback keeps no part of the reply's body.
+type BodyBorrower interface{ BorrowsBerthReply() bool }

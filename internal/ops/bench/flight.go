@@ -38,6 +38,9 @@ type flight struct {
 // Batch implements transport.Batcher.
 func (f *flight) Batch() *transport.Batch { return f.batch }
 
+// BorrowsBerthReply implements wire.BodyBorrower. Setup and the sweep read their replies after the callback.
+func (f *flight) BorrowsBerthReply() bool { return f.landed != nil }
+
 // Deadline is all that callers need to give up in time. Done tells only of the end of the whole run.
 func (f *flight) Deadline() (time.Time, bool) { return f.g.localTime(f.deadline), true }
 
