@@ -16,6 +16,9 @@ import (
 // sampleEvery is the length of one entry of the report's timeline.
 const sampleEvery = time.Second
 
+// The processes are read in turn over this long. All at once, they would take every core of a shared machine for several milliseconds.
+const sampleSpread = sampleEvery / 5
+
 // sampleProcesses reads what each node and host holds at the end of every second of the run.
 func (g *generator) sampleProcesses(ctx context.Context) {
 	all := map[string]report.Series{}
@@ -28,7 +31,10 @@ func (g *generator) sampleProcesses(ctx context.Context) {
 		samples := make([]report.Sample, len(processes))
 		var readers sync.WaitGroup
 		for i, p := range processes {
-			readers.Go(func() { samples[i] = g.cluster.sample(ctx, p, all[p.Name].Last()) })
+			readers.Go(func() {
+				pause(ctx, sampleSpread*time.Duration(i)/time.Duration(len(processes)))
+				samples[i] = g.cluster.sample(ctx, p, all[p.Name].Last())
+			})
 		}
 		readers.Wait()
 		for i, p := range processes {
