@@ -27,6 +27,8 @@ func newSocket(conn *net.TCPConn) (s *socket, err error) {
 	raw, _ := conn.SyscallConn() // fails only for a nil connection
 	closed := raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // without it, reads are stamped late
+		// BBR, where it is the default, would add its own delays: see avoidBBR in package transport. Reno needs no privilege.
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 		s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
 	})
 	return s, errors.Join(closed, err)
