@@ -32,8 +32,11 @@ func readUsage() (u usage) {
 }
 
 // idleTime adds up some cores' lines of /proc/stat. Time given to niced processes counts as idle, since they yield it.
+// Stolen time is taken off: a virtual core that has been woken counts as idle until the hypervisor runs it, so a machine that
+// is seconds behind can look a fifth idle.
 func idleTime(stat io.Reader, allowed *unix.CPUSet) (idle time.Duration, cores int) {
-	const nice, asleep, waitingForDisk = 2, 4, 5
+	const nice, asleep, waitingForDisk, steal = 2, 4, 5, 8
+	var stolen time.Duration
 	for lines := bufio.NewScanner(stat); lines.Scan(); {
 		fields := strings.Fields(lines.Text())
 		if len(fields) <= waitingForDisk || !strings.HasPrefix(fields[0], "cpu") {
@@ -47,9 +50,13 @@ func idleTime(stat io.Reader, allowed *unix.CPUSet) (idle time.Duration, cores i
 			jiffies, _ := strconv.ParseInt(fields[column], 10, 64)
 			idle += time.Duration(jiffies) * jiffy
 		}
+		if len(fields) > steal {
+			jiffies, _ := strconv.ParseInt(fields[steal], 10, 64)
+			stolen += time.Duration(jiffies) * jiffy
+		}
 	}
 	if idle == 0 { // some sandboxes show only zeros
 		return 0, 0
 	}
-	return idle, cores
+	return idle - stolen, cores
 }

@@ -132,3 +132,11 @@ func TestOnlyAllowedCoresCountAsIdle(t *testing.T) {
 		t.Errorf("%d cores were idle for %v", cores, idle)
 	}
 }
+
+func TestStolenTimeIsNotIdle(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(0)
+	if idle, _ := idleTime(strings.NewReader("cpu0 9 0 9 50 0 9 9 20 0 0\n"), &allowed); idle != 30*jiffy {
+		t.Errorf("it was idle for %v", idle)
+	}
+}
