@@ -26,6 +26,8 @@ type pacer struct {
 
 func (p *pacer) interval() time.Duration { return time.Duration(p.current.Load()) }
 
+func (p *pacer) batching() bool { return p.interval() >= longestInterval/2 }
+
 func (p *pacer) endWindow(now time.Duration) {
 	elapsed := int64(now - p.windowEnd + window)
 	frames, passes := p.frames.Swap(0)*int64(window)/elapsed, p.passes*int64(window)/elapsed

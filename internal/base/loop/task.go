@@ -26,9 +26,14 @@ func (s Stage) mayBlock() bool { return s == Handle || s == Sync }
 type Task struct {
 	Stage Stage
 	Do    func()
+	// First puts it at the start of each pass while cores are short, since it may bring something urgent.
+	First bool
 
 	state atomic.Uint32
-	next  *Task
+
+	// These are under the loop's lock.
+	listed, hurried bool
+	previous, next  *Task
 }
 
 // The bits of a task's state.
@@ -42,6 +47,12 @@ func (t *Task) Wake() {
 	if t.state.Or(woken) == 0 {
 		process().enqueue(t)
 	}
+}
+
+// Hurry is Wake for a step of something that takes many in a row, as a create does. The task runs before the rest of the pass.
+func (t *Task) Hurry() {
+	process().hurry(t)
+	t.Wake()
 }
 
 func (t *Task) run() {
@@ -65,7 +76,7 @@ func (q *queue) take(other *queue) {
 	case q.head == nil:
 		q.head = other.head
 	default:
-		q.tail.next = other.head
+		q.tail.next, other.head.previous = other.head, q.tail
 	}
 	q.tail, *other = other.tail, queue{}
 }
@@ -73,9 +84,28 @@ func (q *queue) take(other *queue) {
 func (q *queue) pop() *Task {
 	t := q.head
 	if t != nil {
-		if q.head, t.next = t.next, nil; q.head == nil {
-			q.tail = nil
-		}
+		q.trim(t)
+		t.unlink()
 	}
 	return t
+}
+
+// trim moves either end of the queue off a task, which may be in another queue.
+func (q *queue) trim(t *Task) {
+	if q.head == t {
+		q.head = t.next
+	}
+	if q.tail == t {
+		q.tail = t.previous
+	}
+}
+
+func (t *Task) unlink() {
+	if t.previous != nil {
+		t.previous.next = t.next
+	}
+	if t.next != nil {
+		t.next.previous = t.previous
+	}
+	t.previous, t.next = nil, nil
 }

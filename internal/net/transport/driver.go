@@ -13,6 +13,8 @@ import (
 type driver interface {
 	// wake has it call seal soon.
 	wake()
+	// hurry is wake, but ahead of the process's other work.
+	hurry()
 	// listen has it call open with whatever arrives. It may block until the connection ends.
 	listen()
 	// drop closes the socket. It may be repeated.
@@ -45,6 +47,8 @@ func (d *plainDriver) wake() {
 	default:
 	}
 }
+
+func (d *plainDriver) hurry() { d.wake() }
 
 func (d *plainDriver) write() {
 	defer close(d.conn.written)

@@ -184,6 +184,7 @@ func TestOnlyEchoesKeepAConnectionOpen(t *testing.T) {
 type idleDriver struct{}
 
 func (idleDriver) wake()   {}
+func (idleDriver) hurry()  {}
 func (idleDriver) listen() {}
 func (idleDriver) drop()   {}
 
