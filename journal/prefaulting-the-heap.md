@@ -1,4 +1,4 @@
-# Huge pages that no call waits for
+# Making huge pages ready ahead of the heap
 <!-- topic: Speed -->
 
 ## The problem

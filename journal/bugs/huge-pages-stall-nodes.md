@@ -22,3 +22,5 @@ These are four clusters of 15 nodes, started at once with the race detector, on 
 The tester also found [a second cause](slow-disk-fails-a-stop.md) of the same message. CI kept no stacks, so we do not know which it met.
 
 **Cost.** Huge pages had saved [12 to 15% of user time](../heavy-writes.md#huge-pages) in one comparison, and nothing in two others. [The cost of all the fixes](../cost-of-the-fixes.md) was measured again without them.
+
+**Since then,** Berth [asks for them one at a time, ahead of the heap](../prefaulting-the-heap.md), on a goroutine that neither the monitor nor a stop waits for.
