@@ -32,3 +32,19 @@ The shard then decides that the datacenter is *emptied*, in the same record. So 
 - **The catalog is not enough to choose a home.** It lists what a datacenter has ever run, so actors would go where their hosts stopped last year. While something is closed, each `Renew` lists the kinds that have a host now.
 
 An emptied datacenter that is switched off still holds up recoveries, since a home asks every datacenter for its copy. Leaving it out needs proof that the evacuation has not been cancelled since, and that is not built. The command says so.
+
+## Speed
+
+A move is three round trips and some eight commits in a row, or 0.4 s, so 2.1 million in three minutes need about 500 under way in each of 12 shards. No new protocol was needed for that.
+Moves that begin together share their `Grant` and every commit, so they begin in batches, ten times a second. A `Grant` lists every mark, and each peer saves it, so batches should not be more frequent.
+The window shrinks once a move takes 700 ms, and also bounds the bytes of the stopped actors.
+
+The first run at full size, on 32 quiet cores, moved 7,300 actors a second, with no failure but with calls of up to 3.1 s. The guess had been that frames and votes would be the cost. The profile of the closed datacenter said otherwise:
+
+| Share of its nodes' time | | What was done |
+|---|---|---|
+| 29% | About twenty reads of the store for each move, of nine distinct records | During work in bulk the leader keeps what it has just read. A move with a token that has just been drawn does not look for it in the history. |
+| 25% | Compaction, and statistics of range tombstones. Keeping a copy erased two ranges, and releasing it a third. | Up to 32 keys are deleted one by one. On four cores and with fewer actors, compaction was then 7%. |
+| 19% | The standby was still catching up with the benchmark's setup. | The benchmark waits for that. |
+
+Leaders' own time for a move fell from about 700 µs to about 140, but the second figure is from 170,000 actors on a busy machine.

@@ -25,6 +25,7 @@ What must still wait is refused at once if the wait outlasts the call's deadline
 | Copy every receipt | Rejected for its cost: one more key for each Save on three replicas, with the whole reply, and none of them merges. A kind that needs this can choose to wait for its copy. |
 | Copy them only while a shard is quiet | Rejected. Every rehearsal would show no wait, and the real loss would have one. |
 | Copy only a digest of each key, a frame's worth in one record | The best candidate. A repeat could then be refused alone, as "took effect, but its reply is lost". It needs a new kind of receipt in both hosts, which hosts of 0.1.0 would misread, so it was not built. |
+| Run at once, and let in only the calls whose deadlines show that they began after the last Save | Not built. A timeout that counts from when its request is read grows by up to 4 s at each of three hops, so the first safe call comes 12 s after that Save, and a reported loss has usually used most of those. Calls by actors would still wait, since a handler that runs again gives old keys new deadlines. No gateway could cache the route meanwhile, and the gap would have to follow the actor through a move and into its next copy. |
 
 ## How it is checked
 

@@ -24,7 +24,7 @@ func (c *dcEvacuateCmd) Run(ctx context.Context) error {
 	if err := s.Evacuate(ctx, c.DC); err != nil {
 		return s.End(err)
 	}
-	fmt.Fprintf(s.Notes, "It may be switched off. Should another be lost meanwhile, that one's actors wait until %s is back or is declared lost.\n"+
+	fmt.Fprintf(s.Notes, "It may be switched off. Should another be declared lost meanwhile, that one's actors wait until %s is back or is declared lost.\n"+
 		"Afterwards, run `berth dc evacuate %[1]s --cancel`.\n", c.DC)
 	return nil
 }

@@ -17,3 +17,11 @@ func TestEvacuation(t *testing.T) {
 func aboutEvacuation(note string) bool {
 	return strings.Contains(note, "evacuat") || strings.Contains(note, "move stopped it")
 }
+
+// Drills and surges are left out, as for a list of datacenters.
+func TestEvacuationWithMixedFeatures(t *testing.T) {
+	all := mixed(standbySeeds | evacuationSeeds)
+	cover(t, seedsToRun(24), func(n uint64) []uint64 {
+		return []uint64{all(n)[0]&^(storeSeeds|surgeSeeds) | n%3/2*(replicatedKindSeeds|failoverSeeds)}
+	}, nil)
+}

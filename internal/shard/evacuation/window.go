@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/residency"
 	"berth.dev/berth/internal/wire"
@@ -19,8 +20,8 @@ const (
 	// so no queue that the evacuation builds pauses one for a second.
 	minWindow, maxWindow = 32, 768
 	quickMove            = 700 * time.Millisecond
-	// Stopped actors share the way abroad, so the window also bounds their bytes. A larger actor goes alone.
-	windowBytes = 8 << 20
+	// Stopped actors share the way abroad, so the window also bounds their bytes. One that is copied first stops for few of them.
+	windowBytes, precopiedBytes = 8 << 20, 2 << 20
 )
 
 // window is the moves that are under way, and the next batch.
@@ -88,6 +89,9 @@ func (w *window) advance() {
 		var p wire.Placement
 		w.t.Get(lead.Placements, b.Key, &p)
 		bytes := p.StateBytes + p.ReceiptBytes
+		if bytes >= home.PrecopyBytes {
+			bytes = precopiedBytes
+		}
 		if len(w.moving) > 0 && w.bytes+bytes > windowBytes || !w.begin(b, 0) {
 			return
 		}

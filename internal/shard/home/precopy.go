@@ -13,8 +13,8 @@ import (
 // Each later round sends those that were written during the last, and begins only once that is durable there, so no page overtakes
 // one that it replaces. The actor stops for the final round alone. See journal/moves-that-copy-first.md.
 const (
-	// A smaller actor is stopped for at most 64 ms more than a round trip.
-	defaultPrecopyBytes = 4 << 20
+	// PrecopyBytes is the usual least size for that. A smaller actor is stopped for at most 64 ms more than a round trip.
+	PrecopyBytes = 4 << 20
 	// The actor stops once no more than finalBytes are left, or after maxRounds, since it may write as fast as it is copied.
 	finalBytes, maxRounds = 1 << 20, 8
 	// The copy is named by a generation above all that the actor has here, so that leaves room for so many wakes meanwhile.
@@ -36,7 +36,7 @@ type precopy struct {
 	sent   wire.Size // by which the next home would count an entry as often as it came
 }
 
-func precopyBytes(t *lead.Term) int64 { return int64(cmp.Or(t.PrecopyBytes, defaultPrecopyBytes)) }
+func precopyBytes(t *lead.Term) int64 { return int64(cmp.Or(t.PrecopyBytes, PrecopyBytes)) }
 
 // beginPrecopy reports whether a change that has been marked is a move that copies first.
 // A node of the first release would let a late duplicate of a page overwrite a later round.

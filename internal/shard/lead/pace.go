@@ -4,8 +4,8 @@ import "time"
 
 const (
 	pacePeriod = 100 * time.Millisecond
-	// Callers may wait half as long again as they usually do, and this much more.
-	paceSlack = 2 * time.Millisecond
+	// Callers may wait a quarter longer than they usually do, and this much more.
+	paceSlack = 1500 * time.Microsecond
 	// The work must end even if the queue is not its own.
 	maxStretch = 16
 )
@@ -30,7 +30,7 @@ func (p *Pace) Observe(now, wait time.Duration) {
 	switch mean := p.sum / time.Duration(p.samples); {
 	case !p.used && p.extra == 0:
 		p.usual += (mean - p.usual) / 32
-	case mean <= p.usual*3/2+paceSlack:
+	case mean <= p.usual*5/4+paceSlack:
 		p.extra = max(0, (1+p.extra)*0.9-1)
 	case p.used:
 		p.extra = min(maxStretch, (1+p.extra)*1.5) - 1

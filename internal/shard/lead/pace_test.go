@@ -19,7 +19,7 @@ func TestAPaceYieldsOnlyToAnUnusualWait(t *testing.T) {
 	}
 	run(time.Minute, 10*ms, false)
 	for _, step := range []struct{ length, wait, want time.Duration }{
-		{time.Second, 15 * ms, ms}, {time.Second, 30 * ms, maxStretch * ms}, {time.Minute, 30 * ms, maxStretch * ms}, {3 * time.Second, 10 * ms, ms},
+		{time.Second, 13 * ms, ms}, {time.Second, 30 * ms, maxStretch * ms}, {time.Minute, 30 * ms, maxStretch * ms}, {3 * time.Second, 10 * ms, ms},
 	} {
 		if got := run(step.length, step.wait, true); got != step.want {
 			t.Errorf("after %v of waits of %v, a millisecond is stretched to %v, want %v", step.length, step.wait, got, step.want)

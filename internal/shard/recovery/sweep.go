@@ -204,7 +204,10 @@ func (s *sweep) step() {
 	case s.phase != resting:
 		touched = s.readRecords()
 	}
-	wait := t.Pace.Stretch(sweepStep)
+	wait := sweepStep
+	if s.phase != dueOrphans { // an alarm is as urgent as a call
+		wait = t.Pace.Stretch(wait)
+	}
 	if !touched && s.next != "" && !s.again && !s.inherited && !s.ownLoss {
 		wait = idleStep
 	}

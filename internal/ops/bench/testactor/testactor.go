@@ -18,7 +18,8 @@ const (
 	Namespace = "default"
 	Name      = "bench"
 	// FailoverName is that of the same actor as a kind that fails over. The benchmark ends its keys with FailoverSuffix.
-	FailoverName, FailoverSuffix = "bench-failover", "~"
+	FailoverName   = "bench-failover"
+	FailoverSuffix = "~"
 )
 
 // NameOf returns the name under which the benchmark calls a key.
