@@ -292,7 +292,7 @@ func (s *sweep) readBindings() (touched bool) {
 	for _, b := range page {
 		if s.full() || s.reads >= sweepReads {
 			s.next = b.Key
-			return true
+			return len(s.begun) > begun
 		}
 		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && (s.wouldHaveCopy(b) || s.hasCopy(b)) {
 			s.take(b.Key)
