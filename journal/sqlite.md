@@ -52,6 +52,16 @@ It is the entry `@berth/sdk/sqlite`, with SQLite as an optional peer, so other p
 - With foreign keys on, the usual way to rebuild a table deletes the rows that refer to it, and a transaction cannot turn them off. Migrations run without them, and are checked afterwards.
 - The design interrupted a query at the handler's deadline. In Node.js 5 s outlasts the lease of every actor on the host. Hence `timeLimit`.
 
+## Measured
+
+[The figures](../docs/performance.md#sql) are from one run on a busy machine. An insert writes one page and the header, and took 1.15 to 1.22 times as long as a key's write in the same run.
+TypeScript's cold query at 500 MB just missed our 10 ms there. It has a miss for each level of the table, each through the second thread.
+
+At first the header, the schema and the table's root were three misses. They now come in one read of 32 KiB. At 1 MB the median went from 4.2 to 3.6 ms in Go, and from 11.8 to 8.7 in TypeScript, but the machine's load differed.
+
+SQLite takes `berth` from 59 to 72 MB, and adds 34 s of CPU to a first build, or 14 s on several cores. It adds no time to a start. Node.js loads it in 32 ms.
+A Go connection reserves 1.2 MB, so a host keeps about 50. The library does not say how large one's heap has grown, so we read that by reflection, and a test fails if the field moves.
+
 ## Checked by
 
 One list of statements that both SDKs must answer alike, and the conformance story `sql`. That compares random statements with plain SQLite while handlers fail and hosts of alternate languages die in the middle of others.
