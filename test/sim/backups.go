@@ -178,7 +178,7 @@ func (g *group) wakes(key string, p *wire.Placement) bool {
 	var old wire.Placement
 	g.data.record(lead.Placements, key, &old)
 	repeats := old.Generation == p.Generation && old.Session == p.Session
-	if p.Refused && repeats { // that ends a generation, as when its failover lease has ended
+	if p.Refused && repeats && g.outlivedLease(g.data.binding(key).GetId(), p.Generation) { // that ends the generation
 		return false
 	}
 	return p.Session != 0 && (!repeats || g.data.record(lead.Sessions, lead.Number(p.Session), new(wire.Session)))

@@ -146,12 +146,12 @@ func (g *group) noteRevision(b *wire.Binding) {
 		return
 	}
 	state := slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.CopiedFor(b, []byte(e.key)) })
-	state = g.w.comparable(b.Id, state)
+	state = g.w.comparable(b.Id, revision, state)
 	at := revisedAt(b.Id, revision)
 	if earlier, known := g.w.revisions[at]; !known {
 		g.w.revisions[at] = state
 		g.w.noteReceipts(b.Id, state)
-	} else if difference := state.differs(g.w.comparable(b.Id, earlier)); difference != "" {
+	} else if difference := state.differs(g.w.comparable(b.Id, revision, earlier)); difference != "" {
 		g.w.failf("one revision, two states: %s has {%v} of %s again, but now %s", g.dc.name, revision, b.Id, difference)
 	}
 }
@@ -184,12 +184,12 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 }
 
 func (g *group) inspectExact(id string, revision *wire.Revision, held contents) {
-	held = g.w.comparable(id, held)
+	held = g.w.comparable(id, revision, held)
 	state, committed := g.w.revisions[revisedAt(id, revision)]
 	if beforeAnySave := revision.Compare(new(wire.Revision)) == 0; !committed && !beforeAnySave {
 		g.w.failf("wrong copy: %s has {%v} of %s, which no home has committed", g.dc.name, revision, id)
 	}
-	if difference := held.differs(g.w.comparable(id, state)); difference != "" {
+	if difference := held.differs(g.w.comparable(id, revision, state)); difference != "" {
 		g.w.failf("wrong copy: %s has {%v} of %s, and %s", g.dc.name, revision, id, difference)
 	}
 }

@@ -37,7 +37,7 @@ type failovers struct {
 	granted map[*group][]failoverGrant
 	needed  map[generationName]uint64 // the lease in each generation's binding
 
-	onceUnleased map[string]bool // by ID
+	unleased map[generationName]bool // by the generation in the binding
 }
 
 type failoverGrant struct {
@@ -57,7 +57,7 @@ func (w *world) planFailover() {
 		return
 	}
 	w.failovers = failovers{used: true, switched: w.oneIn(5), granted: map[*group][]failoverGrant{}, needed: map[generationName]uint64{}}
-	w.failovers.onceUnleased = map[string]bool{}
+	w.failovers.unleased = map[generationName]bool{}
 	w.failovers.optionOff = w.failovers.switched && w.oneIn(2)
 	if !p.hostsWitness && !p.realStore && w.surge == nil && !w.oneIn(4) { // a failover takes one long fault, and calm elsewhere
 		p.faults = append(p.faults, slices.Repeat([]faultKind{{name: "silence a home", strike: (*world).silenceHome, cuts: true}}, len(p.faults))...)
@@ -149,11 +149,16 @@ func (g *group) outlivedLease(id string, generation uint64) bool {
 	return needed != 0 && needed <= g.endedLeases()
 }
 
-// comparable leaves out connections if an actor has ever had no failover lease. Whether a copy has those then depends on when it was sent.
-func (w *world) comparable(id string, state contents) contents {
-	if !w.failovers.onceUnleased[id] {
+// comparable leaves out connections if an actor has had no failover lease during the stay in which it had a revision.
+// Whether a copy has those then depends on when it was sent.
+func (w *world) comparable(id string, r *wire.Revision, state contents) contents {
+	if !w.failovers.unleased[generationName{id, r.GetArrival()}] {
 		return state
 	}
+	return withoutConnections(state)
+}
+
+func withoutConnections(state contents) contents {
 	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key != "" && e.key[0] == wire.ConnectionPrefix })
 }
 
@@ -162,7 +167,7 @@ func (w *world) comparable(id string, state contents) contents {
 func (g *group) noteKeptState(r *wire.CopyRecord, held contents) {
 	at := revisedAt(r.Id, r.Revision)
 	if _, known := g.w.revisions[at]; !known && r.Copy == r.Revision.Arrival && g.endedLeases() > 0 {
-		g.w.revisions[at] = g.w.comparable(r.Id, held)
+		g.w.revisions[at] = g.w.comparable(r.Id, r.Revision, held)
 	}
 }
 
@@ -218,7 +223,7 @@ func (g *group) inspectFailoverLeases() {
 // inspectFailover takes each new decision.
 func (w *world) inspectFailover(shard wire.Shard, b *wire.Binding) {
 	if w.failovers.used && b.Live() && b.FailoverLease == 0 {
-		w.failovers.onceUnleased[b.Id] = true
+		w.failovers.unleased[generationName{b.Id, b.Generation}] = true
 	}
 	if b.Failover == nil {
 		return

@@ -255,7 +255,7 @@ func (w *world) inspectGeneration(h *host, key, id string, generation uint64) {
 	if !g.intact() || w.deleted(key) {
 		return // its leases outlive its memory of them
 	}
-	if g.failedOver(key) {
+	if g.failedOver(key) && g.outlivedLease(id, generation) {
 		return // requireFailoverLease lets nothing run then, so this is a Save from before
 	}
 	var (

@@ -145,17 +145,21 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	if taken.Compare(newest) < 0 {
 		w.failf("not recovered: %s takes {%v} of %s, though some datacenter has {%v}", g.dc.name, taken, b.Id, newest)
 	}
-	state := withoutMark(slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.Copied([]byte(e.key)) }))
+	mark, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
+	state := withoutMark(slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.CopiedFor(b, []byte(e.key)) }))
+	want := withoutMark(w.revisions[revisedAt(b.Id, taken)])
+	if w.failovers.used && marked { // its copy has connections, and the hook for lost state stands for their close hooks
+		state, want = withoutConnections(state), withoutConnections(want)
+	}
 	if b.Adoption.GetFailoverLease() != 0 && len(w.revisions[revisedAt(b.Id, taken)]) == 0 { // an age says that it has lost nothing
 		state = slices.DeleteFunc(state, func(e entry) bool { return e.key == string(wire.AgeKey) })
 	}
-	if difference := state.differs(withoutMark(w.revisions[revisedAt(b.Id, taken)])); difference != "" {
+	if difference := w.comparable(b.Id, taken, state).differs(w.comparable(b.Id, taken, want)); difference != "" {
 		w.failf("wrong recovery: %s takes {%v} of %s, and %s", g.dc.name, taken, b.Id, difference)
 	}
 	if taken.Compare(own) != 0 {
 		w.note("sim: a recovery took a copy")
 		g.inspectReceipts(b, taken, state)
-		mark, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
 		if !marked && b.Adoption.GetFailoverLease() != 0 {
 			w.note("sim: a failover took a complete copy")
 			w.requireWritesUntil(b, taken, state, w.now)
@@ -165,9 +169,8 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	}
 }
 
-// withoutMark also leaves out connections. Only a failover keeps those, and deeds.go requires their close hooks.
 func withoutMark(state contents) contents {
-	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key == wire.OlderKey || e.key[0] == wire.ConnectionPrefix })
+	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key == wire.OlderKey })
 }
 
 // inspectRecoveredTime goes by when a host let each result go, which is before its caller had it.

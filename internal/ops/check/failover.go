@@ -36,3 +36,9 @@ func (k *key) appendFailovers(steps []step) []step {
 func (k *key) mayHaveFailedOver(homes DCs, from, to time.Duration) bool {
 	return slices.ContainsFunc(k.faults, func(f Fault) bool { return f.silences()&homes != 0 && f.during(from, to, restoring) })
 }
+
+// mayFollowFailover goes by the generations of two calls, since a new home starts a new range of those.
+func (k *key) mayFollowFailover(earlier, later *Op) bool {
+	const generationsPerLife = 1_000_000_000
+	return k.failsOver && later.Generation/generationsPerLife > earlier.Generation/generationsPerLife
+}

@@ -68,6 +68,9 @@ func TestP3(t *testing.T) {
 
 	ran.and(call.gen(2).on(5), read(4, a, 0).gen(3).on(5)).holds(t, "a deploy")
 	ran.and(call.gen(2).on(5), read(4, a, 0).gen(3).on(4)).breaks(t, "an actor wakes on an older host", P3)
+	onFive, onFour := read(2, a, 0).gen(2).on(5).with(FailsOver), read(4, a, 0).on(4)
+	ran.and(onFive, onFour.gen(3)).breaks(t, "so does one that could have failed over, and has not", P3)
+	ran.and(onFive, onFour.gen(1_000_000_001)).holds(t, "a failover forgets a version that saved nothing")
 
 	away := move(2, a, euWest)
 	ran.and(away, call.gen(2).in(euWest)).holds(t, "a move")
