@@ -221,3 +221,28 @@ func TestAnActorWhoseHomeAndUnseededStandbyAreBothLostIsHeld(t *testing.T) {
 		})
 	}
 }
+
+// A replicated kind's tasks go on from a copy that is said to be the newest. Here a former home has the only one that is left.
+func TestACopyIsNotCalledTheNewestIfANewerMayHaveBeenLost(t *testing.T) {
+	for _, standbyToo := range []bool{false, true} {
+		s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+		s.setStandby(true)
+		s.run(prologue)
+		s.create(savedKey, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
+		s.drops = func(f wire.Frame) bool { _, release := f.Body.(*wire.ReleaseCopies); return release }
+		b := s.latest()
+		s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: b.Key, Id: b.Id, Version: b.Version, Home: dcE, Token: 1})
+		s.run(time.Second)
+		s.write(s.call(dcE), 2, 1)
+		s.run(copyTime)
+		if standbyToo {
+			s.lead(t, s.standbyOf(dcE), true)
+		}
+		s.lead(t, dcE, true)
+		s.run(3*prologue + wire.BriefReceiptLife)
+		s.hold(false)
+		if woken := s.call(dcE).woken; !woken.Restored || woken.NewestCopy == standbyToo {
+			t.Errorf("wrong claim: with its standby lost too (%v), it is restored (%v) from the newest copy (%v)", standbyToo, woken.Restored, woken.NewestCopy)
+		}
+	}
+}

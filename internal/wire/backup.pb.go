@@ -1376,9 +1376,11 @@ type Restoration struct {
 	Revision  *Revision `protobuf:"bytes,47,opt,name=revision,proto3" json:"revision,omitempty"`
 	ChangedIn *Revision `protobuf:"bytes,48,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"`
 	// Another datacenter had a copy of the state that the loss left, and none had a newer one.
-	NewestCopy    bool `protobuf:"varint,49,opt,name=newest_copy,json=newestCopy,proto3" json:"newest_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestCopy bool `protobuf:"varint,49,opt,name=newest_copy,json=newestCopy,proto3" json:"newest_copy,omitempty"`
+	// With newest_copy: a second fault may have taken a newer one.
+	NewerMayBeLost bool `protobuf:"varint,180,opt,name=newer_may_be_lost,json=newerMayBeLost,proto3" json:"newer_may_be_lost,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -1491,6 +1493,13 @@ func (x *Restoration) GetChangedIn() *Revision {
 func (x *Restoration) GetNewestCopy() bool {
 	if x != nil {
 		return x.NewestCopy
+	}
+	return false
+}
+
+func (x *Restoration) GetNewerMayBeLost() bool {
+	if x != nil {
+		return x.NewerMayBeLost
 	}
 	return false
 }
@@ -1800,7 +1809,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\rWRITTEN_SINCE\x10\b\x12\r\n" +
 	"\tUNORDERED\x10\t\x12\t\n" +
 	"\x05TAKEN\x10\n" +
-	"\"\x8b\x03\n" +
+	"\"\xb7\x03\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -1817,7 +1826,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"changed_in\x180 \x01(\v2\x12.berth.v1.RevisionR\tchangedIn\x12\x1f\n" +
 	"\vnewest_copy\x181 \x01(\bR\n" +
-	"newestCopy\"\x9d\x01\n" +
+	"newestCopy\x12*\n" +
+	"\x11newer_may_be_lost\x18\xb4\x01 \x01(\bR\x0enewerMayBeLost\"\x9d\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +

@@ -436,6 +436,7 @@ func (m *Restoration) CloneVT() *Restoration {
 	r.Revision = m.Revision.CloneVT()
 	r.ChangedIn = m.ChangedIn.CloneVT()
 	r.NewestCopy = m.NewestCopy
+	r.NewerMayBeLost = m.NewerMayBeLost
 	if rhs := m.LostLives; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1696,6 +1697,18 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewerMayBeLost {
+		i--
+		if m.NewerMayBeLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.NewestCopy {
 		i--
 		if m.NewestCopy {
@@ -2537,6 +2550,9 @@ func (m *Restoration) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NewestCopy {
+		n += 3
+	}
+	if m.NewerMayBeLost {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6082,6 +6098,26 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NewestCopy = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewerMayBeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewerMayBeLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

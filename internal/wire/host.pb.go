@@ -815,7 +815,7 @@ type State struct {
 	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	// An operator has accepted the loss, so an actor with no hook for lost state goes on: with its older state, or with none.
 	Accepted bool `protobuf:"varint,110,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// With restored: it is the newest of the datacenters' copies, and so has all that a replicated kind has let out.
+	// With restored: it is the newest copy that any datacenter has had, and so has all that a replicated kind has let out.
 	NewestCopy bool   `protobuf:"varint,120,opt,name=newest_copy,json=newestCopy,proto3" json:"newest_copy,omitempty"`
 	Quota      *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.

@@ -1332,8 +1332,11 @@ type Watermark struct {
 	CompleteUntil uint64 `protobuf:"varint,5,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	// As in Namespace. A namespace that returns to a stream may have had its copies there released meanwhile.
 	DatacentersVersion uint64 `protobuf:"varint,30,opt,name=datacenters_version,json=datacentersVersion,proto3" json:"datacenters_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first failover lease that the home has held since it seeded this stream under this setting, or 0. The actors of
+	// earlier leases may have left it before that.
+	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
@@ -1404,6 +1407,13 @@ func (x *Watermark) GetCompleteUntil() uint64 {
 func (x *Watermark) GetDatacentersVersion() uint64 {
 	if x != nil {
 		return x.DatacentersVersion
+	}
+	return 0
+}
+
+func (x *Watermark) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
 	}
 	return 0
 }
@@ -2145,14 +2155,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\vdatacenters\x18\x05 \x01(\rR\vdatacenters\x12\x1d\n" +
 	"\n" +
 	"stalled_ms\x18\x06 \x01(\x04R\tstalledMs\x12\x16\n" +
-	"\x06failed\x18\a \x01(\rR\x06failed\"\xc7\x01\n" +
+	"\x06failed\x18\a \x01(\rR\x06failed\"\xef\x01\n" +
 	"\tWatermark\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\asetting\x18\x02 \x01(\x04R\asetting\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12%\n" +
 	"\x0ecomplete_until\x18\x05 \x01(\x04R\rcompleteUntil\x12/\n" +
-	"\x13datacenters_version\x18\x1e \x01(\x04R\x12datacentersVersion\"2\n" +
+	"\x13datacenters_version\x18\x1e \x01(\x04R\x12datacentersVersion\x12&\n" +
+	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +

@@ -369,6 +369,7 @@ func (m *Watermark) CloneVT() *Watermark {
 	r.Beat = m.Beat
 	r.CompleteUntil = m.CompleteUntil
 	r.DatacentersVersion = m.DatacentersVersion
+	r.FailoverLease = m.FailoverLease
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1760,6 +1761,13 @@ func (m *Watermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailoverLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverLease))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.DatacentersVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatacentersVersion))
 		i--
@@ -2775,6 +2783,9 @@ func (m *Watermark) SizeVT() (n int) {
 	}
 	if m.DatacentersVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatacentersVersion))
+	}
+	if m.FailoverLease != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverLease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6071,6 +6082,25 @@ func (m *Watermark) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DatacentersVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverLease", wireType)
+			}
+			m.FailoverLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverLease |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

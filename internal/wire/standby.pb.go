@@ -1438,7 +1438,9 @@ type Found struct {
 	// Bit 0 says so of the last adoption, and each further bit of one of Adoption.earlier.
 	Doubtful uint32 `protobuf:"varint,180,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Likewise: those that the former home has named, as far as the holder knows. See FailoverNews.
-	Holders       uint32 `protobuf:"varint,181,opt,name=holders,proto3" json:"holders,omitempty"`
+	Holders uint32 `protobuf:"varint,181,opt,name=holders,proto3" json:"holders,omitempty"`
+	// Like bit 0 of doubtful, but for any actor, and about the home in the query.
+	Upset         bool `protobuf:"varint,182,opt,name=upset,proto3" json:"upset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1562,6 +1564,13 @@ func (x *Found) GetHolders() uint32 {
 		return x.Holders
 	}
 	return 0
+}
+
+func (x *Found) GetUpset() bool {
+	if x != nil {
+		return x.Upset
+	}
+	return false
 }
 
 // LostWatermarks passes on the last watermarks of homes that have been declared lost. Its sender has seen every orphan adopted
@@ -2178,7 +2187,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
-	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xde\x03\n" +
+	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xf5\x03\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -2194,7 +2203,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\vunusable_ms\x18\v \x01(\x04R\n" +
 	"unusableMs\x12\x1b\n" +
 	"\bdoubtful\x18\xb4\x01 \x01(\rR\bdoubtful\x12\x19\n" +
-	"\aholders\x18\xb5\x01 \x01(\rR\aholders\"\xc7\x01\n" +
+	"\aholders\x18\xb5\x01 \x01(\rR\aholders\x12\x15\n" +
+	"\x05upset\x18\xb6\x01 \x01(\bR\x05upset\"\xc7\x01\n" +
 	"\x0eLostWatermarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +
 	"\n" +

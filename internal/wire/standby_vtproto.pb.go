@@ -442,6 +442,7 @@ func (m *Found) CloneVT() *Found {
 	r.UnusableMs = m.UnusableMs
 	r.Doubtful = m.Doubtful
 	r.Holders = m.Holders
+	r.Upset = m.Upset
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1866,6 +1867,18 @@ func (m *Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Upset {
+		i--
+		if m.Upset {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Holders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holders))
 		i--
@@ -2955,6 +2968,9 @@ func (m *Found) SizeVT() (n int) {
 	}
 	if m.Holders != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holders))
+	}
+	if m.Upset {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6503,6 +6519,26 @@ func (m *Found) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upset", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Upset = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

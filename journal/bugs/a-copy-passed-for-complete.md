@@ -7,7 +7,7 @@ None of these was released. `TestFailover` in the simulator found them, and each
 | The new home fell silent before it had recovered the actor. The second failover asked only about that home's copies, found none and no doubt, and started the actor empty. | An adoption lists the ones before it. `TestASecondFailoverDoesNotForgetTheFirst`. |
 | A holder was declared lost during a search. The others had answered before that, and so without a doubt. | The searcher adds its own doubts when it chooses. |
 | A former home took an adoption for a move that it had seen, and so vouched for its own copy up to then. | Only a move counts. |
-| The home and its standby were both wiped. The home came back without the actor, and its new watermarks passed for proof that the actor had never saved. | A watermark from after the adoption says nothing of it. That compares two wall clocks. |
+| The home and its standby were both wiped. The home came back without the actor, and its new watermarks passed for proof that the actor had never saved. | A watermark from after the adoption says nothing of it. That first [compared two wall clocks](failover-started-an-actor-empty.md). |
 
 The same runs found four smaller faults:
 

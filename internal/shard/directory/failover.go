@@ -217,6 +217,14 @@ func (f *Failover) Lease() (number uint64, until time.Duration) {
 	return f.of(f.d.t.DC()).number(), f.heldUntil
 }
 
+// Held returns that number, or 0 if this home does not hold the lease now.
+func (f *Failover) Held() uint64 {
+	if number, until := f.Lease(); f.d.t.Now < until {
+		return number
+	}
+	return 0
+}
+
 // Covers reports whether an actor needs no lease, or is this home's under the one that it holds.
 func (f *Failover) Covers(b *wire.Binding) bool {
 	t := f.d.t

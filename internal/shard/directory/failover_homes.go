@@ -134,6 +134,11 @@ func (f *Failover) doubts(a *wire.FormerHome) bool {
 		_, unsurveyed := d.Unsurveyed()
 		return unsurveyed || a.HomeLife < max(d.t.Progress.IntactSince, d.firstLife[a.Home])
 	}
-	saved := &f.of(a.Home).saved
-	return saved.Upsets != f.upsets(a.Home) || a.FailoverLease < saved.CopiedFromLease || a.HomeLife < saved.CopiedFromLife
+	return f.Upset(a.Home, a.HomeLife) || a.FailoverLease < f.of(a.Home).saved.CopiedFromLease
+}
+
+// Upset reports whether copies may have gone missing since another home, in a given life or a later one, last had all of its state copied.
+func (f *Failover) Upset(home wire.DC, life uint32) bool {
+	saved := &f.of(home).saved
+	return home != f.d.t.DC() && (saved.Upsets != f.upsets(home) || life < saved.CopiedFromLife)
 }

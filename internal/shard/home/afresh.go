@@ -65,7 +65,11 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 	lives = wire.MergeLives(lives, livesOfStays(b))
 	// One that has failed over lacks writes only if its former home has lost them too, which its binding does not say.
 	if a := directory.Adoption(b); len(lives) == 0 && a.GetUndeclared() {
-		lives = wire.WithLife(nil, a.Home, a.FirstLife)
+		life := a.FirstLife
+		if !h.dir.DeclaredSince(a) { // it may have been rejoining from that loss at the time
+			life = min(life, max(h.t.Life(a.Home), a.HomeLife+1))
+		}
+		lives = wire.WithLife(nil, a.Home, life)
 	}
 	return len(lives) > 0 && holds.Decided.StartsAfresh(lives)
 }

@@ -53,7 +53,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	reader := &bundleReader{
 		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), standby: h.t.StandbySettings(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
-		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.Failover.heldLease(),
+		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.dir.Failover.Held(),
 	}
 	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), h.datedAt
 	h.t.Aside(func() {

@@ -127,14 +127,6 @@ func (k *FailoverKinds) onceCopied(c *change, next func()) {
 	})
 }
 
-// heldLease returns the number of the home's lease, or 0 if it does not hold that now.
-func (k *FailoverKinds) heldLease() uint64 {
-	if number, until := k.h.dir.Failover.Lease(); k.h.t.Now < until {
-		return number
-	}
-	return 0
-}
-
 // place is Home.place for an actor that fails over.
 func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	kind := wire.KindOf(b.Key)

@@ -23,8 +23,9 @@ func (h *Home) Show(to wire.Addr, key string, m *wire.Inspected) {
 	const answerBytes, entryBytes = 512, 128
 	namespace, weight := wire.NamespaceOf(key), m.SizeVT()+answerBytes+len(m.Entries)*entryBytes
 	h.showing.Add(namespace, weight)
+	b := h.dir.Binding(key)
 	send := func() {
-		h.Replicated.onceInspectable(key, func(err *wire.Error) {
+		h.Replicated.onceInspectable(b, func(err *wire.Error) {
 			if h.showing.Add(namespace, -weight); err != nil {
 				m = &wire.Inspected{Seq: m.Seq, Error: err}
 			}

@@ -159,7 +159,7 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	if m.Lost {
 		note := h.states.Note(states.Of(a.binding))
 		m.Restored, m.Accepted = note.Token != 0 || note.NewestCopy, note.Accepted || a.afresh
-		m.NewestCopy = note.NewestCopy && note.Token == 0
+		m.NewestCopy = note.NewestCopy && note.Token == 0 && !note.NewerMayBeLost
 	}
 	if m.Keys = keysToLoad(h.t, a); m.Keys != wire.State_ALL {
 		m.StateBytes = a.size.State

@@ -43,11 +43,12 @@ func (r recovered) Revision(b *wire.Binding) *wire.Revision {
 	return r.h.states.Revision(b)
 }
 
-func (r recovered) Keep(b *wire.Binding, copied bool) {
+func (r recovered) Keep(b *wire.Binding, copied, newerMayBeLost bool) {
 	h, own := r.h, states.Of(b)
 	h.markIfOlder(b)
 	if note := h.states.Note(own); copied && unchanged(note) {
 		note.NewestCopy = true
+		note.NewerMayBeLost = note.NewerMayBeLost || newerMayBeLost
 		h.states.PutNote(own, note)
 	}
 	_, last := h.placement(b)
@@ -105,6 +106,7 @@ func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 			w.due = slices.Clone(entries[i : i+1])
 		case key == wire.OlderKey && len(e.Value) == timeLength:
 			w.asOf, w.copy.Complete = min(w.asOf, max(1, lead.ParseNumber(e.Value))), false
+			w.copy.NewerMayBeLost = true // the note of that earlier loss was not copied
 		}
 	}
 	if last {
@@ -120,7 +122,7 @@ func (w *copyWriter) finish() {
 	h.countSave() // or a host that loads this state would be no witness of its loss
 	note := &wire.Restoration{
 		Revision: w.copy.Revision, WrittenUntil: w.copy.WrittenUntil, AsOf: w.asOf,
-		LostLives: livesOfLosses(h.losses, b), Accepted: w.copy.Accepted, NewestCopy: true,
+		LostLives: livesOfLosses(h.losses, b), Accepted: w.copy.Accepted, NewestCopy: true, NewerMayBeLost: w.copy.NewerMayBeLost,
 	}
 	if w.copy.Complete { // no hook is told, and no backup may replace it
 		note.AsOf, note.Accepted, note.ChangedAt, note.ChangedIn = 0, false, wire.Millis(h.t.Wall()), w.copy.Revision

@@ -68,7 +68,7 @@ func (k *Tails) Tail(node wire.Addr, b *wire.Binding, m *wire.Tail) {
 		t.Timers.Set(&f.expiry, t.Now+followFor)
 	}
 	// A deposed leader would say that a task or a batch is missing, or keep its reader waiting for ever.
-	t.AtNextTick(func() { t.Confirm(k.sender(f, answer)) })
+	t.AtNextTick(func() { t.Confirm(k.sender(f, b, answer)) })
 }
 
 func (k *Tails) read(b *wire.Binding, m *wire.Tail, f *follower) *wire.Tailed {
@@ -131,6 +131,10 @@ func (k *Tails) onSaved(m *wire.Save) {
 	if len(followers) == 0 {
 		return
 	}
+	b := k.h.dir.Binding(m.Key)
+	if !k.h.dir.Owns(b) { // it has failed over, and goes on without this Save
+		return
+	}
 	entries := map[string][]byte{}
 	for _, e := range m.Entries {
 		if e.Key[0] != wire.UserPrefix && !e.Deleted {
@@ -145,7 +149,7 @@ func (k *Tails) onSaved(m *wire.Save) {
 		news := f.take(record, func(key string) []byte { return entries[key] })
 		room := k.h.MayInspect(f.key)
 		if room {
-			k.sender(f, news)()
+			k.sender(f, b, news)()
 		}
 		if !room || !news.More() {
 			k.drop(f)
@@ -155,7 +159,7 @@ func (k *Tails) onSaved(m *wire.Save) {
 
 // sender returns what sends a frame by the rules of an inspection: once the actor's host is a witness of what it shows,
 // and a second datacenter has that if the kind is replicated.
-func (k *Tails) sender(f *follower, m *wire.Tailed) func() {
+func (k *Tails) sender(f *follower, b *wire.Binding, m *wire.Tailed) func() {
 	h, namespace, weight := k.h, wire.NamespaceOf(f.key), m.SizeVT()+tailFrameBytes/4
 	h.showing.Add(namespace, weight)
 	send := func(err *wire.Error) {
@@ -165,7 +169,7 @@ func (k *Tails) sender(f *follower, m *wire.Tailed) func() {
 		m.Seq = f.seq
 		h.t.SendNow(f.node, m)
 	}
-	return func() { h.onceWitnessed(f.key, func() { h.Replicated.onceInspectable(f.key, send) }) }
+	return func() { h.onceWitnessed(f.key, func() { h.Replicated.onceInspectable(b, send) }) }
 }
 
 func (k *Tails) drop(f *follower) {

@@ -265,5 +265,9 @@ func (o *Outboxes) push(f *follower, m *wire.Push) {
 func (o *Outboxes) send(c *channel, m *wire.Push) {
 	c.sent, c.pushed = c.sent+1, c.pushed+m.Cost()
 	m.Channel, m.Seq, m.Term = c.number, c.sent, o.t.Number()
+	if o.departing {
+		o.t.Send(c.gateway, m)
+		return
+	}
 	o.t.SendNow(c.gateway, m)
 }

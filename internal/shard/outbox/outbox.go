@@ -57,6 +57,8 @@ type Outboxes struct {
 	posted map[string]int
 	// ephemeralBytes is the memory of all outboxes' ephemeral messages.
 	ephemeralBytes int
+	// departing has frames wait for a commit. Until then a crash could undo the decision that lets uncopied posts leave.
+	departing bool
 	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
 	outdated func(*wire.Binding) bool
 	// onceWitnessed calls a function once an actor's host has heard of every commit so far, or is gone.
@@ -440,8 +442,10 @@ func (o *Outboxes) Abandon(b *wire.Binding, parties []string) {
 // Depart tells an actor's followers that it has moved or been destroyed, after all that it posted here.
 func (o *Outboxes) Depart(next *wire.Binding) {
 	if x := o.boxes[next.Key]; x != nil {
-		// The posts of earlier leaders must leave while the store still has them. See end for who witnesses them.
+		// The posts of earlier leaders must be read while the store still has them. See end for who witnesses them.
+		o.departing = true
 		o.vet(x)
+		o.departing = false
 		if next.Destroyed && x.postBytes() > 0 { // nobody reads them again, and its remains are charged to nobody
 			o.erasePosts(x.state)
 		}

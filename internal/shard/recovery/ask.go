@@ -195,6 +195,10 @@ func (r *Recoverer) choose(j *job) {
 	if !complete && r.widen(j) {
 		return
 	}
+	if !complete && source.Undeclared { // its home may have lived on without it, and with a later watermark
+		s.seeded = 0
+	}
+	doubted := !complete && (s.newerMayBeLost(source) || r.dir.Failover.Upset(source.Home, source.HomeLife))
 	usableAt := min(s.usableAt, s.savedBy+wire.BriefReceiptLife) // another holder may have had that revision for longer
 	switch {
 	case s.best == nil && own == nil && (complete || source.Generation == 0 && !s.released && s.seeded > 0 && b.Import == nil):
@@ -203,7 +207,7 @@ func (r *Recoverer) choose(j *job) {
 		r.home.Replace(b, Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete})(nil, true)
 		r.commit(j)
 	case s.best == nil || s.best.Record.Revision.Compare(own) <= 0:
-		r.keep(j, s.best != nil)
+		r.keep(j, s.best != nil, doubted)
 	case r.t.Now < usableAt:
 		r.t.Note("put off a recovery until receipts had expired")
 		j.readyAt, j.search = usableAt, search{}
@@ -215,7 +219,7 @@ func (r *Recoverer) choose(j *job) {
 		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
 		j.fetch = fetch{holder: s.holder, copy: Copy{
 			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: adopted, Complete: complete,
-			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)),
+			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted,
 		}}
 		best := s.best
 		j.search = search{}
@@ -231,8 +235,8 @@ func (r *Recoverer) choose(j *job) {
 	r.t.FlushIfFull()
 }
 
-func (r *Recoverer) keep(j *job, copied bool) {
+func (r *Recoverer) keep(j *job, copied, newerMayBeLost bool) {
 	r.t.Note("found no newer copy of an actor")
-	r.home.Keep(j.binding, copied)
+	r.home.Keep(j.binding, copied, newerMayBeLost)
 	r.commit(j)
 }

@@ -24,10 +24,12 @@ type evidence struct {
 	doubtful [1 + directory.MaxEarlierAdoptions]quorum.Set // by adoption, the last one first
 	named    quorum.Set
 	released *wire.Revision // the highest for which a holder has given up its copy
+	upset    bool           // as in any wire.Found
 }
 
 func (e *evidence) add(from wire.DC, found *wire.Found, id string) {
 	e.named |= quorum.Set(found.Holders)
+	e.upset = e.upset || found.Upset
 	for i := range e.doubtful {
 		if found.Doubtful&(1<<i) != 0 {
 			e.doubtful[i] = e.doubtful[i].With(from)
@@ -103,6 +105,13 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 	}
 	// A move brought it to the earliest of them, and the home before that is one of the holders.
 	return holdersVouch && len(source.Earlier) < directory.MaxEarlierAdoptions
+}
+
+// newerMayBeLost reports whether a second fault may have taken a newer copy than the best, of a search that is not complete.
+func (s *search) newerMayBeLost(source *wire.Adoption) bool {
+	best := s.best.GetRecord().GetRevision()
+	fromBeforeALoss := source.StateLost && best.GetArrival() != source.Generation
+	return s.evidence.upset || s.evidence.released.Compare(best) > 0 || source.Undeclared || fromBeforeALoss
 }
 
 // widen reports whether a search that is not complete must go on.

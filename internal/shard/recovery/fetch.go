@@ -84,7 +84,7 @@ func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 	f := &j.fetch
 	if f.write == nil {
 		if source, _ := r.source(j.binding); last && len(entries) == 0 && showsLoss(f.copy.Revision, source) {
-			r.keep(j, false)
+			r.keep(j, false, true)
 			return
 		}
 		f.write = r.home.Replace(j.binding, f.copy)

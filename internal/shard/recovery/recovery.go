@@ -47,7 +47,7 @@ type Home interface {
 	// Revision returns that of the actor's own state, or nil if it has none.
 	Revision(b *wire.Binding) *wire.Revision
 	// Keep ends a recovery with the state that the actor has, if any. Copied says that another datacenter has that too, or older.
-	Keep(b *wire.Binding, copied bool)
+	Keep(b *wire.Binding, copied, newerMayBeLost bool)
 	// Replace erases the actor's state, and returns the writer of the state that takes its place.
 	Replace(b *wire.Binding, with Copy) Writer
 }
@@ -62,6 +62,8 @@ type Copy struct {
 	Accepted bool
 	// Complete says that it has every write that was ever answered. See complete.go.
 	Complete bool
+	// NewerMayBeLost says that it may lack even writes that had been copied.
+	NewerMayBeLost bool
 }
 
 // Writer takes a state's pages in order. The state counts as none until the last, which ends the recovery.

@@ -28,6 +28,9 @@ const (
 func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool {
 	setting := h.t.StandbyOf(wire.NamespaceOf(old.Key))
 	mayBeOn := setting.On || !setting.Known && len(h.t.Progress.Streams) > 0
+	if !mayBeOn && old.FailoverLease != 0 { // or having no copy would later show that it had saved nothing
+		h.coverage.noteErasure(wire.NamespaceOf(old.Key), setting.Version)
+	}
 	if !mayBeOn || !next.Live() || next.Id != old.Id {
 		return false
 	}

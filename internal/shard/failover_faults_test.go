@@ -1,0 +1,182 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// adoptWithoutRecovery cuts A off, and has the actor adopted by a datacenter that holds no copy. No search ends until s.drops is cleared.
+func (s *failoverStage) adoptWithoutRecovery(standby wire.DC) {
+	s.Helper()
+	adopter := s.anyBut(dcA, standby)
+	s.cut[dcA], s.drops = true, func(f wire.Frame) bool {
+		_, found := f.Body.(*wire.FoundCopy)
+		vote, _ := f.Body.(*wire.Consensus)
+		return found || vote.GetKey() == savedKey && f.From.DC() == standby
+	}
+	s.awaitEnding(5 * time.Second)
+	s.run(2 * remote)
+	s.ask(adopter, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: savedKey})
+}
+
+func (s *failoverStage) putClocksAheadOfA() {
+	for _, l := range s.leaders[dcB:] {
+		right := l.t.Wall
+		l.t.Wall = func() time.Time { return right().Add(time.Hour) }
+	}
+}
+
+// wantNoEmptyStart allows the actor to be held, or to be told that it has lost everything.
+func (s *failoverStage) wantNoEmptyStart() {
+	s.Helper()
+	s.drops = nil
+	s.run(5 * time.Second)
+	if h := s.call(s.latest().Home); h != nil && len(h.woken.Entries) > 0 && entryOf(h.woken.Entries, "u") == nil {
+		s.Fatalf("wrong state: it had saved, and goes on with %v", h.woken.Entries)
+	}
+}
+
+func TestNoClockMakesAWatermarkFromAfterAFailoverCount(t *testing.T) {
+	s := newFailoverStage(t)
+	standby := s.standbyOf(dcA)
+	s.putClocksAheadOfA()
+	s.adoptWithoutRecovery(standby)
+	s.cut[dcA] = false
+	s.lead(t, standby, true)
+	s.lead(t, dcA, true)
+	s.run(4 * prologue)
+	s.wantNoEmptyStart()
+}
+
+// A is cut off before it has sent anything again. Once back, it seeds the standby with the actors that it has left.
+func TestAStandbyThatIsSeededAfterAFailoverProvesNothing(t *testing.T) {
+	s := newFailoverStage(t)
+	s.putClocksAheadOfA()
+	s.setStandby(false)
+	s.run(3 * time.Second)
+	s.setStandby(true)
+	s.adoptWithoutRecovery(s.standbyOf(dcA))
+	s.cut[dcA] = false
+	s.run(5 * time.Second)
+	s.wantNoEmptyStart()
+	s.wantRunning("one")
+}
+
+func TestAFormerHomeDoesNotVouchForWhatItErasedWhileTheStandbyWasOff(t *testing.T) {
+	for name, heardFirst := range map[string]time.Duration{"it kept a copy at first": 3 * time.Second, "it kept none": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newFailoverStage(t)
+			s.adoptWithoutRecovery(s.standbyOf(dcA))
+			s.cut[dcA] = false
+			s.run(heardFirst)
+			s.setStandby(false)
+			s.run(5 * time.Second)
+			s.setStandby(true)
+			s.wantNoEmptyStart()
+		})
+	}
+}
+
+func TestAnActorThatHasSavedNothingFailsOverThoughTheStandbyWasOnceOff(t *testing.T) {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	s.setStandby(false)
+	s.setStandby(true)
+	s.deployAll(true)
+	s.stage.create(wire.Op_GET_OR_CREATE, savedKey)
+	s.run(2 * time.Second)
+	s.changeLeader(dcA)
+	s.drops = func(f wire.Frame) bool { _, grant := f.Body.(*wire.Grant); return grant && f.To.DC() == dcA }
+	s.run(2 * time.Second) // so its last watermarks are sent with no lease
+	s.cut[dcA] = true
+	s.run(5 * time.Second)
+	s.wantRunning("")
+}
+
+func TestAReleaseWakesAnActorThatHasFailedOverAndLostItsState(t *testing.T) {
+	for name, metFirst := range map[string]bool{"its home lost it after the adoption": false, "just before": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newFailoverStage(t)
+			standby, told := s.standbyOf(dcA), false
+			s.onRing = func(_ *host, m *wire.Ring) { told = told || m.TellsOfLoss }
+			if metFirst { // the others meet its next life, and it falls silent before it has rejoined
+				s.lead(t, dcA, true)
+				s.run(remote + 10*tick)
+			}
+			s.adoptWithoutRecovery(standby)
+			s.cut[dcA] = false
+			if s.lead(t, standby, true); !metFirst {
+				s.lead(t, dcA, true)
+			}
+			s.run(4 * prologue)
+			s.drops = nil
+			if s.run(5 * time.Second); told {
+				t.Fatal("woken before any release, so its hook may shut its backup out")
+			}
+			s.releaseAfresh()
+			if s.run(3 * time.Second); !told {
+				t.Fatal("lost alarm: nothing has woken the actor")
+			}
+		})
+	}
+}
+
+// While the inspection waits for its proof of the lead, A hears of a binding that needs no lease.
+func TestAFormerHomeShowsNothingThatItReadBeforeItHeardOfTheFailover(t *testing.T) {
+	s := newFailoverStage(t)
+	b := s.latest()
+	s.cut[dcA] = true
+	s.put("never copied")
+	s.run(4 * time.Second)
+	now := s.latest()
+	s.ask(now.Home, &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: now.Version, Token: 7})
+	var shown *wire.Inspected
+	s.onAnswer = func(m wire.Message) {
+		if inspected, ok := m.(*wire.Inspected); ok {
+			shown = inspected
+		}
+	}
+	s.commitDelay = time.Second
+	s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: &wire.Inspect{Seq: 1, Key: b.Key, Id: b.Id, Limit: 8}})
+	s.run(10 * tick)
+	s.leaders[dcA].dir.Learn(s.latest())
+	if s.run(4 * time.Second); shown.GetError() == nil {
+		t.Errorf("not replicated: the inspection gets %v", shown)
+	}
+}
+
+// Until the tombstone is durable, the decision may rest on a vote of A's that a crash would take back.
+func TestAPostThatWasNotCopiedWaitsForItsActorsEndToCommit(t *testing.T) {
+	for name, earlier := range map[string]bool{"this leader's": false, "an earlier leader's": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newFailoverStage(t)
+			a, b := &audience{stage: s.stage, host: s.first, parties: []string{party}}, s.latest()
+			s.withholdCopies()
+			a.post("", 1)
+			if s.run(time.Second); earlier {
+				s.changeLeader(dcA)
+			}
+			home, pushed := s.leaders[dcA].t, false
+			transmit := home.Transmit
+			home.Transmit = func(f wire.Frame) {
+				if m, ok := f.Body.(*wire.Push); !ok {
+					transmit(f)
+				} else if pushed = pushed || len(m.Posts) > 0; pushed && !home.Durable(lead.Bindings, savedKey) {
+					t.Errorf("not replicated: %v", m)
+				}
+			}
+			s.drops = func(f wire.Frame) bool { return f.From.DC() != f.To.DC() && !f.From.IsHost() && !f.To.IsHost() }
+			s.run(4 * time.Second)
+			a.ask(0)
+			s.run(10 * tick)
+			s.commitDelay = 2 * time.Second
+			s.leaders[dcA].dir.Learn(&wire.Binding{Key: b.Key, Id: b.Id, Version: b.Version + 1, Destroyed: true})
+			if s.run(5 * time.Second); !pushed {
+				t.Error("the post never leaves")
+			}
+		})
+	}
+}
