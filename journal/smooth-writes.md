@@ -105,3 +105,8 @@ Flushes and compactions cost 14 µs a Save on each replica, or 12 µs of an oper
 The last is the only one that would bring the peak within this disk's lasting rate. But cores run out first.
 
 **With no syncs at all, a create still took 13.4 ms at p50 and 27 at p99,** against 16 and 32. The rest is its eleven hops between busy processes.
+
+## Not timed
+
+The changes were not run three times each against the build before them. Nor were the standby copy's cost, and that of 120 shards under load, timed again.
+Idle, on a busy machine, the nodes used 1.04 cores with 120 shards and 0.48 with 12. Nothing here makes idling cheaper.
