@@ -48,3 +48,6 @@ The first run at full size, on 32 quiet cores, moved 7,300 actors a second, with
 | 19% | The standby was still catching up with the benchmark's setup. | The benchmark waits for that. |
 
 Leaders' own time for a move fell from about 700 µs to about 140, but the second figure is from 170,000 actors on a busy machine.
+
+The second run at full size moved 12,000 a second, and left the datacenter empty after 180 to 185 s, which just misses the target. No call failed. The slowest took under a second in 33 of its 36 periods of 5 s, and 1.0, 2.2 and 2.5 s in the others.
+The longest came when a shard began to count again, so it was probably an election. The others are not explained. The closed home's sender still spent a quarter of its nodes' time on a scan, which is the next thing to look at.

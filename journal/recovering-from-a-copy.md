@@ -44,7 +44,7 @@ Two more passes cost less than a priority queue that must be bounded. Only "a pa
 
 A home that lost its own data goes through its actors in the order of their keys. It cannot know which copies have alarms without asking, and asking is most of the work. Alarms that its own disks list go first, as calls do.
 
-The sweep's window grows while an actor takes under 700 ms, and shrinks otherwise. A fixed one is wrong on some machine: too small for a large one, and on a small one a queue of seconds, in which a call would wait too.
+The sweep's window grows while an actor takes under 700 ms, and shrinks otherwise. A fixed one is wrong on some machine: too small for a large one, and on a small one a queue of seconds, in which a call would wait too. [700 ms proved too much as well.](recovering-quickly.md)
 
 ## How long it takes
 

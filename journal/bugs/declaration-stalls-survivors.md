@@ -30,6 +30,7 @@ The copy stands still until every survivor has been surveyed. Moving it peer by 
 
 No call failed, the slowest took 0.44 s, and a release took under a second. The first row shared its cores with a test, and is from before a lost standby's reseeding was added.
 **The target was twice the usual p99 at 10 million keys, and these runs miss it.** The declaration itself now costs no processor time, but the two readers that are left do, and four datacenters shared the cores here.
+Both readers were [later made cheaper, and paced by callers' waits](../recovering-quickly.md).
 
 **What it costs.** With 2.5 million keys in a shard, a slow search takes 40 minutes. A new leader leaves to it the few actors that its predecessor had adopted and not yet recovered, unless they are called.
 A survivor also takes minutes to read a large replacement's bindings. Until then it holds no lease from it, so a get-or-create of that home's actors asks a majority.
