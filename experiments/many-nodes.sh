@@ -22,7 +22,8 @@ until healthy; do
   if ((SECONDS - began > ${PATIENCE:-90})); then
     jq -c '[.nodes[].state, .shards[].state] | group_by(.) | map({(.[0]): length}) | add' status.json || true
     cut -d' ' -f2-7 cluster/*/log | grep -v INFO | sort | uniq -c | sort -rn | head -4 || true
-    break
+    echo "${#pids[@]} nodes do not serve after $((SECONDS - began)) s"
+    exit 1
   fi
   sleep 1
 done

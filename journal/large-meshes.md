@@ -3,7 +3,7 @@
 <!-- topic: Speed -->
 
 Every node tells every other, five times a second, whom it hears. With nine datacenters of forty nodes that list was most of a status, and working out routes searched it for each pair of nodes, under the lock that every status needs.
-These are from `BenchmarkSurvey` in `cluster/mesh`, with 120 shards, three runs each on a busy machine. No cluster of that size has been run.
+These are from `BenchmarkSurvey` in `cluster/mesh`, with 120 shards, three runs each on a busy machine. No cluster of that size has served.
 
 | | Before | After |
 |---|---|---|
@@ -20,3 +20,9 @@ Most of what is left is a term for each of 120 shards, nearly all zero. Clients 
 ## Heartbeats
 
 With 6,000 idle hosts, a node that leads three shards uses 0.46 to 0.62 cores and about 700 MiB (`experiments/heartbeats`, on a busy machine). Two fifths of that is system calls. Nothing has been done to lower it.
+
+## 360 nodes did not start on one machine
+
+`PATIENCE=25 experiments/many-nodes.sh bin/berth 9 40` was run three times each at `eae2f45c` and `7b2e74d2`, on 32 quiet cores. None served. After 31 to 38 s no status could be had, and nodes logged that they could not reach other datacenters.
+Each run was ended at 65 s, having used 1,300 to 1,800 CPU-seconds. That is only 4 or 5 for each node, which must make or accept TLS connections with 359 others.
+So it is not known whether the machine was too small, the wait too short, or the mesh unable to form when handshakes time out. The next step is to try 90 and 180 nodes, and then 360 with a wait of minutes.
