@@ -53,7 +53,7 @@ type Config struct {
 	Memory int64
 	// Cache is how much of that the keys of lazy kinds may take: see [Spec.Lazy]. If 0 it is $BERTH_HOST_CACHE, or else a fifth.
 	Cache int64
-	// TuneCollector lets the host set the garbage collector's soft limit and pace from Memory, and put the heap in huge pages, which saves CPU time.
+	// TuneCollector lets the host set the garbage collector's soft limit and pace from Memory, which saves CPU time.
 	// GOMEMLIMIT and GOGC still take precedence. Without it the host changes no setting, and only starts a collection near the budget.
 	// It is off by default because those settings apply to the whole program, and it spends memory. Turn it on if the process is only a host.
 	// In one noisy run the collector fell from 11.1% of a host's profile to no sample, and the largest host grew from 88 to 386 MiB

@@ -1,6 +1,9 @@
 # Making huge pages ready ahead of the heap
 <!-- topic: Speed -->
 
+**This was taken out,** since it [stalled other threads, and killed a process with a limit on its addresses](bugs/prefaulting-stalls-and-kills.md). It runs at `4490ed50`, in `internal/base/memory/prefault_linux.go`.
+The rest of this page describes that build. Its claim that only one goroutine waits for the kernel was wrong.
+
 ## The problem
 
 A node or a host lets up to 512 MiB of garbage pile up, so nearly every allocation misses the TLB. A heap that is growing also takes a page fault for each 4 KiB: 26,000 a second in the hosts at half of the peak.

@@ -24,7 +24,7 @@ We sampled each thread's wait for a core (`schedstat`), the collector's log, `pe
 - **One worker runs a pass.** A second used to join after 1 ms, or whenever a ping or a sync had woken it. While cores are short it now takes only urgent tasks, until the backlog is 3 ms old.
   The price is that a handler which blocks holds up the host's other calls for up to 3 ms there, and not 1.5.
 - **Stolen time is not idle time.**
-- [The heap is made ready in huge pages](prefaulting-the-heap.md).
+- [The heap was made ready in huge pages](prefaulting-the-heap.md), until that proved to stall other threads.
 - The Go client reuses the replies of `Start`, and the generator their bodies. The benchmark scrapes its nodes in turn, and the proxy's sockets no longer use BBR.
 
 A quiet machine was seldom to be had, so we changed one setting every 2 s in a single run, and went round the settings several times. These figures are from six cores of a busy machine, with one datacenter's share of the load and its standby.

@@ -23,4 +23,4 @@ The tester also found [a second cause](slow-disk-fails-a-stop.md) of the same me
 
 **Cost.** Huge pages had saved [12 to 15% of user time](../heavy-writes.md#huge-pages) in one comparison, and nothing in two others. [The cost of all the fixes](../cost-of-the-fixes.md) was measured again without them.
 
-**Since then,** Berth [asks for them one at a time, ahead of the heap](../prefaulting-the-heap.md), on a goroutine that neither the monitor nor a stop waits for.
+**Since then,** we tried [asking for them one at a time, ahead of the heap](../prefaulting-the-heap.md). Other threads [waited for that too](prefaulting-stalls-and-kills.md), and it was taken out.

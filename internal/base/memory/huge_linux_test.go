@@ -3,10 +3,12 @@ package memory
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 )
 
@@ -32,5 +34,24 @@ func TestTheMonitorAsksForNoHugePages(t *testing.T) {
 		case fields[0] == "VmFlags:" && from <= address && address < to && slices.Contains(fields, "hg"):
 			t.Fatalf("the heap at %x asks for huge pages", from)
 		}
+	}
+}
+
+// Mapping the heap's addresses in advance killed a process under 'ulimit -v'. Filling them with huge pages, even one at a time
+// and in the background, made every thread that maps memory wait.
+func TestTheMonitorMapsNothingAheadOfTheHeap(t *testing.T) {
+	if os.Getenv("BERTH_TEST_ALONE") != "" {
+		defer Watch(Config{Budget: 1 << 40, TuneCollector: true}).Release()
+		time.Sleep(200 * time.Millisecond) // for whatever it has begun in the background
+		var heap runtime.MemStats
+		if runtime.ReadMemStats(&heap); heap.HeapSys > 128<<20 {
+			t.Errorf("an idle process has mapped %d MiB", heap.HeapSys>>20)
+		}
+		return
+	}
+	alone := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+	alone.Env = append(os.Environ(), "BERTH_TEST_ALONE=1")
+	if out, err := alone.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -124,9 +124,6 @@ func Watch(cfg Config) *Monitor {
 		m = &Monitor{cfg: cfg}
 		m.setsLimit = cfg.TuneCollector && os.Getenv("GOMEMLIMIT") == ""
 		m.setsPace = cfg.TuneCollector && os.Getenv("GOGC") == ""
-		if cfg.TuneCollector {
-			Prefault(int64(cfg.Budget) / 2)
-		}
 		m.measure()
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup

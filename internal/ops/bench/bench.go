@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"berth.dev/berth/internal/base/memory"
 	"berth.dev/berth/internal/ops/bench/report"
 	"berth.dev/berth/internal/ops/bench/workload"
 	"berth.dev/berth/internal/ops/check"
@@ -42,7 +41,6 @@ func newGenerator(o Options, slice Slice) (*generator, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	memory.Prefault(int64(memory.Available()) / 8)
 	full, err := workload.Load(o.File)
 	if err != nil {
 		return nil, err
