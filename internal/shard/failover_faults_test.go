@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -179,4 +181,46 @@ func TestAPostThatWasNotCopiedWaitsForItsActorsEndToCommit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// C votes with B alone, forgets that, and backs A again together with D. B then gets E's vote, and must not add C's to it.
+func TestAVoteThatWasForgottenEndsNoLease(t *testing.T) {
+	s := newFailoverStage(t)
+	among := func(sets ...quorum.Set) func(wire.Frame) bool {
+		return func(f wire.Frame) bool {
+			ends := quorum.Of(f.From.DC(), f.To.DC())
+			return !f.From.IsHost() && !f.To.IsHost() && !slices.ContainsFunc(sets, func(set quorum.Set) bool { return ends&^set == 0 })
+		}
+	}
+	s.drops = among(quorum.Of(dcA, dcD, dcE), quorum.Of(dcB, dcC))
+	s.run(4 * time.Second)
+	old := s.copyDisk(dcC)
+	var late []wire.Frame
+	cut := s.drops
+	s.drops = func(f wire.Frame) bool {
+		if _, vote := f.Body.(*wire.Consensus); vote && f.To.DC() == dcE {
+			late = append(late, f)
+		}
+		return cut(f)
+	}
+	s.proposeEndAtB()
+	if s.run(3 * remote); !s.leaders[dcC].dir.InFlight("/failover/0") {
+		t.Fatal("the story needs C to vote")
+	}
+	s.drops = among(quorum.Of(dcA, dcC, dcD), quorum.Of(dcC, dcD, dcE), quorum.Of(dcB))
+	s.leadOn(t, dcC, old.data, true)
+	if s.run(2 * prologue); s.leaders[dcA].dir.Failover.Held() != 1 {
+		t.Fatal("the story needs C to grant")
+	}
+	s.drops = among(quorum.Of(dcA, dcC, dcD), quorum.Of(dcB, dcE))
+	s.run(4 * time.Second) // E's own grant runs out
+	for _, f := range late {
+		s.send(f)
+	}
+	if s.run(8 * time.Second); !s.leaders[dcE].dir.InFlight("/failover/0") {
+		t.Fatal("the story needs E to vote")
+	}
+	s.drops = nil
+	s.awaitEnding(15 * time.Second)
+	s.wantRunning("one")
 }
