@@ -2,7 +2,7 @@
 
 <!-- topic: The protocol -->
 
-A replicated kind with `AutoFailover` goes on in another datacenter when its home falls silent, with no operator. [The guarantees](../docs/guarantees.md#automatic-failover) have the promises.
+A replicated kind with `AutoFailover` goes on in another datacenter when its home falls silent, with no operator. [The guarantees](../docs/reference/failover.md#automatic-failover) have the promises.
 A declaration of loss already made orphans, and had them adopted and recovered. A failover has to do without the two things that the operator vouches for: that the home has stopped, and that some loss is acceptable.
 
 ## The home has stopped: a numbered lease

@@ -36,7 +36,7 @@ Only a third death brings the long quarantine and its own code. The price is tha
 *This rule has been withdrawn, since it [locked harmless actors out for hours](bugs/innocent-quarantine.md).*
 
 That price was too high: an alarm killed a third host after 40 s, and so did a call that someone sent again after 18 s. The signal says nothing, but the circumstances do, so the length of the first quarantine now follows the evidence.
-[The guarantees](../docs/guarantees.md#an-actor-that-kills-its-hosts) have the table.
+[The guarantees](../docs/reference/faults.md#an-actor-that-kills-its-hosts) have the table.
 
 | Evidence | Used? |
 |---|---|

@@ -31,7 +31,7 @@ The story `relay` has a second run in the other language. The TypeScript probe s
 ## The cost
 
 **What two runs send in different bodies takes effect twice.** The target of that alarm gets `a` twice, and a body with a time in it takes effect in each run, where it used to once.
-[The guarantees](../../docs/guarantees.md#calls-between-actors) say so, and what to do about it. Each inner body is hashed, and a kind with a hook for a destroy saves 9 more bytes once in each generation that writes.
+[The guarantees](../../docs/reference/requests.md#calls-between-actors) say so, and what to do about it. Each inner body is hashed, and a kind with a hook for a destroy saves 9 more bytes once in each generation that writes.
 
 ## What a second check found
 

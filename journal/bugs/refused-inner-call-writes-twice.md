@@ -23,7 +23,7 @@ Two wider rules lost. Each would give a wrong answer with no host dying.
 - **Giving the number back after `"maybe"`.** A handler sets `x`, which ends in doubt but is saved, then sets `y`, and then `x` again. That would succeed on the first receipt, and leave `y`.
 - **Giving it back after the other handler's error.** That handler reserves a seat at a third actor, releases it, and fails. Called again under the same key, it would be told from a receipt that it has the seat.
 
-So a retry after either is a new call, as is one after a read, and [the guarantees](../../docs/guarantees.md#calls-between-actors) say so.
+So a retry after either is a new call, as is one after a read, and [the guarantees](../../docs/reference/requests.md#calls-between-actors) say so.
 
 ## Attacked
 

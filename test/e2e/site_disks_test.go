@@ -115,7 +115,7 @@ func TestAnOldDiskDoesNotReportAMendedLossAgain(t *testing.T) {
 	}
 }
 
-// docs/guarantees.md allows for two datacenters that have lost their data. In a cluster of four, every binding is then still on a third.
+// docs/reference/faults.md allows for two datacenters that have lost their data. In a cluster of four, every binding is then still on a third.
 func TestTwoDatacentersRecoverFromEmptyDisks(t *testing.T) {
 	t.Parallel()
 	for name, sizes := range map[string][]int{"control of five": {1, 1, 1, 1, 1}, "of four": {1, 1, 1, 1}} {
