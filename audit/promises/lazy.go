@@ -25,11 +25,12 @@ func lazy(r *run, d T) {
 	}
 }
 
-// stock adds every sort of request to actors that have a shelf.
+// stock adds every sort of request to actors that have a shelf, or a database (host/ledger.go).
 func (r *run) stock() {
+	what := map[bool]string{true: "ledger", false: "shelf"}[r.rec.Scenario == "lazysql"]
 	r.every(80, func() {
 		i := rand.N(1 + rand.N(36))
-		r.mixed(fmt.Sprintf("%c/shelf-%d", "aqh"[i%3], i), i >= 30, 0.01)
+		r.mixed(fmt.Sprintf("%c/%s-%d", "aqh"[i%3], what, i), i >= 30, 0.01)
 	})
 }
 

@@ -79,6 +79,9 @@ func main() {
 		os.Setenv("AUDIT_LAZY", "1")
 		os.Setenv("BERTH_HOST_CACHE", "1MiB")
 	}
+	if *scenario == "lazysql" {
+		os.Setenv("AUDIT_SQL", "1")
+	}
 	if *scenario == "browser" {
 		os.Setenv("AUDIT_BROWSER", "1")
 	}

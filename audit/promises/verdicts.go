@@ -64,7 +64,7 @@ var testedBy = map[string]string{
 	"O1": withTasks, "O2": withTasks, "O3": withTasks, "O4": withTasks,
 	"G1": "sized", "G2": "sized", "G3": "grown", "G4": "grown revoted", "G5": "grown revoted",
 	"F1": withOutages, "F2": withOutages, "F3": withOutages, "F4": withOutages, "F5": withOutages, "F6": withOutages, "F7": withOutages, "F8": withOutages, "F9": withOutages,
-	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "V4": "retired", "M1": "lazy upgradelazy", "M2": "lazy lazytasks upgradelazy", "M3": "bulk lazybulk", "H8": "rules",
+	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "V4": "retired", "M1": "lazy upgradelazy", "M2": "lazy lazytasks upgradelazy", "M3": "bulk lazybulk", "M4": "lazysql", "H8": "rules",
 	"I1": "imported", "I2": "imported", "I3": "imported", "I4": "imported", "I5": "imported", "N1": "erased", "N2": "erased", "N3": "erased",
 }
 
@@ -74,7 +74,7 @@ var showsAs = map[string]string{
 	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4", "L4": "L1 D1 D8", "S3": "R9", "S8": "R9",
 	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": safety,
 	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
-	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "V4": safety + " V1 Y1 Y3 Y4 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2", "N2": safety,
+	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "V4": safety + " V1 Y1 Y3 Y4 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "M4": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2", "N2": safety,
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.

@@ -169,6 +169,9 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 	if strings.Contains(c.Key(), "shelf") && e.Torn == "" {
 		e.Torn = cmp.Or(restock(c, s, what != "get"), rewrite(c, s, o.Bulk))
 	}
+	if strings.Contains(c.Key(), "ledger") && e.Torn == "" {
+		e.Torn = post(c, s, e.Parent)
+	}
 	if e.N, e.Head = s.N, s.Head; finish != nil {
 		finish(e)
 	}
