@@ -19,7 +19,7 @@ A node could refuse only after a request had waited behind those queues, so refu
 
 ## The design
 
-[The architecture](../docs/architecture.md#overload) describes it. The rule is that **a request is either refused at once, or queued and then served.** Hiding a hiccup by retries makes some refusals slow. Hiding it by a queue does not.
+[The package comment](../internal/gateway/doc.go) describes it. The rule is that **a request is either refused at once, or queued and then served.** Hiding a hiccup by retries makes some refusals slow. Hiding it by a queue does not.
 It also makes a false alarm cheap, so one limit can act on every signal.
 
 It replaced the client's valve, its clock that stood still in a stall, and its brake; the gateway's valves for transit and for Saves; and two rules that exempted namespaces from those.

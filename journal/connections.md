@@ -2,7 +2,7 @@
 <!-- topic: What an actor can do, and how it is seen -->
 
 A socket must stay open while its actor sleeps, restarts, moves or loses its host, and must never skip a message in silence.
-The promise is [P8](../docs/reference/sockets.md#p8-a-socket-skips-nothing), and the design is in [the architecture](../docs/architecture.md#a-websocket).
+The promise is [P8](../docs/reference/sockets.md#p8-a-socket-skips-nothing), and the design is in [the package comment](../internal/gateway/sockets/doc.go).
 Only that design was built. The alternatives below were rejected by argument, and have no numbers.
 
 ## Choices

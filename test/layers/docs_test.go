@@ -1,6 +1,7 @@
 package layers
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -28,17 +29,49 @@ func TestPagesPointAtCodeThatExists(t *testing.T) {
 	for _, page := range []string{"docs/architecture.md", "CONTRIBUTING.md"} {
 		for _, match := range pointer.FindAllStringSubmatch(read(t, page), -1) {
 			file := match[1]
-			if _, err := os.Stat(filepath.Join(root, file)); err != nil {
+			if !exists(file) {
 				file = "internal/" + file
 			}
 			source := read(t, file)
 			for function := range strings.FieldsSeq(strings.ReplaceAll(match[2], ",", "")) {
-				if !regexp.MustCompile(`(?m)^func (\(.*?\) )?` + function + `\(`).MatchString(source) {
+				if !declares(source, function) {
 					t.Errorf("%s names %s, which %s does not have", page, function, file)
 				}
 			}
 		}
 	}
+}
+
+// A package comment points into the code as (state.go) or (shard/home/state.go: onSave), and at pages as journal/waking.md.
+func TestPackageCommentsPointAtFilesThatExist(t *testing.T) {
+	pointer := regexp.MustCompile(`([\w/-]+\.(?:go|md))\b(?:: (\w+)[,;)])?`)
+	for _, dir := range packages(t, "internal/*", "internal/*/*") {
+		files, _ := fs.Glob(os.DirFS(root), dir+"/*.go")
+		for _, file := range files {
+			comment, _, _ := strings.Cut(read(t, file), "\npackage ")
+			if !strings.HasPrefix(comment, "// Package ") {
+				continue
+			}
+			for _, match := range pointer.FindAllStringSubmatch(comment, -1) {
+				paths := []string{filepath.Join(dir, match[1]), filepath.Join("internal", match[1]), match[1]}
+				found := slices.IndexFunc(paths, exists)
+				if found < 0 {
+					t.Errorf("%s names %s, which does not exist", file, match[1])
+				} else if match[2] != "" && !declares(read(t, paths[found]), match[2]) {
+					t.Errorf("%s names %s, which %s does not have", file, match[2], match[1])
+				}
+			}
+		}
+	}
+}
+
+func declares(source, function string) bool {
+	return regexp.MustCompile(`(?m)^func (\(.*?\) )?` + function + `\(`).MatchString(source)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(filepath.Join(root, path))
+	return err == nil
 }
 
 func read(t *testing.T, path string) string {

@@ -3,6 +3,13 @@
 // It does so in two ways. A Plan divides a node's budget into named shares, from which the bound of each large queue and
 // cache follows. A Monitor measures what the process really holds, which covers all that no share counts. It paces the
 // garbage collector, and reports the pressure at which a node or a host stops taking on work.
+//
+// # Who uses it
+//
+// Each share is a pool that all shards and connections draw from, and the queue that it pays for refuses or drops when
+// it is used up (node/memory.go, net/transport/queue.go). Pressure stops first wakes and connections, and then
+// requests. A host has only the monitor, and puts its least recently used actors to sleep (actor/memory.go,
+// sdkcore/host/memory.go).
 package memory
 
 import (

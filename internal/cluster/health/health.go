@@ -5,6 +5,17 @@
 // a minority can be slow, which keeps the extra load on the others from spreading the condition.
 //
 // The package is pure. Nothing that it says is relied on for safety, and a slow process still does whatever no other can.
+//
+// # A slow node or host
+//
+// Twice a second a node samples how long its process was paused (net/arrival/stall.go), and how long its log took to
+// sync. It tells the others, and declares itself slow if it has been three times worse than most of its datacenter in
+// several recent samples (health.go: Judge). So only a minority can be slow, and a load that all nodes share moves
+// nothing. A slow node hands its shards over (store/leader.go: tickLeader), and is the last choice of clients, relays
+// and gateways abroad. It keeps its replicas, and is used again after a probation.
+//
+// A node also times each host's echoes of its pings (node/heartbeat.go). A home gives no actor to a host that is three
+// times slower than the median of its kind, if there is another (shard/home/choose.go: draw).
 package health
 
 import (

@@ -2,6 +2,16 @@
 // which way a frame should go: directly, or through another node when a link is down.
 // It also knows which nodes are slow, and avoids them wherever it has a choice.
 // It is pure. A wrong guess only loses a frame. Its one rule is that a frame with a list of datacenters passes through no other.
+//
+// # The way round a dead link
+//
+// Every node tells every other whom it hears. A frame for a node with no working link goes by way of one that has a
+// link to both (mesh.go: way). Each node passes a frame to one neighbour, once, so it may be lost or late but never
+// arrives twice. A gateway depends on that when it tells a caller that a refused request did nothing. A frame names its
+// sender, but a certificate shows only who handed it over. So all but the traffic of calls, streams and WebSockets is
+// sealed with a signature before it passes through a third datacenter (node/trust.go).
+//
+// What a relay is trusted with: docs/operations/certificates.md.
 package mesh
 
 import (

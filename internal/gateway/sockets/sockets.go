@@ -1,11 +1,3 @@
-// Package sockets is the part of a gateway that holds WebSockets. It is pure; the sockets themselves are behind [Client].
-//
-// What a client says goes to its actor as calls, numbered and pipelined (socket.go), so it gets through sleep,
-// reschedule and move as any call does. What the actor says is read from its outbox at its home's leader,
-// once for all of this gateway's sockets to that actor, which are a party (party.go, channel.go).
-//
-// It guarantees that each side gets the other's messages once, in order and with no gap, until the socket closes,
-// and that a socket for which that cannot be kept up is closed with a retryable code.
 package sockets
 
 import (

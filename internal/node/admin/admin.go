@@ -4,6 +4,28 @@
 //
 // Each of those is a few questions to shards' leaders or to other nodes, asked from the
 // caller's own goroutine and repeated until they are answered, so none of it passes through a gateway or slows one.
+//
+// # Listings, inspections and the status
+//
+// A listing asks each of this datacenter's shards for its next few bindings, and merges them (list.go). Leaders read
+// those on another goroutine (node/aside.go), so no call waits. An inspection goes to the actor's home, which reads its
+// store, then proves its lead, and wakes nothing (shard/show.go). If the actor is awake, the answer waits until its
+// host has heard of the last commit.
+//
+// For the status, a node asks every other for what it knows at first hand, and makes do with those that answer
+// (poll.go, node/status/problems.go). Metrics are read when they are asked for, from counts that each gateway keeps
+// under its own lock (node/scrape.go). A gateway has no clock, so it reports a traced request's steps to a span that
+// the node gives it (gateway/trace.go).
+//
+// # Upgrades
+//
+// Each node keeps two numbers in its disk's label, and takes the highest that it hears of (node/versions.go). Its floor
+// is the oldest version whose release may open its folder or link with it. The active version says what commands may
+// turn on. "berth upgrade finish" checks that every node runs the new release, raises the floor, and makes the version
+// active only once every node has saved that (upgrade.go: FinishUpgrade).
+//
+// A lost datacenter that returns with an old release is sent nothing but the news of its loss (node/outdated.go). The
+// reasons: journal/cluster-version.md.
 package admin
 
 import (

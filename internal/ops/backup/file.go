@@ -1,5 +1,23 @@
 // Package backup is the operator's end of a backup and of a restore: the file, and what to ask next.
 // It is pure. Whether an actor may be restored is for its home alone to say: see shard/home/restore.go.
+//
+// # A backup, and a restore
+//
+// The command asks shards' leaders, a few at a time, for their next actors. The leader proves its lead once, and then
+// reads each actor's state through one cursor, on another goroutine (shard/home/backup.go). A state of more than a page
+// travels, and lies in the file, as a series of parts, and the cursor stays open between them (store/state/cursor.go,
+// parts.go). It also lists the actors that left recently or may be arriving, and the command reads those from their
+// homes (take.go).
+//
+// Each state has a revision, the number of the Save that made it, by which a restore tells which of two is the newer
+// (shard/home/revision.go). Before it replaces a file, it asks the present home of each actor in that whether the actor
+// may still need it (check.go, shard/home/earlier.go). A restore begins with the actors that were awake (order.go). It
+// finds each as a pinned call would, which gives an orphan a new home. Its home stops it as for a reschedule, checks
+// that it has lost its state and written nothing since, and writes
+// the pages in place, under a note that makes them count for nothing until the last (shard/home/restore.go). One more
+// entry tells its host to run the hook for lost state. A hold keeps such actors from waking meanwhile. It follows from
+// the loss itself, and its release is decided under a key that no actor can have (shard/directory/hold.go). A release
+// may also start those actors afresh, and each home then wakes its own once, to be told (shard/home/afresh.go).
 package backup
 
 import (

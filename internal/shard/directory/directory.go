@@ -1,36 +1,3 @@
-// Package directory answers "which actor is this key, and where is its home?" for one shard in one datacenter. It is pure,
-// and lives for one leader's term.
-//
-// Each key has a sequence of versions, each decided once by package consensus. The directory keeps the last decided one,
-// which is the key's binding. It guarantees that its copy of a binding only ever goes forward, that an answer is as fresh as
-// its query needs, and that a shard which may have forgotten its votes casts none until it has made up for that.
-//
-//   - binding.go reads and writes the local copy. A lead.Cache and filter.go spare the store most of those reads.
-//   - query.go answers questions, from the local copy where that is fresh enough. read.go asks a majority where it is not.
-//   - version.go runs the consensus on the next version, and finishes one that hangs. undecided.go bounds how many are in flight.
-//     offer.go has a voter make the claims of a datacenter that has no vote.
-//   - peer.go is what is known of each other datacenter.
-//   - feed.go spreads decisions, and catches up on those that were missed.
-//   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
-//   - catalog.go knows which actor names and methods each datacenter runs.
-//   - rejoin.go and survey.go bring back a shard that may have lost data. changelog.go keeps that survey short, and
-//     quorum.go lets it end without every datacenter.
-//   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
-//   - founding.go checks that a shard whose disks say that it is new has never run before.
-//   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
-//     afterloss.go makes up for its feed.
-//   - failover.go is the lease without which an actor that fails over does not run. failover_end.go says when to end one, and
-//     failover_homes.go counts those actors, and knows when a copy of their state may be missing.
-//   - grow.go takes in a datacenter that is added. voters.go and barrier.go change which ones vote.
-//     lineage.go stops a founder whose disks hold decisions that it made alone, and that the others never inherited.
-//   - closure.go says which datacenters are being evacuated, and residency.go where else an actor may go. retire.go takes one out for good.
-//   - hold.go says which actors that have lost their state wait for a restore.
-//   - namespace.go keeps the namespaces' records, and deletion.go erases one that has been deleted.
-//   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
-//   - list.go scans the bindings, for listings and backups.
-//
-// A datacenter's place in the cluster is its seat. Whoever has the seat begins a new life whenever it may have lost data,
-// and the others ignore its earlier lives from then on. See wire.Seat.
 package directory
 
 import (

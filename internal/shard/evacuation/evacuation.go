@@ -9,6 +9,17 @@
 //
 //   - evacuation.go makes passes over the bindings and the copies.
 //   - window.go paces the moves.
+//
+// # An evacuation
+//
+// Each shard decides which datacenters are closed. Proposers of creates, moves and adoptions avoid those, and so do
+// senders while they have another standby (shard/directory/closure.go). A closed datacenter's leader moves its actors
+// out in batches (window.go), and asks for the release of its copies. It decides that it is emptied after a search that
+// found nothing, and that began once no claim could name it any more (evacuation.go; see journal/evacuation.md).
+//
+// A shard retires a datacenter once that has no actor and no vote. The decision is also a declaration of loss that
+// holds no actor, and the first shard's removes the nodes from the roster (shard/directory/retire.go; see
+// journal/retiring.md).
 package evacuation
 
 import (

@@ -1,30 +1,3 @@
-// Package home answers "which host runs this actor, at which generation, with what
-// state?" for the actors of one shard that are homed in one datacenter. It is pure,
-// and lives for one leader's term. Only a destroy or a move makes it look abroad.
-//
-// It guarantees that an actor gets a new generation only after the last one's host
-// has said that it stopped, or its lease has run out, and never on a host of a lower version;
-// and that only the current generation's writes are kept. It holds nothing in memory for a sleeping actor,
-// unless that has an alarm that is due.
-//
-//   - session.go keeps hosts' sessions, and lease.go their leases. revoke.go takes actors from a host that has fallen silent.
-//   - choose.go picks a host for an actor that wakes. generation.go bounds its generations.
-//   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
-//   - budget.go bounds the work that a namespace's hosts can cause with small frames.
-//   - load.go sends an actor its state, and state.go takes its Saves, each only after the last (sequence.go).
-//     pages.go serves the keys that are loaded on demand.
-//     witness.go shows no write before its host has heard of the commit.
-//   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
-//     copy, which precopy.go begins early for a large actor. history.go knows a repeat.
-//   - remains.go keeps a destroyed actor's receipts for a while.
-//   - alarm.go lists alarms by time, and ring.go rings those that are due.
-//   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
-//     late.go does that for an actor that had moved away when the loss showed. afresh.go wakes such actors on an operator's word.
-//     recovered.go writes the state that package recovery has found in another datacenter.
-//   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
-//   - working.go holds back the rings of actors whose tasks are at work, and schedules.go starts a new actor's schedules.
-//   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
-//   - inspect.go, backup.go and restore.go are for operators.
 package home
 
 import (

@@ -7,6 +7,14 @@
 // It guarantees that once every shard in every datacenter has reported a list as met, twice in a row, no state is outside it,
 // and none will be. A claim that was made before its proposer knew the list keeps that proposer from reporting, first as a
 // version in flight, and then as a binding.
+//
+// # Who else obeys a list
+//
+// A record may list the datacenters that may hold the namespace's state. Proposers of creates, moves and adoptions obey
+// it (shard/directory/residency.go), and a datacenter outside refuses pages and copies. A home has one sender for each
+// list (shard/standby/senders.go), and frames with state carry their list, which relays obey
+// (cluster/mesh/view.go: Next). Each shard saves the list, moves its own actors in, and reports when it has found
+// nothing outside (keeper.go).
 package residency
 
 import (

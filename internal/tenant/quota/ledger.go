@@ -2,6 +2,16 @@
 //
 // Each shard's leader counts its own part exactly, and its node tells every other node. Reports carry totals, so they may be
 // lost, repeated or reordered, and no request ever waits for one. A datacenter that is cut off keeps counting as it last did.
+//
+// # Quotas
+//
+// Each shard counts each namespace's actors, keys and bytes, in the same batch as the writes (shard/lead/usage.go).
+// Nodes tell each other their shards' counts, and add them up (ledger.go). The directory refuses a create before it
+// makes a claim (shard/directory/quota.go: needRoom). A host refuses a call that grows its actor
+// (sdkcore/host/quota.go: chargeGrowth), by the room that the home last told it of.
+//
+// Each Save says how large its actor is (shard/home/quota.go), and the home measures a sample of actors to check that
+// (shard/home/audit.go).
 package quota
 
 import (
