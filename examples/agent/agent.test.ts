@@ -1,6 +1,7 @@
 import { deepEqual, equal, match } from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Context } from "@berth/sdk";
 import { TestCluster } from "@berth/sdk/testing";
 import { agentWith } from "./agent.js";
 import { standIn } from "./stand-in.js";
@@ -32,4 +33,21 @@ test("an answer can be cancelled", async () => {
   await ada.call.cancel();
   await cluster.advance(0);
   deepEqual((await ada.call.history()).entries.at(-1), { role: "assistant", content: "(the task was cancelled)" });
+});
+
+test("a conversation that release 0.1.0 kept in keys goes on", async () => {
+  const fill = (c: Context) => {
+    for (let i = 0; i < 250; i++)
+      c.kv.put(`entry/${String(i).padStart(9, "0")}`, { role: i % 2 ? "agent" : "user", text: `word${i}` });
+  };
+  const kind = { ...agent, onSleep: fill };
+  const cluster = new TestCluster([kind]);
+  const ada = cluster.actor(agent, "ada");
+  await ada.call.history();
+  await ada.sleep();
+
+  const { entries } = await ada.call.history();
+  deepEqual([entries[0].content, entries[99]], ["word150", { role: "assistant", content: "word249" }]);
+  await cluster.advance(1000);
+  deepEqual(await ada.call.search("word0"), [{ role: "user", content: "word0" }]);
 });

@@ -53,6 +53,8 @@ export const agentWith = (model: LanguageModel, tools: Tools) =>
       c.state.answering = null;
       remember(c, { role: "assistant", content: result ?? `(${error?.detail})` });
     },
+    onWake: adoptKeys,
+    onAlarm: adoptKeys,
     // Sockets only listen, to hear that the history has changed.
     onConnect() {},
   });
@@ -107,4 +109,15 @@ function search(c: Context<State>, text: string): Entry[] {
   const words = (text.match(/[\p{L}\p{M}\p{N}]+/gu) ?? [""]).map((word) => `"${word}"`).join(" ");
   const sql = "select role, entries.content from words(?) join entries on id = words.rowid order by rank limit 20";
   return db.query<Entry>(c, sql, words);
+}
+
+/** Release 0.1.0 kept the history in keys. This moves the newest into the table, and leaves the rest to an alarm, since one handler can write only so much. */
+function adoptKeys(c: Context<State>): void {
+  const older = [...c.kv.scan<{ role: string; text: string }>({ prefix: "entry/", reverse: true, limit: WINDOW })];
+  for (const [key, { role, text }] of older) {
+    const sql = "insert into entries values (ifnull((select min(id) from entries), 0) - 1, ?, ?)";
+    db.exec(c, sql, role === "agent" ? "assistant" : "user", text.toWellFormed());
+    c.kv.delete(key);
+  }
+  if (older.length === WINDOW) c.alarms.set("adopt", c.now());
 }
