@@ -6,6 +6,7 @@
 package actorsql
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -42,17 +43,28 @@ func (db *DB) Exec(ctx *actor.Context, sql string, args ...any) (Result, error) 
 // exec saves nothing unless accept takes the result.
 func (db *DB) exec(ctx *actor.Context, sql string, args []any, accept func(Result) error) (Result, error) {
 	defer handlers.lock(ctx)()
+	for heap := range heaps {
+		if result, err := db.attempt(ctx, heap, sql, args, accept); !errors.Is(err, errNoMemory) {
+			return result, err
+		}
+	}
+	return Result{}, errNoMemory
+}
+
+func (db *DB) attempt(ctx *actor.Context, heap int, sql string, args []any, accept func(Result) error) (Result, error) {
 	f, err := openFile(dbfile.KeysOf(ctx))
 	if err != nil {
 		return Result{}, err
 	}
-	select {
-	case running <- struct{}{}:
-		defer func() { <-running }()
-	case <-ctx.Done():
-		return Result{}, ctx.Err()
+	release, err := heaps[heap].reserve(ctx)
+	if err != nil {
+		return Result{}, err
 	}
-	c := idle.take(ctx.ID(), f.stamp)
+	defer release()
+	c := &conn{heap: heap}
+	if heap == 0 {
+		c = idle.take(ctx.ID(), f.stamp)
+	}
 	defer func() { c.close() }() // unless it is put back, its cache may have pages that the actor does not
 	result, err := c.run(ctx, f, db.migrations, sql, args)
 	if err == nil {
@@ -65,7 +77,7 @@ func (db *DB) exec(ctx *actor.Context, sql string, args []any, accept func(Resul
 	if err != nil {
 		return Result{}, err
 	}
-	if f.stamp != (stamp{}) {
+	if heap == 0 && f.stamp != (stamp{}) {
 		idle.put(ctx.ID(), f.stamp, c)
 		c = nil
 	}

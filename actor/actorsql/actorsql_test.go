@@ -1,6 +1,7 @@
 package actorsql
 
 import (
+	"database/sql/driver"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,12 +113,15 @@ func TestMigrations(t *testing.T) {
 	s := newSubject(t)
 	s.expect(New(first), "select * from p", "[[1]]")
 	s.expect(New(first, rebuild, "oops"), "select 1", "!migration 3")
-	s.expect(New(first, "delete from p"), "select 1", "!foreign key of the table c")
+	s.expect(New(first, "drop table p"), "select 1", "!foreign key of the table c")
+	s.expect(New(first, "DROP/**/TABLE p"), "select 1", "!foreign key of the table c")
+	s.expect(New(first, "insert into c values (2)"), "select 1", "!FOREIGN KEY")
 	s.expect(New(first), "select * from p", "[[1]]")
 	s.expect(New(first, rebuild), "select * from p, c", `[[1,"n",1]]`)
 	s.Crash()
 	s.expect(New(first), "select * from p", `[[1,"n"]]`) // a deploy is rolled back
 	s.expect(New(first, rebuild), "delete from p; select * from c", "[]")
+	s.expect(New(first, rebuild, "insert into c values (2); insert into p values (2, 'later')"), "select * from c", "[[2]]")
 }
 
 func TestValues(t *testing.T) {
@@ -150,6 +155,10 @@ func TestValues(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.expect(table, "select typeof(?), typeof(?)", `[["text","blob"]]`, "", []byte{})
+	s.expect(table, "select ?2, ?1, :a, :a", "[[2,1,3,3]]", 1, 2, 3)
+	s.expect(table, "select $1, $2, $1", "[[1,2,1]]", 1, 2)
+	s.expect(table, "select $2, $1", "!write ?2", 1, 2)
+	s.expect(table, "select ?", "!UTF-8", "\xff")
 	s.expect(table, "select ?", "!NaN", math.NaN())
 	s.expect(table, "select ?", "!no type", time.Now())
 	s.expect(table, "select 1", "!fewer parameters", 1)
@@ -217,10 +226,10 @@ func (k *failingKeys) Read(key string) ([]byte, error) {
 
 func (k *failingKeys) Write(values map[string][]byte) error { maps.Copy(k.values, values); return nil }
 
-// The check of integrity is a statement that goes on after a failed read.
-func TestEachReadThatFailsFailsItsStatement(t *testing.T) {
+// newFailingKeys also returns a way to run SQL on a new connection, after the migration of table and any others.
+func newFailingKeys(t *testing.T) (_ *failingKeys, run func(reads int, sql string, migrations ...string) error) {
 	keys := &failingKeys{values: map[string][]byte{}}
-	run := func(reads int, sql string) error {
+	return keys, func(reads int, sql string, migrations ...string) error {
 		keys.reads = reads
 		f, err := openFile(keys)
 		if err != nil {
@@ -228,11 +237,77 @@ func TestEachReadThatFailsFailsItsStatement(t *testing.T) {
 		}
 		c := new(conn)
 		defer c.close()
-		if _, err := c.run(t.Context(), f, table.migrations, sql, nil); err != nil {
+		if _, err := c.run(t.Context(), f, slices.Concat(table.migrations, migrations), sql, nil); err != nil {
 			return err
 		}
 		return f.save()
 	}
+}
+
+// SQLite would take zeros for the last page of a value, even in its check of integrity.
+func TestEveryPageIsStoredAndAMissingOneIsReported(t *testing.T) {
+	keys, run := newFailingKeys(t)
+	keys.reads = 1
+	f, _ := openFile(keys)
+	if _, err := f.WriteAt(make([]byte, pageSize), 2*pageSize); err != nil || f.save() != nil || len(keys.values) != 4 {
+		t.Errorf("three pages and the header are in %d keys: %v", len(keys.values), err)
+	}
+	keys, run = newFailingKeys(t)
+	if err := run(100, "insert into t values (randomblob(9000))"); err != nil {
+		t.Fatal(err)
+	}
+	f, _ = openFile(keys)
+	delete(keys.values, pageKey(f.pages-1))
+	if err := run(100, "select v from t"); err == nil || !strings.Contains(err.Error(), "missing") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASmallMigrationReadsLittle(t *testing.T) {
+	const schema = "create table p(id integer primary key); create table c(id references p, v); insert into p values (1)"
+	_, run := newFailingKeys(t)
+	if err := run(1000, "insert into c select 1, zeroblob(1000) from generate_series(1, 1000)", schema); err != nil {
+		t.Fatal(err)
+	}
+	if err := run(20, "select 1", schema, "alter table c add column w; insert into p values (2)"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// waiter is an argument that keeps its statement running for a while.
+type waiter func()
+
+func (w waiter) Value() (driver.Value, error) { w(); return int64(0), nil }
+
+func TestLargeStatementsTakeTurns(t *testing.T) {
+	var inside atomic.Int32
+	wait := waiter(func() {
+		if n := inside.Add(1); n > 1 {
+			t.Errorf("%d statements hold 24 MB each", n)
+		}
+		time.Sleep(100 * time.Millisecond)
+		inside.Add(-1)
+	})
+	s := newSubject(t)
+	s.next = func(ctx *actor.Context) error {
+		const sql = "insert into t values (1); select count(distinct randomblob(1000000)) from generate_series(1, 24); select count(?) from t"
+		counts, err := Query[int](ctx, table, sql, wait)
+		if !slices.Equal(counts, []int{1}) {
+			t.Errorf("got %v, %v", counts, err)
+		}
+		return nil
+	}
+	var calls sync.WaitGroup
+	for i := range 3 {
+		a := s.host.Actor("db", fmt.Sprint(i))
+		calls.Go(func() { _, _ = a.Call("run", nil) })
+	}
+	calls.Wait()
+}
+
+// The check of integrity is a statement that goes on after a failed read.
+func TestEachReadThatFailsFailsItsStatement(t *testing.T) {
+	_, run := newFailingKeys(t)
 	if err := run(100, "insert into t values (zeroblob(50000))"); err != nil {
 		t.Fatal(err)
 	}
@@ -261,8 +336,7 @@ func TestIdleConnectionsAreBounded(t *testing.T) {
 			s.expect(table, "insert into t values (?); select sum(v) from t", fmt.Sprintf("[[%d]]", i*(round+1)), i)
 		}
 	}
-	t.Logf("%d connections take %d bytes", len(idle.byActor), idle.memory)
-	if open := len(idle.byActor); open < 50 || open >= actors || idle.memory > maxIdleMemory {
-		t.Error("that is too many or too few")
+	if open := len(idle.byActor); open != 50 {
+		t.Errorf("%d connections are open", open)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"reflect"
+	"regexp"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// maxMemory bounds a connection. A statement that rewrites 64 MiB needs as much again to undo that, and may sort as well.
-	maxMemory = 256 << 20
 	// maxValue bounds a string, blob or row.
 	maxValue = 16 << 20
+	// maxPattern bounds that of LIKE or GLOB, which recurses for each wildcard.
+	maxPattern = 1000
 
 	// An exclusive lock spares each commit a write of the first page. Durability is Berth's job.
 	settings = `pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
@@ -31,6 +31,7 @@ const (
 type conn struct {
 	sqlite *sqlite3.Conn
 	handle handle
+	heap   int // an index of heaps
 
 	guarded bool   // the program's SQL is running
 	refused string // why that was stopped
@@ -42,6 +43,9 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 	defer func() {
 		if cause := recover(); cause != nil { // as the library does when it is out of memory
 			err = fmt.Errorf("the statement failed: %v", cause)
+			if strings.HasSuffix(err.Error(), "out of memory") {
+				err = errNoMemory
+			}
 		}
 		err = cmp.Or(f.err, err)
 	}()
@@ -63,7 +67,7 @@ func (c *conn) open() (err error) {
 	name, setup := rand.Text(), settings
 	opening.Store(name, &c.handle)
 	defer opening.Delete(name)
-	c.sqlite, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), maxMemory), "file:"+name+"?vfs="+vfsName)
+	c.sqlite, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), heaps[c.heap].bytes), "file:"+name+"?vfs="+vfsName)
 	if err != nil {
 		return err
 	}
@@ -72,6 +76,7 @@ func (c *conn) open() (err error) {
 	}
 	c.sqlite.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	c.sqlite.Limit(sqlite3.LIMIT_LENGTH, maxValue)
+	c.sqlite.Limit(sqlite3.LIMIT_LIKE_PATTERN_LENGTH, maxPattern)
 	_, err = c.sqlite.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	return cmp.Or(err, fts5.Register(c.sqlite), c.sqlite.SetAuthorizer(c.authorize), c.sqlite.Exec(setup))
 }
@@ -84,29 +89,38 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, first, second, sch
 	return sqlite3.AUTH_OK
 }
 
-// migrate checks foreign keys only at the end. To drop a table that is being rebuilt would otherwise delete the rows that refer to it.
+// mayDropTable matches all SQL that does, even with a comment between the two words.
+var mayDropTable = regexp.MustCompile(`(?i)\bdrop\W*(table|--|/\*)`)
+
+// migrate turns foreign keys off for a migration that drops a table. To rebuild one would otherwise delete the rows that refer to it.
+// It spares the others, since the check afterwards reads every row that has a foreign key.
 func (c *conn) migrate(f *file, migrations []string) error {
-	if int(f.migrations) >= len(migrations) {
-		return nil
-	}
-	if err := c.sqlite.Exec("pragma foreign_keys=off"); err != nil {
-		return err
-	}
-	for _, migration := range migrations[f.migrations:] {
+	unchecked := false
+	for int(f.migrations) < len(migrations) {
+		migration, setup := migrations[f.migrations], "pragma defer_foreign_keys=on"
+		if mayDropTable.MatchString(migration) {
+			unchecked, setup = true, "pragma foreign_keys=off"
+		}
+		if err := c.sqlite.Exec(setup); err != nil {
+			return err
+		}
 		f.migrations++
 		if _, err := c.transact(migration, nil); err != nil {
 			return fmt.Errorf("migration %d: %w", f.migrations, err)
 		}
+		if err := c.sqlite.Exec("pragma foreign_keys=on"); err != nil {
+			return err
+		}
+		c.wrote, f.migrated = true, true
 	}
-	broken, err := runScript(c.sqlite, `select "table" from pragma_foreign_key_check limit 1`, nil)
-	if err != nil {
-		return err
+	if !unchecked {
+		return nil
 	}
-	if len(broken.Rows) > 0 {
+	broken, err := c.transact(`select "table" from pragma_foreign_key_check limit 1`, nil)
+	if err == nil && len(broken.Rows) > 0 {
 		return fmt.Errorf("the migrations break a foreign key of the table %s", broken.Rows[0][0])
 	}
-	c.wrote, f.migrated = true, true
-	return c.sqlite.Exec("pragma foreign_keys=on")
+	return err
 }
 
 // transact runs the program's SQL.
@@ -137,15 +151,6 @@ func (c *conn) detach() {
 	c.handle.file = &file{err: sqlite3.IOERR}
 	c.sqlite.SetInterrupt(context.Background())
 }
-
-// memory returns the size of the connection's own heap, which is outside Go's and never shrinks. The library has no method for it.
-func (c *conn) memory() int { return reflect.ValueOf(c.sqlite).Elem().FieldByIndex(heapField).Len() }
-
-var heapField = func() []int {
-	wrapper, _ := reflect.TypeFor[sqlite3.Conn]().FieldByName("wrp")
-	heap, _ := wrapper.Type.Elem().FieldByName("Buf")
-	return append(wrapper.Index, heap.Index...)
-}()
 
 func (c *conn) close() {
 	if c != nil && c.sqlite != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"berth.dev/berth/actor"
@@ -71,15 +72,11 @@ func (f *file) ReadAt(p []byte, at int64) (int, error) {
 	if page == nil && f.err == nil {
 		page, f.err = f.keys.Read(pageKey(index))
 	}
-	if page != nil && len(page) != pageSize {
-		f.err = errMalformed
+	if f.err == nil && len(page) != pageSize {
+		f.err = fmt.Errorf("the database is damaged: page %d is missing, or has the wrong size", index)
 	}
 	if f.err != nil {
 		return 0, f.err
-	}
-	if page == nil { // SQLite does not write a page that it has freed at once
-		clear(p)
-		return len(p), nil
 	}
 	return copy(p, page[at%pageSize:]), nil
 }
@@ -93,6 +90,9 @@ func (f *file) WriteAt(p []byte, at int64) (int, error) {
 		return 0, f.err
 	}
 	index := uint32(at / pageSize)
+	for ; f.pages < index; f.pages++ { // SQLite skips the page at 1 GiB, and may skip one that it has freed at once
+		f.written[f.pages] = make([]byte, pageSize)
+	}
 	f.written[index], f.pages = bytes.Clone(p), max(f.pages, index+1)
 	if len(f.written)*pageSize > actor.MaxWrittenValues {
 		f.err = f.save() // which the host refuses, so that the call fails with too_large as any other would

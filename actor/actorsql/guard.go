@@ -27,6 +27,9 @@ func refusal(action sqlite3.AuthorizerActionCode, first, second, schema string) 
 		if name := strings.ToLower(first); !slices.Contains(allowedPragmas, name) {
 			return "the pragma " + name + " is not allowed"
 		}
+		if schema == "temp" {
+			return "pragmas on the temporary database are not allowed"
+		}
 	case sqlite3.AUTH_CREATE_VTABLE:
 		if module := strings.ToLower(second); module != "fts5" && module != "fts5vocab" {
 			return "virtual tables other than fts5 and fts5vocab are not allowed"

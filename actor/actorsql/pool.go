@@ -7,12 +7,10 @@ import (
 	"berth.dev/berth/actor"
 )
 
-// A process keeps connections open up to maxIdleMemory in all, but none that a statement has grown past maxIdleConn.
-const maxIdleMemory, maxIdleConn = 64 << 20, 8 << 20
+// A process keeps so many connections open, all with the smallest of the heaps.
+const maxIdle = 50
 
 var (
-	// running has an element for each connection that is in use. A crowd that waits for pages would otherwise open one each.
-	running  = make(chan struct{}, 256)
 	idle     = pool{byActor: map[string]*list.Element{}}
 	handlers = handlerLocks{held: map[*actor.Context]*handlerLock{}}
 )
@@ -22,14 +20,12 @@ type pool struct {
 	mu      sync.Mutex
 	byActor map[string]*list.Element
 	order   list.List // of pooled, the least recently used first
-	memory  int
 }
 
 type pooled struct {
 	conn    *conn
 	actorID string
 	stamp   stamp // of the file that its cache is of
-	memory  int
 }
 
 // take returns the actor's connection if that has last seen this content of the file, or else a new one.
@@ -45,16 +41,11 @@ func (p *pool) take(actorID string, current stamp) *conn {
 }
 
 func (p *pool) put(actorID string, current stamp, c *conn) {
-	memory := c.memory()
-	if memory > maxIdleConn {
-		c.close()
-		return
-	}
 	c.detach()
 	p.mu.Lock()
 	evicted := []*conn{p.remove(actorID).conn}
-	p.byActor[actorID] = p.order.PushBack(pooled{c, actorID, current, memory})
-	for p.memory += memory; p.memory > maxIdleMemory; {
+	p.byActor[actorID] = p.order.PushBack(pooled{c, actorID, current})
+	if p.order.Len() > maxIdle {
 		evicted = append(evicted, p.remove(p.order.Front().Value.(pooled).actorID).conn)
 	}
 	p.mu.Unlock()
@@ -66,7 +57,6 @@ func (p *pool) put(actorID string, current stamp, c *conn) {
 func (p *pool) remove(actorID string) (removed pooled) {
 	if element := p.byActor[actorID]; element != nil {
 		removed = p.order.Remove(element).(pooled)
-		p.memory -= removed.memory
 		delete(p.byActor, actorID)
 	}
 	return removed

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
+	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -85,6 +87,12 @@ func column(stmt *sqlite3.Stmt, i int) (value any, bytes int) {
 }
 
 func bind(stmt *sqlite3.Stmt, i int, arg any) error {
+	// SQLite takes $2 for a name, and numbers names as it meets them.
+	if name := stmt.BindName(i); name != "" {
+		if number, err := strconv.Atoi(name[1:]); err == nil && number != i {
+			return fmt.Errorf("%s would take argument %d: write ?%d", name, i, number)
+		}
+	}
 	value, err := driver.DefaultParameterConverter.ConvertValue(arg)
 	if err != nil {
 		return err
@@ -102,6 +110,9 @@ func bind(stmt *sqlite3.Stmt, i int, arg any) error {
 		}
 		return stmt.BindFloat(i, v)
 	case string:
+		if !utf8.ValidString(v) {
+			return errors.New("text must be UTF-8: pass other bytes as a []byte")
+		}
 		return stmt.BindText(i, v)
 	case []byte:
 		if v == nil {

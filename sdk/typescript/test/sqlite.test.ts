@@ -4,8 +4,13 @@ import { test } from "node:test";
 import { actor, type Context } from "@berth/sdk";
 import { type Database, type SqlArgument, sqlite } from "@berth/sdk/sqlite";
 import { TestCluster } from "@berth/sdk/testing";
+import type { Bytes } from "../src/core/bytes.js";
+import { DATABASE } from "../src/core/cache.js";
+import { ActorContext } from "../src/host/context.js";
+import { DatabaseFile } from "../src/sqlite/file.js";
 import { memoryUsed } from "../src/sqlite/library.js";
 import { Home } from "../src/testing/home.js";
+import { knownBug } from "./known-bug.js";
 
 const log = { info() {}, warn() {}, error() {} };
 const patient = (...migrations: string[]) => sqlite({ migrations, timeLimit: 120_000 });
@@ -107,12 +112,16 @@ test("migrations", async () => {
   const s = subject();
   await s.expect(patient(first), "select * from p", "[[1]]");
   await s.expect(patient(first, rebuild, "oops"), "select 1", "!migration 3");
-  await s.expect(patient(first, "delete from p"), "select 1", "!foreign key of the table c");
+  await s.expect(patient(first, "drop table p"), "select 1", "!foreign key of the table c");
+  await s.expect(patient(first, "DROP/**/TABLE p"), "select 1", "!foreign key of the table c");
+  await s.expect(patient(first, "insert into c values (2)"), "select 1", "!FOREIGN KEY");
   await s.expect(patient(first), "select * from p", "[[1]]");
   await s.expect(patient(first, rebuild), "select * from p, c", '[[1,"n",1]]');
   s.actor.crash();
   await s.expect(patient(first), "select * from p", '[[1,"n"]]'); // a deploy is rolled back
   await s.expect(patient(first, rebuild), "delete from p; select * from c", "[]");
+  const childFirst = "insert into c values (2); insert into p values (2, 'later')";
+  await s.expect(patient(first, rebuild, childFirst), "select * from c", "[[2]]");
 });
 
 test("values read back as they were, or are refused", async () => {
@@ -121,6 +130,7 @@ test("values read back as they were, or are refused", async () => {
     for (const v of [
       2n ** 63n - 1n,
       -5,
+      -0,
       1.5,
       1e300,
       "",
@@ -177,4 +187,61 @@ test("idle connections are bounded", async () => {
     await s.expect(table, `${FILL}; select count(*) from t`, i < 200 ? "[[60]]" : "[[120]]", 60, 3000);
   }
   ok(memoryUsed() > 16 << 20 && memoryUsed() <= 32 << 20, `${memoryUsed()} bytes`);
+});
+
+test("a parameter takes the argument that its number says", async () => {
+  const s = subject();
+  await s.expect(table, "select ?2, ?1, :a, :a", "[[2,1,3,3]]", 1, 2, 3);
+  await s.expect(table, "select $1, $2, $1", "[[1,2,1]]", 1, 2);
+  await s.expect(table, "select $2, $1", "!write ?2", 1, 2);
+});
+
+test("text that no string can hold is not altered", () =>
+  subject().expect(table, "select cast(x'ff' as text)", "!UTF-8"));
+
+test("every page is stored, and a missing one is reported", async () => {
+  const exportAll = async (c: Context) => {
+    for await (const _ of table.export(c));
+  };
+  await subject().handle((c) => {
+    const file = new DatabaseFile(ActorContext.turnOf(c));
+    file.write(new Uint8Array(4096), 2 * 4096);
+    file.save(0n);
+    return exportAll(c);
+  });
+  const s = subject();
+  await s.expect(table, "insert into t values (randomblob(9000)); pragma page_count", "[[5]]");
+  await s.handle((c) => ActorContext.turnOf(c).write(`${DATABASE}\0\0\0\x04` as Bytes, null));
+  await s.expect(table, "fail, and so close the connection", "!syntax");
+  await s.expect(table, "select v from t", "!missing");
+  await rejects(s.handle(exportAll), /missing/);
+});
+
+test("a small migration reads little", async (t) => {
+  const schema = "create table p(id integer primary key); create table t(v, id as (1) references p)";
+  const s = subject();
+  await s.expect(patient(schema), `insert into p values (1); ${FILL}`, "[]", 1000, 1000);
+  const read = t.mock.method(DatabaseFile.prototype, "read");
+  await s.expect(patient(schema, "alter table t add column w; insert into p values (2)"), "select 1", "[[1]]");
+  ok(read.mock.callCount() < 20, `${read.mock.callCount()} pages`);
+});
+
+knownBug("slow-sql-function-runs-on", "a function that takes long is interrupted", () =>
+  subject().expect(
+    sqlite({ timeLimit: 1 }),
+    "select instr(zeroblob(60000), cast(zeroblob(3000) || 'x' as blob))",
+    "!interrupted",
+  ),
+);
+
+knownBug("large-sql-scan-fails-in-node", "a table of 100 MB can be read when its pages are late", async (t) => {
+  const s = subject();
+  for (const rows of [50, 49, 1]) await s.expect(table, FILL, "[]", rows, 1e6);
+  s.actor.crash();
+  const { readNow } = Home.prototype;
+  let reads = 0;
+  t.mock.method(Home.prototype, "readNow", function (this: Home, ...args: Parameters<Home["readNow"]>) {
+    return ++reads % 20 === 0 ? undefined : readNow.apply(this, args);
+  });
+  await s.expect(table, "select count(*) from t where instr(v, x'00')", "[[100]]");
 });

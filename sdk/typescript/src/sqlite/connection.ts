@@ -11,6 +11,8 @@ import { VFS_NAME, withFile } from "./vfs.js";
 const MAX_MEMORY = 256 << 20;
 /** Bounds a string, blob or row. */
 const MAX_VALUE = 16 << 20;
+/** Bounds that of LIKE or GLOB, which recurses for each wildcard. An overflow of the stack would damage the shared heap. */
+const MAX_PATTERN = 1000;
 
 /** An exclusive lock spares each commit a write of the first page. Durability is Berth's job. */
 const SETTINGS = `pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
@@ -19,6 +21,9 @@ const SETTINGS = `pragma locking_mode=exclusive; pragma journal_mode=memory; pra
 const FORMAT = "pragma journal_mode=memory; pragma page_size=4096; pragma auto_vacuum=incremental;";
 /** Each write gives back some free pages, or an actor that had reached its quota could never get below it. */
 const COMMIT_WRITES = "pragma incremental_vacuum(256); commit";
+
+/** Is true of all SQL that does, even with a comment between the two words. */
+const mayDropTable = (sql: string) => /\bdrop\W*(table|--|\/\*)/i.test(sql);
 
 export interface Work {
   readonly file: DatabaseFile;
@@ -69,16 +74,21 @@ export class Connection {
     check(db, code);
     capi.sqlite3_limit(db, capi.SQLITE_LIMIT_ATTACHED, 0);
     capi.sqlite3_limit(db, capi.SQLITE_LIMIT_LENGTH, MAX_VALUE);
+    capi.sqlite3_limit(db, capi.SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN);
     check(db, capi.sqlite3_db_config(db, capi.SQLITE_DBCONFIG_DEFENSIVE, 1, 0));
     check(db, native.sqlite3_set_authorizer(db, authorize, 0));
     native.sqlite3_progress_handler(db, 100, onProgress, 0);
     this.#exec(pages === 0 ? FORMAT + SETTINGS : SETTINGS);
   }
 
-  /** Checks foreign keys only at the end. To drop a table that is being rebuilt would otherwise delete the rows that refer to it. */
+  /**
+   * Turns foreign keys off for a migration that drops a table. To rebuild one would otherwise delete the rows that refer to it.
+   * It spares the others, since the check afterwards reads every row that has a foreign key.
+   */
   #migrate(work: Work): void {
-    this.#exec("pragma foreign_keys=off");
-    for (const sql of work.migrations.slice(work.file.migrations)) {
+    const migrations = work.migrations.slice(work.file.migrations);
+    for (const sql of migrations) {
+      this.#exec(mayDropTable(sql) ? "pragma foreign_keys=off" : "pragma defer_foreign_keys=on");
       work.file.migrations++;
       try {
         this.#transact({ ...work, sql, args: [] });
@@ -87,16 +97,18 @@ export class Connection {
           throw new SqlError(`migration ${work.file.migrations}: ${error.message}`, error.code);
         throw error;
       }
+      this.#exec("pragma foreign_keys=on");
     }
-    const [broken] = runScript(this.#db, 'select "table" from pragma_foreign_key_check limit 1', []).rows;
+    this.#wrote = true;
+    if (!migrations.some(mayDropTable)) return;
+    const sql = 'select "table" from pragma_foreign_key_check limit 1';
+    const [broken] = this.#transact({ ...work, sql, args: [] }).rows;
     if (broken) {
       throw new SqlError(
         `the migrations break a foreign key of the table ${broken[0]}`,
         "SQLITE_CONSTRAINT_FOREIGNKEY",
       );
     }
-    this.#wrote = true;
-    this.#exec("pragma foreign_keys=on");
   }
 
   #transact(work: Work): SqlResult {

@@ -16,6 +16,11 @@ const MALFORMED = "the database was saved in a form that this host cannot read";
 const pageKey = (index: number) =>
   (DATABASE + String.fromCharCode(index >>> 24, (index >>> 16) & 255, (index >>> 8) & 255, index & 255)) as Bytes;
 
+function whole(index: number, page: Bytes | undefined): Bytes {
+  if (page?.length === PAGE_SIZE) return page;
+  throw new Error(`the database is damaged: page ${index} is missing, or has the wrong size`);
+}
+
 /** The database's file during one `exec`. The handler gets none of its writes before `save`. */
 export class DatabaseFile {
   /**
@@ -51,16 +56,19 @@ export class DatabaseFile {
   /** Reads within one page, and reports whether the file goes that far. */
   read(into: Uint8Array, at: number): boolean {
     const index = Math.floor(at / PAGE_SIZE);
-    const page = index < this.pages ? (this.#written.get(index) ?? this.#get(pageKey(index))) : undefined;
-    // SQLite does not write a page that it has freed at once.
-    if (page === undefined) into.fill(0);
-    else if (page.length === PAGE_SIZE) view(into).write(page.slice(at % PAGE_SIZE), "latin1");
-    else throw new Error(MALFORMED);
-    return index < this.pages;
+    if (index >= this.pages) {
+      into.fill(0);
+      return false;
+    }
+    const page = whole(index, this.#written.get(index) ?? this.#get(pageKey(index)));
+    view(into).write(page.slice(at % PAGE_SIZE), "latin1");
+    return true;
   }
 
   write(page: Uint8Array, at: number): void {
     if (page.length !== PAGE_SIZE || at % PAGE_SIZE !== 0) throw new Error(MALFORMED);
+    // SQLite skips the page at 1 GiB, and may skip one that it has freed at once.
+    while (this.pages < at / PAGE_SIZE) this.#written.set(this.pages++, "\0".repeat(PAGE_SIZE) as Bytes);
     this.#written.set(at / PAGE_SIZE, fromArray(page));
     this.pages = Math.max(this.pages, at / PAGE_SIZE + 1);
     // The host refuses this, so that the call fails with too_large as any other would.
@@ -92,7 +100,7 @@ export class DatabaseFile {
       const count = Math.min(this.pages - first, EXPORT_PAGES);
       const part = new Uint8Array(count * PAGE_SIZE);
       for (let i = 0; i < count; i++) {
-        view(part).write((await this.#fetch(pageKey(first + i))) ?? "", i * PAGE_SIZE, "latin1");
+        view(part).write(whole(first + i, await this.#fetch(pageKey(first + i))), i * PAGE_SIZE, "latin1");
       }
       const header = await this.#fetch(DATABASE);
       if (header?.slice(0, STAMP_SIZE) !== this.stamp) throw new Error("the database was changed during its export");

@@ -22,6 +22,7 @@ export function refusal(action: number, detail: (which: 0 | 1 | 2) => string): s
     case capi.SQLITE_INSERT:
       return detail(2) === "temp" ? "temporary tables, views and triggers are not allowed" : undefined;
     case capi.SQLITE_PRAGMA:
+      if (detail(2) === "temp") return "pragmas on the temporary database are not allowed";
       return ALLOWED_PRAGMAS.includes(detail(0)) ? undefined : `the pragma ${detail(0)} is not allowed`;
     case capi.SQLITE_CREATE_VTABLE:
       if (["fts5", "fts5vocab"].includes(detail(1))) return undefined;

@@ -13,6 +13,7 @@ interface Functions {
   sqlite3_step(statement: Pointer): number;
   sqlite3_finalize(statement: Pointer): number;
   sqlite3_bind_parameter_count(statement: Pointer): number;
+  sqlite3_bind_parameter_name(statement: Pointer, i: number): Pointer;
   sqlite3_bind_null(statement: Pointer, i: number): number;
   sqlite3_bind_int64(statement: Pointer, i: number, value: bigint): number;
   sqlite3_bind_double(statement: Pointer, i: number, value: number): number;

@@ -1,5 +1,6 @@
 // The twin of actor/actorsql/script.go.
 
+import { isUtf8 } from "node:buffer";
 import { isWellFormed } from "../input.js";
 import { capi, check, heap, native, OUT, type Pointer, SECOND_OUT, wasm } from "./library.js";
 import { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
@@ -70,12 +71,20 @@ function column(statement: Pointer, i: number): SqlValue {
   const length = native.sqlite3_column_bytes(statement, i);
   const at = native.sqlite3_column_blob(statement, i);
   if (!at && length > 0) throw new SqlError("out of memory", "SQLITE_NOMEM");
-  return type === capi.SQLITE_TEXT ? heap(at, length).toString() : new Uint8Array(heap(at, length));
+  const bytes = heap(at, length);
+  if (type === capi.SQLITE_BLOB) return new Uint8Array(bytes);
+  if (isUtf8(bytes)) return bytes.toString();
+  throw new SqlError(`the text in column ${i + 1} is not UTF-8: cast it to a blob`, "SQLITE_MISMATCH");
 }
 
 const narrow = (integer: bigint) => (Number.isSafeInteger(Number(integer)) ? Number(integer) : integer);
 
 function bind(statement: Pointer, i: number, value: unknown): number {
+  // SQLite takes $2 for a name, and numbers names as it meets them.
+  const name = wasm.cstrToJs(native.sqlite3_bind_parameter_name(statement, i));
+  if (name && /^.\d+$/.test(name) && Number(name.slice(1)) !== i)
+    throw misuse(`parameter ${i}: ${name} would take argument ${i}: write ?${name.slice(1)}`);
+  if (Object.is(value, -0)) return native.sqlite3_bind_double(statement, i, -0);
   if (value === null) return native.sqlite3_bind_null(statement, i);
   if (typeof value === "boolean" || typeof value === "bigint" || Number.isSafeInteger(value)) {
     const integer = BigInt(value as number);

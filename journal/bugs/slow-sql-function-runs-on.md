@@ -1,0 +1,14 @@
+# One slow call of a SQL function cannot be interrupted
+
+**This bug is open.** SQLite asks whether to stop only between its instructions, and a function's call is one instruction. `instr`, `replace`, `trim` and `LIKE` can take as long as their arguments' lengths multiplied.
+In Go that holds a core, as any hung handler does. In Node.js it stops the whole host, whatever `timeLimit` says.
+
+| Option | Why we did not take it |
+|---|---|
+| Run each statement under the `timeout` of `node:vm` | After a pause of the process it could strike anywhere, as in the host's own code while that adds a page to its cache. |
+| Replace those functions with our own | SQLite would no longer use an index for `LIKE`, and the list would never be known to be whole. |
+| Run SQLite in a thread that can be ended | This is the likely fix. Every statement and page would cross threads, and we have not measured that. |
+
+A pattern is now [limited to 1,000 bytes](like-pattern-overflowed-the-stack.md), which shortens the worst `LIKE` fiftyfold.
+
+**Test.** "a function that takes long is interrupted", in `sqlite.test.ts`, is expected to fail.
