@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"testing"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
@@ -142,9 +143,13 @@ func tellSQL(s *story) {
 	if got := s.inJSON(s.openPlainSQLite(file).answer(sqlContents)); got != contents {
 		s.Errorf("the export has %s; want %s", got, contents)
 	}
-	if shell, err := exec.LookPath("sqlite3"); err != nil {
-		s.Log("there is no sqlite3 shell to open the export in")
-	} else if got := run(s.T, ".", shell, file, "pragma integrity_check; select count(*) > 0 from words('w*')"); got != "ok\n1\n" {
-		s.Errorf("the shell says %q of the export", got)
-	}
+	s.Run("shell", func(t *testing.T) {
+		shell, err := exec.LookPath("../../bin/sqlite3")
+		if err != nil {
+			t.Skip("run `make sqlite3` first")
+		}
+		if got := run(t, ".", shell, file, "pragma integrity_check; select count(*) > 0 from words('w*')"); got != "ok\n1\n" {
+			t.Errorf("the shell says %q of the export", got)
+		}
+	})
 }

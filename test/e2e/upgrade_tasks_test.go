@@ -16,6 +16,7 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	s := &story{world: w.world, kind: "worker", dc: usEast}
 	languages := buildProbes(t)
 	lazyAfterwards := w.lazyAcrossTheUpgrade(languages)
+	sqlAfterwards := w.sqlAcrossTheUpgrade(languages)
 	beforeFinish, afterFinish := w.failoverAcrossTheUpgrade(languages[0])
 	newer := s.host(languages[1], usEast, "PROBE_TASKS=1")
 	s.serves(newer, usEast, "k")
@@ -34,6 +35,7 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	s.until("a task starts", func() bool { return s.try("k", "start", order).Status == http.StatusOK })
 
 	lazyAfterwards()
+	sqlAfterwards()
 
 	older := s.host(w.oldProbes()[0], usEast)
 	s.serves(older, usEast, "k")

@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type ActorDefinition, actor, BerthError, type Context, local, serve } from "@berth/sdk";
 import { lazy } from "./lazy.js";
 import { live } from "./live.js";
+import { tables } from "./sql.js";
 import { worker } from "./tasks.js";
 
 interface State {
@@ -306,6 +307,7 @@ const sharing = actor({
 const variants = {
   PROBE_TASKS: worker,
   PROBE_LAZY: lazy,
+  PROBE_SQL: tables,
   PROBE_LIVE: live,
   PROBE_NEWER: newer,
   PROBE_TRAILING: trailing,

@@ -1,7 +1,7 @@
 // The twin of test/e2e/probe/sql.go.
 
-import { type Context, raw } from "@berth/sdk";
-import { sqlite } from "@berth/sdk/sqlite";
+import { actor, type Context, raw } from "@berth/sdk";
+import { type SqlContext, sqlite } from "@berth/sdk/sqlite";
 
 const database = sqlite();
 
@@ -29,3 +29,27 @@ export const methods = {
     return Buffer.concat(parts);
   }),
 };
+
+const ran = (c: SqlContext, hook: string) => void database.exec(c, "insert into hooks values (?)", hook);
+
+export const tables = actor({
+  name: process.argv[2] as string,
+  lazy: true,
+  durability: process.env.PROBE_REPLICATED || process.env.PROBE_FAILOVER ? "replicated" : "local",
+  autoFailover: Boolean(process.env.PROBE_FAILOVER),
+  tasks: { note: (t, _: number) => t.transact("note", (c) => ran(c, "task") ?? 0) },
+  methods: {
+    get() {},
+    sql: methods.sql,
+    later(c) {
+      c.alarms.set("now", c.now());
+      return c.tasks.start("note", 0);
+    },
+  },
+  onTaskEnd: (c) => ran(c, "end"),
+  onAlarm: (c) => ran(c, "alarm"),
+  onConnect: (c) => ran(c, "open"),
+  onMessage: (c) => ran(c, "message"),
+  onClose: (c) => ran(c, "close"),
+  onStateLost() {},
+});
