@@ -246,13 +246,13 @@ func newFailingKeys(t *testing.T) (_ *failingKeys, run func(reads int, sql strin
 
 // SQLite would take zeros for the last page of a value, even in its check of integrity.
 func TestEveryPageIsStoredAndAMissingOneIsReported(t *testing.T) {
-	keys, run := newFailingKeys(t)
+	keys, _ := newFailingKeys(t)
 	keys.reads = 1
 	f, _ := openFile(keys)
 	if _, err := f.WriteAt(make([]byte, pageSize), 2*pageSize); err != nil || f.save() != nil || len(keys.values) != 4 {
 		t.Errorf("three pages and the header are in %d keys: %v", len(keys.values), err)
 	}
-	keys, run = newFailingKeys(t)
+	keys, run := newFailingKeys(t)
 	if err := run(100, "insert into t values (randomblob(9000))"); err != nil {
 		t.Fatal(err)
 	}
