@@ -1349,7 +1349,7 @@ components:
         operations:
           description: |
             The requests that callers made of this node, by operation: `call`, `get_or_create`, `lookup`, `lookup_authoritative`,
-            `destroy`, `reschedule`, `move`. One that has had none is left out. A call that goes abroad is counted where it came in.
+            `destroy`, `reschedule`, `move`. One that has had none is left out. A call that goes to another datacenter is counted where it came in.
             What a WebSocket asks of its actor counts as calls.
           type: object
           additionalProperties:

@@ -25,7 +25,7 @@ var notable = map[event.Name]struct {
 	event.HostLapsed:      {slog.LevelWarn, "a host's lease lapsed: its actors will wake elsewhere"},
 	event.DataLost:        {slog.LevelError, "the shard lost data: its actors here keep what is left of their state, and will be told"},
 	event.SaveLost:        {slog.LevelError, "a host has saved more than the shard's disks have: the shard stops, and rejoins"},
-	event.Rejoined:        {slog.LevelInfo, "the shard has surveyed the other datacenters, and serves again"},
+	event.Rejoined:        {slog.LevelInfo, "the shard has resynced with the other datacenters, and serves again"},
 	event.SurveyedForFeed: {slog.LevelInfo, "the shard is too far behind another datacenter, and copies its bindings"},
 }
 

@@ -24,7 +24,7 @@ var overloads = map[string]struct{ why, advice string }{
 	"actor":   {"one actor has more callers than it can serve", "Spread the calls over more keys, or make its handler quicker."},
 	"saves":   {"shards are behind with their writes", "See whether the disks are slow or full of other work. If not, add nodes."},
 	"creates": {"shards are behind with their creates", "Create more slowly, or add nodes in every datacenter."},
-	"way":     {"a host, or the way to a home abroad, is behind", "Add hosts if one is out of CPU, or look for a congested link."},
+	"way":     {"a host, or the link to a remote home, is behind", "Add hosts if one is out of CPU, or look for a congested link."},
 	"rate":    {"a namespace is over its rate", "Raise its limit, or slow its callers."},
 }
 
