@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
@@ -52,7 +53,7 @@ func (s scraper) standby(p page) {
 		if stats == nil || stats.Standby == nil {
 			continue
 		}
-		r := stats.Standby
+		r := stats.StandbyAt(clock.Now())
 		lag, queued, full = max(lag, float64(r.LagMs)/1000), queued+float64(r.Queued), full+one(r.NoRoom)
 		seeding, unseeded = seeding+one(r.Seeding), unseeded+float64(r.KeysToSeed-r.KeysSeeded)
 		for dc := range sending {

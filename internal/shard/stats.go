@@ -12,6 +12,8 @@ import (
 
 // Stats is what a leader can tell an operator.
 type Stats struct {
+	// At is when they were taken, on the leader's clock.
+	At        time.Duration
 	Standings []directory.Standing // by datacenter
 	Undecided int                  // versions in flight, reads and marks
 	// These are as in wire.LeaderReport.
@@ -33,7 +35,7 @@ func (l *Leader) Stats() *Stats {
 		lag := l.home.Recovery.Lag(time.Duration(report.LagMs) * time.Millisecond)
 		report.LagMs, report.Lost = uint64(lag.Milliseconds()), l.dir.Lost()
 	}
-	stats := &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
+	stats := &Stats{At: l.t.Now, Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
 	stats.Failovers = l.dir.Failover.Report()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
@@ -104,3 +106,17 @@ func (l *Leader) Quarantined() *[]*wire.Suspect { return l.home.Quarantined() }
 
 // Residency says how far the shard is with the namespaces' lists of datacenters.
 func (l *Leader) Residency() *wire.ResidencyReport { return l.keeper.Report() }
+
+// freshFor is how old a leader's figures may be while it takes its turns on time.
+const freshFor = 500 * time.Millisecond
+
+// StandbyAt returns Standby as of a later time. A leader that has stalled since may have answered writes, and has copied none.
+func (s *Stats) StandbyAt(now time.Duration) *wire.StandbyReport {
+	overdue := now - s.At - freshFor
+	if s.Standby == nil || overdue <= 0 {
+		return s.Standby
+	}
+	aged := s.Standby.CloneVT()
+	aged.LagMs += uint64(overdue.Milliseconds())
+	return aged
+}

@@ -298,7 +298,7 @@ func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
 func (w *oldWorld) awaitCopied(dc string) {
 	written := time.Now()
 	w.until(dc+" is copied", func() bool {
-		since := time.Since(written).Seconds()
+		since := time.Since(written).Seconds() - 1 // the lag that is shown may be a second old
 		return slices.ContainsFunc(w.status(dc).Datacenters, func(d status.Datacenter) bool {
 			return d.Name == dc && d.Standby != nil && d.Standby.SeededPercent == nil && d.Standby.LagSeconds < since
 		})
