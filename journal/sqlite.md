@@ -49,7 +49,7 @@ It is the entry `@berth/sdk/sqlite`, with SQLite as an optional peer, so other p
 - We allowed some pragmas only without an argument, and counted migrations in `user_version`. But `pragma user_version=''` sets it to 0, and Go's authorizer cannot tell that from no argument. Now a pragma is allowed whole or not at all, and the count is in the header.
 - The first lock among one handler's goroutines woke all waiters at each release. One starved while the others wrote 64 MiB. It is now a `sync.Mutex`, which is fair after a millisecond.
 - The design refused `VACUUM` and said nothing of free pages, so an actor at its quota could never have shrunk. Full auto-vacuum could move more than a handler may write, after one `DROP TABLE`. Each write now frees up to 256 pages.
-- With foreign keys on, the usual way to rebuild a table deletes the rows that refer to it, and a transaction cannot turn them off. Migrations run without them, and are checked afterwards.
+- With foreign keys on, the usual way to rebuild a table deletes the rows that refer to it, and a transaction cannot turn them off. Migrations that drop a table run without them, and are checked afterwards.
 - The design interrupted a query at the handler's deadline. In Node.js 5 s outlasts the lease of every actor on the host. Hence `timeLimit`.
 
 ## Measured
@@ -60,7 +60,7 @@ TypeScript's cold query at 500 MB just missed our 10 ms there. It has a miss for
 At first the header, the schema and the table's root were three misses. They now come in one read of 32 KiB. At 1 MB the median went from 4.2 to 3.6 ms in Go, and from 11.8 to 8.7 in TypeScript, but the machine's load differed.
 
 SQLite takes `berth` from 59 to 72 MB, and adds 34 s of CPU to a first build, or 14 s on several cores. It adds no time to a start. Node.js loads it in 32 ms.
-A Go connection reserves 1.2 MB, so a host keeps about 50. The library does not say how large one's heap has grown, so we read that by reflection, and a test fails if the field moves.
+A Go connection reserves 1.2 MB, so a host keeps 50.
 
 ## Checked by
 

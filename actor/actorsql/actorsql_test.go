@@ -340,3 +340,14 @@ func TestIdleConnectionsAreBounded(t *testing.T) {
 		t.Errorf("%d connections are open", open)
 	}
 }
+
+func TestAStatementThatOverflowsTheStackOnlyFails(t *testing.T) {
+	s := newSubject(t)
+	views := []string{"create view v0 as select 1 x"}
+	for i := range 30 {
+		views = append(views, fmt.Sprintf("create view v%d as select x%s x from v%d", i+1, strings.Repeat("+1", 900), i))
+	}
+	s.expect(table, strings.Join(views, ";"), "[]")
+	s.expect(table, "select x from v30", "!the statement failed")
+	s.expect(table, "pragma integrity_check", `[["ok"]]`)
+}

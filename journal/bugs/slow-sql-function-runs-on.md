@@ -9,6 +9,6 @@ In Go that holds a core, as any hung handler does. In Node.js it stops the whole
 | Replace those functions with our own | SQLite would no longer use an index for `LIKE`, and the list would never be known to be whole. |
 | Run SQLite in a thread that can be ended | This is the likely fix. Every statement and page would cross threads, and we have not measured that. |
 
-A pattern is now [limited to 1,000 bytes](like-pattern-overflowed-the-stack.md), which shortens the worst `LIKE` fiftyfold.
+A pattern is now [limited to 1,000 bytes](sql-overflowed-the-shared-stack.md), which shortens the worst `LIKE` fiftyfold.
 
 **Test.** "a function that takes long is interrupted", in `sqlite.test.ts`, is expected to fail.

@@ -245,3 +245,16 @@ knownBug("large-sql-scan-fails-in-node", "a table of 100 MB can be read when its
   });
   await s.expect(table, "select count(*) from t where instr(v, x'00')", "[[100]]");
 });
+
+test("a statement that overflows the stack harms no other", async () => {
+  const [s, other] = [subject(), subject()];
+  await other.expect(table, "insert into t values (1)", "[]");
+  await s.expect(table, "create view v0 as select 1 x", "[]");
+  for (let i = 1; i <= 30; i++) {
+    await s.expect(table, `create view v${i} as select x${"+1".repeat(900)} x from v${i - 1}`, "[]");
+    const sql = `select x from v${i}`;
+    await s.expect(table, sql, `[[${1 + 900 * i}]]`).catch(() => s.expect(table, sql, "!too deeply"));
+    await other.expect(table, "select v, (select * from pragma_integrity_check) from t", '[[1,"ok"]]');
+  }
+  await s.expect(table, "select x from v30", "!too deeply");
+});

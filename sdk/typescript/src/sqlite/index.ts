@@ -3,8 +3,9 @@
 import type { Context } from "../context.js";
 import { ActorContext } from "../host/context.js";
 import { DatabaseFile } from "./file.js";
+import { overflowed } from "./overflow.js";
 import { Pool } from "./pool.js";
-import type { SqlArgument, SqlResult, SqlValue } from "./values.js";
+import { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
 
 export { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
 
@@ -60,6 +61,10 @@ export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}
       idle.put(c.id, file.stamp, connection);
       return converted;
     } catch (error) {
+      if (overflowed()) {
+        idle.reset();
+        throw new SqlError("the statement is nested too deeply", "SQLITE_TOOBIG");
+      }
       connection.close(); // its cache may have pages that the actor does not
       throw error;
     }

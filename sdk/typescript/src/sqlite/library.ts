@@ -34,6 +34,9 @@ interface Functions {
   sqlite3_progress_handler(db: Pointer, steps: number, callback: Pointer, argument: Pointer): void;
   sqlite3_status(what: number, current: Pointer, highest: Pointer, reset: number): number;
   sqlite3_close_v2(db: Pointer): number;
+  sqlite3_randomness(bytes: number, into: Pointer): void;
+  emscripten_stack_get_current(): Pointer;
+  _emscripten_stack_restore(to: Pointer): void;
 }
 
 export const native = wasm.exports as Functions;

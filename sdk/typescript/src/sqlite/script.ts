@@ -3,6 +3,7 @@
 import { isUtf8 } from "node:buffer";
 import { isWellFormed } from "../input.js";
 import { capi, check, heap, native, OUT, type Pointer, SECOND_OUT, wasm } from "./library.js";
+import { overflowed } from "./overflow.js";
 import { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
 
 /** Bounds a statement's rows, in bytes, with VALUE_OVERHEAD more for each value. */
@@ -29,12 +30,13 @@ export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[]
         for (let i = 1; i <= count; i++) check(db, bind(statement, i, args[used++]));
         runStatement(db, statement, result);
       } finally {
-        native.sqlite3_finalize(statement);
+        if (!overflowed()) native.sqlite3_finalize(statement);
       }
     }
   } finally {
-    wasm.dealloc(text);
+    if (!overflowed()) wasm.dealloc(text);
   }
+  if (overflowed()) throw new RangeError("SQLite has overflowed its stack");
   if (used < args.length) throw misuse(`the SQL has fewer parameters than its ${args.length} arguments`);
   result.lastInsertRowId = narrow(native.sqlite3_last_insert_rowid(db));
   return result;

@@ -1,0 +1,23 @@
+// A statement that recurses too deeply damages the heap that all connections share. Either an exception passes through
+// SQLite, or its own stack, which has no guard, runs into its static data. See journal/bugs/sql-overflowed-the-shared-stack.md.
+
+import { heap, native, wasm } from "./library.js";
+
+const STACK_TOP = native.emscripten_stack_get_current();
+/** The stack has 512 KiB, and grows downwards. Nothing else writes here. */
+const CANARY = STACK_TOP - (480 << 10);
+const UNTOUCHED = Buffer.from(heap(CANARY, 2048));
+
+/** If so, no function of SQLite's may be called until the heap has been reset. */
+export const overflowed = (): boolean =>
+  native.emscripten_stack_get_current() !== STACK_TOP || !UNTOUCHED.equals(heap(CANARY, UNTOUCHED.length));
+
+/** Returns a way to put the heap back as it is now, since to load SQLite again could not be done synchronously. */
+export function snapshot(): () => void {
+  const saved = wasm.heap8u().slice();
+  return () => {
+    wasm.heap8u().set(saved);
+    native._emscripten_stack_restore(STACK_TOP);
+    native.sqlite3_randomness(0, 0); // or random() would repeat itself
+  };
+}
