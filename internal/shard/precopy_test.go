@@ -11,6 +11,7 @@ import (
 	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // busyMove has an actor of 64 MiB in a, which writes and deletes entries for as long as it runs.
@@ -164,5 +165,33 @@ func TestALargeActorIsCopiedAtOnceAfterItsMove(t *testing.T) {
 				t.Error("the copy is not at the standby alone")
 			}
 		})
+	}
+}
+
+// An evacuation tries again several times a second, for as long as the next home is full.
+func TestRefusedCopiesDoNotUseUpAnActorsGenerations(t *testing.T) {
+	m := newBusyMove(t)
+	m.leaders[1].t.Space = func() *wire.Space { return &wire.Space{Node: "n7", Reserve: 32 << 20} }
+	const refusals = 10
+	for token := range uint64(refusals) {
+		m.change(wire.Op_MOVE, 1+token)
+		m.run(time.Second)
+	}
+	if used := m.pages[len(m.pages)-1].Body.(*wire.Copy).Generation - m.pages[0].Body.(*wire.Copy).Generation + 1; used != refusals {
+		t.Errorf("%d refused moves used up %d generations", refusals, used)
+	}
+}
+
+func TestTheCopyOfAForgottenMoveIsErased(t *testing.T) {
+	knownbug.Expect(t, "abandoned-move-keeps-its-pages")
+	m := newBusyMove(t)
+	m.change(wire.Op_MOVE, 1)
+	for len(m.pages) < 32 {
+		m.run(tick)
+	}
+	(&backupStage{stage: m.stage, T: t}).electOn(0, maps.Clone(m.leaders[0].t.Reader.(memory)))
+	m.run(5 * time.Minute)
+	if !m.leaders[1].states.Blank(states.Copy{ID: m.b.Id, Number: m.pages[0].Body.(*wire.Copy).Generation}) {
+		t.Error("the next home still has the pages")
 	}
 }

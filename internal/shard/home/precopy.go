@@ -48,7 +48,7 @@ func beginPrecopy(h *Home, c *change) bool {
 	if last.size.State+last.size.Receipts < precopyBytes(h.t) || h.states.Note(states.Of(c.Binding)).Partial {
 		return false
 	}
-	generation := max(last.generation, lastPrecopy(h.t, c.Binding.Key)) + precopyWakes
+	generation := max(last.generation+precopyWakes, lastPrecopy(h.t, c.Binding.Key)+1)
 	if h.needGenerations(c.Binding, generation, 0) != nil {
 		return false
 	}
