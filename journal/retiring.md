@@ -8,7 +8,7 @@ A declaration needs the datacenter to be silent, so the command could not finish
 So each shard decides two more versions of its record of [closed datacenters](evacuation.md).
 
 1. **Leaving.** The datacenter is closed, and no change of voters may name it.
-2. **Retired,** once it is emptied or lost, has no vote, and the proposer has every decision of those who had yet to hear of step 1. Whoever learns this saves a declaration of loss, and drops that datacenter's frames for good.
+2. **Retired,** once it is lost or [emptied anew](bugs/retired-with-the-only-second-copy.md), has no vote, and the proposer has every decision of those who had yet to hear of step 1. Whoever learns this saves a declaration of loss, and drops that datacenter's frames for good.
 
 ## Why it is safe while the datacenter still runs
 

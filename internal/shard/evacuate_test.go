@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -29,5 +30,43 @@ func TestAnEvacuationWaitsForAnEarlierClaim(t *testing.T) {
 	s.run(20 * time.Second)
 	if b := dir.Binding(key); !dir.Closure.Emptied(dcA) || b.GetVersion() != 2 || dir.Owns(b) {
 		t.Fatalf("the late actor should have come and gone: {%v}, {%v}", b, dir.Closure.Record())
+	}
+}
+
+// B keeps the copy of a's actor through its evacuation, since c is closed too.
+func TestARetirementWaitsUntilKeptCopiesAreElsewhere(t *testing.T) {
+	for name, reopened := range map[string]uint32{"the other has just been opened": 1 << dcC, "it is still closed": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			s.setStandby(true)
+			s.run(10 * time.Second)
+			closure := s.leaders[dcA].dir.Closure
+			ask := func(m *wire.Evacuate) {
+				m.Version = closure.Record().GetVersion()
+				s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: m})
+				s.run(time.Second)
+			}
+			retire := func() bool {
+				for range 20 {
+					ask(&wire.Evacuate{Close: 1 << dcB, Retire: true})
+				}
+				return closure.Retired(dcB)
+			}
+			ask(&wire.Evacuate{Close: 1<<dcB | 1<<dcC})
+			growthStage{s.stage, t}.askForVoters(quorum.Of(dcA, dcC))
+			if s.run(10 * time.Second); !closure.Emptied(dcB) || !s.leaders[dcB].holder.HasCopy(savedKey) {
+				t.Fatalf("b should be emptied, and keep the copy: {%v}", closure.Record())
+			}
+			s.leaders[dcC].t.Space = func() *wire.Space { return &wire.Space{Node: "n7", Reserve: 32 << 20} }
+			ask(&wire.Evacuate{Open: reopened})
+			if retire() {
+				t.Fatal("retired with the only second copy")
+			}
+			s.leaders[dcC].t.Space = nil
+			if !retire() || !s.leaders[dcC].holder.HasCopy(savedKey) {
+				t.Fatalf("b should be retired, and c have the copy: {%v}", closure.Record())
+			}
+		})
 	}
 }

@@ -50,20 +50,17 @@ func (c *Closure) NeedOpen(dc wire.DC) *wire.Error {
 		return nil
 	}
 	c.d.t.Note("refused a home that is evacuated")
-	if c.leaving().Has(dc) {
+	if c.Leaving(dc) {
 		return wire.Errorf(wire.CodeUnknownHome, "%s takes no actors, since an operator has retired it, or begun to", c.d.name(dc))
 	}
 	return wire.Errorf(wire.CodeUnknownHome, "%s takes no actors until `berth dc evacuate %[1]s --cancel`", c.d.name(dc))
 }
 
 // Standbys returns the datacenters that may hold a home's copies. Closed ones are left out unless there is no other, since
-// the state would then have one copy, and replicated calls would fail.
+// the state would then have one copy, and replicated calls would fail. Of those, one that is being retired comes last.
 func (c *Closure) Standbys(home wire.DC, within wire.Within) quorum.Set {
 	allowed := c.d.t.Cluster.Those(within.Allows) &^ quorum.Set(c.d.Lost()).With(home)
-	if open := allowed &^ quorum.Set(c.record.GetClosed()); open != 0 {
-		return open
-	}
-	return allowed
+	return cmp.Or(allowed&^quorum.Set(c.record.GetClosed()), allowed&^c.leaving(), allowed)
 }
 
 // Change proposes what an operator asks, if that names the record's version. The asker sees the outcome when it asks again.

@@ -23,7 +23,7 @@ func (c *Closure) Retire(m *wire.Evacuate) *wire.Error {
 		return wire.Errorf(wire.CodeBadRequest, "only another datacenter can retire this one")
 	case m.Version != c.record.GetVersion() || c.Retired(dc):
 		return nil
-	case !c.leaving().Has(dc):
+	case !c.Leaving(dc):
 		return c.proposeLeaving(dc)
 	case d.consensus.Voters.All().Has(dc):
 		return wire.Errorf(wire.CodeConflict, "%s has a vote in shard %d", d.name(dc), d.t.Shard)
@@ -44,10 +44,16 @@ func (c *Closure) proposeLeaving(dc wire.DC) *wire.Error {
 	if staying := c.d.t.Cluster.Everyone() &^ (c.leaving() | quorum.Set(c.d.Lost())).With(dc); staying.Len() < 2 {
 		return wire.Errorf(wire.CodeBadRequest, "at least two datacenters must be left that are not lost: add another first")
 	}
-	return c.propose(func(next *wire.Closure) { next.Closed, next.Leaving = next.Closed|1<<dc, next.Leaving|1<<dc })
+	return c.propose(func(next *wire.Closure) {
+		next.Closed, next.Leaving = next.Closed|1<<dc, next.Leaving|1<<dc
+		next.Emptied &^= 1 << dc // an earlier evacuation may have left it the only second copy of some state
+	})
 }
 
 func (c *Closure) leaving() quorum.Set { return quorum.Set(c.record.GetLeaving()) }
+
+// Leaving reports whether a datacenter's retirement has begun.
+func (c *Closure) Leaving(dc wire.DC) bool { return c.leaving().Has(dc) }
 
 // Retired reports whether a datacenter has been taken out for good.
 func (c *Closure) Retired(dc wire.DC) bool { return quorum.Set(c.record.Retired()).Has(dc) }

@@ -186,6 +186,8 @@ func (e *Evacuator) weighCopy(key, value []byte) (c counts) {
 	lead.Decode(value, &r)
 	switch c.setAside = uint64(len(r.SetAside)); {
 	case !r.HasState():
+	case e.dir.Closure.Leaving(e.t.DC()): // what it kept would go with it
+		c.copies = 1
 	case e.dir.Closure.Standbys(r.Home, e.t.StandbyOf(wire.NamespaceOf(string(key))).Within).Has(e.t.DC()):
 		c.kept = 1
 	default:

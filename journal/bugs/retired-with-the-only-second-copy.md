@@ -1,0 +1,12 @@
+# A datacenter was retired with the only second copy of some state
+
+**How it showed.** By reading, before any release. An evacuated datacenter stays the standby of state that no open datacenter may hold, and counts as emptied all the same. A retirement asked only whether it was emptied.
+So an operator could evacuate one of two datacenters, add a third, and retire the first before the third had any copy. Changing a namespace's list, as the guide says to, gave the same order. So did retiring one while the only other was evacuated.
+Replicated writes were then in one datacenter, and the command told the operator to erase the other's disks. The simulator's operator either evacuates or retires, and only one datacenter.
+
+**Fix.** The step that makes a datacenter leaving also takes back that it is emptied, so it searches again. In that search it keeps nothing. A home prefers an evacuated datacenter to a leaving one as its standby.
+Barring a leaving standby altogether lost: if the others are lost meanwhile, it is better than none.
+
+**What remains.** Between that search and the last step, a replicated call may still put its copy there, if no other datacenter takes it. The last step needs all of them in reach, so its standby is then catching up, unless its disk is full.
+
+**Test.** `TestARetirementWaitsUntilKeptCopiesAreElsewhere`.
