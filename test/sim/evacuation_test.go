@@ -25,3 +25,8 @@ func TestEvacuationWithMixedFeatures(t *testing.T) {
 		return []uint64{all(n)[0]&^(storeSeeds|surgeSeeds) | n%3/2*(replicatedKindSeeds|failoverSeeds)}
 	}, nil)
 }
+
+// Only these seeds copy an actor while it writes through a journal.
+func TestEvacuationOfLazyActors(t *testing.T) {
+	cover(t, seedsToRun(24), inTurn(evacuationSeeds|lazySeeds, 0, standbySeeds, standbySeeds|replicatedKindSeeds), nil)
+}
