@@ -660,12 +660,12 @@ paths:
     post:
       operationId: retire
       summary: Take the next steps toward retiring a datacenter
-      description: The first request begins its evacuation. Take away its vote, and repeat this until it is done. See docs/operations/datacenters.md.
+      description: The first request begins its evacuation. Take away its vote, and repeat this until it is done, with `begun` so as to undo no cancellation. See docs/operations/datacenters.md.
       tags: [operator]
       requestBody:
         required: true
         content:
-          application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}
+          application/json: {schema: {type: object, required: [name], properties: {name: {type: string}, begun: {type: boolean}}}}
       responses:
         "200":
           description: How far it has come.

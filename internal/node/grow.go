@@ -23,8 +23,8 @@ func (n *node) AddDatacenter(ctx context.Context, m *wire.AddDatacenter) (*clust
 func (n *node) SureOfDatacenters() bool { return n.namespaces.Complete() && n.namespaces.Sure() }
 
 // Retire implements httpapi.Growth.
-func (n *node) Retire(ctx context.Context, name string) (waiting string, _ *wire.Error) {
-	return n.admin.Retire(ctx, name)
+func (n *node) Retire(ctx context.Context, name string, begun bool) (waiting string, _ *wire.Error) {
+	return n.admin.Retire(ctx, name, begun)
 }
 
 // ChangeVoters implements httpapi.Growth.

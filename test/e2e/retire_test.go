@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/ops/dev"
 )
@@ -13,6 +14,7 @@ import (
 // The first datacenter is retired while others call its actors, and nobody repeats a request. A lost one is then replaced under a new name.
 func TestDatacentersAreRetired(t *testing.T) {
 	w := startWith(t, dev.Options{Datacenters: 4, NodesPerDC: 1, Shards: 2, HostsPerDC: 1})
+	w.cancelRetirement(usEast, euCentral)
 	const keys = 8
 	var (
 		callers sync.WaitGroup
@@ -60,4 +62,17 @@ func TestDatacentersAreRetired(t *testing.T) {
 	if s := w.status(euWest); !s.Named(apNortheast).Voter {
 		t.Fatalf("the datacenters are %+v", s.Datacenters)
 	}
+}
+
+// cancelRetirement calls one off while its command runs. A cut keeps that waiting.
+func (w *world) cancelRetirement(dc, cutOff string) {
+	w.isolate(cutOff)
+	var retiring sync.WaitGroup
+	retiring.Go(func() { w.wantRefusal("dc retire --yes "+dc, "has been cancelled") })
+	w.untilReported(dc, "It waits for "+cutOff)
+	defer time.AfterFunc(patience, func() { _ = w.Heal(w.ctx) }).Stop() // or two commands that undo each other would never end
+	w.run(0, "dc evacuate --cancel "+dc)
+	w.must(w.Heal(w.ctx))
+	retiring.Wait()
+	w.until("the status has no problem", func() bool { return len(w.status(euWest).Problems) == 0 })
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"berth.dev/berth/internal/cluster/quorum"
@@ -12,7 +13,8 @@ import (
 
 // Retire takes every shard as far toward retiring a datacenter as it can go now, and says what the rest waits for.
 // That is nothing once the datacenter is retired. The caller must take away its vote. See directory/retire.go.
-func (a *Admin) Retire(ctx context.Context, name string) (waiting string, _ *wire.Error) {
+// With begun, it is refused if the retirement has been cancelled, and does not begin that again.
+func (a *Admin) Retire(ctx context.Context, name string, begun bool) (waiting string, _ *wire.Error) {
 	c := a.cluster()
 	dc, known := c.DC(name)
 	switch {
@@ -30,15 +32,20 @@ func (a *Admin) Retire(ctx context.Context, name string) (waiting string, _ *wir
 	defer stop()
 	// Every shard has the datacenter as leaving before any is asked to retire it. That comes last in the first shard, since the
 	// roster then removes the nodes, without which no other shard could finish.
-	err := a.retireInShards(ctx, dc, 0, c.Shards, (*wire.Closure).GetLeaving)
+	var err *wire.Error
+	if begun {
+		err = a.needNotCancelled(ctx, dc)
+	} else {
+		err = a.beginToRetire(ctx, dc)
+	}
 	if err == nil {
 		err = a.needEmptyAndVoteless(dc)
 	}
 	if err == nil {
-		err = a.retireInShards(ctx, dc, 1, c.Shards, (*wire.Closure).Retired)
+		err = a.retireInShards(ctx, dc, 1, c.Shards)
 	}
 	if err == nil {
-		err = a.retireInShards(ctx, dc, 0, 1, (*wire.Closure).Retired)
+		err = a.retireInShards(ctx, dc, 0, 1)
 	}
 	switch {
 	case err == nil:
@@ -76,16 +83,49 @@ func (a *Admin) needEmptyAndVoteless(dc wire.DC) *wire.Error {
 	return nil
 }
 
-// retireInShards returns once the datacenter is in some set of each of a range of shards.
-func (a *Admin) retireInShards(ctx context.Context, dc wire.DC, from, to int, set func(*wire.Closure) uint32) *wire.Error {
-	errs := make([]*wire.Error, to)
+func leaving(c *wire.Closure, dc wire.DC) bool { return quorum.Set(c.GetLeaving()).Has(dc) }
+
+func retired(c *wire.Closure, dc wire.DC) bool { return quorum.Set(c.Retired()).Has(dc) }
+
+func (a *Admin) beginToRetire(ctx context.Context, dc wire.DC) *wire.Error {
+	_, err := a.askToRetire(ctx, dc, 0, a.cluster().Shards, func(c *wire.Closure) bool { return leaving(c, dc) })
+	return err
+}
+
+// needNotCancelled overrides a cancellation that came too late for some shard, and has failed for that reason.
+func (a *Admin) needNotCancelled(ctx context.Context, dc wire.DC) *wire.Error {
+	records, err := a.askToRetire(ctx, dc, 0, a.cluster().Shards, func(*wire.Closure) bool { return true })
+	switch {
+	case err != nil || !slices.ContainsFunc(records, func(c *wire.Closure) bool { return !leaving(c, dc) }):
+		return err
+	case slices.ContainsFunc(records, func(c *wire.Closure) bool { return retired(c, dc) }):
+		return a.beginToRetire(ctx, dc)
+	}
+	return wire.Errorf(wire.CodeBadRequest, "the retirement of %s has been cancelled", a.name(dc))
+}
+
+// retireInShards returns once each of a range of shards has taken the last step.
+func (a *Admin) retireInShards(ctx context.Context, dc wire.DC, from, to int) *wire.Error {
+	cancelled := func(c *wire.Closure) bool { return !leaving(c, dc) }
+	records, err := a.askToRetire(ctx, dc, from, to, func(c *wire.Closure) bool { return retired(c, dc) || cancelled(c) })
+	if err == nil && slices.ContainsFunc(records, cancelled) {
+		return wire.Errorf(wire.CodeConflict, "somebody is cancelling it")
+	}
+	return err
+}
+
+// askToRetire has each of a range of shards take steps until its record is far enough, and returns those records.
+func (a *Admin) askToRetire(ctx context.Context, dc wire.DC, from, to int, farEnough func(*wire.Closure) bool) ([]*wire.Closure, *wire.Error) {
+	records, errs := make([]*wire.Closure, to), make([]*wire.Error, to)
 	var asking sync.WaitGroup
 	for shard := from; shard < to; shard++ {
 		asking.Go(func() {
-			want := &wire.Evacuate{Close: 1 << dc, Retire: true}
-			errs[shard] = a.decideClosure(ctx, wire.Shard(shard), want, func(c *wire.Closure) bool { return quorum.Set(set(c)).Has(dc) })
+			errs[shard] = a.decideClosure(ctx, wire.Shard(shard), &wire.Evacuate{Close: 1 << dc, Retire: true}, func(c *wire.Closure) bool {
+				records[shard] = c
+				return farEnough(c)
+			})
 		})
 	}
 	asking.Wait()
-	return cmp.Or(errs...)
+	return records[from:], cmp.Or(errs...)
 }

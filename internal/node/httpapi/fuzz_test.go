@@ -192,7 +192,7 @@ func (*hostileBackend) Cluster() *cluster.Cluster { return new(cluster.Cluster) 
 
 func (*hostileBackend) SureOfDatacenters() bool { return true }
 
-func (b *hostileBackend) Retire(context.Context, string) (string, *wire.Error) {
+func (b *hostileBackend) Retire(context.Context, string, bool) (string, *wire.Error) {
 	return "", b.refuse(operated)
 }
 

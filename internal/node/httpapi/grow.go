@@ -22,7 +22,7 @@ const (
 type Growth interface {
 	AddDatacenter(context.Context, *wire.AddDatacenter) (*cluster.Cluster, *wire.Error)
 	// Retire says what that waits for, which is nothing once it is done.
-	Retire(ctx context.Context, name string) (waiting string, _ *wire.Error)
+	Retire(ctx context.Context, name string, begun bool) (waiting string, _ *wire.Error)
 	// DeleteNamespace says what is left of it, which is nothing once it is done.
 	DeleteNamespace(ctx context.Context, name string) (waiting string, _ *wire.Error)
 	// SureOfDatacenters reports whether the node knows of every addition that has been acknowledged. Ask it before Cluster.
@@ -88,8 +88,15 @@ func answerJSON(w http.ResponseWriter, value any, err *wire.Error) {
 	}
 }
 
-// RetirePath takes a POST of a Confirmation, and answers with a Progress.
+// RetirePath takes a POST of a Retire, and answers with a Progress.
 const RetirePath = "/v1/admin/retire"
+
+// Retire names the datacenter.
+type Retire struct {
+	Name string `json:"name"`
+	// Begun says that an earlier request was answered. This one is then refused if the retirement has been cancelled since.
+	Begun bool `json:"begun,omitempty"`
+}
 
 // Progress says whether something long is done. If it is not, the request must be repeated.
 type Progress struct {
@@ -98,11 +105,11 @@ type Progress struct {
 }
 
 func (h *handler) serveRetire(w http.ResponseWriter, r *http.Request, _ target) {
-	var c Confirmation
+	var c Retire
 	if err := readOptions(w, r, &c); err != nil {
 		refuse(w, err)
 		return
 	}
-	waiting, err := h.backend.Retire(r.Context(), c.Name)
+	waiting, err := h.backend.Retire(r.Context(), c.Name, c.Begun)
 	answerJSON(w, Progress{waiting == "", waiting}, err)
 }

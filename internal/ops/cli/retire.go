@@ -16,11 +16,13 @@ import (
 func (s *Session) Retire(ctx context.Context, dc string) error {
 	s.except = dc
 	var setAside uint64
+	request := httpapi.Retire{Name: dc}
 	err := s.follow(ctx, func() (string, error) {
 		var p httpapi.Progress
-		if err := s.postJSON(ctx, httpapi.RetirePath, httpapi.Confirmation{Name: dc}, &p); err != nil || p.Done {
+		if err := s.postJSON(ctx, httpapi.RetirePath, request, &p); err != nil || p.Done {
 			return "", err
 		}
+		request.Begun = true
 		c, err := s.Cluster(ctx)
 		d := c.Named(dc)
 		if d.Evacuation != nil {
