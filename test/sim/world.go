@@ -188,6 +188,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&evacuationSeeds != 0 {
 		w.evacuation.precopyBytes = int(seed / 8 % 2)
+		if p := &w.plan.standby; seed&lazySeeds != 0 && p.kindsWait && p.queueBytes > 0 {
+			p.queueBytes = leastRealQueue // a smaller one carries 4 KiB in a round trip, so a new standby would take longer than a call may
+		}
 	}
 	w.evacuation.used = seed&evacuationSeeds != 0 && w.plan.datacenters > 1
 	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
