@@ -195,3 +195,27 @@ func TestTheCopyOfAForgottenMoveIsErased(t *testing.T) {
 		t.Error("the next home still has the pages")
 	}
 }
+
+func TestALargeActorsCallsDoNotWaitForTheStandbyThatReplacesAnEvacuatedOne(t *testing.T) {
+	m := newBusyMove(t)
+	m.setStandby(true)
+	m.run(10 * time.Second)
+	m.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Evacuate{Close: 1 << dcB}})
+	var slowest time.Duration
+	for i := range 100 {
+		m.write(i, false)
+		began := m.now
+		m.leaders[0].sender.Await(m.b, func(_ standby.Copied, ok bool) {
+			if slowest = max(slowest, m.now-began); !ok {
+				t.Error("a write was not copied")
+			}
+		})
+		m.run(100 * time.Millisecond)
+	}
+	if m.run(20 * time.Second); slowest > 600*time.Millisecond {
+		t.Errorf("a write waited %v for its copy", slowest)
+	}
+	if m.leaders[dcB].holder.HasCopy(m.b.Key) || !m.leaders[dcC].holder.HasCopy(m.b.Key) {
+		t.Error("the copy is not at the new standby alone")
+	}
+}

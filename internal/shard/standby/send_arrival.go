@@ -9,30 +9,55 @@ import (
 // kept the very state that arrived. So its Saves go there as deltas: for good if that is the standby, and otherwise by the detour,
 // until the standby has the state too. If the former home says that it lacks the state, that goes whole, as after any mismatch.
 
+// maxArrivals bounds a list that each waiter searches.
+const maxArrivals = 1024
+
 // Arrived follows the numbering of a large state that a move has brought here.
 func (g *Senders) Arrived(b *wire.Binding, from wire.DC) {
 	s := g.of(b.Key)
 	a := s.main.actors[b.Key]
 	switch {
 	case a == nil || !s.permitted(from):
-		return
 	case s.main.addressed && s.main.to == from:
 		a.whole = false
-		return
+	default:
+		s.useEarlierCopy(a, from)
+	}
+}
+
+// useEvacuatedCopy does the same for a large state that is on its way to the successor of a standby that is being evacuated.
+// That one keeps its copy until then.
+func (s *sender) useEvacuatedCopy(key string) bool {
+	closure := s.dir.Closure
+	if !closure.Any() {
+		return false
+	}
+	a := s.main.actors[key]
+	if a == nil || !a.whole || !a.large || a.namespace.mark.beat != 0 {
+		return false
+	}
+	former, found := s.nearestPermitted(func(dc wire.DC) bool { return s.allowed(dc) || closure.Emptied(dc) || s.waits.failed&(1<<dc) != 0 })
+	return found && s.useEarlierCopy(a, former)
+}
+
+// useEarlierCopy reports false if the detour leads elsewhere, or is full.
+func (s *sender) useEarlierCopy(a *queued, at wire.DC) bool {
+	switch {
 	case s.detour == nil:
 		s.detour = newOutbound(s)
-		s.detour.address(from, 0)
-	case s.detour.to != from:
-		return
+		s.detour.address(at, 0)
+	case s.detour.to != at || len(s.detour.arrivals) == maxArrivals:
+		return false
 	}
-	s.detour.check(b, a.namespace, s.now()).keepUntil = s.t.Now + detourLife
-	s.detour.arrivals = append(s.detour.arrivals, b.Key)
+	s.detour.check(a.binding, a.namespace, s.now()).keepUntil = s.t.Now + detourLife
+	s.detour.arrivals = append(s.detour.arrivals, a.binding.Key)
+	return true
 }
 
 // unsentArrival reports whether the standby has yet to get an actor that has arrived, and if so keeps it in the detour's queue.
 func (s *sender) unsentArrival(key string) bool {
 	a, detoured := s.main.actors[key], s.detour.actors[key]
-	if a == nil || a.acked.Revision != nil || detoured == nil {
+	if a == nil || a.acked.Revision != nil && !a.whole || detoured == nil {
 		return false
 	}
 	detoured.keepUntil = s.t.Now + detourLife

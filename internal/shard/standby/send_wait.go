@@ -135,7 +135,7 @@ func (a *queued) awaited() bool {
 // divert also sends a waiter's actor by the detour, if the standby takes nothing.
 func (s *sender) divert(w *waiter) {
 	arrived := s.detour != nil && slices.Contains(s.detour.arrivals, w.binding.Key)
-	if w.afterBeat != 0 || !s.standbyFails() && !arrived {
+	if w.afterBeat != 0 || !s.standbyFails() && !arrived && !s.useEvacuatedCopy(w.binding.Key) {
 		return
 	}
 	if s.detour == nil {
