@@ -86,8 +86,11 @@ type refusable interface {
 
 func relay[A refusable](ctx context.Context, a *Admin, datacenter string, shard uint32, question func(seq uint64) wire.Message) (none A, _ *wire.Error) {
 	dc, known := a.cluster().DC(cmp.Or(datacenter, a.name(a.cfg.Self.DC())))
-	if !known || int(shard) >= a.cfg.Cluster.Shards {
-		return none, wire.Errorf(wire.CodeBadRequest, "this cluster has no such datacenter or shard")
+	switch {
+	case !known:
+		return none, wire.Errorf(wire.CodeBadRequest, "this cluster has no datacenter %.64q", datacenter)
+	case int(shard) >= a.cfg.Cluster.Shards:
+		return none, wire.Errorf(wire.CodeBadRequest, "this cluster has no shard %d", shard)
 	}
 	leave, err := a.admit("")
 	if err != nil {
