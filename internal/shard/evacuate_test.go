@@ -70,3 +70,28 @@ func TestARetirementWaitsUntilKeptCopiesAreElsewhere(t *testing.T) {
 		})
 	}
 }
+
+func TestARetirementWaitsForAnActorThatCannotLeave(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	growthStage{s.stage, t}.askForVoters(quorum.Of(dcB, dcC))
+	for _, l := range s.leaders[dcB:] {
+		l.t.Space = func() *wire.Space { return &wire.Space{Node: "n7", Reserve: 32 << 20} }
+	}
+	dir := s.leaders[dcB].dir
+	retire := func() bool {
+		for range 20 {
+			m := &wire.Evacuate{Close: 1 << dcA, Retire: true, Version: dir.Closure.Record().GetVersion()}
+			s.send(wire.Frame{From: wire.NodeAddr(dcB, gatewayNode), To: wire.LeaderAddr(dcB), Body: m})
+			s.run(time.Second)
+		}
+		return dir.Closure.Retired(dcA)
+	}
+	if retire() {
+		t.Fatalf("retired too soon: {%v}", dir.Binding(savedKey))
+	}
+	s.leaders[dcC].t.Space = nil
+	if !retire() || dir.Binding(savedKey).Home != dcC {
+		t.Fatalf("a should be retired, and c have its actor: {%v}, {%v}", dir.Closure.Record(), dir.Binding(savedKey))
+	}
+}
