@@ -51,3 +51,27 @@ Leaders' own time for a move fell from about 700 µs to about 140, but the secon
 
 The second run at full size moved 12,000 a second, and left the datacenter empty after 180 to 185 s, which just misses the target. No call failed. The slowest took under a second in 33 of its 36 periods of 5 s, and 1.0, 2.2 and 2.5 s in the others.
 The longest came when a shard began to count again, so it was probably an election. The others are not explained. The closed home's sender still spent a quarter of its nodes' time on a scan, which is the next thing to look at.
+
+## Trying to break it
+
+A reader who had written none of it went through moves that copy first, evacuation, retirement, deletion and imports. That found four bugs, which are fixed:
+[a retirement with the only second copy](bugs/retired-with-the-only-second-copy.md), [one that outlived its cancellation](bugs/retirement-outlived-its-cancellation.md),
+[calls that waited for a new standby](bugs/evacuating-a-standby-stalled-large-actors.md) and [generations used up](bugs/refused-moves-used-up-generations.md). [An abandoned move's pages](bugs/abandoned-move-keeps-its-pages.md) stay.
+
+**What held on real processes.** A lazy actor of 80 MB took replicated writes, some through a journal, while it moved four times amid kills of either end and of its host. Its home was then retired, and the next destroyed two seconds later.
+Each of its 2,100 entries had the length of its last write, there and after a restore into another cluster. Deleting `acm` during a cut and an evacuation left `acm.x`, `acm-x`, `acm0`, `acme2` and `ACM` whole. Some 25 bad inputs were refused.
+
+**Fresh seeds that mix these features** failed in four ways, none of which lost a write.
+
+| Failure | Cause |
+|---|---|
+| An evacuation never ended (three seeds, one traced). | An import had been abandoned there. Such an actor cannot move, and the guide now says so. |
+| A replicated kind's message showed state that one datacenter had. | Its actor's destroy had been decided, which the check learns only at the next commit. The check is unchanged. |
+| A socket was closed in a healthy cluster. | Its lazy actor was saving all the while, but took none of its messages for too long. It looks like plain overload, and was not traced further. |
+| Replicated calls to lazy actors timed out. | That led to the bug with the new standby. Seed 3170534275107782670 failed after the fix too: its standby changed twice, and its queue carried 4 KiB in a round trip. Seeds of this mixture now have at least the smallest queue of a real node. |
+
+**The checks' exceptions.** Those for an evacuation excuse only a refused home, and a create elsewhere, while the datacenter may be closed. Those for a deletion apply only to its own keys, once it has begun. Both are sound.
+Two gaps remain. Seeds that evacuate or retire do not show that a bare majority serves meanwhile. And the simulator's check of births takes a datacenter for closed from its first evacuation on.
+The founder's test was weakened on purpose, to disks that are known to be a copy. The argument that no more is possible holds for any node that restarts unattended, and the README states the limit.
+
+**Not tried:** a datacenter that dies once only some shards have retired it, a deletion on a nearly full disk, and evacuating quarantined actors.

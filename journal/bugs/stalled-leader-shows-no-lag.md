@@ -11,3 +11,6 @@ The test was wrong to take it as exact. It now allows for that second, and still
 Adding the whole age would have made an idle cluster show a lag that wanders between 0 and 500 ms.
 
 **Test.** `TestTheLagOfAStalledLeaderGrows`.
+
+**A second reading.** The test is as strict as the reference allows. The sender cannot have missed the write. A scan passes over a placement that is only reserved, but it begins once all earlier writes are durable, a Save follows the start of its placement in the log, and any later Save queues its actor.
+The watermark waits for every queued actor, listed or not. One other cause is not ruled out: the status leaves out a shard that is between leaders, and so shows the lag of the rest.
