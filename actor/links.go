@@ -1,8 +1,10 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -38,6 +40,7 @@ type links struct {
 	// mu also keeps heartbeats in order. It may be held while a shard is locked, never the reverse.
 	mu      sync.Mutex
 	stage   stage
+	cluster string                        // the first ID that a node has given
 	hangUps map[string]context.CancelFunc // by address
 	listed  []string                      // by the node's index; empty once it is removed
 
@@ -86,7 +89,7 @@ func (s *server) dial(address string) {
 	})
 }
 
-// check refuses a node of another datacenter than the first, whose leases and terms would be taken for ours.
+// check refuses a node of another cluster or datacenter than the first, whose leases and terms would be taken for ours.
 func (s *server) check(welcome *wire.Welcome) error {
 	if wire.Addr(welcome.Addr).Index() < 0 || welcome.Shards < 1 || welcome.Shards > 256 {
 		return fmt.Errorf("its welcome makes no sense: %v", welcome)
@@ -94,7 +97,10 @@ func (s *server) check(welcome *wire.Welcome) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	shards := s.allShards()
+	s.cluster = cmp.Or(s.cluster, welcome.Cluster)
 	switch {
+	case welcome.Cluster != "" && welcome.Cluster != s.cluster:
+		return errors.New("it is of another cluster than before: restart this host to join that one")
 	case shards == nil && s.stage == serving:
 		shards = make([]*shard, welcome.Shards)
 		for i := range shards {

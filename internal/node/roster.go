@@ -133,7 +133,7 @@ func (n *node) keepRoster(ctx context.Context, dir string, quit func(error)) {
 // welcome describes this node and its datacenter.
 func (n *node) welcome() *wire.Welcome {
 	here := n.nodes().Datacenters[n.self.DC()]
-	welcome := &wire.Welcome{Addr: uint64(n.self), Datacenter: here.Name, Shards: uint32(n.cluster.Shards), Nodes: make([]string, len(here.Nodes))}
+	welcome := &wire.Welcome{Addr: uint64(n.self), Cluster: n.cluster.ID, Datacenter: here.Name, Shards: uint32(n.cluster.Shards), Nodes: make([]string, len(here.Nodes))}
 	for i, node := range here.Nodes {
 		if node.Standing != cluster.Removed {
 			welcome.Nodes[i] = node.Address

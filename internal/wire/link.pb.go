@@ -222,6 +222,8 @@ type Welcome struct {
 	// Where every node of this datacenter listens, so that knowing one is enough. They are by index, and one that was removed is empty.
 	// Hosts and clients are sent another Welcome whenever this changes.
 	Nodes []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The cluster's ID. Release 0.1.0 sends none.
+	Cluster string `protobuf:"bytes,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// In answer to a Hello with one.
 	Roster *Roster `protobuf:"bytes,90,opt,name=roster,proto3" json:"roster,omitempty"`
 	// To a node: as in Hello.
@@ -300,6 +302,13 @@ func (x *Welcome) GetNodes() []string {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *Welcome) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 func (x *Welcome) GetRoster() *Roster {
@@ -1024,7 +1033,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x01\x12\b\n" +
 	"\x04HOST\x10\x02\x12\b\n" +
 	"\x04NODE\x10\x03\x12\a\n" +
-	"\x03WEB\x10\x1e\"\xbe\x02\n" +
+	"\x03WEB\x10\x1e\"\xd8\x02\n" +
 	"\aWelcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\x06R\x04addr\x12\x1e\n" +
@@ -1032,7 +1041,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"datacenter\x18\x03 \x01(\tR\n" +
 	"datacenter\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x14\n" +
-	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12(\n" +
+	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12\x18\n" +
+	"\acluster\x18\a \x01(\tR\acluster\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x18\n" +
 	"\aprocess\x18[ \x01(\x06R\aprocess\x12.\n" +
 	"\bversions\x18\\ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x12\n" +

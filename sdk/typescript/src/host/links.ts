@@ -37,6 +37,8 @@ export class Links {
   readonly #dialers: Promise<void>[] = [];
   readonly #rootPoller = setInterval(() => this.#pollRoots(), POLL_ROOTS_EVERY).unref();
   #first: Welcome | undefined;
+  /** The first ID that a node has given. */
+  #cluster = "";
   /** By the node's index; empty once it is removed. */
   readonly #listed: string[] = [];
   #closed = false;
@@ -81,6 +83,7 @@ export class Links {
     const { tls, tokens, addr, introduce, received, admitted, disconnected, warn } = this.#options;
     let backoff = MIN_REDIAL;
     let warned = false;
+    let refusal: string | undefined;
     this.#byAddress.set(address, undefined);
     do {
       const began = now();
@@ -98,6 +101,7 @@ export class Links {
         },
         welcomed: (welcome) => {
           trouble = this.#meet(welcome);
+          if (trouble !== refusal) [refusal, warned] = [trouble, false]; // a warning that it was down must not hide this
           if (trouble || this.#isAlias(address)) return connection.close();
           node = Number(welcome.addr);
           this.#byNode.set(node, connection);
@@ -133,6 +137,10 @@ export class Links {
 
   /** Dials the nodes that a welcome names, or says why its sender's leases must not be taken for ours. */
   #meet(welcome: Welcome): string | undefined {
+    this.#cluster ||= welcome.cluster;
+    if (welcome.cluster && welcome.cluster !== this.#cluster) {
+      return "it is of another cluster than before: restart this host to join that one";
+    }
     this.#first ??= welcome;
     const { datacenter, shards } = this.#first;
     if (welcome.datacenter !== datacenter || welcome.shards !== shards) {
