@@ -66,3 +66,20 @@ A Go connection reserves 1.2 MB, so a host keeps 50.
 
 One list of statements that both SDKs must answer alike, and the conformance story `sql`. That compares random statements with plain SQLite while handlers fail and hosts of alternate languages die in the middle of others.
 The simulator runs no SQL, only the keys beneath it.
+
+## An attempt to break it
+
+`TestADatabaseOutlastsEachFault`, a soak test, writes to two databases of 30 MB without a pause. Meanwhile each node of their home dies, their hosts die, they move, and their home is lost, from which one fails over and the other is recovered.
+It then restores their backup into a new cluster. They change language on the way, and use SQL in a task, an alarm and a socket's hooks. After each fault, every answered write was there once, and `integrity_check` passed.
+The upgrade test now runs SQL on nodes of 0.1.0. With no cluster, we also grew a Go database past the page that SQLite skips at 1 GiB, shrank it, and dropped its table.
+
+We found no lost write. We did find these:
+
+- [A missing page read as zeros](bugs/missing-sql-page-read-as-zeros.md), and [some arguments and results changed on the way](bugs/sql-values-changed-on-the-way.md).
+- [Every migration read the whole database](bugs/every-migration-read-the-database.md), and [Go's memory had no useful bound](bugs/sql-memory-had-no-useful-bound.md).
+- [One statement could damage the heap that actors share](bugs/sql-overflowed-the-shared-stack.md). The check for that takes about 0.3 µs, beside 27 for an insert, on a busy machine.
+- [The agent forgot its older conversations](bugs/agent-example-forgot-conversations.md), and [a host outlived its cluster](bugs/host-outlived-its-cluster.md).
+- Two that are open: [a slow function](bugs/slow-sql-function-runs-on.md), and [a large scan in Node.js](bugs/large-sql-scan-fails-in-node.md).
+
+`TestAHandlerMayReturnAmidItsGoroutinesStatements` had been given a bound on its writers. It still catches a commit that lets go of its lock between pages, in 9 runs of 10.
+A minified bundle works if SQLite's package is left out of it, as the guide says, and otherwise fails at its start.
