@@ -150,3 +150,29 @@ func TestAnOldHostIsNotBlamedForAListOfSharedValues(t *testing.T) {
 		t.Error("the namespace is distrusted")
 	}
 }
+
+// Its host cannot count a lazy actor's size, and goes on from the one that it is told.
+func TestALazyActorIsNotToldOfItsSurcharge(t *testing.T) {
+	s := newSpaceStage(t)
+	for _, h := range s.hosts {
+		h.lazy = true
+		s.deploy(h, 0)
+	}
+	s.run(time.Second)
+	h, value := s.call(0), make([]byte, 1<<20)
+	size := wire.EntrySize(1, len(value))
+	s.saveEntry(h, "ua", value, 0) // which is caught at once
+	for range 7 {
+		s.saveEntry(h, "ua", value, size)
+	}
+	if got := s.usage(0).StateBytes; got != 8*size {
+		t.Fatalf("a distrusted namespace is charged %d bytes, want %d", got, 8*size)
+	}
+	if got := s.wakeAgain(0).StateBytes; got != size {
+		t.Errorf("the actor wakes with a size of %d, want %d", got, size)
+	}
+	s.change(wire.Op_MOVE)
+	if got := s.usage(1).StateBytes; got != size {
+		t.Errorf("its next home counts %d bytes, want %d", got, size)
+	}
+}

@@ -70,6 +70,8 @@ type Size struct {
 	State int64
 	// Receipts is what its host keeps for it for a while: receipts, the entries of open WebSockets, and the list of shared values.
 	Receipts int64
+	// Surcharge is the part of State that a home has added to its host's count, because it distrusts the namespace.
+	Surcharge int64
 }
 
 // EntryCharge is added to the size of each entry, so that empty ones are not free.
@@ -117,7 +119,9 @@ func SizeOf(entries []*Entry) (s Size) {
 }
 
 // Plus returns the sum of two sizes.
-func (s Size) Plus(t Size) Size { return Size{s.State + t.State, s.Receipts + t.Receipts} }
+func (s Size) Plus(t Size) Size {
+	return Size{s.State + t.State, s.Receipts + t.Receipts, s.Surcharge + t.Surcharge}
+}
 
 // Size returns what the actor is charged for.
-func (m *Placement) Size() Size { return Size{m.StateBytes, m.ReceiptBytes} }
+func (m *Placement) Size() Size { return Size{m.StateBytes, m.ReceiptBytes, m.Surcharge} }

@@ -93,6 +93,8 @@ type Placement struct {
 	// What the actor is charged for. The second may be out by less than receiptStep, in internal/shard/home/quota.go.
 	StateBytes   int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	ReceiptBytes int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	// The part of state_bytes that its host did not declare, since the namespace was distrusted.
+	Surcharge int64 `protobuf:"varint,62,opt,name=surcharge,proto3" json:"surcharge,omitempty"`
 	// If it is not 0, the generation was placed in advance, in this term, and is not known to have started.
 	// See internal/shard/home/reserve.go.
 	ReservedIn uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
@@ -179,6 +181,13 @@ func (x *Placement) GetStateBytes() int64 {
 func (x *Placement) GetReceiptBytes() int64 {
 	if x != nil {
 		return x.ReceiptBytes
+	}
+	return 0
+}
+
+func (x *Placement) GetSurcharge() int64 {
+	if x != nil {
+		return x.Surcharge
 	}
 	return 0
 }
@@ -2023,7 +2032,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xb8\x02\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xd6\x02\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2034,7 +2043,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\tlast_loss\x18( \x01(\rR\blastLoss\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1f\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1c\n" +
+	"\tsurcharge\x18> \x01(\x03R\tsurcharge\x12\x1f\n" +
 	"\vreserved_in\x18K \x01(\x04R\n" +
 	"reservedIn\x12\x18\n" +
 	"\arefused\x18L \x01(\bR\arefused\x12\x13\n" +

@@ -50,6 +50,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.LastLoss = m.LastLoss
 	r.StateBytes = m.StateBytes
 	r.ReceiptBytes = m.ReceiptBytes
+	r.Surcharge = m.Surcharge
 	r.ReservedIn = m.ReservedIn
 	r.Refused = m.Refused
 	r.Beat = m.Beat
@@ -689,6 +690,13 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xd8
+	}
+	if m.Surcharge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Surcharge))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ReceiptBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptBytes))
@@ -2338,6 +2346,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.ReceiptBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiptBytes))
 	}
+	if m.Surcharge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Surcharge))
+	}
 	if m.ReservedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedIn))
 	}
@@ -3207,6 +3218,25 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceiptBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surcharge", wireType)
+			}
+			m.Surcharge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Surcharge |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -76,7 +76,8 @@ func (h *Home) checkSize(a *actor, m *wire.Save, declared wire.Size) wire.Size {
 	}
 	if h.distrusts(a.tenant) {
 		// All of it counts as state, which is kept exactly. As receipts, small Saves would be rounded away.
-		return wire.Size{State: most.State + written.Receipts + parties*wire.EntryCharge, Receipts: a.size.Receipts}
+		charged := most.State + written.Receipts + parties*wire.EntryCharge
+		return wire.Size{State: charged, Receipts: a.size.Receipts, Surcharge: charged - min(max(declared.State, written.State), charged)}
 	}
 	// No Save adds more than it writes. This also keeps a made-up size from overflowing the sums.
 	declared = wire.Size{State: min(declared.State, most.State), Receipts: min(max(declared.Receipts, 0), most.Receipts+receiptStep)}

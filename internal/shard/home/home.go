@@ -343,7 +343,7 @@ func (h *Home) removeAwake(a *actor) {
 // putPlacement must follow markIfOlder, since the placement records that the actor's state needs no mark.
 // The size is the one that the actor is already charged for.
 func (h *Home) putPlacement(key string, p *wire.Placement, size wire.Size) {
-	p.StateBytes, p.ReceiptBytes = size.State, size.Receipts
+	p.StateBytes, p.ReceiptBytes, p.Surcharge = size.State, size.Receipts, size.Surcharge
 	p.LastLoss, p.Beat = lastLoss(h.losses), h.t.OwnBeat()
 	h.t.Put(lead.Placements, key, p)
 }

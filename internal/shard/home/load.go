@@ -162,7 +162,7 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 		m.NewestCopy = note.NewestCopy && note.Token == 0 && !note.NewerMayBeLost
 	}
 	if m.Keys = keysToLoad(h.t, a); m.Keys != wire.State_ALL {
-		m.StateBytes = a.size.State
+		m.StateBytes = a.size.State - a.size.Surcharge // its host counts on from this, and would declare the surcharge for ever
 	}
 	var last states.SaveNumber
 	if !blank {

@@ -111,7 +111,7 @@ func (p *precopy) giveUp() {
 func (p *precopy) count(page *wire.Copy, last bool) {
 	if p.sent = p.sent.Plus(wire.SizeOf(page.Entries)); last {
 		_, placed := p.h.placement(p.c.Binding)
-		page.ExcessStateBytes, page.ExcessReceiptBytes = p.sent.State-placed.size.State, p.sent.Receipts-placed.size.Receipts
+		page.ExcessStateBytes, page.ExcessReceiptBytes = p.sent.State-(placed.size.State-placed.size.Surcharge), p.sent.Receipts-placed.size.Receipts
 	}
 }
 

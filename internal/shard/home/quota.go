@@ -88,7 +88,7 @@ func (h *Home) sizeAfter(a *actor, m *wire.Save) (size wire.Size, fits bool) {
 	if h.t.Elsewhere != nil {
 		size = h.checkSize(a, m, size)
 	}
-	if size.State == a.size.State && max(size.Receipts-a.size.Receipts, a.size.Receipts-size.Receipts) < receiptStep {
+	if size.State == a.size.State && size.Surcharge == a.size.Surcharge && max(size.Receipts-a.size.Receipts, a.size.Receipts-size.Receipts) < receiptStep {
 		size = a.size
 	}
 	if h.t.Elsewhere == nil {
@@ -142,7 +142,7 @@ func (h *Home) resizeAsleep(key string, size wire.Size) {
 	var p wire.Placement
 	h.t.Get(lead.Placements, key, &p)
 	h.charge(key, p.Size(), size)
-	p.StateBytes, p.ReceiptBytes = size.State, size.Receipts
+	p.StateBytes, p.ReceiptBytes, p.Surcharge = size.State, size.Receipts, size.Surcharge
 	p.Beat = h.t.OwnBeat()            // even if the size is the same, or a scan for uncopied state would pass the actor by
 	h.t.Put(lead.Placements, key, &p) // putPlacement would also say that the state needs no mark for a loss
 }
