@@ -14,7 +14,7 @@ A call's writes had to fit one Save, and so one batch of the store: 2 MiB.
 
 The host saves the keys in parts of 1 MiB, as entries of the actor's own. The call's usual Save adds a mark, which commits them. One Save for each part then moves it into place. A generation that loads parts finishes them if there is a mark, and deletes them if not.
 
-The home knows two things of this. An inspection lays a committed part over the keys, which is why a part is filed under its last key: one seek finds the only part that matters. And an actor with a journal is kept from hosts of 0.1.0, as one with tasks is.
+The home knows little of this. An inspection lays a committed part over the keys, which is why a part is filed under its last key: one seek finds the only part that matters. And an actor with a journal is kept from hosts of 0.1.0, as one with tasks is.
 
 ## What was subtle
 
@@ -29,3 +29,13 @@ On a busy machine, with three datacenters on three cores, 64 MiB were answered i
 Parts are sent one at a time. We did not try more.
 
 `TestWritesOf64MiBAreAllOrNone`, in the soak, kills hosts and nodes at random points, moves an actor whose journal is committed, and loses its home.
+
+## Trying to break it
+
+A reader who had written none of this killed real hosts just after a large write's answer, and amid its staging, changing the language and turning lazy on and off as they restarted.
+An export, an import, a backup, `--overwrite`, a move that copies first, a destroy, a recovery from the standby and further large writes over stale parts all gave the right keys, and the exact charge at the end.
+Real hosts of 0.1.0 were kept from an actor with a journal, and got it once that was gone. Automatic failover was tried only in the simulator.
+
+What broke was each rule that gives a meaning to *any* Save: [a loss was forgotten](bugs/staged-parts-hide-a-loss.md), [a backup was shut out](bugs/journal-shuts-out-a-backup.md), and [a full disk stalled the actor](bugs/journal-stalls-on-a-full-disk.md).
+
+The simulator's checkers that now lay a committed journal over the keys are as strict as before. But the check of sizes had come to allow any overcharge while a mark exists. It now also requires that the mark has the exact final size.

@@ -33,7 +33,7 @@ Quotas need the old size of a key that a handler writes without reading.
 | Let the home look up the sizes in `Save` | No round trip. But one Save can have 100,000 keys, and the host would refuse an overwrite at the quota that another kind accepts. |
 | Ask for the sum of the sizes after the handler returns | Chosen. It costs 0.3 to 0.8 ms. The answer also says how far nothing follows the last key, so appending asks once. |
 
-The size itself now comes from the home. So if a namespace's hosts were caught understating sizes, and were charged for every byte, a lazy actor keeps that charge until it wakes once as a kind that is not lazy.
+The size itself now comes from the home. At first that [included what a distrusted namespace is overcharged](bugs/lazy-actor-keeps-a-surcharge.md).
 
 ### What a wake still loads
 
@@ -72,3 +72,6 @@ Nothing was tried at 10 GiB, so `actor_bytes` stays at 128 MiB.
 
 `test/transcripts/lazy.txt` in both cores; a random comparison with a map in both test kits; and `TestLazyKeys` in the simulator, whose cache mostly has no budget, and whose pages come late and twice.
 The simulator found that a page which never came counted as an alarm's failure, and put it off.
+
+A second reader ran Go's test kit and every conformance story with all kinds forced to be lazy, and every write through a journal. Only `linger` failed for that reason, as documented: a lazy handler cannot read once its generation has ended.
+Trying the largest number of keys that one call may write found [a scan that took a round trip for each](bugs/scan-asks-for-each-gap.md).

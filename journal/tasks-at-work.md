@@ -30,3 +30,6 @@ An actor that has saved nothing for a minute is rung anyway, in case a lost orde
 **Measured.** With 12,000 tasks at work on one shard and two TypeScript hosts, on three cores of a busy machine, twenty alarms were 1 to 6 ms late. Under [a thousand agents](task-output.md#a-thousand-agents), the last task of a killed host resumed after 1.3 to 2.2 s.
 
 **Tests.** `internal/shard/working_test.go` has the home's rules, and `test/transcripts/tasks.txt` the hosts'.
+
+**A second reading** looked for a Ring that stays held, and found none: each way in which a generation stops running its tasks makes a Save that says so, or ends the generation. Fresh seeds with tasks, schedules, lazy kinds and full disks agreed.
+The stories that changed with the pulse assert as much as before. The one step that went, that a fast home does not cause a Save at every Ring, is now bounded only by the home's back-off.

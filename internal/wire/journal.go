@@ -36,6 +36,9 @@ func JournalPartKey(writes []*Entry) []byte {
 	return append([]byte{JournalPrefix}, writes[len(writes)-1].Key[1:]...)
 }
 
+// IsJournalPart reports whether an entry is a part, or its deletion. A Save that has one changes nothing that a handler can see.
+func IsJournalPart(e *Entry) bool { return len(e.Key) > 1 && e.Key[0] == JournalPrefix }
+
 // ParseJournalPart undoes JournalPart. The writes point into the value. It reports false for what JournalPart cannot have made.
 func ParseJournalPart(part *Entry) (writes []*Entry, ok bool) {
 	last := string(UserPrefix)

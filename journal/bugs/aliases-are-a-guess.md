@@ -34,3 +34,6 @@ Any other sends its family, and its write leaves one mark, or two if its chain h
 
 **Tests.** `TestEveryTwoCallsOfAFamily` gives a real target every pair of 64 chains of three calls, each call being a first try, a sixth, or one of two IDs. The second must get the first one's receipt if it is the same, run if it is named alike, and be refused otherwise.
 It has all four cases above, and a mutant. `inner-call.test.ts` has the same for TypeScript, both SDKs are held to the same families, and the conformance story `renamed` changes language between the runs.
+
+**Checked independently.** The new tests are as strict as those that they replace, with one exception. `TestANamedCallWaitsForEveryNodeAndHostOnItsWay` has no successor, since nothing refuses a named call beside 0.1.0 any more.
+By reading, a dropped family can cause no false refusal, and no second write for a program that has not changed. The upgrade step spoke only of old hosts, though an old node drops a family too. It now names both, and the risk.

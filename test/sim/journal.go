@@ -31,6 +31,26 @@ func (d *disk) staged(prefix string) (writes []*wire.Entry) {
 	return writes
 }
 
+func onlyStaged(state contents) bool {
+	return len(state) > 0 && !slices.ContainsFunc(state, func(e entry) bool { return !wire.IsJournalPart(&wire.Entry{Key: []byte(e.key)}) })
+}
+
+// journalGrowth returns how much larger a state will be once its committed journal is in place and gone.
+func (d *disk) journalGrowth(prefix string) (growth int64) {
+	writes := d.journaled(prefix)
+	growth = wire.SizeOf(writes).State
+	for _, e := range writes {
+		if old, ok := d.Get([]byte(prefix + string(e.Key))); ok {
+			growth -= wire.EntrySize(len(e.Key)-1, len(old))
+		}
+	}
+	start, end := d.span(prefix+wire.JournalKey, prefix+string(wire.JournalPrefix+1))
+	for _, e := range d.entries[start:end] {
+		growth -= wire.EntrySize(len(e.key)-len(prefix)-1, len(e.value))
+	}
+	return growth
+}
+
 // handlersValue returns what a handler finds under a key, in the state that starts with a prefix.
 func (d *disk) handlersValue(prefix, key string) ([]byte, bool) {
 	for _, e := range d.journaled(prefix) {

@@ -37,6 +37,7 @@ var (
 
 func (w *world) sentryKind() *hosting.Kind {
 	kind := w.counterKind()
+	kind.Lazy = false
 	kind.Name, kind.Restores, kind.Schedules, kind.Wakes = sentryKind, true, !w.schedules.leftOut, !w.schedules.leftOut
 	return kind
 }

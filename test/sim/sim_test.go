@@ -231,6 +231,7 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
 		3170534137668831031, 3170534137668831919, // a replicated call failed, though an evacuated datacenter was in reach
+		864691300261137822, 864691300261137786, // an actor that had only staged a write failed over, and passed for lost
 		1649267441712, 1649267442090, // a home with a fast clock put a task off
 		9570153510439715,      // a lone datacenter's deposed leader gave out a destroyed actor
 		28, 61, 332, 347, 384, // a move was made twice

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"encoding/binary"
+
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -56,7 +58,12 @@ func (g *group) inspectSize(key string, b *wire.Binding) wire.Size {
 	for _, e := range g.data.entries[start:end] {
 		size.Add([]byte(e.key[len(prefix):]), e.value)
 	}
-	_, applying := g.data.find(prefix + wire.JournalKey) // it is then charged for the journal as it was at its commit
+	mark, applying := g.data.Get([]byte(prefix + wire.JournalKey)) // it is then charged for the journal as it was at its commit
+	if applying = applying && !g.data.partial(prefix[1:]); applying {
+		if final := size.State + g.data.journalGrowth(prefix); final != int64(binary.BigEndian.Uint64(mark)) {
+			g.w.failf("wrong size: the journal of %s will leave %d bytes in %s, and its mark says %x", key, final, g.dc.name, mark)
+		}
+	}
 	if size.State > p.StateBytes || size.State < p.StateBytes && !applying || size.Receipts >= p.ReceiptBytes+receiptStep {
 		g.w.failf("wrong size: %s charges %s for %+v, and stores %+v", g.dc.name, key, p.Size(), size)
 	}

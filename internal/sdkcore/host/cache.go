@@ -25,6 +25,8 @@ const (
 	maxEvicted = 4 << 20
 	// A page stays for so long whatever the budget, or it could be evicted before the handler that waits for it has run.
 	shortestStay = 20 * time.Millisecond
+	// A span of one tiny entry takes about so many times the memory that the entry takes of a page.
+	spanBytesPerPageByte = 12
 
 	firstKey = "\x00"
 )
@@ -58,8 +60,9 @@ type cache struct {
 	evictions uint64 // of spans that have been written
 
 	// Where the last page ended, and how much to ask for if the next begins there.
-	edge  string
-	ahead int
+	edge   string
+	ahead  int
+	hopped bool // it ended at a small span, so the edge is beyond that
 }
 
 // shardCache is the budget that the caches of a shard's actors share.
@@ -242,13 +245,55 @@ func (sc *shardCache) trim(now time.Duration) {
 		if now < sp.readAt+shortestStay {
 			return
 		}
-		if work += sp.bytes; sp.writtenIn != 0 {
-			sp.cache.evictions++
-		}
-		sp.cache.table.deleteRange(sp.from, sp.to)
-		sp.grow(-sp.bytes)
-		sp.forget()
+		work += sp.bytes
+		sp.evict()
 	}
+}
+
+func (sp *span) evict() {
+	if sp.writtenIn != 0 {
+		sp.cache.evictions++
+	}
+	sp.cache.table.deleteRange(sp.from, sp.to)
+	sp.grow(-sp.bytes)
+	sp.forget()
+}
+
+// smallBeyond returns the span that a scan from some point gets to first, and its near and far ends. It returns nil if there is none,
+// or if to read that again would take longer than a round trip.
+func (k *cache) smallBeyond(at string, reverse bool) (_ *span, near, far string) {
+	e, ok := k.spans.after(at)
+	if reverse {
+		if e, ok = k.spans.ceiling(at); !ok || e.value.from >= at {
+			e, ok = k.spans.before(at)
+		}
+	}
+	switch sp := e.value; {
+	case !ok || sp.bytes > wire.SmallEntry:
+		return nil, "", ""
+	case reverse:
+		return sp, min(at, sp.to), sp.from
+	default:
+		return sp, max(at, sp.from), sp.to
+	}
+}
+
+// clearWay evicts about a page of the small spans that follow a gap, and returns the gap that is left. Each key that was written
+// unread is a span of its own, so a scan over those would otherwise take a round trip for each.
+func (k *cache) clearWay(gap Range, pageBytes int, now time.Duration) Range {
+	end := &gap.To
+	if gap.Reverse {
+		end = &gap.From
+	}
+	for room := spanBytesPerPageByte * pageBytes; room > 0; {
+		sp, _, far := k.smallBeyond(*end, gap.Reverse)
+		if sp == nil || sp.place == nil || sp.readAt != 0 && now < sp.readAt+shortestStay {
+			break
+		}
+		room, *end = room-sp.bytes, far
+		sp.evict()
+	}
+	return gap
 }
 
 func (sp *span) forget() {

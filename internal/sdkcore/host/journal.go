@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -190,7 +191,7 @@ func (s *Shard) flushJournal(a *actor) bool {
 		}
 		return false
 	case a.phase > stopping || !w.uncopied.admits(0):
-	case short && s.now < q.pausedUntil: // the home would end the generation
+	case short && j.waitsOut(q.pausedUntil-s.now):
 	case w.backlog.empty() && (short || a.lost): // reads need no Save, and an actor that has saved can no longer be restored
 	default:
 		step := j.steps[0]
@@ -204,6 +205,12 @@ func (s *Shard) flushJournal(a *actor) bool {
 		w.savingBytes, w.savingStep, w.askAt = w.saving.SizeVT(), step.kind, 0
 	}
 	return true
+}
+
+// waitsOut reports whether the next step obeys the pause of a disk that is short of space. Only staging is charged for, and no
+// handler runs until that is done. If it would outlast any call, it goes on: the home then ends the generation, which undoes it.
+func (j *journal) waitsOut(pause time.Duration) bool {
+	return j.steps[0].kind == staging && pause > 0 && pause <= wire.MaxTimeout/time.Duration(len(j.steps))
 }
 
 // loadJournal takes up the journal that an earlier generation has left, if it has left one.

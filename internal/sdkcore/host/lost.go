@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -9,7 +10,10 @@ import (
 
 // loadLoss finds out whether the hook for lost state is owed: the actor has nothing, or what it has is marked as older.
 func (a *actor) loadLoss(lastPage *wire.State, own []*wire.Entry) {
-	a.lost = lastPage.Lost && lastPage.Keys != wire.State_NONE && a.state.empty() && len(own) == 0 && !a.receipts.any() && a.tasks == nil
+	// Parts with no mark may be all that is left of that very hook's writes.
+	counts := func(e *wire.Entry) bool { return !wire.IsJournalPart(e) }
+	noKeys := a.state.empty() && (lastPage.Keys != wire.State_NONE || a.size.State == 0)
+	a.lost = lastPage.Lost && noKeys && !slices.ContainsFunc(own, counts) && !a.receipts.any() && a.tasks == nil
 	a.restored, a.onceLost = lastPage.Restored, lastPage.Lost
 	for _, e := range own {
 		if string(e.Key) == wire.OlderKey && len(e.Value) == 8 {

@@ -169,7 +169,7 @@ func (s *Shard) Fetch(now time.Duration, c *Call, miss *Miss, wake func()) bool 
 	if w.page == nil {
 		w.page = s.newPageRead(a)
 		w.page.Miss, w.page.evictions = *miss, a.cache.evictions
-		a.cache.describe(miss, w.page.message)
+		a.cache.describe(miss, w.page.message, s.now)
 	}
 	w.page.waiters = append(w.page.waiters, wake)
 	s.askForPages()
@@ -187,11 +187,15 @@ func (s *Shard) newPageRead(a *actor) *pageRead {
 	return r
 }
 
-func (k *cache) describe(miss *Miss, m *wire.ReadPage) {
-	m.From, m.To, m.Reverse, m.Bytes = entryKey(miss.gap.From), entryKey(miss.gap.To), miss.gap.Reverse, firstRead
-	if miss.measure == nil && (m.Reverse && k.edge == miss.gap.To || !m.Reverse && k.edge == miss.gap.From) {
-		m.Bytes = uint32(k.ahead)
+func (k *cache) describe(miss *Miss, m *wire.ReadPage, now time.Duration) {
+	gap, bytes := miss.gap, firstRead
+	if miss.measure == nil && (gap.Reverse && k.edge == gap.To || !gap.Reverse && k.edge == gap.From) {
+		bytes = k.ahead
+		if k.hopped {
+			gap = k.clearWay(gap, min(bytes, wire.PageBytes), now)
+		}
 	}
+	m.From, m.To, m.Reverse, m.Bytes = entryKey(gap.From), entryKey(gap.To), gap.Reverse, uint32(bytes)
 	if miss.measure == nil && miss.gap.From == wire.DatabasePrefix {
 		m.Bytes = max(m.Bytes, databaseRead)
 	}
@@ -284,6 +288,10 @@ func (s *Shard) onPage(m *wire.Page) {
 		k.edge, k.ahead = to, max(min(2*int(r.message.Bytes), wire.PageBytes), int(m.NextBytes))
 		if r.gap.Reverse {
 			k.edge = from
+		}
+		sp, near, far := k.smallBeyond(k.edge, r.gap.Reverse)
+		if k.hopped = sp != nil && near == k.edge; k.hopped {
+			k.edge = far
 		}
 	}
 	if from < to {

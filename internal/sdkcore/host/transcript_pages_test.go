@@ -67,6 +67,8 @@ func (p *player) playPages(w []string) bool {
 		} else {
 			p.late = page
 		}
+	case "cache":
+		p.shard.LimitCache(int(number(w[1])))
 	case "page-arrives":
 		p.hear(p.late)
 	case "size":
@@ -81,7 +83,7 @@ func (p *player) playPages(w []string) bool {
 		})
 	case "first", "last":
 		p.await(func() *Miss {
-			key, value, _, miss := c.First(Range{From: w[1], To: w[2], Reverse: w[0] == "last"})
+			key, value, _, miss := c.First(Range{From: strings.ReplaceAll(w[1], "+", "\x00"), To: w[2], Reverse: w[0] == "last"})
 			if miss == nil {
 				p.say("got %s %s", key, value)
 			}

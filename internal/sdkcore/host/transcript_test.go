@@ -150,6 +150,7 @@ func (p *player) step(w []string) {
 		p.kind.BoundSockets, p.kind.Replicated = slices.Contains(w, "bound"), slices.Contains(w, "replicated")
 		p.kind.Lazy = slices.Contains(w, "lazy")
 		p.kind.Wakes, p.kind.Sleeps = slices.Contains(w, HookWake), slices.Contains(w, HookSleep)
+		p.kind.Restores = slices.Contains(w, HookRestore)
 
 	case "lease":
 		p.lease()
@@ -168,6 +169,7 @@ func (p *player) step(w []string) {
 	case "wake":
 		p.generation++
 		m := &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: p.generation, Accepted: true, FailoverLease: p.failoverLease}
+		m.Lost = p.kind.Restores
 		for _, key := range slices.Sorted(maps.Keys(p.disk)) {
 			if key[0] != wire.OutputPrefix {
 				m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: p.disk[key]})

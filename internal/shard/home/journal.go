@@ -9,7 +9,17 @@ import (
 )
 
 // Hosts save large writes through a journal: see wire.JournalPrefix. To a home its entries are like any others, except that
-// an inspection must show what they have committed.
+// the write takes effect with the mark. So an inspection must show it from then on, and a full disk must not hold up the rest.
+
+// movesPartIntoPlace reports whether a Save deletes a part, and writes no more than that held.
+func movesPartIntoPlace(table *states.Table, b *wire.Binding, m *wire.Save) bool {
+	i := slices.IndexFunc(m.Entries, wire.IsJournalPart)
+	if i < 0 || !m.Entries[i].Deleted || m.Outbox != nil || slices.ContainsFunc(m.Entries[i+1:], wire.IsJournalPart) {
+		return false
+	}
+	part, found := table.Read(states.Of(b), string(m.Entries[i].Key))
+	return found && writtenBytes(m) <= wire.EntrySize(len(m.Entries[i].Key), len(part))+wire.EntrySize(len(wire.JournalKey), 0)
+}
 
 // scanKeys visits the handlers' durable keys from one on, as a handler would find them. If it cannot go to their end,
 // it returns the key from which to go on.

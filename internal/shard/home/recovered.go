@@ -81,14 +81,16 @@ type copyWriter struct {
 	size wire.Size
 	due  []*wire.Entry
 
-	parties []string // that have connections
+	parties  []string // that have connections
+	hasState bool     // beside the parts of a journal that was never committed
 }
 
 func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 	h, b := w.h, w.binding
-	if w.copy.Complete && last && len(entries) == 0 && w.size == (wire.Size{}) {
-		// An actor that has had another home, and has no entry at all, is taken to have lost its state.
-		entries = []*wire.Entry{{Key: []byte{wire.AgeKey}, Value: []byte(lead.Number(0))}}
+	w.hasState = w.hasState || slices.ContainsFunc(entries, func(e *wire.Entry) bool { return !wire.IsJournalPart(e) })
+	if w.copy.Complete && last && !w.hasState {
+		// An actor that has had another home, and has no entry that counts, is taken to have lost its state.
+		entries = append([]*wire.Entry{{Key: []byte{wire.AgeKey}, Value: []byte(lead.Number(0))}}, entries...)
 	}
 	if !w.copy.Complete { // the hook for lost state stands for their close hooks
 		entries = slices.DeleteFunc(slices.Clone(entries), func(e *wire.Entry) bool { return e.Key[0] == wire.ConnectionPrefix })

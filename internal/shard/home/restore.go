@@ -170,7 +170,7 @@ func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
 	if blank {
 		note = &wire.Restoration{AsOf: 1, Afresh: true}
 	}
-	changes := unchanged(note) && (slices.ContainsFunc(entries, isWrite) || cancelsTask(h.states, b, entries))
+	changes := unchanged(note) && (slices.ContainsFunc(entries, isWrite) || cancelsTask(h.states, b, entries)) && !slices.ContainsFunc(entries, wire.IsJournalPart)
 	if changes {
 		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), h.lastSave(a).Revision(b)
 	}

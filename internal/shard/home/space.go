@@ -100,7 +100,7 @@ func (h *Home) hasSpace(a *actor, m *wire.Save, size wire.Size) bool {
 	tolerance, growth := h.tolerance(space), refusedGrowth(space, a.size, size)
 	overGrown := growth > roomToGrow(tolerance, use.grown, a.size, size)
 	excess := int64(use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)))
-	overWritten := excess > tolerance && spaceCost(m, a.size, size)-h.fenceCredit(a, m) > roomWithin(tolerance, excess)
+	overWritten := excess > tolerance && spaceCost(h, a, m, size)-h.fenceCredit(a, m) > roomWithin(tolerance, excess)
 	if overGrown || overWritten {
 		h.t.Note("refused a Save for lack of disk space")
 		return false
@@ -130,7 +130,7 @@ func roomToGrow(tolerance, used int64, before, after wire.Size) int64 {
 // chargeSpace counts a Save that is being taken.
 func (h *Home) chargeSpace(a *actor, m *wire.Save, size wire.Size) {
 	if space := h.t.DiskSpace(); space != nil {
-		use, cost := &a.tenant.space, spaceCost(m, a.size, size)
+		use, cost := &a.tenant.space, spaceCost(h, a, m, size)
 		if credit := min(cost, h.fenceCredit(a, m)); credit > 0 {
 			cost -= credit
 			a.creditFullAt = max(a.creditFullAt, h.t.Now) + time.Duration(credit)*time.Second/fenceRate
@@ -151,12 +151,22 @@ func (h *Home) fenceCredit(a *actor, m *wire.Save) int64 {
 
 // spaceCost returns the bytes that a Save writes, less a credit for shrinking its actor, so that deletes cost nothing.
 // A host gains little by pretending to shrink an actor: it is charged again for the writes that make the actor larger.
-func spaceCost(m *wire.Save, before, after wire.Size) int64 {
+//
+// Moving a journal's part into place costs nothing either, since it frees as much as it writes. The actor's deletes and fences
+// wait for that, and its reads for those: at the least rate, for half an hour. Only a short disk is worth the read of the part.
+func spaceCost(h *Home, a *actor, m *wire.Save, size wire.Size) int64 {
+	if slices.ContainsFunc(m.Entries, wire.IsJournalPart) && h.limitsDisk(&a.tenant.space) && movesPartIntoPlace(h.states, a.binding, m) {
+		return 0
+	}
+	return max(0, writtenBytes(m)-shrinkCredit*max(0, a.size.State-size.State))
+}
+
+func writtenBytes(m *wire.Save) int64 {
 	written := int64(m.Outbox.StoredSize())
 	for _, e := range m.Entries {
 		written += wire.EntrySize(len(e.Key), len(e.Value))
 	}
-	return max(0, written-shrinkCredit*max(0, before.State-after.State))
+	return written
 }
 
 // refusedGrowth returns the part of a change in size that hosts were told to refuse.

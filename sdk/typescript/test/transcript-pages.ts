@@ -19,7 +19,7 @@ interface Stage {
   say(line: string): void;
 }
 
-const keyOf = (word = "") => `u${word}` as Bytes;
+const keyOf = (word = "") => `u${word.replaceAll("+", "\0")}` as Bytes;
 
 /** Tries a read until it does not miss. */
 async function show({ turn, say }: Stage, read: () => string | undefined | Miss): Promise<void> {
@@ -48,6 +48,8 @@ export class PagePlayer {
     const { disk, turn, hear, say } = stage;
     if (verb === "stored") {
       for (const word of words) disk.set(keyOf(word), Buffer.from(word.toUpperCase()));
+    } else if (verb === "cache") {
+      turn.actor.shard.pages.budget.limit = Number(words[0]);
     } else if (verb === "page" || verb === "page-held") {
       const stored = new Map([...disk].map(([key, value]) => [key, fromArray(value)]));
       const page = readPage(stored, { ...this.#read, bytes: Number(words[0]) * ENTRY_SIZE || this.#read.bytes });

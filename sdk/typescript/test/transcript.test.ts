@@ -135,6 +135,7 @@ class Player implements Host {
             session: 1n,
             entries,
             accepted: true,
+            lost: this.#kind.hooks.has("$restore"),
             failoverLease: this.#failoverLease,
           }),
         );
@@ -246,10 +247,8 @@ class Player implements Host {
     const sizes = lazy
       ? [...this.#disk].map(([key, value]) => (key[0] === "u" ? growthOf(key, undefined, fromArray(value)) : 0))
       : [];
-    this.#shard.receive(
-      1,
-      lazy ? leaveOutKeys(message, this.#declared ?? BigInt(sizes.reduce((a, b) => a + b, 0))) : message,
-    );
+    const size = this.#declared ?? BigInt(sizes.reduce((a, b) => a + b, 0));
+    this.#shard.receive(1, lazy ? { ...leaveOutKeys(message, size), keys: wire.State_Keys.NONE } : message);
   }
 
   #lease(failover = {}): void {

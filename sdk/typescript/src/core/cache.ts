@@ -4,7 +4,7 @@
 // A span is evicted only once its last write has been acknowledged. So the home's disks are right about all that lies outside
 // the spans. pages.ts reads that. See journal/loading-on-demand.md.
 
-import { type Bytes, successor } from "./bytes.js";
+import { type Bytes, NO_BYTES, successor } from "./bytes.js";
 import { type Range, rank, Table } from "./table.js";
 
 /** The range of the entries that are loaded on demand. */
@@ -23,6 +23,9 @@ const MAX_SPAN = 64 << 10;
 const MAX_EVICTED = 8 << 10;
 /** A page stays for so long whatever the budget, or it could be evicted before the handler that waits for it has run. */
 const SHORTEST_STAY = 20;
+const SMALL_SPAN = 32 << 10;
+/** A span of one tiny entry takes about so many times the memory that the entry takes of a page. */
+const SPAN_BYTES_PER_PAGE_BYTE = 12;
 
 const sizeOf = (key: Bytes, value: Bytes): number => key.length + value.length + ENTRY_OVERHEAD;
 
@@ -209,6 +212,29 @@ export class Cache {
     this.#grow(span, -span.bytes);
     this.#spans.delete(span.to);
     span.leave();
+  }
+
+  /** Returns the span that a scan from some point gets to first, unless to read that again would take longer than a round trip. */
+  smallBeyond(at: Bytes, reverse: boolean): Span | undefined {
+    let span = this.#endingAt(reverse ? at : successor(at));
+    if (reverse && !(span && span.from < at)) span = this.#spans.get(this.#spans.before(at) ?? NO_BYTES);
+    return span && span.bytes <= SMALL_SPAN ? span : undefined;
+  }
+
+  /**
+   * Evicts about a page of the small spans that follow a gap, and returns the gap that is left. Each key that was written
+   * unread is a span of its own, so a scan over those would otherwise take a round trip for each.
+   */
+  clearWay({ from, to, reverse }: Range, pageBytes: number, now: number): Range {
+    for (let room = SPAN_BYTES_PER_PAGE_BYTE * pageBytes; room > 0; ) {
+      const span = this.smallBeyond(reverse ? from : to, reverse);
+      if (!span || this.#dirty.has(span) || this.#held?.has(span) || now < span.readAt + SHORTEST_STAY) break;
+      room -= span.bytes;
+      if (reverse) from = span.from;
+      else to = span.to;
+      this.evict(span);
+    }
+    return { from, to, reverse };
   }
 
   /** Follows the end of the generation. Nothing is known from then on. */

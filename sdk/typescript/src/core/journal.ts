@@ -10,6 +10,7 @@
 import type { Entry } from "../wire/messages.js";
 import { type Bytes, fromArray, view } from "./bytes.js";
 import { isLazyKey } from "./cache.js";
+import { MAX_TIMEOUT } from "./host.js";
 import { ENTRY_CHARGE } from "./slots.js";
 
 /** Starts the key of each part. By itself it is the key of the mark, whose value is the actor's size once the journal is gone. */
@@ -104,9 +105,17 @@ export class Journal {
   commit(final: number): { mark: Buffer; size: number } {
     const mark = Buffer.alloc(MARK_BYTES);
     mark.writeBigInt64BE(BigInt(final));
-    const size = final - this.#growth + this.#partsSize + MARK_BYTES + ENTRY_CHARGE;
+    const size = final - this.#growth + this.partsSize + MARK_BYTES + ENTRY_CHARGE;
     this.#queueApplying(size, final);
     return { mark, size };
+  }
+
+  /**
+   * Whether the next step obeys the pause of a disk that is short of space. Only staging is charged for, and no handler
+   * runs until that is done. If it would outlast any call, it goes on: the home then ends the generation, which undoes it.
+   */
+  waitsOut(pause: number): boolean {
+    return this.steps[0]?.stages === true && pause > 0 && pause <= MAX_TIMEOUT / this.steps.length;
   }
 
   load(entry: Entry): void {
@@ -120,7 +129,7 @@ export class Journal {
    * generation has committed, and the actor's size without the journal.
    */
   resume(loaded: number, withJournal: boolean): { writes: Write[]; size: number } {
-    const own = this.#partsSize + (this.#loadedSize === undefined ? 0 : MARK_BYTES + ENTRY_CHARGE);
+    const own = this.partsSize + (this.#loadedSize === undefined ? 0 : MARK_BYTES + ENTRY_CHARGE);
     const [others, writes] = [withJournal ? loaded - own : loaded, this.parts.flat()];
     if (this.#loadedSize !== undefined && writes.length > 0) {
       this.#queueApplying(others + own, this.#loadedSize);
@@ -131,7 +140,12 @@ export class Journal {
     return { writes: [], size: others };
   }
 
-  get #partsSize(): number {
+  /** Whether a mark has been loaded. */
+  get committed(): boolean {
+    return this.#loadedSize !== undefined;
+  }
+
+  get partsSize(): number {
     return this.parts.reduce((sum, part) => sum + sizeOf(part), 0);
   }
 

@@ -138,6 +138,8 @@ class Reader {
   /** Where the last page ended, and how much to ask for if the next begins there. */
   #edge: Bytes | undefined;
   #ahead = 0;
+  /** It ended at a small span, so the edge is beyond that. */
+  #hopped = false;
 
   constructor(
     actor: Actor,
@@ -222,9 +224,12 @@ class Reader {
     message.session = shard.session;
     message.number = ++shard.pages.number;
     message.lastSave = toArray(storage.lastSave);
-    message.from = toArray(gap.from);
-    message.to = toArray(gap.to);
-    message.bytes = !sizes && this.#edge === (gap.reverse ? gap.to : gap.from) ? this.#ahead : FIRST_READ;
+    const goesOn = !sizes && this.#edge === (gap.reverse ? gap.to : gap.from);
+    message.bytes = goesOn ? this.#ahead : FIRST_READ;
+    const { from, to } =
+      goesOn && this.#hopped ? this.cache.clearWay(gap, Math.min(message.bytes, MOST_READ), shard.host.now()) : gap;
+    message.from = toArray(from);
+    message.to = toArray(to);
     if (!sizes && gap.from === DATABASE) message.bytes = Math.max(message.bytes, DATABASE_READ);
     if (miss.values) message.bytes = miss.values.bytes;
     for (const measured of sizes?.keys.slice(sizes.done, sizes.done + MAX_MEASURED) ?? []) {
@@ -261,6 +266,9 @@ class Reader {
       to = known ? from : this.cache.reach({ from, to, reverse: false }).to;
     } else {
       this.#edge = message.reverse ? from : to;
+      const span = this.cache.smallBeyond(this.#edge, message.reverse);
+      this.#hopped = span !== undefined && (message.reverse ? span.to >= from : span.from <= to);
+      if (this.#hopped) this.#edge = message.reverse ? span?.from : span?.to;
       this.#ahead = Math.max(Math.min(2 * message.bytes, MOST_READ), page.nextBytes);
     }
     if (from >= to) return;
