@@ -2,12 +2,12 @@
 
 import type { Socket } from "node:net";
 import { create } from "@bufbuild/protobuf";
-import { WebSocket } from "ws";
 import { now } from "../host/clock.js";
 import { keyScope } from "../token.js";
 import { Decoder, Encoder, MAX_FRAME, type Message, OLDEST_PROTOCOL, PROTOCOL, toNanoseconds } from "../wire/frame.js";
 import { Hello_Role, HelloSchema, type Reply, type Status, type Welcome } from "../wire/messages.js";
 import { Pings } from "../wire/pings.js";
+import { WebSocket } from "./ws.js";
 
 const GREET_TIMEOUT = 2500;
 /** Three missed pings, after which a node is taken to be frozen. */
