@@ -30,7 +30,7 @@ alike on both pages. It now also looks for ink where each stroke starts.
 
 Its cut is one way at first, so that marks are saved whose receipts are lost. With the actor's check for repeats taken out, it fails.
 
-A page that comes back after a cut is counted twice for some seconds, until Berth gives up its old connection. We left that.
+A page that comes back after a cut was counted twice for some seconds, until Berth gave up its old connection. [Now the board closes that one](bugs/console-list-goes-stale.md).
 
 One run under `-race` never showed a cursor. We did not reproduce it, but found two ways for the page to lose one, and closed both:
 a move was dropped while the board was slow to answer, and a move that came just as an idle cursor finished fading did not bring it back.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"berth.dev/berth/actor"
 )
@@ -35,7 +36,8 @@ type board struct {
 
 func markKey(i int) string { return fmt.Sprintf("mark/%08d", i) }
 
-// Kind returns default/whiteboard. A page connects with ?edition=E&from=N, to say how much of which log it has.
+// Kind returns default/whiteboard. A page connects with ?edition=E&from=N, to say how much of which log it has,
+// and with &page=P, a random name that all its sockets share.
 func Kind() actor.Kind {
 	return actor.Spec[board]{
 		Name:        "whiteboard",
@@ -55,6 +57,8 @@ func keepWhatIsLeft(_ *actor.Context, b *board) error {
 }
 
 func join(ctx *actor.Context, b *board, conn actor.Conn, r actor.ConnectRequest) error {
+	page := r.Query.Get("page")
+	closeEarlierSocket(ctx, page)
 	if b.People = countPeople(ctx); b.People > maxPeople {
 		return errors.New("the board is crowded")
 	}
@@ -65,8 +69,24 @@ func join(ctx *actor.Context, b *board, conn actor.Conn, r actor.ConnectRequest)
 	if err != nil || r.Query.Get("edition") != b.Edition {
 		from = 0
 	}
-	conn.Attach([]byte(r.Datacenter))
+	conn.Attach([]byte(r.Datacenter + " " + page))
 	return b.read(ctx, conn, from)
+}
+
+// origin returns what join has attached to a connection.
+func origin(conn actor.Conn) (datacenter, page string) {
+	datacenter, page, _ = strings.Cut(string(conn.Attachment()), " ")
+	return datacenter, page
+}
+
+// closeEarlierSocket keeps a page that comes back from being counted twice. A socket whose node has died stays listed for about 15 s.
+func closeEarlierSocket(ctx *actor.Context, page string) {
+	for conn := range ctx.Conns() {
+		if _, its := origin(conn); its == page && page != "" {
+			conn.Close(1000, "the page has another socket")
+			return
+		}
+	}
 }
 
 func leave(ctx *actor.Context, b *board, conn actor.Conn, _ int, _ string) error {
@@ -94,7 +114,8 @@ func hear(ctx *actor.Context, b *board, conn actor.Conn, m actor.Message) error 
 	case r.Read != nil:
 		return b.read(ctx, conn, *r.Read)
 	case r.Point != nil:
-		ctx.Broadcast(event{Cursor: &cursor{conn.ID(), string(conn.Attachment()), *r.Point}}.message(), conn)
+		datacenter, _ := origin(conn)
+		ctx.Broadcast(event{Cursor: &cursor{conn.ID(), datacenter, *r.Point}}.message(), conn)
 	case r.Ping:
 		conn.Send(event{Pong: &pong{ctx.Datacenter(), ctx.Host(), b.People}}.message())
 	}

@@ -199,3 +199,23 @@ func TestPeopleComeAndGo(t *testing.T) {
 		t.Errorf("Bob got %+v", got)
 	}
 }
+
+// A socket whose node has died stays listed for some seconds, and its page comes back sooner.
+func TestAPageThatComesBackIsCountedOnce(t *testing.T) {
+	a := newBoard(t)
+	open := func(page string) visitor {
+		conn, err := a.Connect(url.Values{"page": {page}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return visitor{conn, t}
+	}
+	ann, bob := open("ann"), open("bob")
+	bob.Received()
+	open("ann")
+	bob.send(request{Ping: true})
+	got := bob.events()
+	if people := got[len(got)-1].Pong.People; people != 2 || got[0].Left != ann.ID() {
+		t.Errorf("Bob counts %d people, and got %+v; want 2, and the end of Ann's old cursor", people, got)
+	}
+}

@@ -19,6 +19,8 @@
 
 Signing in can be cancelled, a storm's failures show their reason, a board's name is trimmed, and a phone shows every tab.
 
-**Left.** After a node is killed, a whiteboard counts its people twice until their old sockets' close hooks run. The actor cannot know sooner that those have gone.
+**People were counted twice.** After a node was killed, a whiteboard counted its people twice until their old sockets' close hooks ran. We first left that, thinking that the actor could not know sooner that those had gone.
+But the page knows. It now gives all its sockets one random name, and the board closes the earlier socket of that name, which also removes its cursor and frees its place.
+The pen's name would not do, since everyone sees it, and could close another's socket with it. `TestAPageThatComesBackIsCountedOnce` checks this.
 
 **Tests.** `test/e2e/browser/console.test.js` covers all but the storm's reason.

@@ -21,6 +21,7 @@ export class Board {
   problem = "";
 
   #pen = crypto.randomUUID();
+  #page = crypto.randomUUID(); // lets the board close our last socket; unlike the pen, nobody else sees it
   #drawn = 0; // the number of our last mark,
   #sent = 0; // of the last sent on this socket,
   #saved = 0; // and of the last seen in the log
@@ -57,6 +58,7 @@ export class Board {
   connect() {
     this.#hangUp();
     const query = new URLSearchParams({ edition: this.#edition, from: this.marks.length, "berth-refusal": "close" });
+    query.set("page", this.#page);
     this.#asked = performance.now();
     this.#socket = Object.assign(new WebSocket(`${this.#url()}&${query}`), {
       onopen: () => {
