@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/base64"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -194,7 +193,7 @@ func refuseSocket(w http.ResponseWriter, r *http.Request, why *wire.Error) {
 // parseConnect returns the request, and the query without Berth's own parameters.
 func parseConnect(r *http.Request, t target) (*wire.Request, string, *wire.Error) {
 	key, badName := t.joinedKey()
-	query, err := url.ParseQuery(strings.ReplaceAll(r.URL.RawQuery, ";", "%3B")) // RFC 3986 allows what ParseQuery refuses
+	query, err := splitQuery(r.URL.RawQuery)
 	switch {
 	case badName != nil:
 		return nil, "", badName

@@ -51,7 +51,9 @@ func (c *conn) Read(p []byte) (int, error) {
 				return 0, io.EOF
 			}
 			c.direct.renewedAt = 0
+			c.lengths.forget()
 		}
+		c.lengths.gave(p[:n])
 		c.direct.framing.gave(p[:n])
 		return n, err
 	}

@@ -71,6 +71,9 @@ func (l *scriptListener) Accept() (net.Conn, error) {
 
 func (*scriptListener) Addr() net.Addr { return new(net.TCPAddr) }
 
+// closedAsAmbiguous follows a request in chunks or in HTTP/1.0, if the server has chosen to close after it.
+const closedAsAmbiguous = "closed as ambiguous"
+
 // requestsIn returns what a handler sees of a connection, whose pieces are separated by "|".
 func requestsIn(text string, early, directly bool) (seen []string) {
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -82,6 +85,9 @@ func requestsIn(text string, early, directly bool) (seen []string) {
 			body, err = io.ReadAll(r.Body)
 		}
 		seen = append(seen, fmt.Sprintf("%s %s %s %q %v", r.Method, r.Host, r.RequestURI, body, err != nil))
+		if (r.TransferEncoding != nil || !r.ProtoAtLeast(1, 1)) && w.Header().Get("Connection") == "close" {
+			seen = append(seen, closedAsAmbiguous)
+		}
 		write(w, http.StatusOK, "text/plain", nil)
 	})
 	var l net.Listener = &scriptListener{script: &script{pieces: strings.Split(text, "|"), early: early, closed: make(chan struct{})}}
@@ -107,6 +113,7 @@ func FuzzWholeConnections(f *testing.F) {
 		around("k", "Content-Length: 0\r\n"), around("k", "Connection: close\r\n"), around("k", "Connection: keep-alive, close\r\n"),
 		strings.Replace(call, "HTTP/1.1", "HTTP/1.0", 1), strings.ReplaceAll(around("k", ""), "\r\n", "\n"),
 		post("k", "Transfer-Encoding: chunked\r\n", "") + fmt.Sprintf("%x\r\n|%s|\r\n0\r\n\r\n", len(hidden), hidden),
+		fmt.Sprintf("POST /k HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n|%s|\r\n0\r\n\r\n", len(hidden), hidden),
 		"HEAD" + strings.TrimPrefix(around("unread", ""), "POST"),
 	} {
 		f.Add(call+"|"+middle+"|"+call, false)
@@ -117,6 +124,9 @@ func FuzzWholeConnections(f *testing.F) {
 			return
 		}
 		got, want := requestsIn(text, early, true), requestsIn(text, early, false)
+		if last := len(got) - 1; last >= 0 && got[last] == closedAsAmbiguous { // net/http alone goes on, against RFC 9112, 6.1
+			want = append(want[:min(last, len(want))], closedAsAmbiguous)
+		}
 		if !slices.Equal(got, want) {
 			t.Fatalf("%q made the requests\n%s\nand for net/http alone\n%s", text, strings.Join(got, "\n"), strings.Join(want, "\n"))
 		}

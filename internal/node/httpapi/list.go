@@ -72,7 +72,7 @@ type paging struct {
 
 // parsePaging takes a limit, a cursor and the other parameters that are named, and refuses any more.
 func parsePaging(raw string, others ...string) (paging, *wire.Error) {
-	query, err := url.ParseQuery(raw)
+	query, err := splitQuery(raw)
 	if err != nil {
 		return paging{}, badRequest("the query is malformed: %v", err)
 	}

@@ -155,12 +155,17 @@ func parseAttempt(h http.Header, req *wire.Request) *wire.Error {
 	return nil
 }
 
+// splitQuery takes a semicolon as text. RFC 3986 allows one in a query, and url.ParseQuery refuses it.
+func splitQuery(raw string) (url.Values, error) {
+	return url.ParseQuery(strings.ReplaceAll(raw, ";", "%3B"))
+}
+
 // parseQuery refuses parameters that it does not know, since a misspelt one would quietly weaken the request.
 func parseQuery(raw string, req *wire.Request) *wire.Error {
 	if raw == "" {
 		return nil
 	}
-	query, err := url.ParseQuery(raw)
+	query, err := splitQuery(raw)
 	if err != nil {
 		return badRequest("the query is malformed: %v", err)
 	}

@@ -30,7 +30,11 @@ const maxHeaders = 64 << 10
 func NewServer(h http.Handler) *http.Server {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			connOf(r).handling.Store(true)
+			c := connOf(r)
+			c.handling.Store(true)
+			if c.lengths.ambiguous(r) {
+				setHeader(w, "Connection", "close")
+			}
 			h.ServeHTTP(w, r)
 		}),
 		ConnState: func(c net.Conn, state http.ConnState) {
@@ -105,6 +109,7 @@ type conn struct {
 	headers   headers                      // of the current request
 	closed    bool
 
+	lengths     lengthHeaders
 	direct      direct
 	calling     bool        // under mu: a call is being served directly
 	closeWanted atomic.Bool // it is to close after that
@@ -123,6 +128,7 @@ func (c *conn) enter(state http.ConnState) {
 		c.betweenRequests()
 	}
 	if state == http.StateHijacked {
+		c.lengths.upgraded.Store(true)
 		c.meter.upgraded.Store(true)
 		c.mu.Lock()
 		c.unwatch() // a WebSocket has a watch of its own, which follows its new tokens
