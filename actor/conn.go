@@ -58,9 +58,10 @@ func (c Conn) Send(m Message) {
 }
 
 // SendEphemeral sends a copy of a message of up to 1 MiB that is never saved, such as a cursor's position.
-// It keeps its place among the socket's other messages, but may be dropped: if the client is behind, or anything fails.
+// It keeps its place among the socket's other messages, but may be dropped: if the client is behind, or anything fails. That is why Send is not like this.
 //
 // If [Spec.OnMessage] sends only such messages and writes nothing, no disk is touched. It may then run again for the same message after a failure.
+// See journal/ephemeral-messages.md.
 func (c Conn) SendEphemeral(m Message) {
 	data := bytes.Clone(m.Data)
 	c.ctx.send("SendEphemeral", host.Send{Bytes: len(data), Ephemeral: true, Do: func(call *host.Call) { call.SendEphemeral(c.id, data, m.Text) }})

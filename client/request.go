@@ -82,6 +82,7 @@ func IdempotencyKey(key string) Option { return func(r *Request) { r.Idempotency
 // Replicated has a call answered only once the state that its answer shows is in a second datacenter too, which takes one more
 // round trip. The calls that its handler makes do the same. Otherwise it fails with [ErrNotReplicated], as it does
 // while the actor's home is cut off. A stream cannot ask for it.
+// Those costs are why it is off by default. Ask for it if the answer must outlive its datacenter. See journal/replicated-calls.md.
 func Replicated() Option { return func(r *Request) { r.Replicated = true } }
 
 // Start begins a request without waiting for it, and calls done exactly once with its outcome.

@@ -43,7 +43,7 @@ Over plain HTTP that is a downgrade with status 200, so the gateway fails the ca
 
 ## A kind that waits
 
-The design had the home withhold `Saved`, the first page of `State`, recalled receipts, posts and inspections. Two amendments followed. Withheld Saves filled the leader's room and the host's
+The design had the home withhold `Saved`, the first page of `State`, recalled receipts, posts and inspections. Two changes followed. Withheld Saves filled the leader's room and the host's
 bulk window, and counted as slow commits. And a second way to load a state, and a catalog that can be out of date, each let an answer out early.
 
 Here the host asks instead. It sets the last page of a `State`, or a `Saved`, aside, sends `AwaitCopy` with that state's name, and takes the message up again at `CopyConfirmed`.

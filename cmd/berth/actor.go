@@ -95,6 +95,8 @@ type callArgs struct {
 	Home     string `predictor:"dc" placeholder:"DC" help:"Where to create the actor. Default: the datacenter that is asked."`
 	NoCreate bool   `help:"Fail if the key has no actor."`
 
+	// Durability is local by default, because replicated adds a round trip and fails in a cut. Ask for that if the answer must outlive
+	// its datacenter (journal/replicated-calls.md).
 	Durability string `enum:"local,replicated" default:"local" help:"With replicated, answer only once the actor's state is in a second datacenter too."`
 }
 

@@ -57,8 +57,12 @@ type restoreCmd struct {
 		Rate   float64  `default:"32" help:"At most so many megabytes a second."`
 		Actors float64  `default:"10000" help:"At most so many actors a second."`
 
+		// Overwrite undoes a program's mistake in an actor that is otherwise well. It is off by default because it discards acknowledged writes.
+		// Give it only for actors whose present state is wrong (journal/opt-ins.md).
 		Overwrite []string `sep:"none" placeholder:"NAMESPACE/NAME/KEY" help:"Restore only this actor, and discard whatever state it has now. It may be repeated."`
 
+		// AsNew brings back the state of destroyed actors, under new IDs. It is off by default because a restore would then undo every destroy
+		// since the backup. Give it after destroys that were a mistake (journal/opt-ins.md).
 		AsNew bool              `help:"Treat a backup of this cluster like another's: make a new actor for each of its keys that has none."`
 		Home  map[string]string `placeholder:"OLD=NEW" help:"Make the new actors of the backup of OLD in the datacenter NEW. It may be repeated. Default: the node's datacenter."`
 		Yes   bool              `help:"Do not ask before making new actors."`

@@ -45,6 +45,8 @@ type namespaceArgs struct {
 
 	Standby *string `enum:"on,off" placeholder:"on|off" help:"Whether its actors' state is copied to a second datacenter. Off erases the copies."`
 
+	// Datacenters keeps state inside a border. There is no list by default because callers elsewhere then get no nearby home, and fewer
+	// datacenters can take over after a loss. Give one, best at the create, if a law or contract asks for it (journal/residency.md).
 	Datacenters *string `placeholder:"A,B" help:"The only datacenters that may hold its actors' state, or 'any'. The command waits until all of it has moved there."`
 }
 

@@ -41,6 +41,8 @@ const RefreshPrefix = "\x00berth-token "
 
 // A client that offers the subprotocol MarkCloses gets CloseMark before the reason of its actor's close, unless that reason is
 // of the longest. The two sides' closes may cross, and the client could not otherwise tell the actor's from the echo of an equal one.
+// It is off by default because the client must take the mark out. Offer it if a clean close must prove that every message was handled,
+// as both SDKs do (journal/bugs/actors-close-passes-for-echo.md).
 // It is a subprotocol because an older node ignores one that it does not know, but refuses such a parameter.
 const (
 	MarkCloses = "berth.mark-closes"

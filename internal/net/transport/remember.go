@@ -12,7 +12,7 @@ import (
 // NodesFileVariable names a file in which a host or client remembers its datacenter's nodes, an address on each line.
 // By its next start those that it was configured with may all be gone. Without the variable nothing is remembered.
 // It is off by default because it needs a writable file that outlasts the process. Set it where nodes are replaced under new addresses
-// and the configuration does not follow them. The gain was not measured, and has no journal entry; journal/members.md covers replacing nodes.
+// and the configuration does not follow them. The gain was not measured (journal/opt-ins.md).
 const NodesFileVariable = "BERTH_NODES_FILE"
 
 // RecallNodes adds the addresses that were remembered to some others. A file that cannot be read has none.

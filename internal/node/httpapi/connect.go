@@ -172,6 +172,8 @@ func (s *refreshable) Say(data []byte, text bool) {
 // refusalTime is how long a client that is refused has to answer the close. It may be a stranger, and no message precedes the close.
 const refusalTime = 5 * time.Second
 
+// refuseSocket answers with a problem, or with berth-refusal=close opens the socket only to close it. A page can read a close's reason,
+// but nothing of a failed handshake. That is off by default because the socket seems to open. Ask for it in a browser (journal/opt-ins.md).
 func refuseSocket(w http.ResponseWriter, r *http.Request, why *wire.Error) {
 	if r.URL.Query().Get(ownPrefix+"refusal") != "close" {
 		refuse(w, why)

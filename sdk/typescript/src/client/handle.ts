@@ -52,6 +52,8 @@ export interface CallOptions extends ChangeOptions {
   /**
    * With "replicated", the call is answered only once the state that its answer shows is in a second datacenter too, and so are
    * the calls that its handler makes. Otherwise it fails with `not_replicated`. A stream cannot ask for it.
+   * It is "local" by default, because that adds a round trip, and fails while the home is cut off. Ask for it if the answer must
+   * outlive its datacenter. See journal/replicated-calls.md.
    */
   readonly durability?: Durability;
   /** Hears who answered. */

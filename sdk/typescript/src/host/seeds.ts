@@ -1,6 +1,6 @@
 // Remembers the datacenter's nodes in the file $BERTH_NODES_FILE, if that is set, since by a restart the configured ones may all be gone.
 // It is off by default because it needs a writable file that outlasts the process. Set it where nodes are replaced under new addresses
-// and the configuration does not follow them. The gain was not measured, and has no journal entry; journal/members.md covers replacing nodes.
+// and the configuration does not follow them. The gain was not measured (journal/opt-ins.md).
 
 import { randomUUID } from "node:crypto";
 import { readFileSync, renameSync, writeFileSync } from "node:fs";
