@@ -12,4 +12,6 @@ A `charset` in `Content-Type` is still ignored: the body is the actor's, and som
 
 The same kind of fault ran the other way too. A proxy that compresses held back a stream's parts, since the response lacked `Cache-Control: no-transform`. It has that now.
 
-**Test.** `TestWhatWouldBeMisreadIsRefused`.
+Queries had the same kind of fault. Go's parser refuses a semicolon, which RFC 3986 allows, and the route for a task's output dropped a position that it could not parse, and so began again at the first event. All routes now use `splitQuery`.
+
+**Tests.** `TestWhatWouldBeMisreadIsRefused`, `TestASemicolonInAQueryIsText` and `TestAnOutputsMalformedPositionIsNotDropped`.

@@ -55,7 +55,10 @@ func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) 
 }
 
 func parseOutput(r *http.Request, t target) (key string, after stream.Position, err *wire.Error) {
-	query := r.URL.Query()
+	query, malformed := splitQuery(r.URL.RawQuery)
+	if malformed != nil { // to drop the position would repeat every event
+		return "", after, badRequest("the query is malformed: %v", malformed)
+	}
 	for name := range query {
 		if name != "after" && name != tokenParameter {
 			return "", after, badRequest("this route has no parameter %.64q", name)
