@@ -34,7 +34,10 @@ const (
 )
 
 // The handlers' keys from DatabasePrefix up to DatabaseEnd hold the actor's SQLite database. No UTF-8 text starts as they do.
-const DatabasePrefix, DatabaseEnd = "\xffsqlite/", "\xffsqlite0"
+const (
+	DatabasePrefix = "\xffsqlite/"
+	DatabaseEnd    = "\xffsqlite0"
+)
 
 // InDatabase reports whether a handler's key is one of those, which neither scans nor inspections show.
 func InDatabase(key string) bool { return DatabasePrefix <= key && key < DatabaseEnd }
