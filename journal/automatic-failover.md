@@ -60,3 +60,26 @@ On `berth dev`, the first answer came 3.3 to 4.1 s after the home was destroyed,
 - A change of voters to fewer than three is not refused. The status warns.
 
 The simulator's findings are in [bugs/a-former-home-still-spoke](bugs/a-former-home-still-spoke.md) and [bugs/a-copy-passed-for-complete](bugs/a-copy-passed-for-complete.md).
+
+## A second reading
+
+The code was read against its promises, and over 5,000 fresh seeds were run, some with evacuation, growth, lazy keys, residency or the real store.
+
+**Found:** [an empty start](bugs/failover-started-an-actor-empty.md), [steps that ran again](bugs/finished-steps-ran-again-after-two-losses.md), [uncopied posts and inspections](bugs/uncopied-state-left-as-its-actor-ended.md),
+[false losses after a move](bugs/failover-after-a-move-reported-a-loss.md) and [an actor that `--afresh` missed](bugs/afresh-missed-an-actor-that-had-failed-over.md). The last 2,500 seeds still found one, so there may be more.
+
+**Not found:** two copies, or a lease that outlived its end. A voter on old disks may grant a lease whose end it voted for, but that vote then no longer counts: `TestAVoteThatWasForgottenEndsNoLease`.
+
+**Tried and dropped:** a former home that keeps its state even while the standby is off. That loses nothing if the standby is turned off in the midst of a failover. But operators rely on "off" to erase every copy, so the actor is told of its loss instead.
+
+| The checks' exception | Verdict |
+|---|---|
+| A recovery was compared without connections, in all seeds. | Too wide. Now only state that is marked as older is, in failover seeds. |
+| A refused repeat of a placement was no wake, in all seeds. | Too wide. Now only if that generation's lease has ended. `inspectGeneration` asks the same. |
+| `comparable` left out the connections of an actor that had ever lacked a lease. | Too wide. Now only for that stay in that home. |
+| P3 ignored the host's version of every read. | Too wide. Now only across a new range of generations. |
+| `savesInVain`, and a Save that a failover dropped. | Right. In 955044631338994208 a cut-off home saved a call and answered nobody. The next home ran it on a later count, wrote nothing, and truly said so. |
+| The home rules and P5, `serves`, `failoverSpares`, `outlivedLease`, `recoveryIsCutOff` and `drawVoters`. | They say what the guarantees do. |
+
+Three mixtures are in no test, since the simulator cannot judge them yet. Its scheduled actors cannot read lazy keys. With residency, it expects a replicated kind to serve when only one datacenter of the list is in reach.
+And with lazy keys, whose states are larger, three seeds took 11 to 12.5 s to fail over. Each had a sender's queue of 64 to 4,096 bytes, where a node gives at least 64 KiB. In the one that was traced, the called actor's copy waited while the others' went a page at a time.

@@ -224,3 +224,56 @@ func TestAVoteThatWasForgottenEndsNoLease(t *testing.T) {
 	s.awaitEnding(15 * time.Second)
 	s.wantRunning("one")
 }
+
+func (s *failoverStage) moveTo(to wire.DC) {
+	b := s.latest()
+	s.ask(b.Home, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: b.Key, Id: b.Id, Version: b.Version, Home: to, Token: uint64(to) + 1})
+}
+
+// A never hears that the move to it was decided. C's restart leaves only A and the mover to show that nothing is missing.
+func TestAFailoverJustAfterAMoveReportsNoLossBecauseOfARestart(t *testing.T) {
+	s := newFailoverStage(t)
+	s.moveTo(dcE)
+	s.run(time.Second)
+	s.drops = func(f wire.Frame) bool {
+		switch f.Body.(type) {
+		case *wire.Consensus, *wire.Decided, *wire.Feed:
+			return f.To.DC() == dcA
+		case *wire.FoundCopy:
+			return true
+		}
+		return false
+	}
+	s.moveTo(dcA)
+	s.cut[dcA] = true
+	s.awaitEnding(8 * time.Second)
+	s.run(2 * time.Second)
+	s.cut[dcA] = false
+	s.leaders[dcA].dir.Learn(s.latest())
+	s.restart(dcC)
+	s.run(2 * prologue)
+	s.drops = nil
+	s.run(3 * time.Second)
+	s.wantRunning("one")
+}
+
+// Its move has given it an empty copy. The first adoption marks its binding, and that is no sign that the copy is what a loss left.
+func TestAnActorThatHasSavedNothingFailsOverTwiceAfterAMove(t *testing.T) {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	s.deployAll(true)
+	s.stage.create(wire.Op_GET_OR_CREATE, savedKey)
+	s.run(time.Second)
+	for _, to := range []wire.DC{dcE, dcA} {
+		s.moveTo(to)
+		s.run(2 * time.Second)
+	}
+	s.adoptWithoutRecovery(s.standbyOf(dcA))
+	s.cut[dcA] = false
+	s.run(3 * time.Second)
+	s.cut[s.latest().Home], s.drops = true, nil
+	s.run(6 * time.Second)
+	if h := s.wantRunning(""); len(h.woken.Entries) == 0 {
+		t.Fatalf("false loss: it wakes with %v", h.woken)
+	}
+}

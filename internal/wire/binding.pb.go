@@ -502,6 +502,7 @@ type FormerHome struct {
 	HomeLife      uint32                 `protobuf:"varint,2,opt,name=home_life,json=homeLife,proto3" json:"home_life,omitempty"`
 	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	FailoverLease uint64                 `protobuf:"varint,4,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	StateLost     bool                   `protobuf:"varint,5,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +563,13 @@ func (x *FormerHome) GetFailoverLease() uint64 {
 		return x.FailoverLease
 	}
 	return 0
+}
+
+func (x *FormerHome) GetStateLost() bool {
+	if x != nil {
+		return x.StateLost
+	}
+	return false
 }
 
 // Destroy says which actor a destroy ended.
@@ -861,7 +869,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
 	"undeclared\x18\b \x01(\bR\n" +
 	"undeclared\x12.\n" +
-	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"\x84\x01\n" +
+	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"\xa3\x01\n" +
 	"\n" +
 	"FormerHome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
@@ -869,7 +877,9 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x0efailover_lease\x18\x04 \x01(\x04R\rfailoverLease\"\x98\x01\n" +
+	"\x0efailover_lease\x18\x04 \x01(\x04R\rfailoverLease\x12\x1d\n" +
+	"\n" +
+	"state_lost\x18\x05 \x01(\bR\tstateLost\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

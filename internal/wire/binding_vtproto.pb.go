@@ -163,6 +163,7 @@ func (m *FormerHome) CloneVT() *FormerHome {
 	r.HomeLife = m.HomeLife
 	r.Generation = m.Generation
 	r.FailoverLease = m.FailoverLease
+	r.StateLost = m.StateLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -790,6 +791,16 @@ func (m *FormerHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateLost {
+		i--
+		if m.StateLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FailoverLease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverLease))
 		i--
@@ -1207,6 +1218,9 @@ func (m *FormerHome) SizeVT() (n int) {
 	}
 	if m.FailoverLease != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverLease))
+	}
+	if m.StateLost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2836,6 +2850,26 @@ func (m *FormerHome) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -105,7 +105,7 @@ const MaxEarlierAdoptions = 4
 
 // FormerHomes lists the home that an adoption replaced, and then those of the adoptions just before.
 func FormerHomes(a *wire.Adoption) []*wire.FormerHome {
-	return append([]*wire.FormerHome{{Home: a.Home, HomeLife: a.HomeLife, Generation: a.Generation, FailoverLease: a.FailoverLease}}, a.Earlier...)
+	return append([]*wire.FormerHome{{Home: a.Home, HomeLife: a.HomeLife, Generation: a.Generation, FailoverLease: a.FailoverLease, StateLost: a.StateLost}}, a.Earlier...)
 }
 
 // earlierAdoptions returns wire.Adoption.Earlier for an orphan.

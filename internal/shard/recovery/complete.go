@@ -24,6 +24,7 @@ type evidence struct {
 	doubtful [1 + directory.MaxEarlierAdoptions]quorum.Set // by adoption, the last one first
 	named    quorum.Set
 	released *wire.Revision // the highest for which a holder has given up its copy
+	movedAs  uint64         // the highest wire.CopyRecord.MovedAs of any copy
 	upset    bool           // as in any wire.Found
 }
 
@@ -37,6 +38,9 @@ func (e *evidence) add(from wire.DC, found *wire.Found, id string) {
 	}
 	if r := found.Record; r.GetId() == id && r.Released && r.Revision.Compare(e.released) > 0 {
 		e.released = r.Revision
+	}
+	if r := found.Record; r.GetId() == id && r.HasState() {
+		e.movedAs = max(e.movedAs, r.MovedAs)
 	}
 }
 
@@ -99,7 +103,7 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 		if a.FailoverLease == 0 || !holdersVouch && !homeVouches {
 			return false
 		}
-		if wrote {
+		if arrivedWith := e.movedAs != 0 && e.movedAs == a.Generation; wrote || arrivedWith {
 			return true
 		}
 	}

@@ -99,5 +99,10 @@ func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 // showsLoss reports whether a copy with no entries may be of an actor that had lost its state, and was held for a restore.
 // If that started empty, its first write would shut its backup out.
 func showsLoss(revision *wire.Revision, source *wire.Adoption) bool {
+	for _, earlier := range source.Earlier { // an adoption since the copy was made sets StateLost, whatever it holds
+		if revision.Seq == 0 && revision.Arrival <= earlier.Generation && !earlier.StateLost {
+			return false
+		}
+	}
 	return revision.Seq >= states.AfterSaves || revision.Seq == 0 && source.StateLost
 }
