@@ -8,3 +8,5 @@ The home takes the nearest closed datacenter for its former standby. Remembering
 The detour now also lasts until the standby takes deltas, and not only until it has some state, which a busy actor may have left far behind.
 
 **Test.** `TestALargeActorsCallsDoNotWaitForTheStandbyThatReplacesAnEvacuatedOne`.
+In one run on real processes, on three cores of a busy machine, evacuating the standby of an actor of 600 MB took 17 s. None of its 233 replicated writes failed, and the slowest took 0.52 s.
+Before that, one failed just after the 600 MB had been written in a burst. So the like failures [during a move](../moves-that-copy-first.md#figures) need no move to explain them.
