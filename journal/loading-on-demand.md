@@ -73,5 +73,6 @@ Nothing was tried at 10 GiB, so `actor_bytes` stays at 128 MiB.
 `test/transcripts/lazy.txt` in both cores; a random comparison with a map in both test kits; and `TestLazyKeys` in the simulator, whose cache mostly has no budget, and whose pages come late and twice.
 The simulator found that a page which never came counted as an alarm's failure, and put it off.
 
-A second reader ran Go's test kit and every conformance story with all kinds forced to be lazy, and every write through a journal. Only `linger` failed for that reason, as documented: a lazy handler cannot read once its generation has ended.
+A second reader ran Go's test kit and every conformance story with all kinds forced to be lazy, and every write through a journal. All at once they overloaded three cores, so ten stories were run again by themselves. Only `linger` then failed, as documented: a lazy handler cannot read once its generation has ended.
+Eighteen stories of hooks, sockets, streams, alarms and tasks also passed with TypeScript running a handler again at each miss, wherever it may.
 Trying the largest number of keys that one call may write found [a scan that took a round trip for each](bugs/scan-asks-for-each-gap.md).
