@@ -211,6 +211,7 @@ func TestAHandlerMayReturnAmidItsGoroutinesStatements(t *testing.T) {
 
 // failingKeys serves so many reads.
 type failingKeys struct {
+	heap   int // of its connections
 	values map[string][]byte
 	reads  int
 }
@@ -235,7 +236,7 @@ func newFailingKeys(t *testing.T) (_ *failingKeys, run func(reads int, sql strin
 		if err != nil {
 			return err
 		}
-		c := new(conn)
+		c := &conn{heap: keys.heap}
 		defer c.close()
 		if _, err := c.run(t.Context(), f, slices.Concat(table.migrations, migrations), sql, nil); err != nil {
 			return err
@@ -288,9 +289,8 @@ func TestLargeStatementsTakeTurns(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		inside.Add(-1)
 	})
-	s := newSubject(t)
-	s.next = func(ctx *actor.Context) error {
-		const sql = "insert into t values (1); select count(distinct randomblob(1000000)) from generate_series(1, 24); select count(?) from t"
+	large := func(ctx *actor.Context) error {
+		const sql = "insert into t values (1); select count(distinct value || zeroblob(1000000)) from generate_series(1, 24); select count(?) from t"
 		counts, err := Query[int](ctx, table, sql, wait)
 		if !slices.Equal(counts, []int{1}) {
 			t.Errorf("got %v, %v", counts, err)
@@ -298,9 +298,13 @@ func TestLargeStatementsTakeTurns(t *testing.T) {
 		return nil
 	}
 	var calls sync.WaitGroup
-	for i := range 3 {
-		a := s.host.Actor("db", fmt.Sprint(i))
-		calls.Go(func() { _, _ = a.Call("run", nil) })
+	for range 3 {
+		s := newSubject(t) // a test's host is for one goroutine, and the heaps are the process's
+		calls.Go(func() {
+			if err := s.handle(large); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 	calls.Wait()
 }
@@ -342,12 +346,19 @@ func TestIdleConnectionsAreBounded(t *testing.T) {
 }
 
 func TestAStatementThatOverflowsTheStackOnlyFails(t *testing.T) {
-	s := newSubject(t)
+	keys, run := newFailingKeys(t) // with no handler, whose deadline would come first under the race detector
+	keys.heap = len(heaps) - 1
 	views := []string{"create view v0 as select 1 x"}
 	for i := range 30 {
 		views = append(views, fmt.Sprintf("create view v%d as select x%s x from v%d", i+1, strings.Repeat("+1", 900), i))
 	}
-	s.expect(table, strings.Join(views, ";"), "[]")
-	s.expect(table, "select x from v30", "!the statement failed")
-	s.expect(table, "pragma integrity_check", `[["ok"]]`)
+	if err := run(1000, strings.Join(views, ";")); err != nil {
+		t.Fatal(err)
+	}
+	if err := run(1000, "select x from v30"); err == nil || !strings.Contains(err.Error(), "the statement failed") {
+		t.Errorf("got %v", err)
+	}
+	if err := run(1000, "create table ok(v check (v = 'ok')); insert into ok select * from pragma_integrity_check"); err != nil {
+		t.Error(err)
+	}
 }
