@@ -30,7 +30,8 @@ Nodes and the generator do this, and so does a Go host with `TuneCollector`.
 ## What it gains
 
 At half of the peak on 32 cores, in the first 16 s, four fifths or more of a node's and a host's memory was in huge pages in most runs. The hosts' page faults fell from 26,000 a second to between 1,000 and 3,000.
-Nodes' fell only from about 22,000 to 17,000. **Its own gain in time is not measured:** the one comparison ran while the hypervisor took 20 of the 32 cores.
+Nodes' fell only from about 22,000 to 17,000. In alternate runs of `docs/measure.sh load 0.4`, with 53 to 130 s of steal, an operation took 127, 129 and 135 µs with it, and 134, 139 and 135 without.
+The p99 overhead was 56, 41 and 44 ms with it, and 50, 32 and 42 without. So it saved about 4%, and the tail was worse in each pair.
 After two minutes the share of huge pages had fallen to two thirds, since the runtime gives back parts of them.
 
 ## Traps

@@ -45,6 +45,24 @@ Compare only within a block.
 Each row has only about 700 creates, so its p99 is one stall. The other changes' own gains were not timed.
 The generator took 2.5 to 3.0 cores at scale 0.5 with huge pages and reused replies, and 3.2 to 4.0 without, on different machines.
 
+The same method on 32 cores, at scale 0.35 with 8 s for each setting, agrees. But its results follow the steal as much as the setting.
+
+| | Create: p50, p90, p99, ms | Nodes' cores | Threads waiting | Cores stolen |
+|---|---|---|---|---|
+| As built | 18.0, 38, 60 | 13.2 | 15 | 4.0 |
+| With the interval held at 1 ms | 16.8, 30, 51 | 12.4 | 11 | 3.5 |
+| Held at 1 ms, with no urgent tasks and a second worker as before | 18.8, 41, 59 | 13.1 | 16 | 3.6 |
+| Held at 1 ms, and only a worker that is already awake joins in | 14.1, 26, 38 | 12.6 | 11 | 3.0 |
+
+So keeping a worker out once it is awake gained on six cores, and is not confirmed on 32.
+
+## The result
+
+[The performance page](../docs/performance.md#reads-writes-and-load-on-one-machine) has three runs of `3425d186`, which includes the store's changes too.
+At scale 0.35 the p99 overhead was 25.4, 22.5 and 24.4 ms. It had been 36.5, 26.6 and 43.7 on another machine, at the same 170 µs an operation. **The whole peak is as far off as it was.**
+At 0.25 it was 24.2, 25.1 and 21.1, no better than at 0.35, and worse than 0.1.0's 18.7, 24.0 and 16.1. We have not found why. The loops probably batch too little there for these changes to apply, and that is the next thing to try.
+With 12 cores stolen, scale 0.4 fell 10 s behind, and 3.4 million operations failed. No answer was wrong.
+
 ## What lost
 
 The first five are from one run on 32 cores at scale 0.5, with 8 s for each setting and 4 cores stolen. The unchanged setting ran twice there, and differed by 3.5%.

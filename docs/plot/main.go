@@ -79,7 +79,7 @@ func drawLoad(runs []row) *canvas {
 		}
 		return points
 	}
-	c.series("the number", red, against(func(r row) float64 { return r.Number }))
+	c.series("p99 overhead", red, against(func(r row) float64 { return r.Number }))
 	c.series("p99 of all", blue, against(func(r row) float64 { return r.P99 }))
 	c.series("p50 of all", grey, against(func(r row) float64 { return r.P50 }))
 	return c.canvas
@@ -116,7 +116,7 @@ func drawOverload(r row) *canvas {
 
 func drawRivals(baseline, calls, creates []row) *canvas {
 	c := &canvas{}
-	c.bars("The number at scale 0.25, ms", baseline, func(r row) float64 { return r.Number })
+	c.bars("p99 overhead at scale 0.25, ms", baseline, func(r row) float64 { return r.Number })
 	c.bars("CPU for an operation at scale 0.25, microseconds", baseline, func(r row) float64 { return r.CPU })
 	c.bars("CPU for a read-only call, caller included, microseconds", calls, func(r row) float64 { return r.CPU + r.CallerCPU })
 	creates = slices.DeleteFunc(creates, func(r row) bool { return r.Load != "5000 callers" }) // the cheapest for both
