@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -25,7 +26,34 @@ type wire interface {
 	Close() error
 }
 
-type plainWire struct{ *websocket.Conn }
+type plainWire struct {
+	*websocket.Conn
+	raw   io.Writer       // the connection beneath it
+	ended context.Context // by the first read that fails
+	end   context.CancelCauseFunc
+}
+
+// upgrading is a transport that keeps the connection which its request has upgraded.
+type upgrading struct{ raw io.Writer }
+
+func (u *upgrading) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := web.Transport.RoundTrip(request)
+	if err == nil {
+		u.raw, _ = response.Body.(io.Writer)
+	}
+	return response, err
+}
+
+func dialPlain(ctx context.Context, address string) (wire, *http.Response, error) {
+	var u upgrading
+	conn, response, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: &http.Client{Transport: &u}})
+	if err != nil {
+		return nil, response, err
+	}
+	conn.SetReadLimit(-1)
+	ended, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	return plainWire{conn, u.raw, ended, end}, response, nil
+}
 
 func (w plainWire) Send(ctx context.Context, m client.Message) error {
 	if m.Text {
@@ -36,13 +64,34 @@ func (w plainWire) Send(ctx context.Context, m client.Message) error {
 
 func (w plainWire) Receive(ctx context.Context) (client.Message, error) {
 	_, data, err := w.Read(ctx)
+	if err != nil {
+		w.end(err)
+	}
 	if end, ok := errors.AsType[websocket.CloseError](err); ok {
 		err = &client.CloseError{Code: int(end.Code), Reason: end.Reason}
 	}
 	return client.Message{Data: data}, err
 }
 
-func (w plainWire) Close() error { return w.Conn.Close(websocket.StatusNormalClosure, "") }
+// Close leaves the answer to Receive. The library's own Close would read beside that, and take bytes out of a message
+// (journal/bugs/audit-garbles-a-closing-socket.md).
+func (w plainWire) Close() error {
+	const (
+		normalClose = "\x88\x82\x00\x00\x00\x00\x03\xe8" // a frame with the code 1000, masked by zeros
+		answerWait  = 5 * time.Second
+	)
+	drop := func() { _ = w.CloseNow() } // it may be closed already
+	defer drop()
+	defer time.AfterFunc(answerWait, drop).Stop()
+	if _, err := io.WriteString(w.raw, normalClose); err != nil {
+		return err
+	}
+	<-w.ended.Done()
+	if err := context.Cause(w.ended); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+		return err
+	}
+	return nil
+}
 
 // A line is an open socket, which records all that passes.
 type line struct {
@@ -92,11 +141,10 @@ func (r *recorder) dial(o *op, query url.Values) (wire, answer) {
 	if o.Pin != "" {
 		query.Set("berth-actor-id", o.Pin)
 	}
-	conn, response, err := websocket.Dial(ctx, r.url(o)+"/connect?"+query.Encode(), &websocket.DialOptions{HTTPClient: web}) //nolint:bodyclose // Dial does
+	w, response, err := dialPlain(ctx, r.url(o)+"/connect?"+query.Encode()) //nolint:bodyclose // Dial does
 	switch {
 	case err == nil:
-		conn.SetReadLimit(-1)
-		return plainWire{conn}, readHeaders(response.Header)
+		return w, readHeaders(response.Header)
 	case response != nil:
 		return nil, readAnswer(o, response)
 	}
