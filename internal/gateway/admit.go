@@ -280,7 +280,7 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
 	if r.standing >= placed {
 		saving := time.Duration(m.SavingUs) * time.Microsecond
-		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable())
+		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable() || m.Error.GetCode() == wire.CodeCallCycle)
 	}
 }
 

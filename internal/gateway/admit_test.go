@@ -472,3 +472,31 @@ func TestAFewDestroysPassWhenMemoryIsExhausted(t *testing.T) {
 		t.Fatalf("%d destroys are let in", asked)
 	}
 }
+
+// The line could not move until it had failed.
+func TestACallThatItsOwnActorAwaitsSkipsTheLine(t *testing.T) {
+	for name, test := range map[string]struct {
+		waiter, method string
+		want           int
+	}{
+		"a cycle":              {x, "add", 1},
+		"another actor's call": {y, "add", 0},
+		"between tasks":        {x, wire.TaskMethod, 0},
+	} {
+		c := newCrowd(t)
+		for range 2 * minPlaces {
+			c.submit(callOf(0))
+		}
+		c.take()
+		m := callOf(0)
+		m.Chain, m.Method = []string{test.waiter}, test.method
+		c.submit(m)
+		sent := c.take()
+		if len(sent) != test.want {
+			t.Errorf("%s: %d calls went to the host, want %d", name, len(sent), test.want)
+		}
+		if c.answer(sent, &wire.Reply{Error: wire.Errorf(wire.CodeCallCycle, "it waits")}); len(c.sent) > 0 {
+			t.Errorf("%s: the refusal passed for a quick actor's reply, and let %d calls go", name, len(c.sent))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -107,13 +108,20 @@ const (
 
 func (r *request) places() int { return 1 + len(r.Body)/placeBytes }
 
+// closesCycle reports whether a call is to an actor that is waiting for it. No handler waits for a host's own methods.
+func (r *request) closesCycle(id string) bool {
+	return slices.Contains(r.Chain, id) && r.Method != wire.SocketMethod && r.Method != wire.TaskMethod
+}
+
 // place reports whether a call may go to its host now. If not, it waits its turn or is refused.
-func (g *Gateway) place(r *request) bool {
+func (g *Gateway) place(r *request, id string) bool {
 	if r.standing >= placed {
 		return true
 	}
 	l := g.lineOf(r.Key)
 	switch {
+	case r.closesCycle(id): // the line cannot move until the host has refused it
+		g.seat(l, r, placed)
 	case l.hopeless(r.deadline - g.now):
 		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
 		return false
