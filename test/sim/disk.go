@@ -39,11 +39,15 @@ func (d *disk) Get(key []byte) ([]byte, bool) {
 	return bytes.Clone(d.entries[i].value), true
 }
 
-// Scan implements kv.Reader.
+// Scan implements kv.Reader. The real store reuses what it shows a visitor only now and then, so this wipes it after each visit.
 func (d *disk) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	start, end := d.span(string(from), string(to))
 	for _, e := range d.entries[start:end] {
-		if !visit([]byte(e.key), e.value) {
+		key, value := []byte(e.key), bytes.Clone(e.value)
+		more := visit(key, value)
+		clear(key)
+		clear(value)
+		if !more {
 			return
 		}
 	}
