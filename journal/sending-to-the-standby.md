@@ -66,7 +66,7 @@ A Save costs the sender one map lookup and an append, and one allocation for eac
 ## A nearer standby
 
 The standby was at first chosen once. If the nearest datacenter was slow or down in those two seconds, every replicated write of that shard paid for a longer trip from then on.
-A shard now moves to a datacenter that has been 10 ms nearer for 5 s, if it has at most 16,384 keys and 64 MiB, which it can seed in seconds. It never returns to one that it left for taking nothing: a full disk would otherwise cost ten minutes without copies, again and again.
+A shard now moves to a datacenter that has been 10 ms nearer for 5 s, if it has at most 16,384 keys and [16 windows of state](bugs/nearer-standby-failed-replicated-calls.md), or 64 MiB at most, which it can seed in seconds. It never returns to one that it left for taking nothing: a full disk would otherwise cost ten minutes without copies, again and again.
 
 ## What is left
 

@@ -17,8 +17,9 @@ const (
 	sameTrip = 5 * time.Millisecond
 	// A datacenter that has been nearer than the standby for this long takes its place, if the shard is small enough to be seeded in
 	// seconds. So a first choice is mended that was made while the nearest was slow or down.
-	nearerFor                   = 5 * time.Second
-	cheapKeys, cheapBytes int64 = 16 << 10, 64 << 20
+	// Replicated calls wait meanwhile, so its bytes are counted in windows, of which each takes a round trip.
+	nearerFor                     = 5 * time.Second
+	cheapKeys, cheapWindows int64 = 16 << 10, 16
 	// maxSeats is above the number of any datacenter.
 	maxSeats = 32
 )
@@ -164,7 +165,7 @@ func (s *sender) cheapToSeed() bool {
 		usage := s.t.Usage(ns.name)
 		keys, bytes = keys+usage.GetKeys(), bytes+usage.GetStateBytes()
 	}
-	return keys <= cheapKeys && bytes <= cheapBytes
+	return keys <= cheapKeys && bytes <= cheapWindows*int64(s.main.window())
 }
 
 // beginStream numbers a stream by a beat and by this datacenter, so that no other has had that number.
