@@ -113,8 +113,13 @@ func TestMigrations(t *testing.T) {
 	s := newSubject(t)
 	s.expect(New(first), "select * from p", "[[1]]")
 	s.expect(New(first, rebuild, "oops"), "select 1", "!migration 3")
-	newSubject(t).expect(New(first, "drop table p"), "select 1", "!foreign key of the table c")
-	newSubject(t).expect(New(first, "DROP/**/TABLE p"), "select 1", "!foreign key of the table c")
+	for _, drop := range []string{"drop table p", "DROP/**/TABLE p"} {
+		other := newSubject(t)
+		other.expect(New(first), "insert into p values (7)", "[]")
+		other.expect(New(first, drop), "select 1", "!foreign key of the table c")
+		other.expect(New(first), "select * from p", "[[1],[7]]")
+	}
+	newSubject(t).expect(New(first, "delete from p"), "select * from c", "[]")
 	s.expect(New(first, "insert into c values (2)"), "select 1", "!FOREIGN KEY")
 	s.expect(New(first), "select * from p", "[[1]]")
 	s.expect(New(first, rebuild), "select * from p, c", `[[1,"n",1]]`)
