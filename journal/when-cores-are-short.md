@@ -63,6 +63,10 @@ At scale 0.35 the p99 overhead was 25.4, 22.5 and 24.4 ms. It had been 36.5, 26.
 At 0.25 it was 24.2, 25.1 and 21.1, no better than at 0.35, and worse than 0.1.0's 18.7, 24.0 and 16.1. We have not found why. The loops probably batch too little there for these changes to apply, and that is the next thing to try.
 With 12 cores stolen, scale 0.4 fell 10 s behind, and 3.4 million operations failed. No answer was wrong.
 
+**The loop's changes probably cost something in an HTTP surge on one core.** Four runs of `docs/measure.sh surge-http` had eight cores each of one quiet machine.
+They answered 1,690 and 1,620 calls a second before (`fa690d7e`), and 1,583 and 1,499 after (`20c27d6c`), both without huge pages. One pair on a busy machine gave 2,890 and 2,569.
+Both builds dipped to 700 a second and took 5 s to refuse at p99, so the generator may have been short of cores too. We have not found which change is the cause. TypeScript was not timed.
+
 ## What lost
 
 The first five are from one run on 32 cores at scale 0.5, with 8 s for each setting and 4 cores stolen. The unchanged setting ran twice there, and differed by 3.5%.
