@@ -31,3 +31,4 @@ The mixture no longer runs with a tiny queue.
 | The audit's T2 lets an alarm wait behind a relay to a recovering actor | Narrower, and right: that is a cost of the fault. It has its own test. |
 | The audit's Y2, homes and close codes | They allow more only for kinds that fail over, or in an evacuation. A socket of such a kind may close in any datacenter's outage, which is broader than it need be. |
 | The simulator skips `healQuorum` in evacuations and retirements | Older seeds are as before. The new ones do not require service from a bare majority. |
+| The simulator's scheduled kind is never lazy | No older seed changed. Schedules of lazy kinds are not simulated. |
