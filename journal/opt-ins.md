@@ -1,4 +1,5 @@
 # What is off by default, and why
+<!-- topic: Exposing it, and operating it -->
 
 A default must be right and safe for a program that has read nothing. So a switch is off if it gives up a promise, discards data, changes what a client must understand, or needs something that only its user can supply.
 Each says so where it is declared. Where both SDKs have one, this list gives its name in Go.
