@@ -48,7 +48,7 @@ Three runs had a fortieth of the load, 200,000 actors of which 100,000 were awak
 
 No call to a survivor's actor or to one that failed over failed, and no replicated write was lost. Clients retry for longer than a failover takes, so "99.9% succeed" would be true from the first moment. The report therefore counts a call that is held up for a second as failed.
 
-**A quarter of the load has no usable run with all the changes.** The one that was made lost a third of its processor time to other tenants of its host, and was overloaded before the loss. Its first answer came after 4.4 s, it lost no replicated write, and no survivor's call failed after the declaration.
+The first run at a quarter of the load with all the changes lost a third of its processor time to other tenants of its host, and was overloaded before the loss. Its first answer came after 4.4 s, it lost no replicated write, and no survivor's call failed after the declaration.
 
 With 1.25 million idle keys, four shards and 50 local writes a second in the datacenter that lost its standby, on the same four cores:
 
@@ -58,3 +58,19 @@ With 1.25 million idle keys, four shards and 50 local writes a second in the dat
 | p99, and in brackets before the declaration | 142 (11), 10 (7) and 22 (19) ms | 12 (11), 19 (8) and 36 (11) ms |
 
 The busy machine hides any gain in that p99, and the two builds differ in other work too. Ten million keys were not tried again.
+
+## A quarter of the load
+
+`docs/measure.sh region-loss` then ran three times at `cdf92859`, on 32 cores that did nothing else. The workload's population was cut to a tenth, and nothing else was changed. That is a million actors, half of them awake.
+
+| Run | Took | Steal | First answer | 99.9% prompt | Writes lost: local; replicated | Violations | Survivors' p99 before | Failing over | Failed over | Declared |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 269 s | 15 s | 3.61 s | 5.22 s | 280; 0 | 0 | 41.0 ms | 78.1 | 24.9 | 80.0 |
+| 2 | Stopped at 480 s | 12 s | No report | | | | | | | |
+| 3 | 274 s | 20 s | 3.54 s | 5.24 s | 258; 0 | 0 | 212 ms | 69.5 | 22.8 | 72.2 |
+
+Ten times the load left the recovery time as it was, as the roofline predicts. Three things remain open.
+
+- **The second run did not finish.** It used 5,246 s of processor time, against 5,058 and 4,992. That suggests that it did most of its work and then waited. Its log was to be printed when it ended, and so was lost: that was a mistake in the method. We cannot say whether the cluster or the benchmark was stuck, and we have no verdict on its record.
+- **29 of the survivors' calls failed in each finished run:** 4 while failing over, 25 in the next 50 s, and none once the loss was declared. The checker left no failure unexcused. Equal counts from one seed point to particular keys and not to load. They may be keys that the lost datacenter was claiming, or that the report wrongly counts as the survivors'. The calls were not examined.
+- **The p99 before the loss is a poor baseline.** Against it the target is met, barely in the first run. But it differs fivefold between the runs, and the failover and the declaration each have three times the p99 of the phase between them.

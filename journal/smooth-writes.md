@@ -108,5 +108,18 @@ The last is the only one that would bring the peak within this disk's lasting ra
 
 ## Not timed
 
-The changes were not run three times each against the build before them. Nor were the standby copy's cost, and that of 120 shards under load, timed again.
+The changes were not run three times each against the build before them.
 Idle, on a busy machine, the nodes used 1.04 cores with 120 shards and 0.48 with 12. Nothing here makes idling cheaper.
+
+## Many shards and the standby, under steal
+
+At `cdf92859`, `docs/measure.sh load 0.25` ran with each of these flags in turn, three times, on 32 cores whose host was busy. No run had a failure or a violation.
+
+| Runs 1, 2, 3 | CPU an operation, µs | p99 overhead, ms | Steal, s |
+|---|---|---|---|
+| `--shards 120 --standby on` | 175, 205, 205 | 640, 68, 69 | 495, 358, 214 |
+| `--shards 12 --standby on` | 147, 173, 179 | 296, 75, 45 | 470, 255, 204 |
+| `--shards 12 --standby off` | 161, 168, 170 | 104, 46, 34 | 378, 214, 183 |
+
+By the medians, 120 shards cost 18% more than 12, against a target of 15%. The standby cost 3%, which is less than the spread, and its p99 was higher in every pair.
+Neither settles its question. An operation costs less when cores are short, and steal fell from each run to the next, which understates both costs in CPU and overstates them in latency.
