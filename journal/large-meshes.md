@@ -26,3 +26,18 @@ With 6,000 idle hosts, a node that leads three shards uses 0.46 to 0.62 cores an
 `PATIENCE=25 experiments/many-nodes.sh bin/berth 9 40` was run three times each at `eae2f45c` and `7b2e74d2`, on 32 quiet cores. None served. After 31 to 38 s no status could be had, and nodes logged that they could not reach other datacenters.
 Each run was ended at 65 s, having used 1,300 to 1,800 CPU-seconds. That is only 4 or 5 for each node, which must make or accept TLS connections with 359 others.
 So it is not known whether the machine was too small, the wait too short, or the mesh unable to form when handshakes time out. The next step is to try 90 and 180 nodes, and then 360 with a wait of minutes.
+
+## 120 shards are not the default
+
+`berth init` made about 120 shards for a while. Then `TestATenantsHostsCannotMakeADatacenterSeemDown` failed under the race detector: with 70 hosts of 1,300 methods each on a datacenter of one node, another tenant's calls timed out.
+
+| Shards | Race detector | The unchanged test |
+|---|---|---|
+| 120 | off | Passed |
+| 120 | on | Failed in the whole suite, and again in a run of its own |
+| 4 | on | Passed: none of 10 calls failed (one run) |
+
+So the default is four shards for each node again. 120 also [missed their target for CPU](smooth-writes.md#many-shards-and-the-standby-under-steal).
+
+**The cause is not fixed.** A plan that asks for many shards has the same cost, and no test shows it now. We suppose that each shard indexes each host's methods for itself, which is 30 times the work here. That was not profiled.
+The next thing to try is one index for each host, shared by a node's shards. Only then should the default rise.
