@@ -4,6 +4,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 	"encoding/binary"
 	"errors"
 )
@@ -23,6 +24,8 @@ type Cursor interface {
 	// Each visits keys in order until visit refuses one, which is where the next call begins.
 	// It reports false if the store has closed the cursor, which it may do to one that is left unused.
 	Each(visit func(key, value []byte) bool) (open bool)
+	// Seek has the next Each begin at a key, or at the first one after it. That may lie behind, but not before the cursor's range.
+	Seek(key []byte)
 	Close()
 }
 
@@ -38,13 +41,19 @@ func OpenCursor(r Reader, from, to []byte) Cursor {
 	}
 	c := new(copied)
 	r.Scan(from, to, func(key, value []byte) bool {
-		c.left = append(c.left, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+		c.all = append(c.all, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
 		return true
 	})
+	c.left = c.all
 	return c
 }
 
-type copied struct{ left [][2][]byte }
+type copied struct{ all, left [][2][]byte }
+
+func (c *copied) Seek(key []byte) {
+	at, _ := slices.BinarySearchFunc(c.all, key, func(entry [2][]byte, key []byte) int { return bytes.Compare(entry[0], key) })
+	c.left = c.all[at:]
+}
 
 func (c *copied) Each(visit func(key, value []byte) bool) bool {
 	for len(c.left) > 0 && visit(c.left[0][0], c.left[0][1]) {
@@ -53,7 +62,7 @@ func (c *copied) Each(visit func(key, value []byte) bool) bool {
 	return true
 }
 
-func (c *copied) Close() { c.left = nil }
+func (c *copied) Close() { *c = copied{} }
 
 // Bulk is the first byte of the keys that take most of the writes, and are read mostly by Scan.
 // The store keeps them apart from those that sort later. That changes what things cost, and nothing else.

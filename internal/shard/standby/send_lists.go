@@ -1,7 +1,10 @@
 package standby
 
 import (
+	"bytes"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/base/kv"
@@ -12,7 +15,7 @@ import (
 
 // An election or a cut loses the queued Saves, and sending a large state whole each time could take longer than the next one
 // leaves. So each Save of a state of more than a page also stores the list of keys that it wrote. To catch up, the sender follows
-// the lists from the holder's number to its own, and sends the present values of those keys as a delta in pages.
+// the lists from the holder's number to its own, and sends the values that those keys have in one cursor as a delta in pages.
 //
 // Lists are filed by the period in which they were written, and erased a period at a time. So no acknowledgement, move or
 // destroy has anything to delete. A list that is missing only means that the state goes whole.
@@ -22,6 +25,8 @@ const (
 	maxListPeriods, listBytesPerPeriod = 20, 4 << 20
 	// keyOverhead is about what a list takes on disk, and a key in memory, beside its own bytes.
 	keyOverhead = 64
+	// maxGathered bounds the keys that are sorted in one step.
+	maxGathered = 1 << 20
 )
 
 // lists writes and erases the lists of changed keys.
@@ -70,23 +75,47 @@ func (l *lists) trim(lag time.Duration) {
 	})
 }
 
-// changes is the keys that differ between a holder's copy and a later state. It first gathers them, and then reads their values.
+// changes is the keys that differ between a holder's copy and what an upload's cursor sees. It gathers as many as fit in memory,
+// reads their values, and gathers the next. A key that comes up again has the same value, so pages may still overtake each other.
 type changes struct {
 	base    states.SaveNumber // the holder's
 	reached states.SaveNumber // by the lists that have been read
 	period  uint64            // in which to look next
-	keys    []string          // whose values are yet to be read
-	seen    map[string]bool
-	bytes   int
+
+	gathered map[string]bool
+	bytes    int      // of those
+	keys     []string // in order, whose values are yet to be read
+	sent     int64    // bytes of values
 }
 
 func (l *lists) changesSince(base states.SaveNumber) *changes {
-	return &changes{base: base, reached: base, period: l.period - min(l.period, maxListPeriods), seen: map[string]bool{}}
+	return &changes{base: base, reached: base, period: l.period - min(l.period, maxListPeriods), gathered: map[string]bool{}}
 }
 
-// gather reads a page of lists. It reports false if they do not lead to the upload's number, or are too long.
+// fill reads on. It reports false if the state must go whole.
+func (c *changes) fill(o *outbound, u *upload) bool {
+	switch {
+	case len(c.keys) > 0:
+		return c.readValues(o, u)
+	case c.reached != u.opened && c.bytes < min(o.window(), maxGathered):
+		return c.gather(o.s, u)
+	}
+	c.keys, c.bytes = slices.Sorted(maps.Keys(c.gathered)), 0
+	clear(c.gathered)
+	o.s.credit -= cursorCost + scanCost*time.Duration(len(c.keys))
+	u.read = len(c.keys) == 0
+	u.cursor.Seek([]byte(wire.RestorationKey))
+	open := u.cursor.Each(func(key, value []byte) bool {
+		u.partial = states.IsPartial(key, value)
+		return false
+	})
+	// If the same keys come up again and again, the whole state is less.
+	return open && !u.partial && (u.read || c.sent <= u.traits.StateBytes)
+}
+
+// gather reads a page of lists. It reports false if they do not lead to the cursor's number.
 func (c *changes) gather(s *sender, u *upload) bool {
-	room := wire.PageBytes
+	room := min(s.main.pageBytes(), maxGathered/16) // a short key takes several times as much in memory
 	s.credit -= cursorCost
 	s.t.Scan(lead.KeyLists, listPrefix(c.period, u.actor.binding.Id), c.reached.Encode(), func(from, value []byte) bool {
 		if states.ParseNumber(from) != c.reached {
@@ -95,37 +124,50 @@ func (c *changes) gather(s *sender, u *upload) bool {
 		c.reached, room = states.ParseNumber(value), room-len(value)-keyOverhead
 		for rest := value[states.NumberLength:]; len(rest) > 0; {
 			length, n := binary.Uvarint(rest)
-			if key := rest[n : n+int(length)]; !c.seen[string(key)] {
-				c.keys, c.bytes = append(c.keys, string(key)), c.bytes+len(key)+keyOverhead
-				c.seen[c.keys[len(c.keys)-1]] = true
+			if key := rest[n : n+int(length)]; !c.gathered[string(key)] {
+				c.gathered[string(key)], c.bytes = true, c.bytes+len(key)+keyOverhead
 			}
 			rest, s.credit = rest[n+int(length):], s.credit-scanCost
 		}
-		return room > 0 && c.reached != u.to
+		return room > 0 && c.reached != u.opened
 	})
 	if room > 0 {
 		c.period++
 	}
-	return c.bytes <= s.main.window() && (c.reached == u.to || c.period <= s.lists.period)
+	return c.reached == u.opened || c.period <= s.lists.period
 }
 
-// fill reads on. Each value is of whatever state the store has at the time, so the upload's overlay is made only after the last.
-// It reports false if the state must go whole.
-func (c *changes) fill(o *outbound, u *upload) bool {
-	if c.reached != u.to {
-		return c.gather(o.s, u)
-	}
-	a := u.actor
-	for size := 0; len(c.keys) > 0 && size < o.pageBytes() && (size == 0 || o.s.credit > 0); c.keys = c.keys[1:] {
+// readValues reads a page. Keys that follow each other, as those of a large write do, need only one seek.
+func (c *changes) readValues(o *outbound, u *upload) bool {
+	size := 0
+	wanted := func() bool { return len(c.keys) > 0 && size < o.pageBytes() && (size == 0 || o.s.credit > 0) }
+	take := func(value []byte, found bool) {
 		e := &wire.Entry{Key: []byte(c.keys[0])}
-		value, found := o.s.states.StoredValue(states.Of(a.binding), c.keys[0])
-		if e.Deleted = !found || o.brief(a, e.Key, value); !e.Deleted {
-			e.Value = value
+		if e.Deleted = !found || o.brief(u.actor, e.Key, value); !e.Deleted {
+			e.Value = bytes.Clone(value)
 		}
 		u.omits = u.omits || found && e.Deleted
-		u.page, size = append(u.page, e), size+len(e.Key)+len(e.Value)+entryOverhead
-		o.s.credit -= readCost + byteCost*time.Duration(len(value))
+		u.page, size, c.keys = append(u.page, e), size+len(e.Key)+len(e.Value)+entryOverhead, c.keys[1:]
+		c.sent += int64(len(e.Value))
+		o.s.credit -= scanCost + byteCost*time.Duration(len(value))
 	}
-	u.read = len(c.keys) == 0
-	return !u.read || u.settleNumber(o)
+	for wanted() {
+		left := len(c.keys)
+		u.cursor.Seek([]byte(c.keys[0]))
+		o.s.credit -= readCost
+		open := u.cursor.Each(func(key, value []byte) bool {
+			next := len(c.keys) > 0 && string(key) == c.keys[0]
+			if next {
+				take(value, true)
+			}
+			return next && wanted()
+		})
+		if !open {
+			return false
+		}
+		if len(c.keys) == left {
+			take(nil, false)
+		}
+	}
+	return true
 }

@@ -8,6 +8,7 @@ package states
 
 import (
 	"bytes"
+	"slices"
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
@@ -119,17 +120,19 @@ func (s *Table) Page(c Copy, from []byte, room int) (entries []*wire.Entry, next
 
 // Cursor is a Scan that can be paused. It starts at the note, and its keys are the entries' own. It may be called aside.
 func (s *Table) Cursor(c Copy) kv.Cursor {
-	inner, prefixLength := s.t.Cursor(lead.States, c.prefix(), []byte(wire.RestorationKey))
-	return cursor{inner, prefixLength}
+	inner, prefix := s.t.Cursor(lead.States, c.prefix(), []byte(wire.RestorationKey))
+	return cursor{inner, prefix}
 }
 
 type cursor struct {
 	kv.Cursor
-	prefixLength int
+	prefix []byte
 }
 
+func (c cursor) Seek(key []byte) { c.Cursor.Seek(slices.Concat(c.prefix, key)) }
+
 func (c cursor) Each(visit func(key, value []byte) bool) bool {
-	return c.Cursor.Each(func(key, value []byte) bool { return visit(key[c.prefixLength:], value) })
+	return c.Cursor.Each(func(key, value []byte) bool { return visit(key[len(c.prefix):], value) })
 }
 
 // Note returns what a loss or a restore has recorded about a copy, which is empty if neither has touched it.

@@ -159,3 +159,39 @@ func BenchmarkAPageOfRecords(b *testing.B) {
 		db.Reader(0).Scan([]byte("h"), []byte("i"), func(_, _ []byte) bool { room--; return room > 0 })
 	}
 }
+
+func TestACursorSeeksBothWaysInItsOwnMoment(t *testing.T) {
+	const keys = 10 * firstHelping
+	db, random, m := open(t, vfs.NewMem(), "data"), rand.New(rand.NewPCG(4, 4)), model{}
+	write := func() {
+		apply(t, db, 0, m.bigBatch(random, keys))
+		apply(t, db, 0, m.randomBatch(random))
+	}
+	for round := range 40 {
+		write()
+		then, c := maps.Clone(m), kv.OpenCursor(db.Reader(0), nil, []byte{0xff})
+		sorted := slices.Sorted(maps.Keys(then))
+		if write(); round%7 == 6 {
+			must(t, db.Flush(0))
+		}
+		for at := range 100 {
+			if at = at * keys / 100; random.IntN(5) == 0 {
+				at = random.IntN(keys)
+			}
+			from := []string{fmt.Sprintf("%s%05d", bigActor, at), modelKey(at % modelKeys), "\xfe"}[max(0, random.IntN(20)-17)]
+			first, _ := slices.BinarySearch(sorted, from)
+			want, got := sorted[first:min(len(sorted), first+1+random.IntN(30))], []string{}
+			c.Seek([]byte(from))
+			c.Each(func(key, value []byte) bool {
+				if got = append(got, string(key)); string(value) != then[string(key)] {
+					t.Fatalf("%s reads %s", key, value)
+				}
+				return len(got) < len(want)
+			})
+			if !slices.Equal(got, want) {
+				t.Fatalf("from %q it read %q; want %q", from, got, want)
+			}
+		}
+		c.Close()
+	}
+}
