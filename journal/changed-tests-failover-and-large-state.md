@@ -20,7 +20,7 @@ The mixture no longer runs with a tiny queue.
 | `FuzzWholeConnections` stops at a deliberate close | As strict, with its new table of eight cases. Alone it would pass a node that closed after every chunked request. |
 | The mutant `retired_with_actors` | As strict. The mutation is the same, and we saw the staged test catch it. |
 | `failover_trusts_a_later_watermark`, `failover_sends_uncopied_posts` | **Coarser.** Both are caught, and so is the removal of `failedOverBefore` alone. Without only `x.erased`, or only the check of `Undeclared` in `recovery/ask.go`, the shard's tests of failover still pass. |
-| `TestAStatementThatOverflowsTheStackOnlyFails` | **A little weaker.** It has no handler or pool now, so it does not show that the actor's next call works. |
+| `TestAStatementThatOverflowsTheStackOnlyFails` | **A little weaker.** It has no handler or pool now, so it does not show that the actor's next call works. Both have since been put back, in a stream, which has minutes. |
 | `awaitCopied` waits a second more | As strict as [the reference](../docs/reference/durability.md) allows. |
 | The simulator's checks of sizes, recoveries, wakes and generations; P3; the client's reuse of replies; wiped scans | Stricter. |
 | The tests of idle connections, large statements and documents; the audit's reader of closing sockets | As strict. |

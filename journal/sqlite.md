@@ -79,7 +79,7 @@ We found no lost write. We did find these:
 - [Every migration read the whole database](bugs/every-migration-read-the-database.md), and [Go's memory had no useful bound](bugs/sql-memory-had-no-useful-bound.md).
 - [One statement could damage the heap that actors share](bugs/sql-overflowed-the-shared-stack.md). The check for that takes about 0.3 µs, beside 27 for an insert, on a busy machine.
 - [The agent forgot its older conversations](bugs/agent-example-forgot-conversations.md), and [a host outlived its cluster](bugs/host-outlived-its-cluster.md).
-- Two that are open: [a slow function](bugs/slow-sql-function-runs-on.md), and [a large scan in Node.js](bugs/large-sql-scan-fails-in-node.md).
+- [A slow function](bugs/slow-sql-function-runs-on.md), which is open, and [a large scan in Node.js](bugs/large-sql-scan-fails-in-node.md).
 
 `TestAHandlerMayReturnAmidItsGoroutinesStatements` had been given a bound on its writers. It still catches a commit that lets go of its lock between pages, in 9 runs of 10.
 A minified bundle works if SQLite's package is left out of it, as the guide says, and otherwise fails at its start.

@@ -28,11 +28,13 @@ type subject struct {
 	*actortest.Actor
 	host *actortest.Host
 	next func(*actor.Context) error
+	// streams gives each handler minutes, where a call has seconds.
+	streams bool
 }
 
 func newSubject(t *testing.T) *subject {
 	s := &subject{T: t}
-	s.host = actortest.NewHost(actor.Spec[actor.NoState]{Name: "db", Lazy: true, Methods: actor.Methods[actor.NoState]{
+	s.host = actortest.NewHost(actor.Spec[actor.NoState]{Name: "db", Lazy: true, StreamIdle: 5 * time.Minute, Methods: actor.Methods[actor.NoState]{
 		"run": func(ctx *actor.Context, _ *actor.NoState, _ []byte) ([]byte, error) { return nil, s.next(ctx) },
 	}, OnStateLost: func(*actor.Context, *actor.NoState) error { return nil }})
 	t.Cleanup(s.host.Close)
@@ -42,6 +44,10 @@ func newSubject(t *testing.T) *subject {
 
 func (s *subject) handle(handler func(*actor.Context) error) error {
 	s.next = handler
+	if s.streams {
+		_, err := s.Stream("run", nil, func([]byte) bool { return true })
+		return err
+	}
 	_, err := s.Call("run", nil)
 	return err
 }
@@ -351,19 +357,33 @@ func TestIdleConnectionsAreBounded(t *testing.T) {
 }
 
 func TestAStatementThatOverflowsTheStackOnlyFails(t *testing.T) {
-	keys, run := newFailingKeys(t) // with no handler, whose deadline would come first under the race detector
-	keys.heap = len(heaps) - 1
+	s, other := newSubject(t), newSubject(t)
+	s.streams = true // under the race detector a call's deadline would come before the overflow
+	other.Actor = other.host.Actor("db", "other")
+	other.expect(table, "insert into t values (1)", "[]")
 	views := []string{"create view v0 as select 1 x"}
 	for i := range 30 {
 		views = append(views, fmt.Sprintf("create view v%d as select x%s x from v%d", i+1, strings.Repeat("+1", 900), i))
 	}
-	if err := run(1000, strings.Join(views, ";")); err != nil {
+	s.expect(table, strings.Join(views, ";"), "[]")
+	const overflow, check = "insert into t values ('undone'); select x from v30", "select v, (select * from pragma_integrity_check) from t"
+	err := s.handle(func(ctx *actor.Context) error {
+		if _, err := table.Exec(ctx, overflow); err == nil || !strings.Contains(err.Error(), "the statement failed") {
+			t.Errorf("got %v", err)
+		}
+		_, err := table.Exec(ctx, "insert into t values ('kept')") // its handler may go on
+		return err
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
-	if err := run(1000, "select x from v30"); err == nil || !strings.Contains(err.Error(), "the statement failed") {
-		t.Errorf("got %v", err)
+	for _, h := range heaps {
+		if len(h.inUse) > 0 {
+			t.Errorf("a heap of %d bytes is still taken", h.bytes)
+		}
 	}
-	if err := run(1000, "create table ok(v check (v = 'ok')); insert into ok select * from pragma_integrity_check"); err != nil {
-		t.Error(err)
-	}
+	other.expect(table, check, `[[1,"ok"]]`)
+	s.expect(table, check, `[["kept","ok"]]`)
+	s.Crash()
+	s.expect(table, check, `[["kept","ok"]]`)
 }

@@ -1,8 +1,11 @@
-# In Node.js, SQL that reads over 64 MiB can fail
+# In Node.js, SQL had no way to read over 64 MiB
 
-**This bug is open.** A statement is synchronous, so its misses stop the host. When they take too long the handler is run again, and all that it has read is kept so that it gets further. That is bounded at 64 MiB, past which the call fails with `too_large`.
-A scan, `DROP TABLE` and `pragma integrity_check` all read a whole table. In Go a miss stops only its goroutine, so they are limited only by the handler's time.
+**How it showed.** A scan, `DROP TABLE` or `pragma integrity_check` of a large table failed with `too_large`. In Go a miss stops only its goroutine, so they are limited only by the handler's time.
 
-To keep more would only move the limit. The fix is a statement that can be awaited, with SQLite in [a thread of its own](slow-sql-function-runs-on.md).
+**Cause.** A statement is synchronous, so its misses stop the host. When they take too long the handler is run again, and all that it has read is kept so that it gets further. That is bounded at 64 MiB. To keep more would only move the limit.
 
-**Test.** "a table of 100 MB can be read when its pages are late", in `sqlite.test.ts`, is expected to fail.
+**Fix.** [A statement can be awaited](../sql-that-is-awaited.md), and then runs in a thread of its own. A synchronous one keeps the limit, as a synchronous scan of keys does, and its error names the awaited form.
+
+**Found on the way.** A handler that had been run again kept *every* page that it read afterwards, even those that it awaited. An export of 10 GiB would have been held whole. The cache now holds no more than the limit, and nothing that is awaited.
+
+**Test.** "a table of 100 MB can be read and dropped when its pages are late", in `sqlite.test.ts`.

@@ -7,7 +7,7 @@ In Go that holds a core, as any hung handler does. In Node.js it stops the whole
 |---|---|
 | Run each statement under the `timeout` of `node:vm` | After a pause of the process it could strike anywhere, as in the host's own code while that adds a page to its cache. |
 | Replace those functions with our own | SQLite would no longer use an index for `LIKE`, and the list would never be known to be whole. |
-| Run SQLite in a thread that can be ended | This is the likely fix. Every statement and page would cross threads, and we have not measured that. |
+| Run SQLite in a thread that can be ended | [Awaited statements](../sql-that-is-awaited.md) do, and end with their handler. For synchronous ones every statement and page would cross threads. |
 
 A pattern is now [limited to 1,000 bytes](sql-overflowed-the-shared-stack.md), which shortens the worst `LIKE` fiftyfold.
 

@@ -1,8 +1,9 @@
 import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { actor, type Context } from "@berth/sdk";
-import { type Database, type SqlArgument, sqlite } from "@berth/sdk/sqlite";
+import { type Database, type SqlArgument, type SqlResult, sqlite } from "@berth/sdk/sqlite";
 import { TestCluster } from "@berth/sdk/testing";
 import type { Bytes } from "../src/core/bytes.js";
 import { DATABASE } from "../src/core/cache.js";
@@ -33,11 +34,17 @@ function subject() {
       return this.actor.call.run();
     },
     /** Runs SQL in a handler that succeeds whether or not the SQL does. `want` is as in statements.txt. */
-    async expect(db: Database, sql: string, want: string, ...args: SqlArgument[]) {
+    expect(db: Database, sql: string, want: string, ...args: SqlArgument[]) {
+      return this.expectOf(sql, want, (c) => db.exec(c, sql, ...args));
+    },
+    expectAwaited(db: Database, sql: string, want: string, ...args: SqlArgument[]) {
+      return this.expectOf(sql, want, (c) => db.execAsync(c, sql, ...args));
+    },
+    async expectOf(sql: string, want: string, exec: (c: Context) => SqlResult | Promise<SqlResult>) {
       let got = "";
-      await this.handle((c) => {
+      await this.handle(async (c) => {
         try {
-          got = JSON.stringify(db.exec(c, sql, ...args).rows);
+          got = JSON.stringify((await exec(c)).rows);
         } catch (error) {
           got = `!${error}`;
         }
@@ -234,7 +241,7 @@ knownBug("slow-sql-function-runs-on", "a function that takes long is interrupted
   ),
 );
 
-knownBug("large-sql-scan-fails-in-node", "a table of 100 MB can be read when its pages are late", async (t) => {
+test("a table of 100 MB can be read and dropped when its pages are late", async (t) => {
   const s = subject();
   for (const rows of [50, 49, 1]) await s.expect(table, FILL, "[]", rows, 1e6);
   s.actor.crash();
@@ -243,7 +250,81 @@ knownBug("large-sql-scan-fails-in-node", "a table of 100 MB can be read when its
   t.mock.method(Home.prototype, "readNow", function (this: Home, ...args: Parameters<Home["readNow"]>) {
     return ++reads % 20 === 0 ? undefined : readNow.apply(this, args);
   });
-  await s.expect(table, "select count(*) from t where instr(v, x'00')", "[[100]]");
+  const scan = "select count(*) from t where instr(v, x'00')";
+  await rejects(s.expect(table, scan, ""), { code: "too_large", message: /execAsync/ });
+  await s.expectAwaited(table, scan, "[[100]]");
+  s.actor.crash();
+  reads = 19; // so the handler is run again, and what it reads would be kept
+  let runs = 0;
+  await s.handle(async (c) => {
+    runs++;
+    c.kv.get("late");
+    await table.execAsync(c, "drop table t");
+    ok((ActorContext.turnOf(c).actor.pages?.cache.heldBytes as number) < 1 << 20);
+  });
+  equal(runs, 2);
+  s.actor.crash();
+  await s.expectAwaited(
+    table,
+    "select count(*), (select * from pragma_integrity_check) from sqlite_schema",
+    '[[0,"ok"]]',
+  );
+});
+
+test("awaited statements give what they give in Go", async (t) => {
+  const [s, readNow] = [subject(), t.mock.method(Home.prototype, "readNow")];
+  const text = readFileSync(new URL("../../../../actor/actorsql/testdata/statements.txt", import.meta.url), "utf8");
+  for (const [, sql, want] of text.matchAll(/^(.*) => (.*)$/gm)) {
+    await s.expectAwaited(patient(), sql as string, want as string);
+    s.actor.crash();
+  }
+  equal(readNow.mock.callCount(), 0);
+});
+
+test("an awaited statement is part of its handler", async () => {
+  const s = subject();
+  await s.handle(async (c) => {
+    table.exec(c, "insert into t values (1)");
+    const blob = Uint8Array.of(2);
+    const both = [table.execAsync(c, "insert into t values (hex(?))", blob), table.queryAsync(c, "select v from t")];
+    blob[0] = 9;
+    deepEqual(await Promise.all(both), [
+      { columns: [], rows: [], changes: 1, lastInsertRowId: 2 },
+      [{ v: 1 }, { v: "02" }],
+    ]);
+    deepEqual(table.exec(c, "select count(*) from t").rows, [[2]]);
+    await rejects(table.queryAsync(c, "delete from t returning v, v"), /two columns/);
+    await rejects(table.execAsync(c, "delete from t; fail"), { name: "SqlError", code: "SQLITE_ERROR" });
+  });
+  await rejects(
+    s.handle(async (c) => {
+      await table.execAsync(c, "delete from t");
+      throw new Error("no");
+    }),
+  );
+  await rejects(s.expectAwaited(table, FILL, "", -1, 1e6), { code: "too_large" });
+  await s.handle(async (c) => {
+    const overtaken = rejects(table.execAsync(c, "delete from t"), /changed during/);
+    await setImmediate();
+    table.exec(c, "insert into t values (3)");
+    await overtaken;
+  });
+  s.actor.crash();
+  await s.expect(table, "select v, (select * from pragma_integrity_check) from t", '[[1,"ok"],["02","ok"],[3,"ok"]]');
+});
+
+test("an awaited statement ends with its handler, even inside a function", async () => {
+  const s = subject();
+  let ended: Promise<void> | undefined;
+  await s.handle(async (c) => {
+    await table.execAsync(c, "select 1");
+    ended = rejects(
+      table.execAsync(c, "insert into t select instr(zeroblob(16e6), cast(zeroblob(8e6) || 'x' as blob))"),
+    );
+    await setTimeout(50);
+  });
+  await ended;
+  await s.expectAwaited(table, "select count(*) from t", "[[0]]");
 });
 
 test("a statement that overflows the stack harms no other", async () => {
@@ -257,4 +338,6 @@ test("a statement that overflows the stack harms no other", async () => {
     await other.expect(table, "select v, (select * from pragma_integrity_check) from t", '[[1,"ok"]]');
   }
   await s.expect(table, "select x from v30", "!too deeply");
+  await s.expectAwaited(table, "select x from v30", "!too deeply");
+  await s.expectAwaited(table, "select x from v1", "[[901]]");
 });

@@ -23,6 +23,8 @@ const MAX_SPAN = 64 << 10;
 const MAX_EVICTED = 8 << 10;
 /** A page stays for so long whatever the budget, or it could be evicted before the handler that waits for it has run. */
 const SHORTEST_STAY = 20;
+/** Bounds what is kept in memory for a handler that must be run again, or has prefetched. */
+export const MAX_HELD = 64 << 20;
 const SMALL_SPAN = 32 << 10;
 /** A span of one tiny entry takes about so many times the memory that the entry takes of a page. */
 const SPAN_BYTES_PER_PAGE_BYTE = 12;
@@ -130,6 +132,7 @@ export class Cache {
   #spans = new Table<Span>();
   readonly #dirty = new Set<Span>();
   #held: Set<Span> | undefined;
+  #passing = 0;
 
   constructor(budget: CacheBudget) {
     this.#budget = budget;
@@ -201,6 +204,15 @@ export class Cache {
     this.#held ??= new Set();
   }
 
+  async withoutHolding<T>(read: () => Promise<T>): Promise<T> {
+    this.#passing++;
+    try {
+      return await read();
+    } finally {
+      this.#passing--;
+    }
+  }
+
   release(): void {
     const held = this.#held;
     [this.#held, this.heldBytes] = [undefined, 0];
@@ -258,7 +270,7 @@ export class Cache {
   }
 
   #use(span: Span): void {
-    if (this.#held?.has(span) === false) {
+    if (this.#held?.has(span) === false && this.#passing === 0 && this.heldBytes <= MAX_HELD) {
       this.#held.add(span);
       this.heldBytes += span.bytes;
       span.leave();

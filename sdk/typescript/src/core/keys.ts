@@ -1,7 +1,7 @@
 // How a handler reads its actor's keys, whether or not those are loaded on demand.
 
 import { type Bytes, successor } from "./bytes.js";
-import { FIRST_KEY, isLazyKey, KEYS_END, Span } from "./cache.js";
+import { FIRST_KEY, isLazyKey, KEYS_END, MAX_HELD, Span } from "./cache.js";
 import { Failure } from "./host.js";
 import { Miss } from "./pages.js";
 import { growthOf } from "./quota.js";
@@ -10,13 +10,11 @@ import type { Turn } from "./turn.js";
 
 /** No entry has a longer key. */
 const MAX_ENTRY_KEY = 2 << 10;
-/** Bounds what is kept in memory for a handler that must be run again, or has prefetched. */
-const MAX_HELD = 64 << 20;
 
 export const PAGE_LATE = new Failure("timeout", "the handler was given up on, because a key could not be read at once");
 const HELD_TOO_MUCH = new Failure(
   "too_large",
-  `the handler reads over ${MAX_HELD} bytes of keys without letting the host do anything else: split the work among calls`,
+  `the handler reads over ${MAX_HELD} bytes of keys without letting the host do anything else: split the work among calls, or for SQL await execAsync or queryAsync`,
 );
 
 const onward = (from: Bytes): Range => ({ from, to: KEYS_END, reverse: false });

@@ -1,8 +1,8 @@
 // The twin of actor/actorsql/conn.go.
 
-import type { DatabaseFile } from "./file.js";
 import { refusal } from "./guard.js";
 import { capi, check, native, OUT, type Pointer, wasm } from "./library.js";
+import type { PagedFile } from "./paged.js";
 import { runScript } from "./script.js";
 import { type SqlArgument, SqlError, type SqlResult } from "./values.js";
 import { VFS_NAME, withFile } from "./vfs.js";
@@ -26,7 +26,7 @@ const COMMIT_WRITES = "pragma incremental_vacuum(256); commit";
 const mayDropTable = (sql: string) => /\bdrop\W*(table|--|\/\*)/i.test(sql);
 
 export interface Work {
-  readonly file: DatabaseFile;
+  readonly file: PagedFile;
   readonly migrations: readonly string[];
   readonly sql: string;
   readonly args: readonly SqlArgument[];
@@ -55,8 +55,8 @@ export class Connection {
     return withFile(work.file, () => {
       this.#wrote = false;
       if (!this.#db) this.#open(work.file);
-      if (work.file.migrations < work.migrations.length) this.#migrate(work);
-      native.sqlite3_set_last_insert_rowid(this.#db, work.file.lastRowId);
+      if (work.file.state.migrations < work.migrations.length) this.#migrate(work);
+      native.sqlite3_set_last_insert_rowid(this.#db, work.file.state.lastRowId);
       return { result: this.#transact(work), wrote: this.#wrote };
     });
   }
@@ -66,7 +66,7 @@ export class Connection {
     this.#db = 0;
   }
 
-  #open({ pages }: DatabaseFile): void {
+  #open({ state: { pages } }: PagedFile): void {
     const flags = capi.SQLITE_OPEN_READWRITE | capi.SQLITE_OPEN_CREATE | capi.SQLITE_OPEN_EXRESCODE;
     const code = capi.sqlite3_open_v2("actor", OUT, flags, VFS_NAME);
     const db = wasm.peek32(OUT);
@@ -86,15 +86,15 @@ export class Connection {
    * It spares the others, since the check afterwards reads every row that has a foreign key.
    */
   #migrate(work: Work): void {
-    const migrations = work.migrations.slice(work.file.migrations);
+    const migrations = work.migrations.slice(work.file.state.migrations);
     for (const sql of migrations) {
       this.#exec(mayDropTable(sql) ? "pragma foreign_keys=off" : "pragma defer_foreign_keys=on");
-      work.file.migrations++;
+      work.file.state.migrations++;
       try {
         this.#transact({ ...work, sql, args: [] });
       } catch (error) {
         if (error instanceof SqlError)
-          throw new SqlError(`migration ${work.file.migrations}: ${error.message}`, error.code);
+          throw new SqlError(`migration ${work.file.state.migrations}: ${error.message}`, error.code);
         throw error;
       }
       this.#exec("pragma foreign_keys=on");

@@ -3,8 +3,9 @@
 import type { Context } from "../context.js";
 import { ActorContext } from "../host/context.js";
 import { DatabaseFile } from "./file.js";
-import { overflowed } from "./overflow.js";
+import { NESTED_TOO_DEEPLY, overflowed } from "./overflow.js";
 import { Pool } from "./pool.js";
+import { StatementThread } from "./thread.js";
 import { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
 
 export { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
@@ -34,11 +35,19 @@ export interface Database {
   exec(c: SqlContext, sql: string, ...args: SqlArgument[]): SqlResult;
   /** Is `exec`, but returns each row as an object with a property for each column. Nothing checks that it is a `Row`. */
   query<Row = Record<string, SqlValue>>(c: SqlContext, sql: string, ...args: SqlArgument[]): Row[];
+  /**
+   * Is `exec` in another thread, for a statement that reads much or computes for long: a scan, a new index or `DROP TABLE`.
+   * The host's other actors go on, and only the handler's deadline limits it. It fails if the handler changes the database meanwhile.
+   */
+  execAsync(c: SqlContext, sql: string, ...args: SqlArgument[]): Promise<SqlResult>;
+  /** Is `query` in that thread. */
+  queryAsync<Row = Record<string, SqlValue>>(c: SqlContext, sql: string, ...args: SqlArgument[]): Promise<Row[]>;
   /** Yields the parts of a file that any SQLite opens. It runs no migration, and throws if the database changes meanwhile. */
   export(c: SqlContext): AsyncGenerator<Uint8Array, undefined>;
 }
 
 const idle = new Pool();
+const thread = new StatementThread();
 
 /** Declare one for all actors of a kind. Make the kind `lazy`, so that a wake reads only the pages that it needs. */
 export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}): Database {
@@ -63,7 +72,7 @@ export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}
     } catch (error) {
       if (overflowed()) {
         idle.reset();
-        throw new SqlError("the statement is nested too deeply", "SQLITE_TOOBIG");
+        throw new SqlError(NESTED_TOO_DEEPLY, "SQLITE_TOOBIG");
       }
       connection.close(); // its cache may have pages that the actor does not
       throw error;
@@ -73,6 +82,9 @@ export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}
   return {
     exec: (c, sql, ...args) => run(c, sql, args, (result) => result),
     query: <Row>(c: SqlContext, sql: string, ...args: SqlArgument[]) => run(c, sql, args, toObjects) as Row[],
+    execAsync: (c, sql, ...args) => thread.run(ActorContext.turnOf(c), { migrations, sql, args }, (result) => result),
+    queryAsync: <Row>(c: SqlContext, sql: string, ...args: SqlArgument[]) =>
+      thread.run(ActorContext.turnOf(c), { migrations, sql, args }, toObjects) as Promise<Row[]>,
     export: (c) => new DatabaseFile(ActorContext.turnOf(c)).export(),
   };
 }

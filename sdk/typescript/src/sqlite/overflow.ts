@@ -8,6 +8,8 @@ const STACK_TOP = native.emscripten_stack_get_current();
 const CANARY = STACK_TOP - (480 << 10);
 const UNTOUCHED = Buffer.from(heap(CANARY, 2048));
 
+export const NESTED_TOO_DEEPLY = "the statement is nested too deeply";
+
 /** If so, no function of SQLite's may be called until the heap has been reset. */
 export const overflowed = (): boolean =>
   native.emscripten_stack_get_current() !== STACK_TOP || !UNTOUCHED.equals(heap(CANARY, UNTOUCHED.length));

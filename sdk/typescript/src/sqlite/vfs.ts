@@ -1,16 +1,16 @@
 // The only file system that a connection has. It has one file: that of the statement which is running.
 
-import { type DatabaseFile, PAGE_SIZE } from "./file.js";
 import { capi, heap, library, wasm } from "./library.js";
+import { PAGE_SIZE, type PagedFile } from "./paged.js";
 
 export const VFS_NAME = "berth";
 
-type Mounted = { readonly file: DatabaseFile; error?: unknown };
+type Mounted = { readonly file: PagedFile; error?: unknown };
 
 let current: Mounted | undefined;
 
 /** Throws what a read or write has thrown, since SQLite may report that as something else, or go on without the page. */
-export function withFile<T>(file: DatabaseFile, use: () => T): T {
+export function withFile<T>(file: PagedFile, use: () => T): T {
   if (current) throw new TypeError("a statement cannot run inside another");
   const mounted: Mounted = { file };
   current = mounted;
@@ -26,7 +26,7 @@ export function withFile<T>(file: DatabaseFile, use: () => T): T {
 }
 
 /** No exception may pass through SQLite, whose heap all connections share. */
-function attempt<Code>(operation: (file: DatabaseFile) => Code) {
+function attempt<Code>(operation: (file: PagedFile) => Code) {
   if (!current || current.error) return capi.SQLITE_IOERR;
   try {
     return operation(current.file);
@@ -53,7 +53,7 @@ library.vfs.installVfs({
         attempt((file) => (file.read(heap(into, bytes), Number(at)) ? ok() : capi.SQLITE_IOERR_SHORT_READ)),
       xWrite: (_, from, bytes, at) => attempt((file) => ok(file.write(heap(from, bytes), Number(at)))),
       xTruncate: (_, size) => attempt((file) => ok(file.truncate(Number(size)))),
-      xFileSize: (_, out) => attempt((file) => ok(heap(out, 8).writeBigInt64LE(BigInt(file.pages * PAGE_SIZE)))),
+      xFileSize: (_, out) => attempt((file) => ok(heap(out, 8).writeBigInt64LE(BigInt(file.state.pages * PAGE_SIZE)))),
       xCheckReservedLock: (_, out) => ok(wasm.poke32(out, 0)),
       xFileControl: () => capi.SQLITE_NOTFOUND,
       xSectorSize: () => PAGE_SIZE as never,
