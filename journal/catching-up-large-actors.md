@@ -8,7 +8,7 @@ In `TestALargeActorThatOutrunsTheQueueIsSeeded`, 30 MiB under 1 MiB of writes a 
 
 ## What was built
 
-Each Save of a state of more than a page also stores the list of keys that it wrote. To catch up, the sender follows the lists from the holder's number to its own, and sends the present values of those keys as one delta in pages (`shard/standby/send_lists.go`).
+Each Save of a state of more than a page also stores the list of keys that it wrote. To catch up, the sender follows the lists from the holder's number to its own, and sends the values of those keys as one delta in pages (`shard/standby/send_lists.go`).
 If a list is missing the state goes whole, from one cursor, and the lists then cover what was written meanwhile.
 
 ## Options
@@ -23,8 +23,9 @@ If a list is missing the state goes whole, from one cursor, and the lists then c
 
 | For the values | |
 |---|---|
-| One cursor, as the design said | It cannot seek, so it reads all 100 MB to find five keys. |
-| **Read each key when its turn comes** | Chosen. The values are then of different moments, so the Saves since the first read go on top, in the last page. If those have overflowed, the state goes whole. |
+| One cursor, as the design said | It could not seek, so it would have read all 100 MB to find five keys. |
+| Read each key when its turn comes | Built first. The values are then of different moments, so the Saves since the first read had to go on top. [If those had overflowed, the state went whole](bugs/backlog-went-whole.md). |
+| **One cursor that seeks** | Chosen. All values are of one moment, so the keys can be gathered a megabyte at a time, and writes meanwhile only make another round. |
 
 ## Figures
 
@@ -35,6 +36,6 @@ The lag was under a second 5.4 s after copying was turned on, and 10.1 s after t
 
 ## What still goes whole
 
-- An actor that is more than about ten minutes behind, or whose changed keys take more than the sender's window.
+- An actor that is more than about ten minutes behind, or whose changes come to more than its whole state.
 - Any actor of a shard whose large actors write more than about 1,400 short lists a second.
 - A state after a move, a mark, a restore or a recovery. The design would send those as a delta from the old revision, which the holder already accepts.

@@ -44,4 +44,4 @@ An `archive` of 1,030 MiB in entries of 4 KiB was moved twice, with one caller w
 | From there to eu-west | 23.6 s | 0.32 s |
 | The same, with every write replicated | 23.7 s | 0.46 s |
 
-In that last run the first move began 8 s after the gigabyte had been written, and two replicated writes failed before the actor had stopped. The likely cause is that its standby was still catching up with that gigabyte.
+In that last run the first move began 8 s after the gigabyte had been written, and two replicated writes failed before the actor had stopped. Its standby was still behind, and [was being sent the whole gigabyte](bugs/backlog-went-whole.md).

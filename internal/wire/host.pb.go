@@ -441,10 +441,12 @@ type Quota struct {
 	// Set while the shard is short of disk space.
 	Disk *DiskLimit `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Set while the home limits even the hooks, and the closes of sockets: each may grow its actor by at most `hook_room`.
-	LimitsHooks   bool  `protobuf:"varint,77,opt,name=limits_hooks,json=limitsHooks,proto3" json:"limits_hooks,omitempty"`
-	HookRoom      int64 `protobuf:"varint,78,opt,name=hook_room,json=hookRoom,proto3" json:"hook_room,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LimitsHooks bool  `protobuf:"varint,77,opt,name=limits_hooks,json=limitsHooks,proto3" json:"limits_hooks,omitempty"`
+	HookRoom    int64 `protobuf:"varint,78,opt,name=hook_room,json=hookRoom,proto3" json:"hook_room,omitempty"`
+	// If it is larger than `actor_bytes`, it takes the place of that for an actor whose keys are loaded on demand.
+	LazyActorBytes int64 `protobuf:"varint,140,opt,name=lazy_actor_bytes,json=lazyActorBytes,proto3" json:"lazy_actor_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -529,6 +531,13 @@ func (x *Quota) GetLimitsHooks() bool {
 func (x *Quota) GetHookRoom() int64 {
 	if x != nil {
 		return x.HookRoom
+	}
+	return 0
+}
+
+func (x *Quota) GetLazyActorBytes() int64 {
+	if x != nil {
+		return x.LazyActorBytes
 	}
 	return 0
 }
@@ -2136,7 +2145,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
-	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\x89\x02\n" +
+	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xb4\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -2147,7 +2156,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12'\n" +
 	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\x12!\n" +
 	"\flimits_hooks\x18M \x01(\bR\vlimitsHooks\x12\x1b\n" +
-	"\thook_room\x18N \x01(\x03R\bhookRoom\"\xb5\x01\n" +
+	"\thook_room\x18N \x01(\x03R\bhookRoom\x12)\n" +
+	"\x10lazy_actor_bytes\x18\x8c\x01 \x01(\x03R\x0elazyActorBytes\"\xb5\x01\n" +
 	"\tDiskLimit\x12\x1b\n" +
 	"\tno_growth\x18\x01 \x01(\bR\bnoGrowth\x12\x1b\n" +
 	"\tno_writes\x18\x02 \x01(\bR\bnoWrites\x12\x14\n" +

@@ -108,6 +108,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.Disk = m.Disk.CloneVT()
 	r.LimitsHooks = m.LimitsHooks
 	r.HookRoom = m.HookRoom
+	r.LazyActorBytes = m.LazyActorBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -887,6 +888,13 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LazyActorBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LazyActorBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HookRoom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HookRoom))
@@ -2454,6 +2462,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.HookRoom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HookRoom))
 	}
+	if m.LazyActorBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LazyActorBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3880,6 +3891,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HookRoom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LazyActorBytes", wireType)
+			}
+			m.LazyActorBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LazyActorBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

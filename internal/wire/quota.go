@@ -12,6 +12,8 @@ const Unlimited = math.MaxInt64 / 8
 // Quotas bound what a namespace stores in the whole cluster. They are its Limits with the defaults filled in.
 type Quotas struct {
 	Actors, Keys, StateBytes, ActorBytes int64
+	// LazyActorBytes, if it is larger, takes the place of ActorBytes for a lazy kind.
+	LazyActorBytes int64
 }
 
 // ByName returns those that are not Unlimited, under the names that operators know.

@@ -6,6 +6,13 @@ It could so reach `actor_bytes` with little stored, through another kind's fault
 **The cause.** Its host cannot count keys that it has not loaded. It goes on from the home's figure, which was the charge.
 
 **The fix.** The placement also says how much of the charge its host did not declare. A wake, and a move that copies first, leave that out. To load such an actor whole once would have been simpler, but it may not fit its host.
-If the lazy kind's own host was the one that understated, its figure is still wrong, and the next audit distrusts the namespace again. One wake as a kind that is not lazy corrects that, as it does a charge that 0.1.0 has left.
 
-**Test.** `TestALazyActorIsNotToldOfItsSurcharge`.
+**What that left.** If the lazy kind's own host had understated, or a node of 0.1.0 had overcharged, the figure itself was wrong. Every later host went on from it, so each audit distrusted the namespace again, or the actor stayed overcharged.
+The home now adds up one moment of such a state through a cursor, compares that with the count of the same moment, and adds the difference to the present count (`shard/home/recount.go`).
+It does so at the first Save under trust of an actor that has a surcharge, and whenever an audit finds more or less than the charge.
+
+- An audit alone cannot do it. Its scan sees many moments, and so gives only a bound.
+- The running host would declare its old count again, so a correction ends the generation. To keep the difference in the placement would spare that, but costs a field in every path that copies one, for something so rare.
+- A state with a journal is skipped, since its host counts that as at the commit. The queue is in memory. After either, the next audit starts it again.
+
+**Tests.** `TestALazyActorIsNotToldOfItsSurcharge`, `TestALazyActorsWrongSizeIsCorrected` and `TestARecountLeavesAnHonestLazyActorAlone`. In the simulator, whose hosts are honest, no size may ever be corrected.

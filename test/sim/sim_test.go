@@ -46,7 +46,7 @@ var (
 	neverReached = []string{
 		"waited for word of a new name",
 		"left a method out of a full catalog", "left versions out of a Renew", "dropped a host's frame that was over its namespace's budget",
-		"caught a host understating an actor's size", "refused a Save for lack of disk space",
+		"caught a host understating an actor's size", "corrected the size of a lazy actor", "refused a Save for lack of disk space",
 		"refused a change while too many were undecided", "refused a Save that adds a party",
 		// These take a host that breaks the protocol, or disks that go back with no rejoin.
 		"a host named no Save", "refused a Save that did not follow the last", "a host named a Save that was lost",

@@ -16,6 +16,15 @@ type quota struct {
 	limitsHooks                  bool
 	hookRoom                     int64
 	hooksPausedUntil             time.Duration
+	lazyActorBytes               int64
+}
+
+// limitOf returns the most that an actor may store.
+func (q *quota) limitOf(a *actor) int64 {
+	if a.cache != nil {
+		return max(q.actorBytes, q.lazyActorBytes)
+	}
+	return q.actorBytes
 }
 
 // need is the room that a handler's writes take.
@@ -36,7 +45,7 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 		}
 		*q = quota{
 			m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()),
-			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()),
+			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes,
 		}
 	}
 }
@@ -84,8 +93,8 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 		case q.disk != nil && !c.Hook && !c.closes() && !c.deletes(growth, reply) && q.lacksSpace(s.now, growth):
 			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
 		case growth < 0 || c.exempt():
-		case growth > 0 && a.size.State+growth > q.actorBytes:
-			return wire.QuotaExceeded(namespace, "actor_bytes", q.actorBytes)
+		case growth > 0 && a.size.State+growth > q.limitOf(a):
+			return wire.QuotaExceeded(namespace, "actor_bytes", q.limitOf(a))
 		case growth > max(q.room, 0), cramped, q.receiptsFull && c.Request.IdempotencyKey != "":
 			return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
 		}

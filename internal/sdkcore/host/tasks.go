@@ -208,8 +208,8 @@ func (k *tasks) mayGrow(bytes int) *wire.Error {
 	case q == nil:
 	case q.disk != nil && q.lacksSpace(k.s.now, growth):
 		return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
-	case k.a.size.State+growth > q.actorBytes:
-		return wire.QuotaExceeded(namespace, "actor_bytes", q.actorBytes)
+	case k.a.size.State+growth > q.limitOf(k.a):
+		return wire.QuotaExceeded(namespace, "actor_bytes", q.limitOf(k.a))
 	case growth > q.room:
 		return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
 	default:

@@ -35,6 +35,8 @@ type auditor struct {
 	current *audit
 	draws   uint64
 	timer   timer.Timer
+
+	recounts recounts
 }
 
 // audited is one namespace. They take turns, so that one cannot delay another's audits.
@@ -57,6 +59,7 @@ type audit struct {
 	// allowed is what the actor was charged for at the start, and all that it has written since: the scan may see an entry
 	// that is then deleted, and also the entry that takes its place.
 	allowed int64
+	charged int64 // for its state, at the start
 	// recent is what it has written since the last page. The next is twice that, or a host could stay ahead of the scan.
 	recent int64
 }
@@ -69,6 +72,9 @@ func (h *Home) checkSize(a *actor, m *wire.Save, declared wire.Size) wire.Size {
 	if a.tenant == nil {
 		a.tenant = h.audited(m.Key)
 	}
+	if h.auditor.recounts.pending(m.Key) && !loadsOnDemand(h.t, a) {
+		h.auditor.recounts.forget(m.Key)
+	}
 	// The home stores each party twice, and an honest host has an entry for at least one connection of each.
 	parties := int64(len(m.Outbox.GetParties()))
 	if declared.State < written.State || declared.Receipts+auditSlack < written.Receipts || declared.Receipts < parties*wire.EntryCharge {
@@ -78,6 +84,9 @@ func (h *Home) checkSize(a *actor, m *wire.Save, declared wire.Size) wire.Size {
 		// All of it counts as state, which is kept exactly. As receipts, small Saves would be rounded away.
 		charged := most.State + written.Receipts + parties*wire.EntryCharge
 		return wire.Size{State: charged, Receipts: a.size.Receipts, Surcharge: charged - min(max(declared.State, written.State), charged)}
+	}
+	if a.size.Surcharge > 0 { // nothing has checked its count while it was charged for every byte
+		h.auditor.recounts.add(a)
 	}
 	// No Save adds more than it writes. This also keeps a made-up size from overflowing the sums.
 	declared = wire.Size{State: min(declared.State, most.State), Receipts: min(max(declared.Receipts, 0), most.Receipts+receiptStep)}
@@ -183,9 +192,9 @@ func (h *Home) nextAudit() {
 func (h *Home) auditPage() {
 	k := &h.auditor
 	now, b := k.current, k.current.binding
-	// An actor that has left has no placement to compare with.
+	// An actor that has left has no placement to compare with, and one that is being recounted none that is right.
 	present := h.dir.Binding(b.Key)
-	if present.GetId() != b.Id || present.Generation != b.Generation || !h.dir.Owns(present) {
+	if present.GetId() != b.Id || present.Generation != b.Generation || !h.dir.Owns(present) || k.recounts.pending(b.Key) {
 		k.current = nil
 		h.nextAudit()
 		return
@@ -194,6 +203,7 @@ func (h *Home) auditPage() {
 		// The scan sees only what is durable, so it must wait for the Saves that this size already reflects.
 		_, last := h.placement(b)
 		now.from, now.allowed = []byte{wire.RestorationKey[0] + 1}, last.size.State+last.size.Receipts+receiptStep+auditSlack
+		now.charged = last.size.State
 		h.t.Then(func() { h.t.Timers.Set(&k.timer, h.t.Now) })
 		return
 	}
@@ -217,6 +227,9 @@ func (h *Home) auditPage() {
 	} else if now.from != nil {
 		h.t.Timers.Set(&k.timer, h.t.Now+auditPause)
 		return
+	}
+	if a := h.awake[b.Key]; a != nil && (now.found > now.allowed || now.found < now.charged) {
+		k.recounts.add(a)
 	}
 	k.current = nil
 	h.nextAudit()

@@ -146,6 +146,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.Replicated.oncePublishable)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
+	h.auditor.recounts.open(h)
 	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
 	if dir.ServingAsHome() {
 		h.loadSessions()

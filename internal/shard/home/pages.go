@@ -27,12 +27,15 @@ const (
 	maxWaitingBytes = 2 << 20
 )
 
+// loadsOnDemand is false before an upgrade has finished, since the next leader might not know ReadPage.
+func loadsOnDemand(t *lead.Term, a *actor) bool {
+	return len(a.session.lazy) > 0 && slices.Contains(a.session.lazy, wire.KindOf(a.binding.Key)) && t.ClusterVersion() >= wire.Version2
+}
+
 // keysToLoad says which of the handlers' keys an actor's load has.
 func keysToLoad(t *lead.Term, a *actor) wire.State_Keys {
 	switch {
-	case len(a.session.lazy) == 0 || !slices.Contains(a.session.lazy, wire.KindOf(a.binding.Key)):
-		return wire.State_ALL
-	case t.ClusterVersion() < wire.Version2: // the next leader might not know ReadPage
+	case !loadsOnDemand(t, a):
 		return wire.State_ALL
 	case a.size.State <= fewKeysBytes:
 		return wire.State_FEW

@@ -35,7 +35,7 @@ func (h *Home) quota(namespace string) *wire.Quota {
 	q := &wire.Quota{
 		Namespace: namespace, ActorBytes: s.Quotas.ActorBytes, StateBytes: s.Quotas.StateBytes,
 		Room: s.Quotas.StateBytes - s.Used.StateBytes, ReceiptsFull: receiptsFull(s),
-		Disk: h.diskLimit(use),
+		Disk: h.diskLimit(use), LazyActorBytes: s.Quotas.LazyActorBytes,
 	}
 	// A hook whose Save is refused costs a generation, and a hook for waking would cost one after another.
 	if pastQuota(s) {
@@ -125,7 +125,11 @@ func (h *Home) mayGrow(a *actor, size wire.Size) bool {
 		past += size.Receipts - a.size.Receipts
 	}
 	// One actor is counted by itself, so that it cannot stall the namespace's others.
-	own := max(0, a.overrun+max(size.State, s.Quotas.ActorBytes)-max(a.size.State, s.Quotas.ActorBytes))
+	limit := s.Quotas.ActorBytes
+	if size.State > limit && loadsOnDemand(h.t, a) {
+		limit = max(limit, s.Quotas.LazyActorBytes)
+	}
+	own := max(0, a.overrun+max(size.State, limit)-max(a.size.State, limit))
 	if own > maxOverrun || past > roomToGrow(maxOverrun, h.overrun[namespace], a.size, size) {
 		return false
 	}
@@ -140,6 +144,7 @@ func (h *Home) mayGrow(a *actor, size wire.Size) bool {
 // since a move or a restore only keeps what the namespace already had.
 func (h *Home) resizeAsleep(key string, size wire.Size) {
 	var p wire.Placement
+	h.auditor.recounts.forget(key)
 	h.t.Get(lead.Placements, key, &p)
 	h.charge(key, p.Size(), size)
 	p.StateBytes, p.ReceiptBytes, p.Surcharge = size.State, size.Receipts, size.Surcharge

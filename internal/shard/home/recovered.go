@@ -97,6 +97,7 @@ func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 	}
 	h.states.Write(states.Of(b), entries...)
 	h.auditor.allow(b.Key, weigh(entries))
+	h.auditor.recounts.forget(b.Key)
 	w.size = w.size.Plus(wire.SizeOf(entries))
 	for i, e := range entries {
 		switch key := string(e.Key); {

@@ -11,6 +11,8 @@ const (
 	defaultActors     = 1_000_000
 	defaultStateBytes = 4 << 30
 	defaultActorBytes = 128 << 20
+	// A lazy actor need not fit its host. This is the size at which each operation has been tested: see journal/ten-gibibytes.md.
+	defaultLazyActorBytes = 500 << 20
 	// A destroyed actor's key is kept for good, so there is room for this many keys for each actor.
 	keysPerActor = 4
 
@@ -36,6 +38,9 @@ func (s *Set) QuotasOf(record *wire.Namespace) wire.Quotas {
 	q.Keys = orDefault(set.GetKeys(), keysPerActor*max(q.Actors, defaultActors))
 	q.StateBytes = orDefault(set.GetStateBytes(), q.StateBytes)
 	q.ActorBytes = orDefault(set.GetActorBytes(), defaultActorBytes)
+	if set.GetActorBytes() == 0 {
+		q.LazyActorBytes = defaultLazyActorBytes
+	}
 	return q
 }
 

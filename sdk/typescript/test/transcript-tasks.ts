@@ -58,6 +58,10 @@ export class TaskPlayer {
         const quotas = [{ namespace: "default", actorBytes: BigInt(a), room: 1n << 30n }];
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));
       }
+      case "lazy-quota": {
+        const quotas = [{ namespace: "default", actorBytes: 1n, lazyActorBytes: BigInt(a), room: 1n << 30n }];
+        return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));
+      }
       case "full": {
         const disk = { noGrowth: true, noWrites: true, pause: BigInt(a) * 1_000_000n };
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas: [{ namespace: "default", disk }] }));

@@ -49,8 +49,11 @@ func lazyKind() actor.Kind {
 				return -1, nil
 			}),
 			"sum": actor.JSON(func(c *actor.Context, _ *actor.NoState, o lazyOrder) (string, error) {
-				count, sum, last := 0, 0, ""
-				for key, value := range c.Range(actor.Range{Reverse: o.Reverse, Limit: o.Keys}) {
+				count, sum, last, from := 0, 0, "", ""
+				if o.From > 0 {
+					from = keyOf(o.From)
+				}
+				for key, value := range c.Range(actor.Range{From: from, Reverse: o.Reverse, Limit: o.Keys}) {
 					count, sum, last = count+1, sum+int(value[0]), key
 				}
 				return fmt.Sprint(count, sum, " ", last), nil

@@ -26,6 +26,9 @@ const exceeded = ({ namespace }: Quota, name: string, limit: bigint): Failure =>
     `${name} is limited to ${limit}; raise it with \`berth namespace set ${namespace} --limit ${name}=N\``,
   );
 
+const limitOf = ({ actorBytes, lazyActorBytes }: Quota, { pages }: Actor): bigint =>
+  pages && lazyActorBytes > actorBytes ? lazyActorBytes : actorBytes;
+
 /**
  * An actor whose hook was refused could be neither read nor cleaned up, so hooks may grow past a quota.
  * But an actor that has no state yet has nothing to read. If that is being destroyed, its hook for the destroy must still run.
@@ -110,14 +113,16 @@ export class Quotas {
   }
 
   /** Takes room for a task's write that is part of no turn, or returns the quota that refuses it. */
-  grow({ key, storage, shard }: Actor, bytes: number): Failure | undefined {
+  grow(actor: Actor, bytes: number): Failure | undefined {
+    const { key, storage, shard } = actor;
     const known = this.#byNamespace.get(key.slice(0, key.indexOf("/")));
     if (!known) return undefined;
     const [{ quota }, growth] = [known, bytes + ENTRY_CHARGE];
     const { disk } = quota;
     if (disk && (disk.noWrites || disk.noGrowth || shard.host.now() < known.pausedUntil))
       return new Failure("disk_full", disk.detail);
-    if (storage.stateBytes + growth > quota.actorBytes) return exceeded(quota, "actor_bytes", quota.actorBytes);
+    const limit = limitOf(quota, actor);
+    if (storage.stateBytes + growth > limit) return exceeded(quota, "actor_bytes", limit);
     if (growth > known.room) return exceeded(quota, "state_bytes", quota.stateBytes);
     known.room -= growth;
     return undefined;
@@ -155,8 +160,8 @@ export class Quotas {
       if (disk.noWrites || paused || (growth > 0 && disk.noGrowth)) return new Failure("disk_full", disk.detail);
     }
     if (growth >= 0 && !exempt(turn)) {
-      if (growth > 0 && storage.stateBytes + growth > quota.actorBytes)
-        return exceeded(quota, "actor_bytes", quota.actorBytes);
+      const limit = limitOf(quota, turn.actor);
+      if (growth > 0 && storage.stateBytes + growth > limit) return exceeded(quota, "actor_bytes", limit);
       if (growth > Math.max(room, 0) || cramped || (quota.receiptsFull && turn.call?.idempotencyKey))
         return exceeded(quota, "state_bytes", quota.stateBytes);
     }

@@ -1,0 +1,294 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/base/memory"
+	"berth.dev/berth/internal/ops/dev"
+)
+
+var hugeMiB = flag.Int("huge-mib", 1024, "the size of the actor in each TestAHuge…, which takes up to four times as much disk")
+
+const (
+	hugeKey = "k"
+	// With its key and its charge, an entry then takes 4 KiB.
+	hugeValue, hugeKeysPerMiB = 4072, 256
+
+	// These do not depend on the actor's size. The last is for a starved machine: see the log for what was seen.
+	hugeNodeMemory, hugeHostMemory, hugeCommandMemory memory.Size = 1 << 30, 256 << 20, 256 << 20
+	longestNeighbourWait                                          = 3 * time.Second
+)
+
+// huge is a story about one actor that is many times as large as any process's memory.
+type huge struct {
+	*story
+	languages []language
+	hosts     []*probeHost
+}
+
+// startHuge makes one shard, so that every other actor is the large one's neighbour.
+func startHuge(t *testing.T, datacenters, nodes int) *huge {
+	soak(t)
+	w := startWith(t, dev.Options{Datacenters: datacenters, NodesPerDC: nodes, HostsPerDC: 1, Shards: 1, NodeMemory: hugeNodeMemory})
+	h := &huge{story: &story{world: w, kind: "huge", dc: usEast}, languages: buildProbes(t)}
+	h.env = []string{"PROBE_LAZY=1", "BERTH_HOST_MEMORY=" + hugeHostMemory.String()}
+	h.firstLanguage = h.languages[0]
+	h.allowSize()
+	for _, dc := range everywhere[:datacenters] {
+		h.addHost(dc)
+	}
+	h.first = h.hosts[0]
+	return h
+}
+
+func (h *huge) allowSize() {
+	h.succeed("namespace", "set", "default", "--limit", fmt.Sprint("actor_bytes=", (*hugeMiB+1024)<<20))
+}
+
+func (h *huge) addHost(dc string, env ...string) *probeHost {
+	host := h.host(h.firstLanguage, dc, env...)
+	h.serves(host, dc, hugeKey)
+	h.hosts = append(h.hosts, host)
+	return host
+}
+
+// replaceHost gives the actor's home another host.
+func (h *huge) replaceHost(l language, env ...string) {
+	h.first.stop()
+	h.firstLanguage = l
+	h.first = h.addHost(h.dc, env...)
+}
+
+// peakMemory returns the most that a process has had resident, or 0 if it has ended or this is not Linux.
+func peakMemory(pid int) memory.Size {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	found := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)
+	if found == nil {
+		return 0
+	}
+	kib, _ := strconv.Atoi(string(found[1]))
+	return memory.Size(kib) << 10
+}
+
+// repeatedly calls do until the function that it returns is called, which tells how long the slowest call took.
+func repeatedly(pause time.Duration, do func()) (stop func() time.Duration) {
+	done, slowest := make(chan struct{}), make(chan time.Duration)
+	go func() {
+		for longest := time.Duration(0); ; {
+			began := time.Now()
+			do()
+			longest = max(longest, time.Since(began))
+			select {
+			case <-done:
+				slowest <- longest.Round(time.Millisecond)
+				return
+			case <-time.After(pause):
+			}
+		}
+	}()
+	return sync.OnceValue(func() time.Duration {
+		close(done)
+		return <-slowest
+	})
+}
+
+// step does something while a small actor is written in each given datacenter, and then checks all memory.
+func (h *huge) step(name string, do func(), datacenters ...string) {
+	var stops []func() time.Duration
+	for _, dc := range datacenters {
+		there, key := *h.story, unique()
+		there.dc = dc
+		write := func() {
+			if a := there.ask("POST", key+"/call/fill", `{"keys": 1, "bytes": 100}`, unique()); a.Status != http.StatusOK {
+				h.Errorf("during %s a neighbour in %s got %d %s", name, dc, a.Status, a.Body)
+			}
+		}
+		write()
+		stop := repeatedly(50*time.Millisecond, write)
+		defer stop()
+		stops = append(stops, stop)
+	}
+	began := time.Now()
+	do()
+	took := time.Since(began).Round(100 * time.Millisecond)
+
+	var waited time.Duration
+	var node, host memory.Size
+	for _, stop := range stops {
+		waited = max(waited, stop())
+	}
+	for _, p := range h.processes("node", "") {
+		node = max(node, peakMemory(p.PID))
+	}
+	for _, p := range h.hosts {
+		host = max(host, peakMemory(p.command.Process.Pid))
+	}
+	h.Logf("%s took %v; a neighbour's slowest write %v; peak memory so far: node %d MiB, host %d MiB", name, took, waited, node>>20, host>>20)
+	if waited > longestNeighbourWait || node > hugeNodeMemory || host > hugeHostMemory {
+		h.Errorf("%s stalled a neighbour, or took a process past its budget", name)
+	}
+}
+
+// command runs the command line, and checks its memory.
+func (h *huge) command(args ...string) {
+	command := exec.CommandContext(h.ctx, binary, append(args, "--dir", h.options.Dir)...)
+	if out, err := command.CombinedOutput(); err != nil {
+		h.Fatalf("berth %v: %v: %s", args, err, out)
+	}
+	peak := memory.Size(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss) << 10
+	if h.Logf("berth %s took %d MiB", args[0], peak>>20); peak > hugeCommandMemory && peakMemory(os.Getpid()) > 0 { // only Linux counts in KiB
+		h.Error("that is too much")
+	}
+}
+
+// eventually is until for what takes time in proportion to the actor's size.
+func (h *huge) eventually(what string, happened func() bool) {
+	deadline := time.Now().Add(patience + time.Duration(*hugeMiB)*time.Second/5)
+	for ; !happened(); time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			h.logProblems()
+			h.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (h *huge) awaitAnswer(headers ...string) {
+	h.eventually("the actor answers", func() bool { return h.try(hugeKey, "get", "", headers...).Status == http.StatusOK })
+}
+
+// timeWakes wakes the actor in each language, and has it give the answer that read expects.
+func (h *huge) timeWakes(read func() (method, body, want string)) {
+	time.Sleep(32 * time.Second) // a wake loads the receipts of the last 30 s in which the actor was awake
+	for _, l := range h.languages {
+		h.replaceHost(l, "PROBE_SLEEP_MS=1")
+		var took []time.Duration
+		for len(took) < *wakeRounds {
+			// An error closes SQLite's connection, whose cache would otherwise outlast the sleep.
+			generation := h.call(hugeKey, "sql", h.sqlOrder("fail"), `["error"]`).generation()
+			time.Sleep(350 * time.Millisecond)
+			if method, body, want := read(); h.timed(&took, hugeKey, method, body, want).generation() == generation {
+				took = took[:len(took)-1]
+			}
+		}
+		h.report(fmt.Sprintf("%d MiB: wake and read", *hugeMiB), took)
+	}
+	h.replaceHost(h.languages[0])
+}
+
+func markOf(mib int) int { return 1 + mib%251 }
+
+// requireKeys reads every key that the actor was filled with.
+func (h *huge) requireKeys() {
+	for mib := 0; mib < *hugeMiB; mib += 16 {
+		count, sum := min(16, *hugeMiB-mib)*hugeKeysPerMiB, 0
+		for i := range count {
+			sum += markOf(mib + i/hugeKeysPerMiB)
+		}
+		from := mib * hugeKeysPerMiB
+		h.call(hugeKey, "sum", fmt.Sprintf(`{"from": %d, "keys": %d}`, from, count), fmt.Sprintf(`"%d %d %08d"`, count, sum, from+count-1))
+	}
+}
+
+// moveUnderWrites returns a function that checks that the actor has those writes.
+func (h *huge) moveUnderWrites(to string) (require func()) {
+	const keys = 4
+	first, written := *hugeMiB*hugeKeysPerMiB, 0
+	stop := repeatedly(0, func() {
+		order := fmt.Sprintf(`{"from": %d, "keys": %d, "bytes": %d, "mark": 1}`, first+written, keys, hugeValue)
+		a := h.try(hugeKey, "fill", order, "Berth-Durability", "replicated", "Idempotency-Key", unique())
+		if a.Status == http.StatusOK {
+			written += keys
+		} else {
+			h.Errorf("during the move a write got %d %s", a.Status, a.Body)
+		}
+	})
+	defer stop()
+	h.command("actor", "move", h.kind, hugeKey, to)
+	time.Sleep(3 * time.Second) // its first writes there need a copy too
+	slowest := stop()
+	h.Logf("the slowest of %d replicated writes took %v", written/keys, slowest)
+	h.dc = to
+	return func() {
+		h.call(hugeKey, "sum", fmt.Sprintf(`{"from": %d}`, first), fmt.Sprintf(`"%d %[1]d %08d"`, written, first+written-1))
+	}
+}
+
+// Each operation starts from what the last has left, so reading every key at the end checks them all.
+func TestAHugeActorIsCopiedMovedRecoveredAndRestored(t *testing.T) {
+	h := startHuge(t, 3, 1)
+	h.step("filling", func() {
+		for mib := range *hugeMiB {
+			order := fmt.Sprintf(`{"from": %d, "keys": %d, "bytes": %d, "mark": %d}`, mib*hugeKeysPerMiB, hugeKeysPerMiB, hugeValue, markOf(mib))
+			h.call(hugeKey, "fill", order, strconv.Itoa(hugeKeysPerMiB))
+		}
+	}, usEast, usWest)
+	h.step("the rest of the standby copy", func() { h.awaitAnswer("Berth-Durability", "replicated") }, usEast, usWest)
+	h.timeWakes(func() (method, body, want string) {
+		key := rand.IntN(*hugeMiB * hugeKeysPerMiB)
+		return "mark", fmt.Sprintf(`{"from": %d}`, key), strconv.Itoa(markOf(key / hugeKeysPerMiB))
+	})
+	var requireLater func()
+	h.step("a move", func() { requireLater = h.moveUnderWrites(usWest) }, usEast, usWest)
+	h.step("a recovery", func() {
+		h.must(h.Lose(h.ctx, usWest))
+		h.declareLost(usWest)
+		h.dc = usEast
+		h.awaitAnswer()
+		h.dc = h.call(hugeKey, "get", "", "").Home
+	}, usEast, euWest)
+	requireLater()
+	h.succeed("namespace", "set", "default", "--standby", "off") // to spare the disk
+	file := filepath.Join(t.TempDir(), "backup")
+	h.step("a backup", func() { h.command("backup", file, "--dc", h.dc, "--rate", "1000") }, h.dc)
+
+	h.must(h.cluster.Stop())
+	h.must(os.RemoveAll(h.options.Dir))
+	h.options.Datacenters, h.dc = 1, usEast
+	h.up()
+	h.addHost(usEast)
+	h.step("a restore into another cluster", func() { h.command("restore", file, "--rate", "1000") })
+	h.step("reading it all", h.requireKeys, usEast)
+	requireLater()
+}
+
+// The refilled node ends with the only other copy of the shard, and is then needed for each commit.
+func TestAHugeDatabaseOutlastsARefill(t *testing.T) {
+	const rowsPerMiB = 1000 // four to a page
+	h := startHuge(t, 1, 3)
+	h.step("filling", func() {
+		fill := "create table if not exists t(id integer primary key, v);" + endlessRows + "insert into t(v) select randomblob(1000) from r limit "
+		for range *hugeMiB {
+			h.call(hugeKey, "sql", h.sqlOrder(fmt.Sprint(fill, rowsPerMiB+10)), "[[]]")
+		}
+	}, usEast)
+	h.timeWakes(func() (method, body, want string) { return "sql", h.anyRow(*hugeMiB * rowsPerMiB), "[[[1000]]]" })
+	nodes := h.processes("node", usEast)
+	refill := func(node dev.Process) {
+		h.each(h.Wipe, node)
+		h.each(h.Start, node)
+		h.eventually(node.Name+" is ready", func() bool { return fetch("GET", node.URL+"/readyz", "").Status == http.StatusOK })
+	}
+	h.step("a refill", func() { refill(nodes[2]) })
+	h.step("a second refill", func() { refill(nodes[1]) })
+	h.each(h.Kill, nodes[0])
+	h.awaitAnswer()
+	h.step("reading it all", func() {
+		const rows = 16 * rowsPerMiB
+		for from, all := 0, *hugeMiB*(rowsPerMiB+10); from < all; from += rows {
+			query := fmt.Sprintf("select count(*), sum(length(v)) from t where id > %d and id <= %d", from, from+rows)
+			h.call(hugeKey, "sql", h.sqlOrder(query), fmt.Sprintf("[[[%d,%[1]d000]]]", min(rows, all-from)))
+		}
+	}, usEast)
+}
