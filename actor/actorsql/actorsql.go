@@ -6,6 +6,7 @@
 package actorsql
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -61,12 +62,17 @@ func (db *DB) attempt(ctx *actor.Context, heap int, sql string, args []any, acce
 		return Result{}, err
 	}
 	defer release()
+	return idle.exec(ctx, ctx.ID(), f, heap, db.migrations, sql, args, accept)
+}
+
+// exec runs statements on an actor's file, with a connection that it keeps for the next if it can.
+func (p *pool) exec(ctx context.Context, actorID string, f *file, heap int, migrations []string, sql string, args []any, accept func(Result) error) (Result, error) {
 	c := &conn{heap: heap}
 	if heap == 0 {
-		c = idle.take(ctx.ID(), f.stamp)
+		c = p.take(actorID, f.stamp)
 	}
 	defer func() { c.close() }() // unless it is put back, its cache may have pages that the actor does not
-	result, err := c.run(ctx, f, db.migrations, sql, args)
+	result, err := c.run(ctx, f, migrations, sql, args)
 	if err == nil {
 		err = accept(result)
 	}
@@ -78,7 +84,7 @@ func (db *DB) attempt(ctx *actor.Context, heap int, sql string, args []any, acce
 		return Result{}, err
 	}
 	if heap == 0 && f.stamp != (stamp{}) {
-		idle.put(ctx.ID(), f.stamp, c)
+		p.put(actorID, f.stamp, c)
 		c = nil
 	}
 	return result, nil

@@ -30,7 +30,8 @@ type stamp [12]byte
 
 // file is the database's file during one Exec. The handler gets none of its writes before save.
 type file struct {
-	keys dbfile.Keys
+	keys   dbfile.Keys
+	random io.Reader // for stamps
 
 	// These are stored under headerKey.
 	stamp      stamp
@@ -49,7 +50,7 @@ func pageKey(index uint32) string {
 }
 
 func openFile(keys dbfile.Keys) (*file, error) {
-	f := &file{keys: keys, written: map[uint32][]byte{}}
+	f := &file{keys: keys, random: rand.Reader, written: map[uint32][]byte{}}
 	header, err := keys.Read(headerKey)
 	if header == nil {
 		return f, err
@@ -121,7 +122,7 @@ func (f *file) save() error {
 	for index := f.pages; index < f.storedPages; index++ {
 		values[pageKey(index)] = nil
 	}
-	_, _ = rand.Read(f.stamp[:]) // it cannot fail
+	_, _ = io.ReadFull(f.random, f.stamp[:]) // it cannot fail
 	header := append(make([]byte, 0, headerSize), f.stamp[:]...)
 	header = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(header, f.pages), uint64(f.lastRowID))
 	values[headerKey] = binary.BigEndian.AppendUint32(header, f.migrations)

@@ -280,8 +280,8 @@ func TestAHugeDatabaseOutlastsARefill(t *testing.T) {
 		h.each(h.Start, node)
 		h.eventually(node.Name+" is ready", func() bool { return fetch("GET", node.URL+"/readyz", "").Status == http.StatusOK })
 	}
-	h.step("a refill", func() { refill(nodes[2]) })
-	h.step("a second refill", func() { refill(nodes[1]) })
+	h.step("a refill", func() { refill(nodes[2]) }, usEast)
+	h.step("a second refill", func() { refill(nodes[1]) }, usEast)
 	h.each(h.Kill, nodes[0])
 	h.awaitAnswer()
 	h.step("reading it all", func() {

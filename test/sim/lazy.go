@@ -28,6 +28,7 @@ type lazyHosts struct {
 	cacheBytes  int
 	journalPart int                    // see journal.go
 	gathering   map[*hosting.Shard]int // handlers that need all their other keys in memory at once
+	sql         *databases
 }
 
 func (w *world) planLazy() {
@@ -65,6 +66,9 @@ func (w *world) restock(c *hosting.Call) {
 		}
 	}
 	c.Put(shelfIndexKey, index)
+	if w.lazy.sql != nil {
+		w.lazy.sql.owing[c] = true
+	}
 }
 
 // troublePage reports whether it has held a page back.
@@ -102,16 +106,28 @@ func (h *host) await(shard *hosting.Shard, c *hosting.Call, try func() *hosting.
 
 // finish is Shard.Finish for a kind that may be lazy.
 func (h *host) finish(shard *hosting.Shard, c *hosting.Call, reply []byte, err *wire.Error) {
-	if err != nil || !c.Kind().Lazy {
-		shard.Finish(h.clock(), c, reply, err)
-		return
-	}
-	h.await(shard, c, func() *hosting.Miss { return shard.Unmeasured(c) }, func(bool) { shard.Finish(h.clock(), c, reply, nil) })
+	h.addRowIfOwed(shard, c, func() {
+		if err != nil || !c.Kind().Lazy {
+			shard.Finish(h.clock(), c, reply, err)
+			return
+		}
+		h.await(shard, c, func() *hosting.Miss { return shard.Unmeasured(c) }, func(bool) { shard.Finish(h.clock(), c, reply, nil) })
+	})
 }
 
-// runLazily checks some of the shelf, and then calls run at a moment when all the other keys are in memory.
+// runLazily checks the database and some of the shelf, and then calls run at a moment when all the other keys are in memory.
 func (h *host) runLazily(shard *hosting.Shard, c *hosting.Call, run func()) {
-	w, lazy, found, began := h.w, h.w.lazy, map[int][]byte{}, h.w.now
+	began := h.w.now
+	h.queryDatabase(shard, c, func(inspect func()) {
+		h.gatherKeys(shard, c, began, func() {
+			inspect()
+			run()
+		})
+	})
+}
+
+func (h *host) gatherKeys(shard *hosting.Shard, c *hosting.Call, began time.Duration, run func()) {
+	w, lazy, found := h.w, h.w.lazy, map[int][]byte{}
 	h.await(shard, c, w.browseShelf(c, found), func(bool) {
 		lazy.gathering[shard]++
 		shard.LimitCache(math.MaxInt)

@@ -25,7 +25,7 @@
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with scheduleSeeds has actors that only their schedules wake (schedules.go);
 // one with growthSeeds adds datacenters and changes the voters (growth.go), and with retirementSeeds too retires one (retirement.go);
-// one with lazySeeds loads keys on demand, into a tiny cache (lazy.go);
+// one with lazySeeds loads keys on demand, into a tiny cache (lazy.go), and with sqlSeeds too runs SQLite on those (sql.go);
 // one with evacuationSeeds empties a datacenter (evacuation.go);
 // one with importSeeds imports actors of another cluster (imports.go), and with deletionSeeds too deletes their namespace (deletion.go);
 // one with turnoverSeeds and storeSeeds adds and removes nodes (turnover.go);
@@ -58,6 +58,7 @@ func Run(seed uint64, trace io.Writer) Outcome { return newWorld(seed, trace).ru
 
 func (w *world) run() Outcome {
 	defer w.closeStores()
+	defer w.closeDatabases()
 	err := w.play()
 	if errors.Is(err, errUnwitnessed) {
 		w.note("sim: store: ended at a loss that nobody witnessed")

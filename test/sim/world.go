@@ -132,6 +132,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&lazySeeds != 0 {
 		w.planLazy()
+		if seed&sqlSeeds != 0 {
+			w.planSQL()
+		}
 	}
 	if seed&agentSeeds != 0 {
 		w.hireAgents()

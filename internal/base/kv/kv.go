@@ -4,9 +4,9 @@ package kv
 
 import (
 	"bytes"
-	"slices"
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // Reader reads one shard's committed data. It has no errors to return: a

@@ -1,6 +1,8 @@
 // Package dbfile lets package actorsql reach the keys that hold an actor's database, which package actor hides from handlers.
 package dbfile
 
+import "io"
+
 // Keys are those keys, as one handler sees them. Both methods fail once its writes can no longer be saved.
 type Keys interface {
 	// Read returns nil only if the key is absent. The value must not be changed.
@@ -11,3 +13,12 @@ type Keys interface {
 
 // KeysOf takes an *actor.Context. Package actor sets it.
 var KeysOf func(ctx any) Keys
+
+// Engine is the SQLite of one host, with its idle connections. It lets the simulator, which has no *actor.Context, run the real one.
+type Engine interface {
+	Exec(keys Keys, actorID string, migrations []string, sql string, args ...any) (rows [][]any, _ error)
+	Close()
+}
+
+// NewEngine returns one that shares nothing with any other, and draws only from random. Package actorsql sets it.
+var NewEngine func(random io.Reader) Engine
