@@ -58,9 +58,10 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 
 type benchPrepareCmd struct {
 	Out             string   `required:"" placeholder:"DIR" help:"The folder to write, which must be missing or empty. It holds secret keys."`
-	Nodes           []string `required:"" placeholder:"ADDRESS" help:"The machine of each node. Each list is split evenly among the five datacenters, in order."`
+	Nodes           []string `required:"" placeholder:"ADDRESS" help:"The machine of each node. Each list is split evenly among the datacenters, in order."`
 	Hosts           []string `required:"" placeholder:"ADDRESS" help:"The machine of each host process."`
 	Generators      []string `placeholder:"ADDRESS" help:"The machine of each generator; by default, those of the hosts. The first one writes the report."`
+	Datacenters     int      `default:"5" help:"How many the workloads have weights for."`
 	HostsPerProcess int      `default:"1" help:"Separate hosts in each host process."`
 	Shards          int      `placeholder:"N" help:"The default is that of 'berth init'."`
 	Port            int      `default:"${port}" help:"The first port. A run uses two more for each node, and one for each host process."`
@@ -68,7 +69,9 @@ type benchPrepareCmd struct {
 }
 
 func (c *benchPrepareCmd) Run(ctx context.Context) error {
-	layout := bench.Layout{Nodes: c.Nodes, Hosts: c.Hosts, Generators: c.Generators, HostsPerProcess: c.HostsPerProcess, Port: c.Port}
+	layout := bench.Layout{
+		Datacenters: c.Datacenters, Nodes: c.Nodes, Hosts: c.Hosts, Generators: c.Generators, HostsPerProcess: c.HostsPerProcess, Port: c.Port,
+	}
 	return bench.Prepare(ctx, layout, c.Shards, c.Binary, c.Out)
 }
 

@@ -21,8 +21,31 @@ const tinyWorkload = `{"population": 500, "awake": 100, "sleep_after_s": 20, "st
 		"locality": 0.5, "write_share": 0.7, "payload_bytes": [100, 1000]}, {"name": "steady", "duration_s": 3}],
 	"faults": [{"at_s": 1, "for_s": 1, "do": "slow", "on": "server", "in": ["eu-west"], "amount": 0.02}]}`
 
-// Five loopback addresses stand for five machines, each with a node, a host and a generator.
+const tinyLoss = `{"population": 600, "awake": 120, "sleep_after_s": 20, "state_bytes": [500, 2000], "failover_share": 0.5,
+	"phases": [{"name": "warm-up", "duration_s": 1, "rates": {"call": 100}, "weights": [1, 1, 1, 1, 1, 1],
+		"locality": 0.5, "write_share": 0.7, "payload_bytes": [100, 1000]}, {"name": "loss", "duration_s": 15}],
+	"faults": [{"at_s": 2, "for_s": 12, "do": "lose", "in": ["us-east"]}]}`
+
 func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
+	r := benchOnMachines(t, tinyWorkload, 5)
+	if r.Generators != 5 || r.Usage[report.RoleNode].Processes != 5 || len(r.Timeline[3].Nodes) != 5 {
+		t.Errorf("the report lacks some machine's part: %d generators, %+v, %+v", r.Generators, r.Usage, r.Timeline[3])
+	}
+	if len(r.Faults) != 2 || r.ClockSkewMS == 0 || r.SpaceAmplification < 1 || r.Sweep.Calls == 0 {
+		t.Errorf("faults %v, skew %v ms, space %+v, sweep %+v", r.Faults, r.ClockSkewMS, r.Space, r.Sweep)
+	}
+}
+
+// The coordinator is in the datacenter that is lost, so another machine must declare that.
+func TestSeparateMachinesLoseADatacenter(t *testing.T) {
+	r := benchOnMachines(t, tinyLoss, 6)
+	if r.Generators != 6 || len(r.Faults) != 3 || r.FaultErrors > 0 || r.FirstAnswerS == nil {
+		t.Errorf("%d generators, faults %v with %d errors, first answer %v", r.Generators, r.Faults, r.FaultErrors, r.FirstAnswerS)
+	}
+}
+
+// benchOnMachines has a loopback address stand for each datacenter's one machine, with a node, a host and a generator.
+func benchOnMachines(t *testing.T, workload string, datacenters int) (r report.Report) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux answers on every loopback address")
 	}
@@ -40,11 +63,15 @@ func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
 			stopAll()
 		}
 	}
-	const machines = "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5"
-	w.must(os.WriteFile(filepath.Join(dir, "tiny.json"), []byte(tinyWorkload), 0o600))
-	berth("prepare", "--out", "prepared", "--nodes", machines, "--hosts", machines, "--port", strconv.Itoa(port))
+	var addresses []string
+	for i := range datacenters {
+		addresses = append(addresses, "127.0.0."+strconv.Itoa(i+1))
+	}
+	machines := strings.Join(addresses, ",")
+	w.must(os.WriteFile(filepath.Join(dir, "tiny.json"), []byte(workload), 0o600))
+	berth("prepare", "--out", "prepared", "--datacenters", strconv.Itoa(datacenters), "--nodes", machines, "--hosts", machines, "--port", strconv.Itoa(port))
 	var running sync.WaitGroup
-	for self := range strings.SplitSeq(machines, ",") {
+	for _, self := range addresses {
 		running.Go(func() {
 			berth("machine", "tiny.json", "--cluster", "prepared/cluster.json", "--self", self, "--data", "disks", "--logs", "logs", "--json", "report.json")
 		})
@@ -53,12 +80,6 @@ func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
 
 	text, err := os.ReadFile(filepath.Join(dir, "report.json"))
 	w.must(err)
-	var r report.Report
 	w.must(json.Unmarshal(text, &r))
-	if r.Generators != 5 || r.Usage[report.RoleNode].Processes != 5 || len(r.Timeline[3].Nodes) != 5 {
-		t.Errorf("the report lacks some machine's part: %d generators, %+v, %+v", r.Generators, r.Usage, r.Timeline[3])
-	}
-	if len(r.Faults) != 2 || r.ClockSkewMS == 0 || r.SpaceAmplification < 1 || r.Sweep.Calls == 0 {
-		t.Errorf("faults %v, skew %v ms, space %+v, sweep %+v", r.Faults, r.ClockSkewMS, r.Space, r.Sweep)
-	}
+	return r
 }

@@ -71,6 +71,9 @@ func (s *saboteur) operate(ctx context.Context, dc string, args ...string) error
 	if err != nil {
 		return err
 	}
+	if s.machine != nil && dc == "" { // it may run no node itself
+		processes, dc = s.cluster.Processes, s.machine.layout.datacenter(s.machine.Self).String()
+	}
 	i := slices.IndexFunc(processes, func(p dev.Process) bool { return p.Role == provision.RoleNode && isUp(p) && (dc == "" || p.DC == dc) })
 	if i < 0 {
 		return errors.New("no node is running")
@@ -80,7 +83,7 @@ func (s *saboteur) operate(ctx context.Context, dc string, args ...string) error
 		return err
 	}
 	command := exec.CommandContext(ctx, self, append(args, "--url", processes[i].URL)...)
-	command.Env = append(os.Environ(), "BERTH_TOKEN="+token)
+	command.Env = append(os.Environ(), "BERTH_TOKEN="+token, "BERTH_CA="+s.cluster.CA)
 	output, err := command.CombinedOutput()
 	if output = bytes.TrimSpace(output); err != nil {
 		return fmt.Errorf("berth %s %s: %w: %s", args[0], args[1], err, output)

@@ -32,7 +32,7 @@ func TestAnOriginPinsWhatItLastSaw(t *testing.T) {
 func TestEachOperationHasOneGenerator(t *testing.T) {
 	five := strings.Fields("v w x y z")
 	for _, generators := range []string{"a b c d e", "a b c d e f g h i j", "a b c d e f g h i j v w x y z"} {
-		l := Layout{Nodes: five, Hosts: five, Generators: strings.Fields(generators), HostsPerProcess: 1}
+		l := Layout{Datacenters: 5, Nodes: five, Hosts: five, Generators: strings.Fields(generators), HostsPerProcess: 1}
 		if err := l.validate(); err != nil {
 			t.Fatal(err)
 		}
@@ -50,7 +50,7 @@ func TestEachOperationHasOneGenerator(t *testing.T) {
 	}
 	// With a slice missing or sent twice, the others' counters would seem to jump.
 	for _, generators := range []string{"", "a b c d", "a b c d e f", "a b c d a"} {
-		l := Layout{Nodes: five, Hosts: five, Generators: strings.Fields(generators), HostsPerProcess: 1}
+		l := Layout{Datacenters: 5, Nodes: five, Hosts: five, Generators: strings.Fields(generators), HostsPerProcess: 1}
 		if l.validate() == nil {
 			t.Errorf("took the generators %q", generators)
 		}

@@ -207,6 +207,10 @@ func (s *saboteur) lose(ctx context.Context, f workload.Fault) error {
 	var losses sync.WaitGroup
 	for i, dc := range f.In {
 		losses.Go(func() {
+			if s.machine != nil && !s.machine.operates() { // each machine destroys its own share, but one declares the loss and records it
+				errs[i] = s.control.Lose(ctx, dc.String())
+				return
+			}
 			end := check.Forever
 			errs[i] = s.step(ctx, "lose "+dc.String(), func(ctx context.Context) error { return s.control.Lose(ctx, dc.String()) })
 			if errs[i] == nil && s.await(ctx, f.End()) {

@@ -20,12 +20,14 @@ import (
 // layoutFile is the name of a Layout in the folder that Prepare writes.
 const layoutFile = "machines.json"
 
-// Layout says what runs on which machine. Each list of addresses is split evenly among the five
+// Layout says what runs on which machine. Each list of addresses is split evenly among the
 // datacenters, in order. An address that appears several times runs several things.
 type Layout struct {
-	Nodes      []string `json:"nodes"`
-	Hosts      []string `json:"hosts"` // one process for each entry
-	Generators []string `json:"generators"`
+	// Datacenters is how many of the workloads' there are.
+	Datacenters int      `json:"datacenters"`
+	Nodes       []string `json:"nodes"`
+	Hosts       []string `json:"hosts"` // one process for each entry
+	Generators  []string `json:"generators"`
 	// HostsPerProcess is the --count of each `berth host`.
 	HostsPerProcess int `json:"hosts_per_process"`
 	// Port is the coordinator's. Two for each node follow it, and then one for each host process.
@@ -80,10 +82,13 @@ func readLayout(dir string) (l Layout, err error) {
 }
 
 func (l Layout) validate() error {
+	if l.Datacenters < 2 || l.Datacenters > workload.MaxDCs {
+		return fmt.Errorf("%d datacenters: want 2 to %d", l.Datacenters, workload.MaxDCs)
+	}
 	for _, list := range [][]string{l.Nodes, l.Hosts, l.Generators} {
-		if len(list) == 0 || len(list)%dev.DefaultDatacenters != 0 {
+		if len(list) == 0 || len(list)%l.Datacenters != 0 {
 			return fmt.Errorf("%d nodes, %d hosts and %d generators: each must be a positive multiple of the %d datacenters",
-				len(l.Nodes), len(l.Hosts), len(l.Generators), dev.DefaultDatacenters)
+				len(l.Nodes), len(l.Hosts), len(l.Generators), l.Datacenters)
 		}
 	}
 	if len(slices.Compact(slices.Sorted(slices.Values(l.Generators)))) < len(l.Generators) {
@@ -97,9 +102,9 @@ func (l Layout) validate() error {
 
 // plan gives only the fields that every build's `berth init` knows.
 func (l Layout) plan(shards int) any {
-	dcs := make([]provision.PlannedDatacenter, dev.DefaultDatacenters)
+	dcs := make([]provision.PlannedDatacenter, l.Datacenters)
 	for i, address := range l.Nodes {
-		dc, _ := place(l.Nodes, i)
+		dc, _ := l.place(l.Nodes, i)
 		dcs[dc].Name = dc.String()
 		dcs[dc].Nodes = append(dcs[dc].Nodes, provision.PlannedNode{Address: l.at(address, 1+2*i), HTTP: l.at(address, 2+2*i)})
 	}
@@ -107,8 +112,8 @@ func (l Layout) plan(shards int) any {
 }
 
 // place returns the datacenter of a list's entry, and which of that datacenter's entries it is.
-func place(list []string, i int) (workload.DC, Share) {
-	perDC := len(list) / dev.DefaultDatacenters
+func (l Layout) place(list []string, i int) (workload.DC, Share) {
+	perDC := len(list) / l.Datacenters
 	return workload.DC(i / perDC), Share{Nth: i%perDC + 1, Of: perDC}
 }
 
@@ -118,6 +123,11 @@ func (l Layout) at(address string, offset int) string {
 
 // coordinator is the machine that the others meet at. It has the whole record in memory at the end.
 func (l Layout) coordinator() string { return l.Generators[0] }
+
+// operator is the machine that does what an operator would about a loss. It is in a datacenter that outlives the run.
+func (l Layout) operator(w *workload.Workload) string {
+	return l.Generators[slices.IndexFunc(l.Generators, func(address string) bool { return !w.Lost(l.datacenter(address), w.End()) })]
+}
 
 // machines lists each address once.
 func (l Layout) machines() []string {
@@ -130,7 +140,7 @@ func (l Layout) slice(address string) Slice {
 	if i < 0 {
 		return Slice{Share: Share{Nth: 1, Of: 1}}
 	}
-	dc, share := place(l.Generators, i)
+	dc, share := l.place(l.Generators, i)
 	return Slice{Origins: []workload.DC{dc}, Share: share}
 }
 
@@ -138,7 +148,7 @@ func (l Layout) slice(address string) Slice {
 func (l Layout) datacenter(address string) workload.DC {
 	for _, list := range [][]string{l.Generators, l.Nodes, l.Hosts} {
 		if i := slices.Index(list, address); i >= 0 {
-			dc, _ := place(list, i)
+			dc, _ := l.place(list, i)
 			return dc
 		}
 	}
@@ -147,7 +157,7 @@ func (l Layout) datacenter(address string) workload.DC {
 
 // hostProcess describes the process for an entry of Hosts. Only its own machine reads its metrics.
 func (l Layout) hostProcess(i int) dev.Process {
-	dc, share := place(l.Hosts, i)
+	dc, share := l.place(l.Hosts, i)
 	return dev.Process{
 		Name: fmt.Sprintf("%s-host-%d", dc, share.Nth), Role: provision.RoleHost, DC: dc.String(),
 		Metrics: "http://" + l.at("127.0.0.1", 1+2*len(l.Nodes)+i),

@@ -79,6 +79,9 @@ func newMachine(o MachineOptions) (m *machine, err error) {
 		return nil, err
 	}
 	m.g.machine = m
+	if m.g.w.DCs() != m.layout.Datacenters {
+		return nil, fmt.Errorf("%s has weights for %d datacenters, and the folder was prepared for %d", o.File, m.g.w.DCs(), m.layout.Datacenters)
+	}
 	if err := checkFaultsOnMachines(m.g.w); err != nil {
 		return nil, err
 	}
@@ -224,6 +227,9 @@ func (m *machine) startProcesses(ctx context.Context, disks string) error {
 	return m.g.meet(ctx, "serving")
 }
 
+// operates reports whether this machine acts for the operator.
+func (m *machine) operates() bool { return m.Self == m.layout.operator(m.g.w) }
+
 func (m *machine) runs(p dev.Process) bool { return m.addresses[p.Name] == m.Self }
 
 func (m *machine) start(ctx context.Context, p dev.Process, disks string) error {
@@ -279,10 +285,10 @@ func (m *machine) agreeOnZero(ctx context.Context) (zero, wall time.Time, err er
 	return m.link.epoch.Add(ready.At + leadIn), ready.Wall.Add(leadIn), err
 }
 
-// checkFaultsOnMachines refuses faults that need an operator or a view of the whole cluster.
+// checkFaultsOnMachines refuses faults that need a view of the whole cluster, or files from all of it.
 func checkFaultsOnMachines(w *workload.Workload) error {
 	for _, f := range w.Faults {
-		if f.Resizes() || f.Do == workload.Roll || f.Do == workload.Lose || f.Do == workload.Evacuate || f.Do == workload.Backup {
+		if f.Resizes() || f.Do == workload.Roll || f.Do == workload.Evacuate || f.Do == workload.Backup {
 			return fmt.Errorf("the fault %q works only on one machine", f.Do)
 		}
 	}

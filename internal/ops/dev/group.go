@@ -50,6 +50,8 @@ func (g *Group) obey(o order) (manifest Manifest, err error) {
 	fault, i := processFault(o), slices.IndexFunc(g.members, func(m *member) bool { return m.Name == o.Name })
 	switch {
 	case o.Do == doNothing:
+	case o.Do == doLose:
+		err = loseAll(g.members, o.Name)
 	case fault == nil:
 		err = errors.ErrUnsupported
 	case i < 0:

@@ -175,8 +175,13 @@ func (c *Cluster) lose(dc string) error {
 		return err
 	}
 	c.network.lose(dc)
+	return loseAll(c.members(), dc)
+}
+
+// loseAll destroys the processes and disks that a datacenter has among the members.
+func loseAll(members []*member, dc string) error {
 	var losing errgroup.Group
-	for _, m := range c.members() {
+	for _, m := range members {
 		if m.DC == dc {
 			losing.Go(func() error { return m.suffer((*member).lose) })
 		}
