@@ -104,7 +104,7 @@ type datacenter struct {
 }
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
-const features = turnoverSeeds | lazySeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
+const features = turnoverSeeds | lazySeeds | sqlSeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
 	failoverSeeds | shapeSeeds | growthSeeds
