@@ -25,6 +25,7 @@ const (
 	hugeKey = "k"
 	// With its key and its charge, an entry then takes 4 KiB.
 	hugeValue, hugeKeysPerMiB = 4072, 256
+	hugeRowsPerMiB            = 1010 // of 1,000 bytes, four to a page
 
 	// These do not depend on the actor's size. The last is for a starved machine: see the log for what was seen.
 	hugeNodeMemory, hugeHostMemory, hugeCommandMemory memory.Size = 1 << 30, 256 << 20, 256 << 20
@@ -168,36 +169,41 @@ func (h *huge) awaitAnswer(headers ...string) {
 	h.eventually("the actor answers", func() bool { return h.try(hugeKey, "get", "", headers...).Status == http.StatusOK })
 }
 
-// timeWakes wakes the actor in each language, and has it give the answer that read expects.
-func (h *huge) timeWakes(read func() (method, body, want string)) {
-	time.Sleep(32 * time.Second) // a wake loads the receipts of the last 30 s in which the actor was awake
-	for _, l := range h.languages {
-		h.replaceHost(l, "PROBE_SLEEP_MS=1")
-		var took []time.Duration
-		for len(took) < *wakeRounds {
-			// An error closes SQLite's connection, whose cache would otherwise outlast the sleep.
-			generation := h.call(hugeKey, "sql", h.sqlOrder("fail"), `["error"]`).generation()
-			time.Sleep(350 * time.Millisecond)
-			if method, body, want := read(); h.timed(&took, hugeKey, method, body, want).generation() == generation {
-				took = took[:len(took)-1]
-			}
-		}
-		h.report(fmt.Sprintf("%d MiB: wake and read", *hugeMiB), took)
+func markOf(mib int) int { return 1 + mib%251 }
+
+// fillKeys gives its calls no idempotency keys, whose receipts would be part of each wake for ten minutes.
+func (h *huge) fillKeys(key string, size int) {
+	for mib := range size {
+		order := fmt.Sprintf(`{"from": %d, "keys": %d, "bytes": %d, "mark": %d}`, mib*hugeKeysPerMiB, hugeKeysPerMiB, hugeValue, markOf(mib))
+		h.expect(h.admitted(key, "fill", order), strconv.Itoa(hugeKeysPerMiB))
 	}
-	h.replaceHost(h.languages[0])
 }
 
-func markOf(mib int) int { return 1 + mib%251 }
+func (h *huge) fillDatabase(key string) {
+	fill := "create table if not exists t(id integer primary key, v);" + endlessRows + "insert into t(v) select randomblob(1000) from r limit "
+	for range *hugeMiB {
+		h.expect(h.admitted(key, "sql", h.sqlOrder(fmt.Sprint(fill, hugeRowsPerMiB))), "[[]]")
+	}
+}
+
+// requireMiB reads each key of so many MiB.
+func (h *huge) requireMiB(key string, first, size int) answer {
+	from, count, sum := first*hugeKeysPerMiB, size*hugeKeysPerMiB, 0
+	for mib := range size {
+		sum += hugeKeysPerMiB * markOf(first+mib)
+	}
+	return h.call(key, "sum", fmt.Sprintf(`{"from": %d, "keys": %d}`, from, count), fmt.Sprintf(`"%d %d %08d"`, count, sum, from+count-1))
+}
+
+func anyHugeKey(size int) (order, want string) {
+	key := rand.IntN(size * hugeKeysPerMiB)
+	return fmt.Sprintf(`{"from": %d}`, key), strconv.Itoa(markOf(key / hugeKeysPerMiB))
+}
 
 // requireKeys reads every key that the actor was filled with.
 func (h *huge) requireKeys() {
 	for mib := 0; mib < *hugeMiB; mib += 16 {
-		count, sum := min(16, *hugeMiB-mib)*hugeKeysPerMiB, 0
-		for i := range count {
-			sum += markOf(mib + i/hugeKeysPerMiB)
-		}
-		from := mib * hugeKeysPerMiB
-		h.call(hugeKey, "sum", fmt.Sprintf(`{"from": %d, "keys": %d}`, from, count), fmt.Sprintf(`"%d %d %08d"`, count, sum, from+count-1))
+		h.requireMiB(hugeKey, mib, min(16, *hugeMiB-mib))
 	}
 }
 
@@ -228,17 +234,8 @@ func (h *huge) moveUnderWrites(to string) (require func()) {
 // Each operation starts from what the last has left, so reading every key at the end checks them all.
 func TestAHugeActorIsCopiedMovedRecoveredAndRestored(t *testing.T) {
 	h := startHuge(t, 3, 1)
-	h.step("filling", func() {
-		for mib := range *hugeMiB {
-			order := fmt.Sprintf(`{"from": %d, "keys": %d, "bytes": %d, "mark": %d}`, mib*hugeKeysPerMiB, hugeKeysPerMiB, hugeValue, markOf(mib))
-			h.call(hugeKey, "fill", order, strconv.Itoa(hugeKeysPerMiB))
-		}
-	}, usEast, usWest)
+	h.step("filling", func() { h.fillKeys(hugeKey, *hugeMiB) }, usEast, usWest)
 	h.step("the rest of the standby copy", func() { h.awaitAnswer("Berth-Durability", "replicated") }, usEast, usWest)
-	h.timeWakes(func() (method, body, want string) {
-		key := rand.IntN(*hugeMiB * hugeKeysPerMiB)
-		return "mark", fmt.Sprintf(`{"from": %d}`, key), strconv.Itoa(markOf(key / hugeKeysPerMiB))
-	})
 	var requireLater func()
 	h.step("a move", func() { requireLater = h.moveUnderWrites(usWest) }, usEast, usWest)
 	h.step("a recovery", func() {
@@ -263,17 +260,10 @@ func TestAHugeActorIsCopiedMovedRecoveredAndRestored(t *testing.T) {
 	requireLater()
 }
 
-// The refilled node ends with the only other copy of the shard, and is then needed for each commit.
+// The two nodes that have been refilled end as the only ones.
 func TestAHugeDatabaseOutlastsARefill(t *testing.T) {
-	const rowsPerMiB = 1000 // four to a page
 	h := startHuge(t, 1, 3)
-	h.step("filling", func() {
-		fill := "create table if not exists t(id integer primary key, v);" + endlessRows + "insert into t(v) select randomblob(1000) from r limit "
-		for range *hugeMiB {
-			h.call(hugeKey, "sql", h.sqlOrder(fmt.Sprint(fill, rowsPerMiB+10)), "[[]]")
-		}
-	}, usEast)
-	h.timeWakes(func() (method, body, want string) { return "sql", h.anyRow(*hugeMiB * rowsPerMiB), "[[[1000]]]" })
+	h.step("filling", func() { h.fillDatabase(hugeKey) }, usEast)
 	nodes := h.processes("node", usEast)
 	refill := func(node dev.Process) {
 		h.each(h.Wipe, node)
@@ -285,10 +275,62 @@ func TestAHugeDatabaseOutlastsARefill(t *testing.T) {
 	h.each(h.Kill, nodes[0])
 	h.awaitAnswer()
 	h.step("reading it all", func() {
-		const rows = 16 * rowsPerMiB
-		for from, all := 0, *hugeMiB*(rowsPerMiB+10); from < all; from += rows {
+		const rows = 16 * hugeRowsPerMiB
+		for from, all := 0, *hugeMiB*hugeRowsPerMiB; from < all; from += rows {
 			query := fmt.Sprintf("select count(*), sum(length(v)) from t where id > %d and id <= %d", from, from+rows)
 			h.call(hugeKey, "sql", h.sqlOrder(query), fmt.Sprintf("[[[%d,%[1]d000]]]", min(rows, all-from)))
 		}
 	}, usEast)
+}
+
+// A thousand actors of a gigabyte would need a terabyte of disk. So the crowd is small, and shares its host with two that are huge.
+func TestAHugeActorWakesAtOnceAndFitsItsHost(t *testing.T) {
+	const database, crowd = "database", 1000
+	h := startHuge(t, 1, 1)
+	member := func(i int) string { return fmt.Sprint("crowd-", i) }
+	h.step("filling", func() {
+		var all sync.WaitGroup
+		all.Go(func() { h.fillKeys(hugeKey, *hugeMiB) })
+		all.Go(func() { h.fillDatabase(database) })
+		all.Wait()
+		for i := range crowd {
+			h.fillKeys(member(i), 1)
+		}
+	})
+	time.Sleep(32 * time.Second) // a wake loads the receipts of the last 30 s in which the actor was awake
+	for _, l := range h.languages {
+		h.replaceHost(l, "PROBE_SLEEP_MS=1")
+		var took []time.Duration
+		for generation := h.call(hugeKey, "get", "", "").generation(); len(took) < *wakeRounds; {
+			time.Sleep(350 * time.Millisecond) // for a tick, the sleep's commit and the word to the gateways
+			order, want := anyHugeKey(*hugeMiB)
+			last := generation
+			if generation = h.timed(&took, hugeKey, "mark", order, want).generation(); generation == last {
+				took = took[:len(took)-1]
+			}
+		}
+		h.report(fmt.Sprintf("%d MiB: wake and read a key", *hugeMiB), took)
+		h.timeColdQueries(database, *hugeMiB*hugeRowsPerMiB)
+	}
+	for _, l := range h.languages {
+		h.replaceHost(l, "PROBE_SLEEP_MS=600000")
+		h.step("a crowd in "+l.name, func() {
+			generations, slept := make([]int, crowd), 0
+			for i := range crowd {
+				generations[i] = h.requireMiB(member(i), 0, 1).generation()
+				h.requireMiB(hugeKey, rand.IntN(*hugeMiB), 1)
+				for range 10 {
+					order, want := anyHugeKey(*hugeMiB)
+					h.call(hugeKey, "mark", order, want)
+				}
+				h.call(database, "sql", h.anyRow(*hugeMiB*hugeRowsPerMiB), "[[[1000]]]")
+			}
+			for i, generation := range generations {
+				if order, want := anyHugeKey(1); h.call(member(i), "mark", order, want).generation() != generation {
+					slept++
+				}
+			}
+			h.Logf("%d of %d slept, and their host took %d MiB", slept, crowd, peakMemory(h.first.command.Process.Pid)>>20)
+		})
+	}
 }

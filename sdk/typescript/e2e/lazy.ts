@@ -34,9 +34,10 @@ export const lazy = actor({
         return -1; // as a careless handler would
       }
     },
-    sum(c, { keys, reverse = false }: Order) {
+    sum(c, { from, keys, reverse = false }: Order) {
       let [count, sum, last] = [0, 0, ""];
-      for (const [key, value] of c.kv.bytes.scan({ reverse, limit: keys ?? Number.POSITIVE_INFINITY })) {
+      const range = { from: from ? keyOf(from) : "", reverse, limit: keys ?? Number.POSITIVE_INFINITY };
+      for (const [key, value] of c.kv.bytes.scan(range)) {
         [count, sum, last] = [count + 1, sum + (value[0] as number), key];
       }
       return `${count} ${sum} ${last}`;

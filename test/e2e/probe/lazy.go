@@ -19,7 +19,7 @@ type lazyOrder struct {
 }
 
 // lazyKind has its keys loaded on demand. fill writes Keys values of Bytes each, which start with Mark, or deletes them if
-// they would be empty. sum scans Keys of them, or all, and answers their number, the sum of their marks, and the last key.
+// they would be empty. sum scans Keys of them from From, or all, and answers their number, the sum of their marks, and the last key.
 // mark reads one.
 func lazyKind() actor.Kind {
 	keyOf := func(i int) string { return fmt.Sprintf("%08d", i) }
