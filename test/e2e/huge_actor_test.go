@@ -19,7 +19,10 @@ import (
 	"berth.dev/berth/internal/ops/dev"
 )
 
-var hugeMiB = flag.Int("huge-mib", 1024, "the size of the actor in each TestAHuge…, which takes up to four times as much disk")
+var (
+	hugeMiB = flag.Int("huge-mib", 1024, "the size of the actor in each TestAHuge…, which takes up to four times as much disk")
+	hugeDir = flag.String("huge-dir", "", "where TestTimeHugeWakes keeps its cluster, so that only the first of several runs fills it")
+)
 
 const (
 	hugeKey = "k"
@@ -179,9 +182,9 @@ func (h *huge) fillKeys(key string, size int) {
 	}
 }
 
-func (h *huge) fillDatabase(key string) {
+func (h *huge) fillDatabase(key string, size int) {
 	fill := "create table if not exists t(id integer primary key, v);" + endlessRows + "insert into t(v) select randomblob(1000) from r limit "
-	for range *hugeMiB {
+	for range size {
 		h.expect(h.admitted(key, "sql", h.sqlOrder(fmt.Sprint(fill, hugeRowsPerMiB))), "[[]]")
 	}
 }
@@ -263,7 +266,7 @@ func TestAHugeActorIsCopiedMovedRecoveredAndRestored(t *testing.T) {
 // The two nodes that have been refilled end as the only ones.
 func TestAHugeDatabaseOutlastsARefill(t *testing.T) {
 	h := startHuge(t, 1, 3)
-	h.step("filling", func() { h.fillDatabase(hugeKey) }, usEast)
+	h.step("filling", func() { h.fillDatabase(hugeKey, *hugeMiB) }, usEast)
 	nodes := h.processes("node", usEast)
 	refill := func(node dev.Process) {
 		h.each(h.Wipe, node)
@@ -283,54 +286,104 @@ func TestAHugeDatabaseOutlastsARefill(t *testing.T) {
 	}, usEast)
 }
 
-// A thousand actors of a gigabyte would need a terabyte of disk. So the crowd is small, and shares its host with two that are huge.
-func TestAHugeActorWakesAtOnceAndFitsItsHost(t *testing.T) {
-	const database, crowd = "database", 1000
+const hugeDatabase, hugeCrowd = "database", 1000
+
+func crowdMember(i int) string { return fmt.Sprint("crowd-", i) }
+
+// fillCrowd makes a huge actor of keys, a huge database, and a crowd of actors of 1 MiB.
+func (h *huge) fillCrowd() {
+	var all sync.WaitGroup
+	all.Go(func() { h.fillKeys(hugeKey, *hugeMiB) })
+	all.Go(func() { h.fillDatabase(hugeDatabase, *hugeMiB) })
+	all.Wait()
+	for i := range hugeCrowd {
+		h.fillKeys(crowdMember(i), 1)
+	}
+}
+
+// Four actors take turns to wake, while their host serves a crowd in which a few are far busier than the rest.
+func TestTimeHugeWakes(t *testing.T) {
+	if *hugeDir == "" {
+		t.Skip("it only measures: see the flag -huge-dir")
+	}
+	_, unfilled := os.Stat(*hugeDir)
 	h := startHuge(t, 1, 1)
-	member := func(i int) string { return fmt.Sprint("crowd-", i) }
-	h.step("filling", func() {
-		var all sync.WaitGroup
-		all.Go(func() { h.fillKeys(hugeKey, *hugeMiB) })
-		all.Go(func() { h.fillDatabase(database) })
-		all.Wait()
-		for i := range crowd {
-			h.fillKeys(member(i), 1)
-		}
-	})
-	time.Sleep(32 * time.Second) // a wake loads the receipts of the last 30 s in which the actor was awake
+	h.first.stop()
+	h.must(h.cluster.Stop())
+	h.options.Dir = *hugeDir
+	h.up()
+	h.first = h.addHost(usEast)
+	if unfilled != nil {
+		h.allowSize()
+		h.step("filling", h.fillCrowd)
+		h.fillKeys("small", 1)
+		h.fillDatabase("small-database", 1)
+		time.Sleep(32 * time.Second) // a wake loads the receipts of the last 30 s in which the actor was awake
+	}
+	anyRow := func(size int) (order, want string) { return h.anyRow(size * hugeRowsPerMiB), "[[[1000]]]" }
 	for _, l := range h.languages {
 		h.replaceHost(l, "PROBE_SLEEP_MS=1")
-		var took []time.Duration
-		for generation := h.call(hugeKey, "get", "", "").generation(); len(took) < *wakeRounds; {
-			time.Sleep(350 * time.Millisecond) // for a tick, the sleep's commit and the word to the gateways
-			order, want := anyHugeKey(*hugeMiB)
-			last := generation
-			if generation = h.timed(&took, hugeKey, "mark", order, want).generation(); generation == last {
-				took = took[:len(took)-1]
+		sleepers := []*struct {
+			key, method string
+			size        int
+			draw        func(size int) (order, want string)
+			generation  int
+			took        []time.Duration
+		}{
+			{key: "small", method: "mark", size: 1, draw: anyHugeKey},
+			{key: hugeKey, method: "mark", size: *hugeMiB, draw: anyHugeKey},
+			{key: "small-database", method: "sql", size: 1, draw: anyRow},
+			{key: hugeDatabase, method: "sql", size: *hugeMiB, draw: anyRow},
+		}
+		busy := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, hugeCrowd-1)
+		stop := repeatedly(5*time.Millisecond, func() {
+			order, want := anyHugeKey(1)
+			h.call(crowdMember(int(busy.Uint64())), "mark", order, want)
+		})
+		for round := range 1 + *wakeRounds {
+			for _, s := range sleepers {
+				time.Sleep(350 * time.Millisecond / 4) // each round allows for a tick, the sleep's commit and the word to the gateways
+				order, want := s.draw(s.size)
+				last := s.generation
+				if s.generation = h.timed(&s.took, s.key, s.method, order, want).generation(); s.generation == last || round == 0 {
+					s.took = s.took[:len(s.took)-1]
+				}
+				if s.method == "sql" { // an error closes the connection, whose cache would otherwise outlast the sleep
+					s.generation = h.call(s.key, "sql", h.sqlOrder("fail"), `["error"]`).generation()
+				}
 			}
 		}
-		h.report(fmt.Sprintf("%d MiB: wake and read a key", *hugeMiB), took)
-		h.timeColdQueries(database, *hugeMiB*hugeRowsPerMiB)
+		stop()
+		for _, s := range sleepers {
+			h.report(fmt.Sprintf("%d MiB: %d wakes for %s", s.size, len(s.took), s.method), s.took)
+		}
 	}
+}
+
+// A thousand actors of a gigabyte would need a terabyte of disk. So the crowd is small, and shares its host with two that are huge.
+func TestAHugeActorFitsACrowdedHost(t *testing.T) {
+	h := startHuge(t, 1, 1)
+	h.step("filling", h.fillCrowd)
 	for _, l := range h.languages {
 		h.replaceHost(l, "PROBE_SLEEP_MS=600000")
 		h.step("a crowd in "+l.name, func() {
-			generations, slept := make([]int, crowd), 0
-			for i := range crowd {
-				generations[i] = h.requireMiB(member(i), 0, 1).generation()
+			generations, slept := make([]int, hugeCrowd), 0
+			for i := range hugeCrowd {
+				generations[i] = h.requireMiB(crowdMember(i), 0, 1).generation()
 				h.requireMiB(hugeKey, rand.IntN(*hugeMiB), 1)
 				for range 10 {
 					order, want := anyHugeKey(*hugeMiB)
 					h.call(hugeKey, "mark", order, want)
 				}
-				h.call(database, "sql", h.anyRow(*hugeMiB*hugeRowsPerMiB), "[[[1000]]]")
+				h.call(hugeDatabase, "sql", h.anyRow(*hugeMiB*hugeRowsPerMiB), "[[[1000]]]")
 			}
 			for i, generation := range generations {
-				if order, want := anyHugeKey(1); h.call(member(i), "mark", order, want).generation() != generation {
+				if order, want := anyHugeKey(1); h.call(crowdMember(i), "mark", order, want).generation() != generation {
 					slept++
 				}
 			}
-			h.Logf("%d of %d slept, and their host took %d MiB", slept, crowd, peakMemory(h.first.command.Process.Pid)>>20)
+			h.Logf("%d of %d slept, and their host took %d MiB", slept, hugeCrowd, peakMemory(h.first.command.Process.Pid)>>20)
 		})
+		h.timeInserts(hugeDatabase, *hugeMiB*hugeRowsPerMiB)
 	}
 }
