@@ -105,8 +105,7 @@ func (f *floors) of(due time.Duration, op *check.Op) time.Duration {
 	if op.Kind == check.Call {
 		floor = f.trips[op.Origin][op.Home]
 	}
-	mayCreate := op.Kind == check.GetOrCreate || op.Kind == check.Call && op.Pin == 0
-	if at, ok := f.born[op.ID]; mayCreate && ok && due < at {
+	if at, ok := f.born[op.ID]; mayCreate(op) && ok && due < at {
 		floor = max(floor, f.create[op.Origin])
 	}
 	if op.Has(check.WantsReplicated) {

@@ -61,31 +61,50 @@ func newFirstLoss(facts Facts, records []*check.Op) *firstLoss {
 	return l
 }
 
-// findActors goes by the answers before the loss. A change that may have been under way leaves its key in doubt.
+// findActors goes by the answers before the loss. A change or a create that may have been under way leaves its key in doubt.
 func (l *firstLoss) findActors(facts Facts, records []*check.Op) {
 	plan := facts.Plan
 	l.there, l.maybeThere = make([]bool, plan.Keys()), make([]bool, plan.Keys())
-	for i := range plan.Touched {
-		l.there[i] = l.in.Has(check.DC(plan.Key(i).FirstHome(facts.Workload.DCs())))
+	vacant := make([]bool, plan.Keys()) // no actor is known to have the key
+	for i := range vacant {
+		vacant[i] = i >= plan.Touched
+		l.there[i] = !vacant[i] && l.in.Has(check.DC(plan.Key(i).FirstHome(facts.Workload.DCs())))
 	}
-	changedAt := make([]time.Duration, plan.Keys())
-	for _, op := range records {
-		if op == nil {
-			continue
+	each := func(visit func(index int, op *check.Op, settled bool)) {
+		for _, op := range records {
+			if op != nil && (op.Sent <= l.at+heldUp || op.Kind == check.Move && l.in.Has(op.To)) {
+				visit(plan.Index(workload.Key(op.Key)), op, op.Answered < l.at && !op.Failed())
+			}
 		}
-		i, changes := plan.Index(workload.Key(op.Key)), op.Kind == check.Move || op.Kind == check.Destroy
-		switch settled := op.Answered < l.at && !op.Failed(); {
-		case op.Sent > l.at+heldUp:
-			l.maybeThere[i] = l.maybeThere[i] || op.Kind == check.Move && l.in.Has(op.To)
+	}
+	lastChange := map[int]*check.Op{}
+	each(func(i int, op *check.Op, settled bool) {
+		switch {
+		case op.Kind != check.Move && op.Kind != check.Destroy:
 		case !settled:
-			l.maybeThere[i] = l.maybeThere[i] || changes || l.in.Has(op.Origin) && i >= plan.Touched
-		case op.Code != check.OK:
-		case changes:
-			l.there[i], changedAt[i] = op.Kind == check.Move && l.in.Has(op.To), op.Answered
-		case (op.Kind == check.Call || op.Kind == check.GetOrCreate) && op.Sent > changedAt[i]:
-			l.there[i] = l.in.Has(op.Home)
+			l.maybeThere[i] = true
+		case op.Code == check.OK:
+			lastChange[i], vacant[i], l.there[i] = op, op.Kind == check.Destroy, op.Kind == check.Move && l.in.Has(op.To)
 		}
-	}
+	})
+	each(func(i int, op *check.Op, settled bool) {
+		if settled && op.Code == check.OK && mayCreate(op) && follows(op, lastChange[i]) {
+			vacant[i], l.there[i] = false, l.in.Has(op.Home)
+		}
+	})
+	each(func(i int, op *check.Op, settled bool) {
+		l.maybeThere[i] = l.maybeThere[i] || !settled && vacant[i] && mayCreate(op) && l.in.Has(op.Origin)
+	})
+}
+
+func mayCreate(op *check.Op) bool {
+	return op.Kind == check.GetOrCreate || op.Kind == check.Call && op.Pin == 0
+}
+
+// follows reports whether an answer tells of the time after a change, which may be nil.
+// A call that meets a destroy waits for it, and then makes the next actor.
+func follows(op, change *check.Op) bool {
+	return change == nil || op.Sent > change.Answered || change.Kind == check.Destroy && op.ID != change.Pin && op.Answered > change.Sent
 }
 
 // spared reports whether there was a loss, and a key's actor was certainly elsewhere.

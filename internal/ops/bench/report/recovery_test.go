@@ -3,6 +3,9 @@ package report
 import (
 	"testing"
 	"time"
+
+	"berth.dev/berth/internal/ops/bench/workload"
+	"berth.dev/berth/internal/ops/check"
 )
 
 func TestRecoveryEndsWithTheLastPeriodThatHasTooManyBadCalls(t *testing.T) {
@@ -23,6 +26,44 @@ func TestRecoveryEndsWithTheLastPeriodThatHasTooManyBadCalls(t *testing.T) {
 		}
 		if got := recoveredAt(ends); got != c.want {
 			t.Errorf("%s: recovered at %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestWhoseActorAKeyHasAtALoss(t *testing.T) {
+	const lost, survivor = 0, 1 // datacenters, and the keys that start in them
+	const fresh = 5
+	destroy := check.Op{Kind: check.Destroy, Pin: 1, Sent: 39600 * ms, Answered: 39850 * ms}
+	call := func(from check.DC, sent, answered time.Duration, id check.ID, home check.DC) check.Op {
+		return check.Op{Kind: check.Call, Origin: from, Sent: sent * ms, Answered: answered * ms, ID: id, Home: home}
+	}
+	unanswered := check.Op{Kind: check.Call, Origin: lost, Sent: 39950 * ms, Answered: 49950 * ms, Code: check.Timeout}
+	for name, c := range map[string]struct {
+		key    check.Key
+		ops    []check.Op
+		spared bool
+	}{
+		"it was never called":                    {survivor, nil, true},
+		"it was in the lost datacenter":          {lost, nil, false},
+		"it was destroyed":                       {lost, []check.Op{destroy}, true},
+		"a call ran just before the destroy":     {lost, []check.Op{destroy, call(survivor, 39610, 39700, 1, lost)}, true},
+		"a survivor made it anew":                {lost, []check.Op{destroy, call(survivor, 39700, 39950, 2, survivor), unanswered}, true},
+		"a call that met the destroy made it":    {survivor, []check.Op{destroy, call(lost, 39790, 39950, 2, lost)}, false},
+		"so did one that was sent before that":   {survivor, []check.Op{call(lost, 39590, 39950, 2, lost), destroy}, false},
+		"it may have been made anew at the last": {survivor, []check.Op{destroy, unanswered}, false},
+		"a new key may have been claimed":        {fresh, []check.Op{unanswered}, false},
+		"a new key was a survivor's by then":     {fresh, []check.Op{call(survivor, 30000, 30100, 2, survivor), unanswered}, true},
+		"a call from there went unanswered":      {survivor, []check.Op{unanswered}, true},
+	} {
+		w := &workload.Workload{Phases: fiveDCs.Phases, Faults: []workload.Fault{{AtS: 40, Do: workload.Lose, In: []workload.DC{lost}}}}
+		var records []*check.Op
+		for _, op := range c.ops {
+			op.Key = c.key
+			records = append(records, &op)
+		}
+		loss := newFirstLoss(Facts{Workload: w, Plan: workload.Plan{Population: fresh, Touched: fresh, NewKeys: 1}}, records)
+		if got := loss.spared(int(c.key)); got != c.spared {
+			t.Errorf("%s: counted as a survivor's: %v, want %v", name, got, c.spared)
 		}
 	}
 }
