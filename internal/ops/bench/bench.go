@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/ops/bench/report"
 	"berth.dev/berth/internal/ops/bench/workload"
@@ -70,6 +71,7 @@ func (g *generator) runOnCluster(ctx context.Context) (err error) {
 			return err
 		}
 		defer func() {
+			g.say("Stopping the cluster.")
 			if err := fresh.stop(); err != nil {
 				g.note("stopping the cluster: %v", err)
 			}
@@ -97,10 +99,18 @@ func (o Output) say(format string, args ...any) {
 	_, _ = fmt.Fprintf(o.Progress, format+"\n", args...) // the run does not depend on anyone listening
 }
 
+// The check takes a few microseconds for each operation, and at most a minute for a key that is hard to decide.
+const checkTimeout, checkTimeoutPerOp = 10 * time.Minute, 50 * time.Microsecond
+
 // conclude reports on a whole run.
 func (o Output) conclude(facts report.Facts, history *check.History) error {
 	o.say("Checking the record.")
-	r, err := report.New(facts, history)
+	var r *report.Report
+	var err error
+	limit := checkTimeout + time.Duration(facts.Plan.Ops)*checkTimeoutPerOp
+	if late := o.within(limit, "the check", func() { r, err = report.New(facts, history) }); late != nil {
+		return late
+	}
 	if err != nil {
 		return err
 	}

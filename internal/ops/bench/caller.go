@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"berth.dev/berth/client"
 	"berth.dev/berth/internal/ops/bench/testactor"
@@ -15,12 +17,32 @@ type caller interface {
 	close()
 }
 
+// clientTimeout is well past any request's deadline. Only a client with a bug takes so long to give up, or to close.
+const clientTimeout = time.Minute
+
+var errNeverEnded = errors.New("the client neither answered nor gave up")
+
 // call is start, for those who wait.
-func call(ctx context.Context, c caller, key, pin string, req client.Request) (result client.Result, err error) {
-	done := make(chan struct{})
-	c.start(ctx, key, pin, req, func(r client.Result, e error) { result, err = r, e; close(done) })
-	<-done
-	return result, err
+func call(ctx context.Context, c caller, key, pin string, req client.Request) (client.Result, error) {
+	type answer struct {
+		result client.Result
+		err    error
+	}
+	done := make(chan answer, 1)
+	c.start(ctx, key, pin, req, func(result client.Result, err error) { done <- answer{result, err} })
+	select {
+	case a := <-done:
+		return a.result, a.err
+	case <-time.After(clientTimeout):
+		return client.Result{}, errNeverEnded
+	}
+}
+
+// hangUp only notes a client that does not close, since the record is whole without that.
+func (g *generator) hangUp(origin workload.DC, c caller) {
+	if err := g.within(clientTimeout, "the client of "+origin.String()+" to close", c.close); err != nil {
+		g.note("%v", err)
+	}
 }
 
 func (g *generator) dial(ctx context.Context, origin workload.DC) (caller, error) {

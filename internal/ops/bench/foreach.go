@@ -11,6 +11,9 @@ import (
 	"berth.dev/berth/internal/ops/bench/workload"
 )
 
+// keyTimeout is more than any one key should take, with all its repeats.
+const keyTimeout = 10 * time.Minute
+
 // forEach does something to each key that choose picks from a range, with Concurrency of them under way from each origin.
 func (g *generator) forEach(ctx context.Context, what string, from, to int,
 	choose func(index int) (workload.DC, workload.Key, bool), do func(context.Context, workload.DC, workload.Key) error,
@@ -32,6 +35,7 @@ func (g *generator) forEach(ctx context.Context, what string, from, to int,
 	}
 	began, progress, count := time.Now(), time.NewTicker(progressEvery), 0
 	defer progress.Stop()
+	movedAt, movedTo := began, 0
 	for i := from; i < to && ctx.Err() == nil; i++ {
 		for origin, key, waiting := choose(i); waiting; {
 			select {
@@ -39,7 +43,12 @@ func (g *generator) forEach(ctx context.Context, what string, from, to int,
 				count, waiting = count+1, false
 			case <-ctx.Done():
 				waiting = false
-			case <-progress.C:
+			case now := <-progress.C:
+				if count > movedTo {
+					movedAt, movedTo = now, count
+				} else if now.Sub(movedAt) > keyTimeout {
+					return g.giveUp(keyTimeout, "any key in "+origin.String())
+				}
 				g.say("%s: %d%%, %.0f a second", what, 100*(i-from)/(to-from), float64(count)/time.Since(began).Seconds())
 			}
 		}
@@ -48,7 +57,11 @@ func (g *generator) forEach(ctx context.Context, what string, from, to int,
 	for _, origin := range g.Slice.Origins {
 		close(queues[origin])
 	}
-	if err := cmp.Or(workers.Wait(), stopped); err != nil || count == 0 {
+	var failure error
+	if err := g.within(keyTimeout, "the last keys of: "+what, func() { failure = workers.Wait() }); err != nil {
+		return err
+	}
+	if err := cmp.Or(failure, stopped); err != nil || count == 0 {
 		return err
 	}
 	g.say("%s: %d in %.1f s", what, count, time.Since(began).Seconds())

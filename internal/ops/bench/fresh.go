@@ -84,7 +84,10 @@ func (c *freshCluster) manifest() string { return filepath.Join(c.dir, provision
 
 func (c *freshCluster) stop() error {
 	_ = c.cmd.Process.Signal(syscall.SIGTERM) // it fails only if the process has ended
-	<-c.ended
+	if err := (Output{Progress: c.cmd.Stderr}).within(stepTimeout, "the cluster to stop", func() { <-c.ended }); err != nil {
+		_ = c.cmd.Process.Signal(syscall.SIGQUIT) // it prints its own goroutines, and its children end with it
+		return errors.Join(err, c.clear())
+	}
 	return errors.Join(c.err, c.clear())
 }
 

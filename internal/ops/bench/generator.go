@@ -31,9 +31,11 @@ type generator struct {
 	zero    time.Time
 	offset  atomic.Int64 // added to this machine's clock, to get the coordinator's
 	sweptAt atomic.Int64 // when a read of the sweep was last answered
-	seen    *sightings
-	history *check.History
-	gauges  gauges
+	// sweptInVain adds up the time that the sweep's failed reads took.
+	sweptInVain atomic.Int64
+	seen        *sightings
+	history     *check.History
+	gauges      gauges
 
 	spareFlights sync.Pool
 
@@ -91,6 +93,9 @@ func mark(uses []use, i int, u use) []use {
 	return uses
 }
 
+// overrunTimeout is how long after the last phase the load may still be sent, or a fault of several steps be undone.
+const overrunTimeout = 10 * stepTimeout
+
 func (g *generator) run(ctx context.Context) error {
 	g.begin()
 	for _, origin := range g.Slice.Origins {
@@ -98,7 +103,7 @@ func (g *generator) run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("connecting to %s: %w", origin, err)
 		}
-		defer c.close()
+		defer g.hangUp(origin, c)
 		g.callers[origin] = c
 	}
 	if err := g.setUp(ctx); err != nil {
@@ -114,16 +119,22 @@ func (g *generator) run(ctx context.Context) error {
 	m := newMeter(g.cluster, !g.Slice.empty())
 	var running, tuning sync.WaitGroup
 	loading, loaded := context.WithCancel(ctx)
+	defer loaded()
 	running.Go(func() { g.measure(ctx, m) })
 	running.Go(func() { g.applyFaults(ctx, m) })
 	running.Go(func() { g.sampleProcesses(ctx) })
 	if !g.Slice.empty() {
 		tuning.Go(func() { g.tuneRuntime(loading) })
 		running.Go(func() { g.showProgress(ctx) })
-		g.sendLoad(ctx)
+		running.Go(func() { g.sendLoad(ctx) })
 	}
-	running.Wait()
-	g.gauges.underWay.Wait()
+	g.await(ctx, g.w.End())
+	if err := g.within(overrunTimeout, "the load, the faults and the meters to end", running.Wait); err != nil {
+		return err
+	}
+	if err := g.within(clientTimeout, "the last operations to be answered or given up", g.gauges.underWay.Wait); err != nil {
+		return err
+	}
 	loaded()
 	tuning.Wait()
 	if ctx.Err() != nil {

@@ -19,6 +19,10 @@ const settle = 30 * time.Second
 // refusalTimeout is for how long the sweep repeats a read that is refused for overload.
 const refusalTimeout = time.Minute
 
+// stuckTimeout is how long, on average, each of one origin's readers may spend on reads that fail before the sweep gives up.
+// Those of a shard or a datacenter that is stuck would otherwise each take their deadline, for an hour in all.
+const stuckTimeout = 2 * refusalTimeout
+
 // sweep reads back everything that the run changed, so that what was lost and never asked for again is missed too.
 func (g *generator) sweep(ctx context.Context) error {
 	// With no fault and no failure, nothing is still under way. Of other generators, that cannot be known.
@@ -40,7 +44,21 @@ func (g *generator) sweep(ctx context.Context) error {
 	return g.forEach(ctx, "Sweep", 0, g.plan.Keys(), choose, g.readBack)
 }
 
+// sweepIsStuck reports whether to leave out a key, and counts it if so.
+func (g *generator) sweepIsStuck() bool {
+	if time.Duration(g.sweptInVain.Load()) < stuckTimeout*time.Duration(g.Concurrency) {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.facts.Unswept++
+	return true
+}
+
 func (g *generator) readBack(ctx context.Context, origin workload.DC, key workload.Key) error {
+	if g.sweepIsStuck() {
+		return nil
+	}
 	index := g.plan.Index(key)
 	number := g.plan.Ops + 1 + 2*uint64(index)
 	if g.uses[index]&rebound != 0 {
@@ -75,6 +93,8 @@ func (f *flight) run() {
 			f.land(result, err)
 			if !f.record.Failed() {
 				f.g.sweptAt.Store(int64(f.record.Answered))
+			} else if took := int64(f.record.Answered - began); f.g.sweptInVain.Add(took) == took {
+				f.g.say("The sweep's first failure, for %s in %s: %v", f.g.keyName(workload.Key(f.record.Key)), workload.DC(f.record.Origin), err)
 			}
 			return
 		}

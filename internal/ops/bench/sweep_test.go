@@ -2,6 +2,10 @@ package bench
 
 import (
 	"context"
+	"io"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +37,7 @@ func TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := &generator{w: new(workload.Workload), zero: time.Now().Add(-time.Hour), history: check.NewHistory(check.Run{})}
+			g.Progress = io.Discard
 			g.callers[0] = refuser{g.keyName(1)}
 			read := func(key workload.Key) *flight {
 				f := g.sweepFlight(t.Context(), workload.Op{Verb: workload.LookupAuth, Key: key})
@@ -52,4 +57,63 @@ func TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered(t *testing.T) {
 			}
 		})
 	}
+}
+
+// mute is a client that never ends a request.
+type mute struct{}
+
+func (mute) start(context.Context, string, string, client.Request, func(client.Result, error)) {}
+func (mute) close()                                                                            {}
+
+func TestASweepThatIsNeverAnsweredGivesUpAndSaysWhy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys = 10000
+		var log strings.Builder
+		g := &generator{
+			Slice: Slice{Origins: []workload.DC{0}, Share: Share{Nth: 1, Of: 1}}, zero: time.Now(), history: check.NewHistory(check.Run{}),
+			w:    &workload.Workload{Phases: []workload.Phase{{Weights: []float64{1}}}},
+			plan: workload.Plan{Population: keys, Touched: keys}, uses: slices.Repeat([]use{rebound}, keys),
+		}
+		g.Concurrency, g.Progress, g.callers[0] = 4, &lockedWriter{to: &log}, mute{}
+		if err := g.sweep(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if g.now() > 2*stuckTimeout || !strings.Contains(log.String(), errNeverEnded.Error()) {
+			t.Errorf("it took %v, and said:\n%s", g.now(), &log)
+		}
+		if err := (&report.Report{Facts: g.facts}).Err(); g.facts.Unswept < keys*9/10 || err == nil {
+			t.Errorf("%d keys count as unread, and the verdict is %v", g.facts.Unswept, err)
+		}
+	})
+}
+
+type lockedWriter struct {
+	sync.Mutex
+	to io.Writer
+}
+
+func (w *lockedWriter) Write(text []byte) (int, error) {
+	w.Lock()
+	defer w.Unlock()
+	return w.to.Write(text)
+}
+
+func TestAWaitSaysWhatItIsForAndWhereItIsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		o, never := Output{Progress: &log}, make(chan struct{})
+		defer close(never)
+		if err := o.within(time.Minute, "a nap", func() { time.Sleep(time.Second) }); err != nil || log.Len() > 0 {
+			t.Fatalf("a short wait gave %v, and said %q", err, &log)
+		}
+		err := o.within(time.Minute, "a reply", func() { <-never })
+		if err == nil || !strings.Contains(err.Error(), "a reply") {
+			t.Errorf("an endless wait gave %v", err)
+		}
+		for _, want := range []string{"Still waiting for a reply, after 30s.", t.Name()} {
+			if !strings.Contains(log.String(), want) {
+				t.Errorf("it did not say %q:\n%s", want, &log)
+			}
+		}
+	})
 }

@@ -84,6 +84,8 @@ func (t *target) processes(ctx context.Context) ([]dev.Process, error) {
 	if t.control == nil {
 		return t.Processes, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	m, err := t.control.Manifest(ctx)
 	return m.Processes, err
 }

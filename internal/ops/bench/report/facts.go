@@ -59,6 +59,8 @@ type Facts struct {
 	WrongExamples []string `json:"wrong_examples,omitempty"`
 	Faults        []Event  `json:"faults,omitempty"`
 	FaultErrors   int      `json:"fault_errors"`
+	// Unswept counts the keys that the sweep left out, because too many of its reads had failed slowly.
+	Unswept int `json:"unswept,omitempty"`
 	// Notes say what makes the figures less than they seem.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -158,5 +160,6 @@ func (f *Facts) Add(other Facts) {
 	f.Faults = slices.Concat(f.Faults, other.Faults)
 	slices.SortStableFunc(f.Faults, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	f.FaultErrors += other.FaultErrors
+	f.Unswept += other.Unswept
 	f.Notes = slices.Concat(f.Notes, other.Notes)
 }

@@ -97,6 +97,8 @@ type Second struct {
 	Answered    int         `json:"answered"` // in this second and not failed, whenever they fell due
 	WaitMS      Percentiles `json:"wait_ms"`
 	OverFloorMS Percentiles `json:"over_floor_ms"`
+	// SurvivorsOverFloorMS is of the calls that Period.SurvivorCalls counts.
+	SurvivorsOverFloorMS Percentiles `json:"survivors_over_floor_ms,omitzero"`
 	// Origins has the same second for each origin, in the order of the datacenters.
 	Origins []OriginSecond `json:"origins"`
 
@@ -150,6 +152,8 @@ func (r *Report) Err() error {
 		return fmt.Errorf("%d violations", r.Violations)
 	case !r.Check.OK():
 		return fmt.Errorf("the check of %d keys was inconclusive", len(r.Check.Inconclusive))
+	case r.Unswept > 0:
+		return fmt.Errorf("the final sweep gave up with %d keys unread, so what was acknowledged may be lost", r.Unswept)
 	case r.Check.Failures.Unverified() > 0:
 		return fmt.Errorf("%d reads of the final sweep failed, so what was acknowledged may be lost", r.Check.Failures.Unverified())
 	case r.FaultErrors > 0:
