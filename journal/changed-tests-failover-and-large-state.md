@@ -19,7 +19,7 @@ The mixture no longer runs with a tiny queue.
 | `TestADatabaseOutlastsEachFault` allows a warning | As strict. The warning is true, and the wait only precedes a fault. Every write is still checked. |
 | `FuzzWholeConnections` stops at a deliberate close | As strict, with its new table of eight cases. Alone it would pass a node that closed after every chunked request. |
 | The mutant `retired_with_actors` | As strict. The mutation is the same, and we saw the staged test catch it. |
-| `failover_trusts_a_later_watermark`, `failover_sends_uncopied_posts` | **Coarser.** Both are caught, and so is the removal of `failedOverBefore` alone. Without only `x.erased`, or only the check of `Undeclared` in `recovery/ask.go`, the shard's tests of failover still pass. |
+| `failover_trusts_a_later_watermark`, `failover_sends_uncopied_posts` | **Coarser.** Both are caught, and so is the removal of `failedOverBefore` alone. Without only `x.erased`, or only the check of `Undeclared` in `recovery/ask.go`, the shard's tests of failover still passed. Each now has a test and a mutant of its own: `erased_outbox_sends_posts` and `failover_trusts_a_risen_watermark`. A failover no longer reaches the first, since its posts wait for the very commit that ends their followers, so the test erases the outbox by a restore. |
 | `TestAStatementThatOverflowsTheStackOnlyFails` | **A little weaker.** It has no handler or pool now, so it does not show that the actor's next call works. |
 | `awaitCopied` waits a second more | As strict as [the reference](../docs/reference/durability.md) allows. |
 | The simulator's checks of sizes, recoveries, wakes and generations; P3; the client's reuse of replies; wiped scans | Stricter. |

@@ -26,6 +26,11 @@ What must still wait is refused at once if the wait outlasts the call's deadline
 | Copy them only while a shard is quiet | Rejected. Every rehearsal would show no wait, and the real loss would have one. |
 | Copy only a digest of each key, a frame's worth in one record | The best candidate. A repeat could then be refused alone, as "took effect, but its reply is lost". It needs a new kind of receipt in both hosts, which hosts of 0.1.0 would misread, so it was not built. |
 | Run at once, and let in only the calls whose deadlines show that they began after the last Save | Not built. A timeout that counts from when its request is read grows by up to 4 s at each of three hops, so the first safe call comes 12 s after that Save, and a reported loss has usually used most of those. Calls by actors would still wait, since a handler that runs again gives old keys new deadlines. No gateway could cache the route meanwhile, and the gap would have to follow the actor through a move and into its next copy. |
+| Run at once, and let in only a client's first attempt, whose key it has just drawn | Sound, and not built. Repeats and calls by actors would wait, and nearly all other calls would not. But the host is the only place that every call passes, so both hosts need the rule, and the actor must be kept from hosts of 0.1.0, which would ignore it. The gap must also follow the actor through a move and into its next copy. A mistake in any of those applies a write twice. |
+| Run at once, and hold back only the calls that write | Wrong. A repeat of "take the last item" finds none, writes nothing, and says so, though its first attempt took one. |
+
+The wait that is left runs from the last copied write, and not from the declaration or the rejoin. An operator who takes 30 s to declare a loss never sees it, and nor does an actor whose home's own state is as new as its copy.
+So it is a stated limit, in the guarantees and in [the reference](../docs/reference/durability.md#the-standby-copy).
 
 ## How it is checked
 

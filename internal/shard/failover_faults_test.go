@@ -277,3 +277,55 @@ func TestAnActorThatHasSavedNothingFailsOverTwiceAfterAMove(t *testing.T) {
 		t.Fatalf("false loss: it wakes with %v", h.woken)
 	}
 }
+
+// The standby never got the actor's one write, which was answered once another datacenter had it. That one and A then lose
+// their disks. But A has lived on meanwhile, and its watermark under the ended lease has passed the time of the write.
+func TestAWatermarkThatRoseAfterAFailoverDoesNotProveThatNothingWasSaved(t *testing.T) {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	s.deployAll(true)
+	s.run(2 * time.Second)
+	standby := s.standbyOf(dcA)
+	toStandby := func(f wire.Frame) bool {
+		_, deltas := f.Body.(*wire.Deltas)
+		return deltas && f.From.DC() == dcA && f.To.DC() == standby
+	}
+	s.drops = toStandby
+	s.first = s.create(savedKey)
+	s.put("one")
+	answered := false
+	s.leaders[dcA].home.Replicated.Standby.Await(s.latest(), func(copied bool) { answered = copied })
+	if s.run(2 * time.Second); !answered {
+		t.Fatal("the write went to no other datacenter")
+	}
+	wroteBy := s.wall()
+	var detour wire.DC
+	for detour = range (s.leaders[dcA].dir.Failover.Holders(dcA) &^ quorum.Of(standby)).All() {
+	}
+
+	s.cut[dcA], s.drops = true, func(f wire.Frame) bool {
+		_, found := f.Body.(*wire.FoundCopy)
+		vote, _ := f.Body.(*wire.Consensus)
+		return found || vote.GetKey() == savedKey && quorum.Of(standby, detour).Has(f.From.DC()) && vote.GetClaim().GetHome() == f.From.DC()
+	}
+	s.awaitEnding(5 * time.Second)
+	s.run(2 * remote)
+	s.ask(s.anyBut(dcA, standby, detour), &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: savedKey})
+	s.leaders[dcA].dir.Learn(s.latest())
+	s.cut[dcA] = false
+	s.run(3 * time.Second)
+
+	searching := s.drops
+	s.drops = func(f wire.Frame) bool { return searching(f) || toStandby(f) }
+	s.lead(t, detour, true)
+	s.run(2 * prologue)
+	s.lead(t, dcA, true)
+	s.run(2 * prologue)
+	s.drops = toStandby
+	s.run(5 * time.Second)
+	if h := s.call(s.latest().Home); h != nil {
+		if mark := entryOf(h.woken.Entries, wire.OlderKey); mark != nil && lead.ParseNumber(mark) >= wroteBy {
+			t.Fatalf("wrong time: an empty state passes for complete until %d, and a write was answered by %d", lead.ParseNumber(mark), wroteBy)
+		}
+	}
+}

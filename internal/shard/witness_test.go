@@ -6,6 +6,7 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -374,5 +375,32 @@ func TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce(t *testing.T) {
 				t.Errorf("believed twice: the shard %v", s.leaders[0].Waiting())
 			}
 		})
+	}
+}
+
+// An outbox's followers stay until its erasure has committed. A failover, a loss and a recovery erase it as this restore does.
+func TestAPostOfAnErasedOutboxNeverLeaves(t *testing.T) {
+	a := newUnheardAudience(t)
+	s, home := &backupStage{stage: a.stage, T: t}, a.leaders[0]
+	a.unheard = false
+	a.save(nil, &wire.Entry{Key: []byte("u"), Value: []byte("one")})
+	file := s.homeBackUp()
+	a.unheard = true
+	a.post("", 1)
+	a.wantWithheld()
+
+	heard := false
+	a.commitDelay = 10 * tick
+	a.homeEvery(tick, func() {
+		if !heard && !home.t.Durable(lead.LastSaves, a.host.woken.Id) {
+			heard = true
+			home.Receive(a.now, wire.Frame{From: a.host.addr, Body: &wire.Witness{Kept: home.t.OwnBeat()}})
+		}
+	})
+	if verdict := s.overwrite(file, 1, savedPages); !heard {
+		t.Fatalf("the state was not replaced: %v", verdict)
+	}
+	if len(a.pushed()) > 0 {
+		t.Fatalf("erased: the posts %v left, and show a state that has been replaced", a.pushed())
 	}
 }
