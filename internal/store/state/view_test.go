@@ -159,3 +159,21 @@ func BenchmarkAPageOfRecords(b *testing.B) {
 		db.Reader(0).Scan([]byte("h"), []byte("i"), func(_, _ []byte) bool { room--; return room > 0 })
 	}
 }
+
+// A scan samples the first keys of some runs. The last run of all has no entry after it, and may have none in the span.
+func TestAScanPassesOverRunsThatEndBeforeItsSpan(t *testing.T) {
+	const runs = stretchesPerKey*firstHelping*2 + 1
+	b := &buffer{latest: map[uint64]int{}}
+	key := func(i int) []byte { return fmt.Appendf(nil, "hdefault/%05d", i) }
+	for i := runs - 1; i >= 0; i-- { // so each write is a run
+		b.write(kv.Put, key(i), nil)
+	}
+	s := span{from: key(1), to: key(runs)}
+	l := layer{writes: b.capture(s)}
+	l.unsorted = l.stretches(s)
+	for i := 1; i < runs; i, l.left = i+1, l.left[1:] {
+		if l.refill(); len(l.left) == 0 || !bytes.Equal(l.next(), key(i)) {
+			t.Fatalf("the scan misses %s", key(i))
+		}
+	}
+}
