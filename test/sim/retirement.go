@@ -13,7 +13,7 @@ import (
 // the voters. It needs growthSeeds. The datacenter may be lost meanwhile, and may go on running afterwards.
 // No shard may retire one that has a vote, or an actor that is no orphan, or give it either afterwards.
 // Once faults stop, the retirement must end.
-const retirementSeeds = 1 << 35
+const retirementSeeds = 1 << 62
 
 // retirement is that operator. The datacenter is the evacuation's.
 type retirement struct {

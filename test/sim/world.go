@@ -107,7 +107,7 @@ type datacenter struct {
 const features = turnoverSeeds | lazySeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	failoverSeeds | shapeSeeds | growthSeeds
+	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{

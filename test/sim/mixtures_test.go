@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// The tests of each feature mix it with the older ones. These seeds mix the newer ones with each other too.
+func TestEveryFeatureMixed(t *testing.T) { cover(t, seedsToRun(30), everyFeature, nil) }
+
+func everyFeature(n uint64) []uint64 {
+	random := rand.New(rand.NewPCG(n, 1))
+	oneOf := func(kinds ...uint64) uint64 { return kinds[random.IntN(len(kinds))] }
+	seeds := mixed(0)(n)
+	seed := seeds[len(seeds)-1] |
+		oneOf(0, standbySeeds, standbySeeds|replicatedKindSeeds, allFailOver, allFailOver, allFailOver) |
+		oneOf(0, evacuationSeeds, growthSeeds, growthSeeds|retirementSeeds, growthSeeds|retirementSeeds) |
+		oneOf(0, 0, lazySeeds) | oneOf(0, 0, 0, 0, taskSeeds) | oneOf(0, 0, 0, 0, 0, 0, importSeeds)
+	if seed&(evacuationSeeds|retirementSeeds) != 0 {
+		seed &^= storeSeeds | surgeSeeds // as in TestEvacuationWithMixedFeatures
+	}
+	return []uint64{seed}
+}
+
+func TestEachFeatureHasItsOwnBit(t *testing.T) {
+	var taken uint64
+	for _, bit := range []uint64{
+		afreshSeeds, agentSeeds, alarmSeeds, boundSeeds, conditionSeeds, deletionSeeds, deploySeeds, evacuationSeeds, failoverSeeds, growthSeeds,
+		handoverSeeds, importSeeds, lazySeeds, linkSeeds, longSeeds, memorySeeds, nodeMemorySeeds, replicatedKindSeeds, residencySeeds, restoreSeeds,
+		retirementSeeds, scheduleSeeds, shapeSeeds, spaceSeeds, standbySeeds, storeSeeds, surgeSeeds, taskSeeds, turnoverSeeds, unsavedSeeds, wakeSeeds,
+	} {
+		if taken&bit != 0 {
+			t.Errorf("two features have the bit %#x", bit)
+		}
+		taken |= bit
+	}
+	if missing := features &^ taken; missing != 0 {
+		t.Errorf("this test does not know the features %#x", missing)
+	}
+}
