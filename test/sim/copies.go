@@ -37,8 +37,9 @@ type contents []entry
 func (d *disk) contents(c states.Copy) (all contents) {
 	from, to := c.Span()
 	start, end := d.span(string(from), string(to))
+	all = slices.Grow(all, end-start)
 	for _, e := range d.entries[start:end] {
-		all = append(all, entry{e.key[len(from):], e.value})
+		all = append(all, entry{key: e.key[len(from):], value: e.value})
 	}
 	return all
 }
@@ -53,11 +54,7 @@ func (d *disk) revision(b *wire.Binding) *wire.Revision {
 }
 
 func (d *disk) copyRecord(key string) *wire.CopyRecord {
-	r := new(wire.CopyRecord)
-	if !d.record(lead.Copies, key, r) {
-		return nil
-	}
-	return r
+	return recordOf[wire.CopyRecord](d, lead.Copies, key)
 }
 
 // copyContents returns the entries of a record's copy, as they will be once any journal has been written over them.
@@ -76,6 +73,9 @@ func (d *disk) copyContents(r *wire.CopyRecord) contents {
 
 // differs names an entry in which a copy differs from a state. It may lack a slot of brief receipts, but not have another.
 func (c contents) differs(state contents) string {
+	if slices.EqualFunc(c, state, func(a, b entry) bool { return a.key == b.key && bytes.Equal(a.value, b.value) }) {
+		return ""
+	}
 	want, got := &disk{state}, &disk{c}
 	for _, e := range c {
 		if i, found := want.find(e.key); !found || !bytes.Equal(state[i].value, e.value) {
@@ -218,7 +218,7 @@ func (g *group) inspectStandbyFrame(body wire.Message) (told []*wire.Binding) {
 		for _, found := range m.Found {
 			var held contents
 			for _, e := range found.Entries {
-				held = append(held, entry{string(e.Key), e.Value})
+				held = append(held, entry{key: string(e.Key), value: e.Value})
 			}
 			if found.Inline {
 				g.inspectExact(found.Record.Id, found.Record.Revision, held)

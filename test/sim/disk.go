@@ -16,6 +16,8 @@ type disk struct{ entries []entry }
 type entry struct {
 	key   string
 	value []byte
+	// parsed is the value as an observer last decoded it. The checks read the same records after every commit, and change none.
+	parsed wire.Message
 }
 
 func (d *disk) clone() *disk { return &disk{slices.Clone(d.entries)} }
@@ -59,9 +61,9 @@ func (d *disk) write(op kv.Op, key, value []byte) {
 		start, end := d.span(string(key), string(value))
 		d.entries = slices.Delete(d.entries, start, end)
 	case op == kv.Put && found:
-		d.entries[i].value = value
+		d.entries[i].value, d.entries[i].parsed = value, nil
 	case op == kv.Put:
-		d.entries = slices.Insert(d.entries, i, entry{string(key), value})
+		d.entries = slices.Insert(d.entries, i, entry{key: string(key), value: value})
 	case found:
 		d.entries = slices.Delete(d.entries, i, i+1)
 	}
@@ -82,18 +84,34 @@ func (d *disk) record(t lead.Table, key string, m wire.Message) bool {
 	return ok
 }
 
+// recordOf returns nil if there is no such record.
+func recordOf[T any, M interface {
+	*T
+	wire.Message
+}](d *disk, t lead.Table, key string) M {
+	i, ok := d.find(string(t) + key)
+	if !ok {
+		return nil
+	}
+	e := &d.entries[i]
+	if e.parsed == nil {
+		e.parsed = M(new(T))
+		lead.Decode(e.value, e.parsed)
+	}
+	return e.parsed.(M)
+}
+
 func (d *disk) binding(key string) *wire.Binding {
-	var r wire.Record
-	d.record(lead.Bindings, key, &r)
-	return r.Binding
+	return recordOf[wire.Record](d, lead.Bindings, key).GetBinding()
 }
 
 func (d *disk) inFlight(key string) bool { return d.record(lead.Votes, key, new(wire.Vote)) }
 
 func (d *disk) progress() *wire.Progress {
-	p := new(wire.Progress)
-	d.record(lead.Progress, "", p)
-	return p
+	if p := recordOf[wire.Progress](d, lead.Progress, ""); p != nil {
+		return p
+	}
+	return new(wire.Progress)
 }
 
 // seat returns what this disk knows of a datacenter, or nil.

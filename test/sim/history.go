@@ -105,7 +105,7 @@ func (s *nodeStore) Loaded(shard wire.Shard, at store.Position, data kv.Reader) 
 	}
 	var held []entry
 	data.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
-		held = append(held, entry{string(key), bytes.Clone(value)})
+		held = append(held, entry{key: string(key), value: bytes.Clone(value)})
 		return true
 	})
 	for _, c := range slices.Backward(h.commits[at]) {

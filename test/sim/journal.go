@@ -66,7 +66,7 @@ func (d *disk) handlersValue(prefix, key string) ([]byte, bool) {
 func diskOf(entries map[string][]byte) *disk {
 	d := new(disk)
 	for _, key := range slices.Sorted(maps.Keys(entries)) {
-		d.entries = append(d.entries, entry{key, entries[key]})
+		d.entries = append(d.entries, entry{key: key, value: entries[key]})
 	}
 	return d
 }

@@ -154,7 +154,7 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	if b.Adoption.GetFailoverLease() != 0 && len(w.revisions[revisedAt(b.Id, taken)]) == 0 { // an age says that it has lost nothing
 		state = slices.DeleteFunc(state, func(e entry) bool { return e.key == string(wire.AgeKey) })
 	} else if b.Adoption.GetFailoverLease() != 0 && !marked && onlyStaged(want) { // and must, if nothing else counts
-		want = slices.Concat(contents{{string(wire.AgeKey), make([]byte, 8)}}, want)
+		want = slices.Concat(contents{{key: string(wire.AgeKey), value: make([]byte, 8)}}, want)
 	}
 	if difference := w.comparable(b.Id, taken, state).differs(w.comparable(b.Id, taken, want)); difference != "" {
 		w.failf("wrong recovery: %s takes {%v} of %s, and %s", g.dc.name, taken, b.Id, difference)

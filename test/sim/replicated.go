@@ -136,8 +136,9 @@ func (w *world) losers(p *promise) (losers []*group) {
 func (g *group) inspectReplicated(b kv.Batch) {
 	r := &g.w.replicated
 	r.promises = slices.DeleteFunc(r.promises, func(p *promise) bool { return !g.w.inForce(p) })
+	changes := len(r.promises) > 0 && changesCopies(b)
 	for _, p := range r.promises {
-		if p.op.key.shard == g.shard && (changesCopies(b) || r.lostAt[g] >= p.since) {
+		if p.op.key.shard == g.shard && (changes || r.lostAt[g] >= p.since) {
 			g.w.inspectPromise(p)
 		}
 	}
@@ -193,14 +194,18 @@ func (w *world) hasNoLag(p *promise, holders []*datacenter) bool {
 
 // holds reports whether a datacenter has a promised state as its home or its holder, and whether it has set that aside.
 func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
-	has := func(c contents) bool {
-		stored, _ := (&disk{c}).handlersValue("", counterKey)
+	has := func(d *disk, prefix string) bool {
+		stored, _ := d.handlersValue(prefix, counterKey)
 		return r.includes(parseResult(stored), p.shown)
+	}
+	hasCopy := func(c states.Copy) bool {
+		prefix, _ := c.Span()
+		return has(g.data, string(prefix))
 	}
 	// The target of a move has the state before it has heard that the move is decided.
 	for _, b := range []*wire.Binding{g.data.binding(p.op.key.name), g.w.latest[p.op.key.name]} {
 		if b.GetId() == p.id && b.Home == g.dc.index && g.data.revision(b) != nil {
-			current = current || has(g.data.contents(states.Of(b)))
+			current = current || hasCopy(states.Of(b))
 		}
 	}
 	record := g.data.copyRecord(p.op.key.name)
@@ -208,9 +213,9 @@ func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
 		return current, false
 	}
 	for _, old := range record.SetAside {
-		setAside = setAside || has(g.data.contents(states.Copy{ID: p.id, Number: old.Copy}))
+		setAside = setAside || hasCopy(states.Copy{ID: p.id, Number: old.Copy})
 	}
-	return current || record.HasState() && has(g.data.copyContents(record)), setAside
+	return current || record.HasState() && has(&disk{g.data.copyContents(record)}, ""), setAside
 }
 
 // requireReplicated comes once faults have stopped. It also tells the checker when the standby was off.
