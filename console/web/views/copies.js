@@ -69,6 +69,7 @@ function describe({ state, standby, copied_until: until }, destroyed, all) {
   const away = (dc) => standby.datacenters.includes(dc.name) && ["unreachable", "cut off", "lost"].includes(dc.state);
   if (all.some(away)) return [to, "Its standby is out of reach", "warn"];
   if (standby.seeded_percent !== undefined) return [to, `First copy: ${standby.seeded_percent}% done`, "warn"];
+  if (standby.unknown_shards) return [to, "Unknown until every shard has a leader", "warn"];
   if (standby.lag_seconds <= USUAL_LAG_SECONDS) return [to, "Up to date", "good"];
   const tone = standby.lag_seconds < WORRYING_LAG_SECONDS ? "good" : "warn";
   return [to, `${millis(standby.lag_seconds * 1000)} behind`, tone];

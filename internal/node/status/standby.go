@@ -12,11 +12,16 @@ import (
 // worryingLag is well above what an election or a burst of writes causes.
 const worryingLag = 10 * time.Second
 
+// unknownLag stands for a figure that is missing, so that whoever waits for a small one goes on waiting.
+const unknownLag = recovery.LeastLag
+
 // Standby is where a datacenter's actors are copied, and how far behind that is.
 type Standby struct {
 	// Datacenters is usually one, but each shard chooses for itself, and for each list of datacenters. It is empty if none has been in reach.
 	Datacenters []string `json:"datacenters"`
 	LagSeconds  float64  `json:"lag_seconds"`
+	// UnknownShards have no leader that gives a figure. They may be any time behind, and LagSeconds is then at least unknownLag.
+	UnknownShards int `json:"unknown_shards,omitempty"`
 	// SeededPercent is set while some namespace has yet to be copied in full.
 	SeededPercent *int `json:"seeded_percent,omitempty"`
 
@@ -30,7 +35,7 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 		seeding        bool
 		seeded, toSeed uint64
 		lost           uint32
-		reported       = map[uint32]bool{}
+		terms          = map[uint32]uint64{} // by shard: of the latest leader that has a figure
 	)
 	for other := range wire.DC(len(a.cluster.Datacenters)) {
 		if a.stateOf(other) == Lost {
@@ -46,14 +51,14 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 			if s == nil {
 				s = &Standby{Datacenters: []string{}}
 			}
-			reported[l.Shard] = true
+			terms[l.Shard] = max(terms[l.Shard], l.Term)
 			if r.Chosen {
 				s.Datacenters = append(s.Datacenters, a.dcName(r.Datacenter))
 				s.Datacenters = append(s.Datacenters, a.cluster.Names(wire.Within(r.Datacenters))...)
 			}
 			s.LagSeconds, s.noRoom = max(s.LagSeconds, float64(r.LagMs)/1000), s.noRoom || r.NoRoom
 			if lost&^r.Lost != 0 { // its figure is from before it heard, and it may have the only copies
-				s.LagSeconds = max(s.LagSeconds, recovery.LeastLag.Seconds())
+				s.LagSeconds = max(s.LagSeconds, unknownLag.Seconds())
 			}
 			seeding, seeded, toSeed = seeding || r.Seeding, seeded+r.KeysSeeded, toSeed+r.KeysToSeed
 		}
@@ -61,8 +66,10 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 	if s == nil {
 		return nil
 	}
-	if lost != 0 && len(reported) < a.cluster.Shards { // one that is between leaders may have the only copies too
-		s.LagSeconds = max(s.LagSeconds, recovery.LeastLag.Seconds())
+	for shard := range wire.Shard(a.cluster.Shards) {
+		if term, reported := terms[uint32(shard)]; !reported || term < a.shard(dc, shard).Term {
+			s.UnknownShards, s.LagSeconds = s.UnknownShards+1, max(s.LagSeconds, unknownLag.Seconds())
+		}
 	}
 	slices.Sort(s.Datacenters)
 	s.Datacenters = slices.Compact(s.Datacenters)

@@ -18,6 +18,19 @@ func TestAShardWithNoFigureCountsAsBehindAfterALoss(t *testing.T) {
 	}
 }
 
+func TestAShardBetweenLeadersIsNotUpToDate(t *testing.T) {
+	for _, event := range []string{"b1 deposed", "b1 late", "b2 leads 0"} {
+		s := newScene()
+		for _, line := range []string{"a standby chosen:true datacenter:1", "b standby chosen:true", event} {
+			s.apply(t, line)
+		}
+		got := Assemble(s.cluster, wire.NodeAddr(0, 0), time.UnixMilli(1_000_000), s.reports)
+		if a, b := got.Named("a").Standby, got.Named("b").Standby; a.LagSeconds != 0 || a.UnknownShards != 0 || b.LagSeconds < 3 || b.UnknownShards != 1 {
+			t.Errorf("hidden lag: after %q, a shows %+v, and b %+v", event, a, b)
+		}
+	}
+}
+
 func TestTheTimeOfACopyCoversActorsThatAreYetToMoveIntoAList(t *testing.T) {
 	s := newScene()
 	s.apply(t, "c down")

@@ -104,6 +104,9 @@ func standbyOf(s *status.Standby) string {
 	if s.SeededPercent != nil && len(s.Datacenters) > 0 {
 		return fmt.Sprintf("%s, %d%% seeded", where, *s.SeededPercent)
 	}
+	if s.UnknownShards > 0 {
+		return where + ", lag unknown"
+	}
 	return fmt.Sprintf("%s, %.1f s behind", where, s.LagSeconds)
 }
 
