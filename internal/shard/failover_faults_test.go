@@ -257,6 +257,25 @@ func TestAFailoverJustAfterAMoveReportsNoLossBecauseOfARestart(t *testing.T) {
 	s.wantRunning("one")
 }
 
+// C's restart leaves only A to show that nothing is missing, and A cannot until E has answered its own rejoin.
+func TestAFailoverWaitsForItsFormerHomeToFinishARejoin(t *testing.T) {
+	s := newFailoverStage(t)
+	isFound := func(f wire.Frame) bool { _, found := f.Body.(*wire.FoundCopy); return found }
+	s.cut[dcA], s.drops = true, isFound
+	s.awaitEnding(5 * time.Second)
+	s.run(2 * time.Second)
+	s.cut[dcA], s.drops = false, func(f wire.Frame) bool { return isFound(f) || linkBetween(dcA, dcE)(f) }
+	s.restart(dcC)
+	s.run(2 * prologue)
+	s.restart(dcA)
+	s.run(2 * prologue)
+	s.drops = linkBetween(dcA, dcE)
+	s.run(5 * time.Second)
+	s.drops = nil
+	s.run(3 * time.Second)
+	s.wantRunning("one")
+}
+
 // Its move has given it an empty copy. The first adoption marks its binding, and that is no sign that the copy is what a loss left.
 func TestAnActorThatHasSavedNothingFailsOverTwiceAfterAMove(t *testing.T) {
 	t.Parallel()

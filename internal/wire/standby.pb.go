@@ -1440,7 +1440,9 @@ type Found struct {
 	// Likewise: those that the former home has named, as far as the holder knows. See FailoverNews.
 	Holders uint32 `protobuf:"varint,181,opt,name=holders,proto3" json:"holders,omitempty"`
 	// Like bit 0 of doubtful, but for any actor, and about the home in the query.
-	Upset         bool `protobuf:"varint,182,opt,name=upset,proto3" json:"upset,omitempty"`
+	Upset bool `protobuf:"varint,182,opt,name=upset,proto3" json:"upset,omitempty"`
+	// The holder is a former home that doubts its own disks only because some datacenter has yet to answer its rejoin.
+	MayYetVouch   bool `protobuf:"varint,183,opt,name=may_yet_vouch,json=mayYetVouch,proto3" json:"may_yet_vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1571,13 @@ func (x *Found) GetHolders() uint32 {
 func (x *Found) GetUpset() bool {
 	if x != nil {
 		return x.Upset
+	}
+	return false
+}
+
+func (x *Found) GetMayYetVouch() bool {
+	if x != nil {
+		return x.MayYetVouch
 	}
 	return false
 }
@@ -2187,7 +2196,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
-	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xf5\x03\n" +
+	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\x9a\x04\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -2204,7 +2213,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"unusableMs\x12\x1b\n" +
 	"\bdoubtful\x18\xb4\x01 \x01(\rR\bdoubtful\x12\x19\n" +
 	"\aholders\x18\xb5\x01 \x01(\rR\aholders\x12\x15\n" +
-	"\x05upset\x18\xb6\x01 \x01(\bR\x05upset\"\xc7\x01\n" +
+	"\x05upset\x18\xb6\x01 \x01(\bR\x05upset\x12#\n" +
+	"\rmay_yet_vouch\x18\xb7\x01 \x01(\bR\vmayYetVouch\"\xc7\x01\n" +
 	"\x0eLostWatermarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x127\n" +
 	"\n" +

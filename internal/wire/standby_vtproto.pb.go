@@ -443,6 +443,7 @@ func (m *Found) CloneVT() *Found {
 	r.Doubtful = m.Doubtful
 	r.Holders = m.Holders
 	r.Upset = m.Upset
+	r.MayYetVouch = m.MayYetVouch
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1867,6 +1868,18 @@ func (m *Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayYetVouch {
+		i--
+		if m.MayYetVouch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Upset {
 		i--
 		if m.Upset {
@@ -2970,6 +2983,9 @@ func (m *Found) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holders))
 	}
 	if m.Upset {
+		n += 3
+	}
+	if m.MayYetVouch {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6539,6 +6555,26 @@ func (m *Found) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Upset = bool(v != 0)
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayYetVouch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayYetVouch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

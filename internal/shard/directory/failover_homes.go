@@ -132,9 +132,20 @@ func (f *Failover) doubts(a *wire.FormerHome) bool {
 	d := f.d
 	if a.Home == d.t.DC() {
 		_, unsurveyed := d.Unsurveyed()
-		return unsurveyed || a.HomeLife < max(d.t.Progress.IntactSince, d.firstLife[a.Home])
+		return unsurveyed || !f.intactSince(a.HomeLife)
 	}
 	return f.Upset(a.Home, a.HomeLife) || a.FailoverLease < f.of(a.Home).saved.CopiedFromLease
+}
+
+// intactSince reports whether this shard knows of no loss of its own data since it had a life.
+func (f *Failover) intactSince(life uint32) bool {
+	return life >= max(f.d.t.Progress.IntactSince, f.d.firstLife[f.d.t.DC()])
+}
+
+// MayYetVouch returns wire.Found.MayYetVouch for the actor of an adoption.
+func (f *Failover) MayYetVouch(last *wire.Adoption) bool {
+	_, unsurveyed := f.d.Unsurveyed()
+	return unsurveyed && slices.ContainsFunc(FormerHomes(last), func(a *wire.FormerHome) bool { return a.Home == f.d.t.DC() && f.intactSince(a.HomeLife) })
 }
 
 // Upset reports whether copies may have gone missing since another home, in a given life or a later one, last had all of its state copied.

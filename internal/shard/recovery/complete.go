@@ -25,12 +25,13 @@ type evidence struct {
 	named    quorum.Set
 	released *wire.Revision // the highest for which a holder has given up its copy
 	movedAs  uint64         // the highest wire.CopyRecord.MovedAs of any copy
-	upset    bool           // as in any wire.Found
+	// These are as in any wire.Found.
+	upset, mayYetVouch bool
 }
 
 func (e *evidence) add(from wire.DC, found *wire.Found, id string) {
 	e.named |= quorum.Set(found.Holders)
-	e.upset = e.upset || found.Upset
+	e.upset, e.mayYetVouch = e.upset || found.Upset, e.mayYetVouch || found.MayYetVouch
 	for i := range e.doubtful {
 		if found.Doubtful&(1<<i) != 0 {
 			e.doubtful[i] = e.doubtful[i].With(from)
@@ -128,6 +129,11 @@ func (r *Recoverer) widen(j *job) bool {
 	case !r.dir.DeclaredSince(source) && !quorum.Set(j.search.answered).Has(source.Home):
 		r.t.Note("waited for the former home of an actor that had failed over")
 		j.scope = formerHomeToo
+	case j.search.evidence.mayYetVouch: // to go on now would report a loss after nothing but restarts
+		r.t.Note("waited for the former home of an actor that had failed over")
+		j.search = search{}
+		r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
+		return true
 	default:
 		return false
 	}
