@@ -142,6 +142,13 @@ func (w *world) inspectAlarm(id string, s *setting, failures uint32) {
 	if w.now < s.at {
 		w.failf("early alarm: %s runs one that was set for %v", id, s.at)
 	}
+	for int(failures) > len(s.ranAt) {
+		if w.lazy == nil || len(w.lazy.hooksGivenUp[id]) == 0 {
+			w.failf("false failure: %s counts %d of an alarm that has run %d times", id, failures, len(s.ranAt))
+		}
+		givenUp := w.lazy.hooksGivenUp[id]
+		s.ranAt, w.lazy.hooksGivenUp[id] = append(s.ranAt, givenUp[0]), givenUp[1:]
+	}
 	if int(failures) == len(s.ranAt) {
 		s.ranAt = append(s.ranAt, w.now)
 	} else {

@@ -274,9 +274,10 @@ func (g *group) uncopied(earlier *disk) string {
 		if !b.Live() || w.deleted(key) || b.Home != g.dc.index || b.Version != w.latest[key].Version || b.HomeLife < g.data.firstLife(b.Home) || earlier.revision(b) == nil {
 			continue
 		}
+		replaced := g.data.partial(statePrefix(b)) // by the first pages of a restore, so that the home no longer has a state to send
 		for _, dc := range w.datacenters {
 			switch r := dc.groups[g.shard].data.copyRecord(key); {
-			case dc == standby && (!r.HasState() || r.Revision.Compare(earlier.revision(b)) < 0):
+			case dc == standby && !replaced && (!r.HasState() || r.Revision.Compare(earlier.revision(b)) < 0):
 				return fmt.Sprintf("%s has {%v} of %s, and its standby %s has {%v}", g.dc.name, earlier.revision(b), key, dc.name, r)
 			case dc != standby && dc.loss == nil && r.HasState():
 				return fmt.Sprintf("%s keeps a spare copy of %s: {%v}", dc.name, key, r)
@@ -297,5 +298,5 @@ func (g *group) uncopied(earlier *disk) string {
 
 // streams returns the shard's stream for the namespace's present list of datacenters, if it has one.
 func (g *group) streams() []*wire.Stream {
-	return slices.DeleteFunc(g.data.progress().Streams, func(s *wire.Stream) bool { return wire.Within(s.Datacenters) != g.w.residency.within })
+	return slices.DeleteFunc(slices.Clone(g.data.progress().Streams), func(s *wire.Stream) bool { return wire.Within(s.Datacenters) != g.w.residency.within })
 }

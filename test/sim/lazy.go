@@ -28,10 +28,13 @@ type lazyHosts struct {
 	cacheBytes  int
 	journalPart int                    // see journal.go
 	gathering   map[*hosting.Shard]int // handlers that need all their other keys in memory at once
+	// hooksGivenUp has, by actor, when each hook began that failed for want of a page. That is a failure of the alarm that it ran for.
+	hooksGivenUp map[string][]time.Duration
 }
 
 func (w *world) planLazy() {
 	w.lazy = &lazyHosts{cacheBytes: pick(w, 0, 0, 4<<10, 64<<10), journalPart: pick(w, 0, 1<<10, 3<<10), gathering: map[*hosting.Shard]int{}}
+	w.lazy.hooksGivenUp = map[string][]time.Duration{}
 }
 
 func shelfKey(i int) string { return fmt.Sprintf("%s%02d", shelfPrefix, i) }
@@ -121,6 +124,10 @@ func (h *host) runLazily(shard *hosting.Shard, c *hosting.Call, run func()) {
 			}
 			if !running || w.now > began && !shard.Patient(h.clock()) { // what it does next is judged as if it had only just been given its turn
 				w.note("sim: a page did not come in time")
+				h.logf("gives up %q of %s, whose pages did not come in time", c.Request.Method, c.Request.Id)
+				if c.Hook || c.Request.Method == hosting.AlarmMethod {
+					lazy.hooksGivenUp[c.Request.Id] = append(lazy.hooksGivenUp[c.Request.Id], began)
+				}
 				shard.Finish(h.clock(), c, nil, wire.Errorf(wire.CodeTimeout, "a page did not come in time"))
 				return
 			}

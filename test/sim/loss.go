@@ -174,8 +174,14 @@ func (w *world) refill(dc *datacenter) {
 			w.after(raftTick, wait)
 			return
 		}
-		if w.retired(dc) {
+		if w.retired(dc) { // it has no seat left to fill, so the operator goes back to declaring it lost
 			l.givenUp = false
+			if l.declared < len(dc.groups) {
+				l.declared = 0
+				for _, g := range dc.groups {
+					w.declare(dc, l, g.shard)
+				}
+			}
 			return
 		}
 		w.logf("FAULT a new datacenter takes the seat of %s", dc.name)

@@ -49,6 +49,7 @@ func (d *disk) precedesRecovery(b *wire.Binding, n states.SaveNumber) bool {
 // own returns a key's binding if the group is its actor's home, and otherwise nil.
 func (g *group) own(key string) *wire.Binding {
 	if b := g.data.binding(key); b.Live() && b.Home == g.dc.index && b.HomeLife >= g.data.firstLife(b.Home) {
+		b = b.CloneVT()
 		b.Key = key
 		return b
 	}
@@ -56,9 +57,10 @@ func (g *group) own(key string) *wire.Binding {
 }
 
 // awaitsRecovery is true only if the standby has been on all along. Otherwise a node may rightly take it for off.
+// Deleting a namespace turns its standby off.
 func (g *group) awaitsRecovery(key string) bool {
 	b := g.own(key)
-	return g.w.plan.standby.used && !g.w.plan.standby.switched && b != nil && g.data.unrecovered(b)
+	return g.w.plan.standby.used && !g.w.plan.standby.switched && !g.w.deleted(key) && b != nil && g.data.unrecovered(b)
 }
 
 // inspectWithheld takes a frame that a leader sends.
@@ -108,7 +110,7 @@ func (g *group) beforeCommit(batch kv.Batch) (actors []unrecoveredActor) {
 // inspectRecoveries follows that commit.
 func (g *group) inspectRecoveries(actors []unrecoveredActor) {
 	for _, a := range actors {
-		if b := a.binding; g.own(b.Key).GetVersion() == b.Version && !g.data.unrecovered(b) && !g.replacedByFailover(b) {
+		if b := a.binding; g.own(b.Key).GetVersion() == b.Version && !g.data.unrecovered(b) && !g.replacedByFailover(b) && !g.w.deleted(b.Key) {
 			g.inspectRecovery(b, a.own)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/ops/check"
@@ -25,6 +26,8 @@ const (
 type surge struct {
 	keys []*key
 	slow bool // the first datacenter's nodes take serviceTime
+	// lazyWork is the time that they have spent on pages and journals, which only a lazy kind's calls need.
+	lazyWork time.Duration
 }
 
 func (w *world) planSurge() {
@@ -46,6 +49,13 @@ func (n *node) serve(from *process, f wire.Frame) {
 		cost = serviceTime
 	} else if w.surge.slow {
 		cost = serviceTime / 10
+	}
+	save, _ := f.Body.(*wire.Save)
+	if _, page := f.Body.(*wire.ReadPage); page || slices.ContainsFunc(save.GetEntries(), wire.IsJournalPart) {
+		w.surge.lazyWork += cost
+		if save.GetAwaited() { // a replicated kind's Save brings an AwaitCopy and a DeltasAck
+			w.surge.lazyWork += 2 * serviceTime / 10
+		}
 	}
 	n.busyUntil = max(n.busyUntil, w.now) + cost
 	// As on a real connection, a frame that has become too old is lost. It may have been held up on its way too.
@@ -107,10 +117,11 @@ func (w *world) runSurge() {
 	})
 	w.runFor(surgeOnset)
 	rung := w.alarms.runs
+	w.surge.lazyWork = 0
 	w.runFor(surgeLength - surgeOnset)
 	answered += w.alarms.runs - rung // each costs a Save, as a call does
 	// Two calls in three write, and each has other frames too, so a call takes about serviceTime.
-	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried*4/5 {
+	if carried := int((surgeLength - surgeOnset - w.surge.lazyWork) / serviceTime); answered < carried*4/5 {
 		w.failf("in a surge, %d calls and alarms were served of the %d that a node can carry", answered, carried)
 	}
 
