@@ -53,7 +53,7 @@ func (n *node) serve(from *process, f wire.Frame) {
 	save, _ := f.Body.(*wire.Save)
 	if _, page := f.Body.(*wire.ReadPage); page || slices.ContainsFunc(save.GetEntries(), wire.IsJournalPart) {
 		w.surge.lazyWork += cost
-		if save.GetAwaited() { // a replicated kind's Save brings an AwaitCopy and a DeltasAck
+		if save != nil && w.plan.standby.kindsWait { // a replicated kind's Save brings an AwaitCopy and a DeltasAck
 			w.surge.lazyWork += 2 * serviceTime / 10
 		}
 	}
