@@ -18,3 +18,8 @@ func TestFailover(t *testing.T) {
 var aboutFailover = regexp.MustCompile(`failover|failed over`).MatchString
 
 func TestFailoverWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(15), mixed(allFailOver), nil) }
+
+// Their states are larger, and so take many round trips to copy through a small queue.
+func TestFailoverOfLazyActors(t *testing.T) {
+	cover(t, seedsToRun(30), inTurn(allFailOver|lazySeeds, 0, linkSeeds, longSeeds, alarmSeeds, shapeSeeds), nil)
+}

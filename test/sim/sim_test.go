@@ -233,6 +233,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		918734362641318263,                     // two failovers amid restarts passed for a loss
 		891733794035945168, 298382167013987964, // the checks did not foresee a hook that lacks a page, or a restore that is left unfinished
 		864691248717246932, 308496711916858054, // nor a recovery in a deleted namespace, or a surge of lazy calls
+		299770988638909322,                       // which began with the journals of its own preparation
 		5496239997240009036, 5485950697707799694, // the operator of a retirement left a loss undeclared, and an import unfinished
 		3170534137668831031, 3170534137668831919, // a replicated call failed, though an evacuated datacenter was in reach
 		864691300261137822, 864691300261137786, // an actor that had only staged a write failed over, and passed for lost
