@@ -957,7 +957,7 @@ components:
         | 409 | `confirm_actor` | yes | Only for a get-or-create that has `tombstone`. Repeat it with the one in this answer. |
         | 409 | `conflict` | no | Somebody else has made or changed the namespace. |
         | 409 | `idempotency_key_reused` | no | The `Idempotency-Key` was already used for a different request to this actor. |
-        | 409 | `not_upgraded` | no | It needs `berth upgrade finish`; or that needs every node to run the new release. |
+        | 409 | `not_upgraded` | no | It needs `berth upgrade finish`, or hosts of the new release; or that command needs every node to run the new release. |
         | 409 | `still_heard` | no | The datacenter is not lost: someone still hears it. |
         | 409 | `parts_lost` | no | A call that was to stream had already succeeded. Repeat it without streaming for its result. |
         | 409 | `task_cancelled` | no | The task whose output was read has been cancelled. |

@@ -966,7 +966,9 @@ type Ask struct {
 	// With AWAIT_COPY: as in Reply.
 	LastSave []byte `protobuf:"bytes,14,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	// Of a create: the caller chose home. Otherwise it is only the gateway's own datacenter.
-	NamedHome     bool `protobuf:"varint,170,opt,name=named_home,json=namedHome,proto3" json:"named_home,omitempty"`
+	NamedHome bool `protobuf:"varint,170,opt,name=named_home,json=namedHome,proto3" json:"named_home,omitempty"`
+	// Of a call: it, or one that led to it, has an ID. See Family.
+	NamedCall     bool `protobuf:"varint,171,opt,name=named_call,json=namedCall,proto3" json:"named_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1153,13 @@ func (x *Ask) GetLastSave() []byte {
 func (x *Ask) GetNamedHome() bool {
 	if x != nil {
 		return x.NamedHome
+	}
+	return false
+}
+
+func (x *Ask) GetNamedCall() bool {
+	if x != nil {
+		return x.NamedCall
 	}
 	return false
 }
@@ -1419,7 +1428,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"datacenter\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\x06R\x06issuer\x12\x1b\n" +
 	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x06R\x06number\"\x86\x05\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\"\xa6\x05\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1446,7 +1455,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\x12\x1b\n" +
 	"\tlast_save\x18\x0e \x01(\fR\blastSave\x12\x1e\n" +
 	"\n" +
-	"named_home\x18\xaa\x01 \x01(\bR\tnamedHome\"\xed\x03\n" +
+	"named_home\x18\xaa\x01 \x01(\bR\tnamedHome\x12\x1e\n" +
+	"\n" +
+	"named_call\x18\xab\x01 \x01(\bR\tnamedCall\"\xed\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

@@ -224,6 +224,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.Fence = m.Fence
 	r.Ticket = m.Ticket.CloneVT()
 	r.NamedHome = m.NamedHome
+	r.NamedCall = m.NamedCall
 	if rhs := m.LastSave; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1055,6 +1056,18 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamedCall {
+		i--
+		if m.NamedCall {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.NamedHome {
 		i--
 		if m.NamedHome {
@@ -1755,6 +1768,9 @@ func (m *Ask) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NamedHome {
+		n += 3
+	}
+	if m.NamedCall {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4237,6 +4253,26 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NamedHome = bool(v != 0)
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedCall", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamedCall = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

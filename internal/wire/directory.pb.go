@@ -927,7 +927,9 @@ type Newest struct {
 	Kind        string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	HostVersion uint64 `protobuf:"varint,2,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// All of those hosts ask for automatic failover.
-	FailsOver     bool `protobuf:"varint,3,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
+	FailsOver bool `protobuf:"varint,3,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
+	// Some of its hosts are of release 0.1.0.
+	HasOldHost    bool `protobuf:"varint,4,opt,name=has_old_host,json=hasOldHost,proto3" json:"has_old_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *Newest) GetHostVersion() uint64 {
 func (x *Newest) GetFailsOver() bool {
 	if x != nil {
 		return x.FailsOver
+	}
+	return false
+}
+
+func (x *Newest) GetHasOldHost() bool {
+	if x != nil {
+		return x.HasOldHost
 	}
 	return false
 }
@@ -1596,12 +1605,14 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x10suspected_leases\x18\x04 \x01(\x04R\x0fsuspectedLeases\x12!\n" +
 	"\fhas_majority\x18\x05 \x01(\bR\vhasMajority\x12\x18\n" +
 	"\aholders\x18\x06 \x01(\rR\aholders\x12#\n" +
-	"\rholders_since\x18\a \x01(\x04R\fholdersSince\"^\n" +
+	"\rholders_since\x18\a \x01(\x04R\fholdersSince\"\x80\x01\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12\x1d\n" +
 	"\n" +
-	"fails_over\x18\x03 \x01(\bR\tfailsOver\"\xae\x04\n" +
+	"fails_over\x18\x03 \x01(\bR\tfailsOver\x12 \n" +
+	"\fhas_old_host\x18\x04 \x01(\bR\n" +
+	"hasOldHost\"\xae\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1a\n" +

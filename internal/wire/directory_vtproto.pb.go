@@ -301,6 +301,7 @@ func (m *Newest) CloneVT() *Newest {
 	r.Kind = m.Kind
 	r.HostVersion = m.HostVersion
 	r.FailsOver = m.FailsOver
+	r.HasOldHost = m.HasOldHost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1343,6 +1344,16 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOldHost {
+		i--
+		if m.HasOldHost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.FailsOver {
 		i--
 		if m.FailsOver {
@@ -2180,6 +2191,9 @@ func (m *Newest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
 	}
 	if m.FailsOver {
+		n += 2
+	}
+	if m.HasOldHost {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4615,6 +4629,26 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FailsOver = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOldHost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOldHost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

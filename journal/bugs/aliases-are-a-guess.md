@@ -36,4 +36,4 @@ Any other sends its family, and its write leaves one mark, or two if its chain h
 It has all four cases above, and a mutant. `inner-call.test.ts` has the same for TypeScript, both SDKs are held to the same families, and the conformance story `renamed` changes language between the runs.
 
 **Checked independently.** The new tests are as strict as those that they replace, with one exception. `TestANamedCallWaitsForEveryNodeAndHostOnItsWay` has no successor, since nothing refuses a named call beside 0.1.0 any more.
-By reading, a dropped family can cause no false refusal, and no second write for a program that has not changed. The upgrade step spoke only of old hosts, though an old node drops a family too. It now names both, and the risk.
+By reading, a dropped family can cause no false refusal, and no second write for a program that has not changed. The upgrade step spoke only of old hosts, though an old node drops a family too. It then named both, and the risk, until [such a call was refused](named-call-beside-an-old-host.md).

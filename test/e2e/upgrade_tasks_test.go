@@ -18,6 +18,7 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 	lazyAfterwards := w.lazyAcrossTheUpgrade(languages)
 	sqlAfterwards := w.sqlAcrossTheUpgrade(languages)
 	beforeFinish, afterFinish := w.failoverAcrossTheUpgrade(languages[0])
+	refusesIDs, takesIDs := w.namedCallsAcrossTheUpgrade(languages)
 	newer := s.host(languages[1], usEast, "PROBE_TASKS=1")
 	s.serves(newer, usEast, "k")
 	const order = `{"task": "work", "input": ""}`
@@ -28,14 +29,21 @@ func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
 		}
 	}
 	refused()
+	refusesIDs()
+	w.readsAndBacksUp(w.newBerth)
 	w.roll(binary, w.processes("node", "")...)
 	refused()
+	refusesIDs()
+	w.readsAndBacksUp(w.oldBerth)
+	w.commandsWaitForTheUpgrade()
 	beforeFinish()
 	w.finishUpgrade()
 	s.until("a task starts", func() bool { return s.try("k", "start", order).Status == http.StatusOK })
 
 	lazyAfterwards()
 	sqlAfterwards()
+	takesIDs()
+	w.readsAndBacksUp(w.oldBerth)
 
 	older := s.host(w.oldProbes()[0], usEast)
 	s.serves(older, usEast, "k")

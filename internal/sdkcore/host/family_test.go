@@ -8,9 +8,26 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// upgradedStory is awakeStory in a cluster that has no node of release 0.1.0.
+func upgradedStory(t *testing.T) *story {
+	s := awakeStory(t)
+	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version2})
+	return s
+}
+
+func TestACallWithAnIDWaitsForTheClustersUpgrade(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	var got *wire.Error
+	s.shard.CallWithID(s.now, s.running, "A", "default/ledger/main", "debit", nil, nil, func(r *wire.Reply) { got = r.Error })
+	if got.GetCode() != wire.CodeNotUpgraded || got.Maybe || s.inner != nil {
+		t.Errorf("not refused: it ended with %v, and sent %v", got, s.inner)
+	}
+}
+
 // callsOfRun returns what a handler sends for identical calls with these IDs, of which "-" is none.
 func callsOfRun(t *testing.T, outer *wire.Request, ids string) (sent []*wire.Request) {
-	s := awakeStory(t)
+	s := upgradedStory(t)
 	s.hear(nodeA, s.forwarded(outer))
 	for id := range strings.FieldsSeq(ids) {
 		s.shard.CallWithID(s.now, s.running, strings.Trim(id, "-"), "default/ledger/main", "debit", []byte("5"), nil, func(*wire.Reply) {})
@@ -104,7 +121,7 @@ func TestEveryTwoCallsOfAFamily(t *testing.T) {
 
 func TestARunGivesIDsToAllOfItsIdenticalCallsOrToNone(t *testing.T) {
 	for _, ids := range [][]string{{"A", ""}, {"", "A"}} {
-		s := awakeStory(t)
+		s := upgradedStory(t)
 		s.call("a")
 		var got *wire.Error
 		for _, id := range ids {

@@ -270,3 +270,13 @@ func (d *Directory) NeedHostVersion(dc wire.DC, key string, version uint64) *wir
 	d.t.Note("kept an actor from an older datacenter")
 	return wire.NoNewerHost(d.name(dc), kind, version)
 }
+
+// WithOldHost returns another datacenter that had a host of release 0.1.0 for a kind when it was last heard.
+func (d *Directory) WithOldHost(kind string) (_ wire.DC, found bool) {
+	for _, p := range d.peers {
+		if !d.lost(p) && slices.ContainsFunc(p.newest, func(n *wire.Newest) bool { return n.HasOldHost && n.Kind == kind }) {
+			return p.dc, true
+		}
+	}
+	return 0, false
+}

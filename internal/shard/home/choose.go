@@ -107,9 +107,9 @@ func (h *Home) newest(kind string) uint64 {
 func (h *Home) Newest() (all []*wire.Newest) {
 	bytes := 0
 	for kind := range h.dir.Kinds {
-		failsOver := h.Failover.FailsOver(kind)
-		if version := h.newest(kind); version > 0 || failsOver || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
-			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver})
+		failsOver, old := h.Failover.FailsOver(kind), h.OldHosts.run(kind)
+		if version := h.newest(kind); version > 0 || failsOver || old || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
+			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver, HasOldHost: old})
 			bytes += len(kind) + newestOverhead
 		}
 	}

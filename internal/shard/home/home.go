@@ -23,6 +23,8 @@ type Home struct {
 
 	// Failover keeps the actors that fail over to hosts that respect their lease.
 	Failover *FailoverKinds
+	// OldHosts knows which kinds have hosts of release 0.1.0.
+	OldHosts OldHosts
 
 	// Tails sends tasks' output to its readers.
 	Tails *Tails
@@ -138,7 +140,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
 	h.Replicated = newReplicatedKinds(h)
-	h.Failover = newFailoverKinds(h)
+	h.Failover, h.OldHosts = newFailoverKinds(h), OldHosts{h: h}
 	h.Tails = newTails(h)
 	h.working, h.schedules = workingActors{h, map[string]*workingActor{}}, scheduledKinds{h, map[string]int{}}
 	h.pages = newPageReads(h)

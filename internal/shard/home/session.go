@@ -102,6 +102,7 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 		}
 	}
 	h.Replicated.count(s, 1)
+	h.OldHosts.count(s, 1)
 	s.expiry.Fire = func() { h.declareDead(s) }
 	s.silence.Fire = func() { h.onSilence(s) }
 	h.sessions[number], h.byHost[s.host] = s, s
@@ -200,7 +201,10 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	}
 	s.load, s.placed = m.Load, 0
 	s.full = m.Full
-	s.knowsTasks = m.KnowsTasks // a leader of release 0.1.0 has not stored it
+	if m.KnowsTasks && !s.knowsTasks { // a leader of release 0.1.0 has not stored it
+		h.OldHosts.count(s, -1)
+		s.knowsTasks = true
+	}
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	s.askedAt = m.AskedAt
 	h.chooseLease(s)
@@ -231,6 +235,7 @@ func (h *Home) endSession(s *session) {
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
 	h.Replicated.count(s, -1)
+	h.OldHosts.count(s, -1)
 	h.Failover.remove(s)
 	h.schedules.count(s.listed, -1)
 	h.dir.Release(s.listed)
