@@ -836,7 +836,9 @@ type FailoverNews struct {
 	// A bit for each datacenter whose copies the sender may count for actors that fail over.
 	Holders uint32 `protobuf:"varint,6,opt,name=holders,proto3" json:"holders,omitempty"`
 	// The sender's beat when it last took any out. A higher one replaces the holders that are known, and any other adds to them.
-	HoldersSince  uint64 `protobuf:"varint,7,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
+	HoldersSince uint64 `protobuf:"varint,7,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
+	// The number of the lease that it held then. Those that it took out may still have the only copies of earlier leases' actors.
+	HoldersLease  uint64 `protobuf:"varint,8,opt,name=holders_lease,json=holdersLease,proto3" json:"holders_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +918,13 @@ func (x *FailoverNews) GetHolders() uint32 {
 func (x *FailoverNews) GetHoldersSince() uint64 {
 	if x != nil {
 		return x.HoldersSince
+	}
+	return 0
+}
+
+func (x *FailoverNews) GetHoldersLease() uint64 {
+	if x != nil {
+		return x.HoldersLease
 	}
 	return 0
 }
@@ -1597,7 +1606,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\x12&\n" +
 	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\x123\n" +
 	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\"\n" +
-	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\xe1\x01\n" +
+	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\x86\x02\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
@@ -1605,7 +1614,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x10suspected_leases\x18\x04 \x01(\x04R\x0fsuspectedLeases\x12!\n" +
 	"\fhas_majority\x18\x05 \x01(\bR\vhasMajority\x12\x18\n" +
 	"\aholders\x18\x06 \x01(\rR\aholders\x12#\n" +
-	"\rholders_since\x18\a \x01(\x04R\fholdersSince\"\x80\x01\n" +
+	"\rholders_since\x18\a \x01(\x04R\fholdersSince\x12#\n" +
+	"\rholders_lease\x18\b \x01(\x04R\fholdersLease\"\x80\x01\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12\x1d\n" +

@@ -282,6 +282,7 @@ func (m *FailoverNews) CloneVT() *FailoverNews {
 	r.HasMajority = m.HasMajority
 	r.Holders = m.Holders
 	r.HoldersSince = m.HoldersSince
+	r.HoldersLease = m.HoldersLease
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1266,6 +1267,11 @@ func (m *FailoverNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldersLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersLease))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HoldersSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersSince))
 		i--
@@ -2172,6 +2178,9 @@ func (m *FailoverNews) SizeVT() (n int) {
 	}
 	if m.HoldersSince != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersSince))
+	}
+	if m.HoldersLease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersLease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4503,6 +4512,25 @@ func (m *FailoverNews) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldersSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldersLease", wireType)
+			}
+			m.HoldersLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldersLease |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

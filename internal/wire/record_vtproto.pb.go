@@ -537,6 +537,7 @@ func (m *FailoverHome) CloneVT() *FailoverHome {
 	r.CopiedFromLife = m.CopiedFromLife
 	r.Holders = m.Holders
 	r.HoldersSince = m.HoldersSince
+	r.HoldersLease = m.HoldersLease
 	if rhs := m.Actors; rhs != nil {
 		tmpContainer := make([]*LeasedActors, len(rhs))
 		for k, v := range rhs {
@@ -2225,6 +2226,11 @@ func (m *FailoverHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldersLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersLease))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HoldersSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersSince))
 		i--
@@ -2971,6 +2977,9 @@ func (m *FailoverHome) SizeVT() (n int) {
 	}
 	if m.HoldersSince != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersSince))
+	}
+	if m.HoldersLease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersLease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7162,6 +7171,25 @@ func (m *FailoverHome) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldersSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldersLease", wireType)
+			}
+			m.HoldersLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldersLease |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

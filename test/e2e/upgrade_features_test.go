@@ -100,6 +100,8 @@ func (w *oldWorld) commandsWaitForTheUpgrade() {
 		"namespace set default --datacenters us-east,us-west", "namespace delete default --yes",
 		"dc voters us-east us-west eu-west", "dc evacuate us-west", "dc retire us-west --yes",
 	} {
-		w.refusesAsNotUpgraded(command, "berth upgrade finish")
+		if code, _, notes := w.try(command); code == 0 || !strings.Contains(notes, "berth upgrade finish") {
+			w.Errorf("berth %s exited with %d: %s", command, code, notes)
+		}
 	}
 }

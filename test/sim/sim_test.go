@@ -230,6 +230,8 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		873698362072747236,                     // a failover did not ask a holder whose name had been taken back since
+		873698366367711694,                     // it waited for a holder, though the former home was back
 		918734362641318263,                     // two failovers amid restarts passed for a loss
 		891733794035945168, 298382167013987964, // the checks did not foresee a hook that lacks a page, or a restore that is left unfinished
 		864691248717246932, 308496711916858054, // nor a recovery in a deleted namespace, or a surge of lazy calls

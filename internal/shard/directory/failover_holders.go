@@ -8,6 +8,7 @@ import (
 // A home may send a copy to any datacenter, so an ordinary recovery asks them all. If a failover did, any one that is down would
 // prevent it. So an actor that fails over counts a copy only in a datacenter that its home has *named* to a majority. Any majority can
 // then say who must be asked. The home takes a name back once its standbys have all that it ever counted on that datacenter for.
+// It cannot say that of the actors that have failed over, so the names that are left hold only from the lease that it then has.
 
 // naming is this home's own part in that.
 type naming struct {
@@ -33,15 +34,15 @@ func (f *Failover) nameHolders(m *wire.FailoverNews) {
 		n.spareSince = 0
 	case n.spareSince == 0:
 		n.spareSince = t.OwnBeat()
-	case f.Home.CopiedPast(n.spareSince):
+	case f.Held() != 0 && f.Home.CopiedPast(n.spareSince): // a lease that it holds has not ended, so none of its actors has left
 		t.Note("took back the name of a holder for a failover")
-		own.saved.Holders, own.saved.HoldersSince, n.spareSince = uint32(standbys), t.OwnBeat(), 0
+		own.saved.Holders, own.saved.HoldersSince, own.saved.HoldersLease, n.spareSince = uint32(standbys), t.OwnBeat(), f.Held(), 0
 		f.save(own)
 		for dc := range (t.Cluster.Everyone() &^ standbys).All() {
 			n.knownTo[dc] = 0
 		}
 	}
-	m.Holders, m.HoldersSince = own.saved.Holders, own.saved.HoldersSince
+	m.Holders, m.HoldersSince, m.HoldersLease = own.saved.Holders, own.saved.HoldersSince, own.saved.HoldersLease
 }
 
 func (f *Failover) standbys() (all quorum.Set) {
@@ -55,7 +56,7 @@ func (f *Failover) standbys() (all quorum.Set) {
 func (f *Failover) noteHolders(home wire.DC, m *wire.FailoverNews, answer *wire.Grant) {
 	l := f.of(home)
 	if m.GetHoldersSince() > l.saved.HoldersSince {
-		l.saved.Holders, l.saved.HoldersSince = m.Holders, m.HoldersSince
+		l.saved.Holders, l.saved.HoldersSince, l.saved.HoldersLease = m.Holders, m.HoldersSince, m.HoldersLease
 		f.save(l)
 	}
 	f.addHolders(home, quorum.Set(m.GetHolders()))
@@ -86,6 +87,14 @@ func (f *Failover) addHolders(home wire.DC, holders quorum.Set) (added bool) {
 
 // Holders returns the datacenters that a home is known here to have named.
 func (f *Failover) Holders(home wire.DC) quorum.Set { return quorum.Set(f.of(home).saved.Holders) }
+
+// HoldersFor returns the datacenters that may hold a counted copy of an actor that has failed over, as far as is known here.
+func (f *Failover) HoldersFor(a *wire.Adoption) quorum.Set {
+	if a.FailoverLease < f.of(a.Home).saved.HoldersLease {
+		return f.d.t.Cluster.Everyone()
+	}
+	return f.Holders(a.Home)
+}
 
 // Name calls done once a majority has saved that a datacenter holds this home's copies, which is usually at once, or with false
 // if that cannot be had soon.

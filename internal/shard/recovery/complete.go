@@ -51,13 +51,18 @@ func (r *Recoverer) spared(b *wire.Binding, source *wire.Adoption) quorum.Set {
 	if source.FailoverLease == 0 {
 		return former
 	}
-	within, named := namedHolders, f.Holders(source.Home)
+	within, named := namedHolders, f.HoldersFor(source)
 	if j := r.jobs[b.Key]; j != nil {
 		within, named = j.scope, named|j.search.evidence.named
 	}
 	switch {
 	case within == namedHolders:
-		return former | f.Needless(source.Home, r.dir.InReach(), named)
+		absent := r.t.Cluster.Everyone() &^ r.dir.InReach() &^ quorum.Set(r.dir.Lost())
+		spared := former | f.Needless(source.Home, r.dir.InReach(), named)
+		if absent&^spared != 0 && r.dir.InReach().Has(source.Home) && !r.dir.DeclaredSince(source) {
+			return absent // a holder is out of reach, but the former home is back, and may vouch for its own state
+		}
+		return spared
 	case within == allOthers || r.dir.DeclaredSince(source):
 		return former
 	}
