@@ -178,7 +178,8 @@ func (g *group) wakes(key string, p *wire.Placement) bool {
 	var old wire.Placement
 	g.data.record(lead.Placements, key, &old)
 	repeats := old.Generation == p.Generation && old.Session == p.Session
-	if p.Refused && repeats && g.outlivedLease(g.data.binding(key).GetId(), p.Generation) { // that ends the generation
+	stuck := g.w.plan.standby.kindsWait && !old.Refused                                                // its state cannot be copied
+	if p.Refused && repeats && (stuck || g.outlivedLease(g.data.binding(key).GetId(), p.Generation)) { // that ends the generation
 		return false
 	}
 	return p.Session != 0 && (!repeats || g.data.record(lead.Sessions, lead.Number(p.Session), new(wire.Session)))

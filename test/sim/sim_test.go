@@ -230,6 +230,8 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		5486021684927410378,                    // a task's reader got an empty result
+		3170622271400915328,                    // the check took the end of a generation under a hold for a wake
 		873698362072747236,                     // a failover did not ask a holder whose name had been taken back since
 		873698366367711694,                     // it waited for a holder, though the former home was back
 		918734362641318263,                     // two failovers amid restarts passed for a loss

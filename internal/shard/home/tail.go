@@ -125,7 +125,7 @@ func (f *follower) take(record *wire.TaskRecord, entry func(key string) []byte) 
 	return m
 }
 
-// onSaved is called once a Save has committed. A task's result is in the same Save as its end, so this reads nothing.
+// onSaved is called once a Save has committed. A task's result is in the same Save as its end, so this seldom reads.
 func (k *Tails) onSaved(m *wire.Save) {
 	followers := k.byKey[m.Key]
 	if len(followers) == 0 {
@@ -145,6 +145,10 @@ func (k *Tails) onSaved(m *wire.Save) {
 		record := parseTask(entries[wire.TaskKey(f.task)])
 		if f.id != m.Id || record == nil || record.Batches == f.next && !record.Ended() {
 			continue
+		}
+		if result := wire.TaskValueKey(f.task, wire.TaskResult); record.Ended() && entries[result] == nil { // it may have ended in another home
+			stored, _ := k.h.states.StoredValue(states.Of(b), result)
+			entries[result] = bytes.Clone(stored)
 		}
 		news := f.take(record, func(key string) []byte { return entries[key] })
 		room := k.h.MayInspect(f.key)
