@@ -30,7 +30,11 @@ func TestDoctoredFailoversEvacuationsAndImportsFail(t *testing.T) {
 		r.Imports = []*Import{{ID: "A", Sent: 20 * sec, Runs: []*Exec{{What: what, ID: "B", Parent: head, Head: "new"}}}}
 		return r.Imports[0]
 	}
+	socket := func(r *Record, opened, closed T) {
+		r.Sockets = append(r.Sockets, &Socket{Key: "o/k", ID: "A", DC: "z", Node: "z-node-1", Opened: opened, Closed: closed, Code: 1012})
+	}
 	sound := failedOver()
+	socket(sound, 2*sec, 14*sec)
 	run(sound, 12*sec, "get", "x", 1)
 	if export(sound, "told", "q"); len(check(sound).broken) > 0 {
 		t.Fatal(check(sound).broken)
@@ -48,6 +52,12 @@ func TestDoctoredFailoversEvacuationsAndImportsFail(t *testing.T) {
 		{"F5", "it fails back", func(r *Record) { run(r, 60*sec, "get", "x", 3) }},
 		{"F5", "another home was out", func(r *Record) { r.Outages[0].DC = "w" }},
 		{"F6", "a false loss", func(r *Record) { r.Problems = []string{"x lost data in shard 1"} }},
+		{"W3", "a socket closes long after the outage", func(r *Record) { socket(r, 2*sec, 42*sec) }},
+		{"W3", "a socket closes for the outage of a former home", func(r *Record) { socket(r, 15*sec, 20*sec) }},
+		{"W3", "a socket closes for a cut between others", func(r *Record) {
+			socket(r, 50*sec, 60*sec)
+			r.Faults = []*Fault{{"cut", "links [v] to [w]", 50 * sec, 70 * sec}}
+		}},
 		{"V1", "it runs in an empty datacenter", func(r *Record) { r.Evacuations = []*Evacuation{{DC: "y", Done: 40 * sec, Opening: never}} }},
 		{"I1", "an old export", func(r *Record) { export(r, "told", "p") }},
 		{"I1", "an empty import", func(r *Record) { export(r, "told", "") }},

@@ -16,8 +16,32 @@ func (r *Record) wasOut(dc string, from, to T) bool {
 	return slices.ContainsFunc(r.Outages, func(o *Outage) bool { return (o.DC == "" || o.DC == dc) && o.From < to && from-regainsWithin < o.To })
 }
 
-func (r *Record) wasOutAnywhere(from, to T) bool {
-	return slices.ContainsFunc(r.Outages, func(o *Outage) bool { return r.wasOut(o.DC, from, to) })
+// homesOf lists where a socket's actor may have been from some time until the socket closed: where it had last run,
+// where it ran afterwards, and where a move may have taken it since.
+func (v *verdict) homesOf(s *Socket, from T, all []*Attempt) (homes []string) {
+	var last T
+	for _, e := range v.runs[s.Key] {
+		switch {
+		case e.ID != s.ID || e.At > s.Closed:
+		case e.At < from:
+			homes, last = []string{e.DC}, e.At
+		default:
+			homes = append(homes, e.DC)
+		}
+	}
+	for _, a := range all {
+		if a.Kind == "move" && a.Sent < s.Closed && (a.Outcome == "maybe" || a.ok() && a.Done > last) {
+			homes = append(homes, a.To)
+		}
+	}
+	return homes
+}
+
+// lostItsHome says whether a socket's actor fails over, and its own home may have lacked a majority when the socket closed.
+func (v *verdict) lostItsHome(s *Socket, all []*Attempt) bool {
+	return failsOver(s.Key) && slices.ContainsFunc(v.Outages, func(o *Outage) bool {
+		return o.From < s.Closed && s.Closed-regainsWithin < o.To && (o.DC == "" || slices.Contains(v.homesOf(s, max(o.From, s.Opened), all), o.DC))
+	})
 }
 
 // rehomes says whether Berth may by itself have taken a key's actor out of a datacenter between two times.

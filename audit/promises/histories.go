@@ -536,7 +536,10 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 	v.counts[fmt.Sprint("sockets closed with ", s.Code)]++
 	own := v.during(s.Opened-3*sec, s.Closed, named(s.Node)) != nil ||
 		v.during(0, s.Closed, func(f *Fault) bool { return f.Verb == "spoil" && strings.HasPrefix(f.Name, s.Node) }) != nil
-	cut := v.during(s.Closed-15*sec, s.Closed, func(f *Fault) bool { return f.Verb == "cut" && f.To-f.From > 3*sec || f.Verb == "lose" }) != nil
+	ends := append(v.homesOf(s, s.Opened, all), s.DC)
+	cut := v.during(s.Closed-15*sec, s.Closed, func(f *Fault) bool {
+		return (f.Verb == "cut" && f.To-f.From > 3*sec || f.Verb == "lose") && slices.ContainsFunc(ends, func(dc string) bool { return strings.Contains(f.Name, dc) })
+	}) != nil
 	rejoined := v.during(s.Opened-15*sec, s.Closed, func(f *Fault) bool { // two nodes of one datacenter were in trouble
 		dc, _, node := strings.Cut(f.Name, "-node-")
 		return node && f.Verb != "snapshot" && v.during(f.From-3*sec, min(f.To, s.Closed)+3*sec, func(g *Fault) bool {
@@ -547,7 +550,7 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 	case s.Code == 4410 && slices.ContainsFunc(all, func(a *Attempt) bool {
 		return a.Kind == "destroy" && a.Sent < s.Closed && (a.ok() && a.ID == s.ID || a.Outcome == "maybe" && (a.Pin == "" || a.Pin == s.ID))
 	}):
-	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined || failsOver(s.Key) && v.wasOutAnywhere(s.Opened, s.Closed) || v.endedWithGeneration(s)):
+	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined || v.lostItsHome(s, all) || v.endedWithGeneration(s)):
 	default:
 		v.failAt(map[bool]string{true: v.timely("W3", s.Closed-10*sec, s.Closed), false: "W4"}[s.Code == 1012 || s.Code == 1011], s.Closed, "a socket closed with no cause that the documents allow: "+s.String())
 	}

@@ -5,11 +5,16 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 )
 
 // lazy has every kind load its keys on demand, into a cache that is far too small. The hosts check each read (host/shelf.go).
 func lazy(r *run, d T) {
-	r.more = r.stock
+	r.more = func() {
+		if r.stock(); r.rec.Scenario != "lazysql" {
+			r.every(0.7, r.outrun)
+		}
+	}
 	switch r.variant("mayhem", "hosts pause", "power cuts", "a datacenter is destroyed", "disks go back") {
 	case "mayhem":
 		mayhem(r, d)
@@ -32,6 +37,18 @@ func (r *run) stock() {
 		i := rand.N(1 + rand.N(36))
 		r.mixed(fmt.Sprintf("%c/%s-%d", "aqh"[i%3], what, i), i >= 30, 0.01)
 	})
+}
+
+// outrun queues writes for one actor that are more than its cache holds, with reads of them that last until the writes before are saved.
+func (r *run) outrun() {
+	key, dc := fmt.Sprint("a/outrun-shelf-", rand.N(4)), r.somewhere()
+	write, read := Order{Bulk: 3, Watch: 1}, Order{Watch: 60 * ms}
+	for _, o := range []Order{write, write, read} {
+		r.busy.Go(func() {
+			r.send(Attempt{Order: o, Kind: map[bool]string{true: "add", false: "get"}[o.Bulk > 0], Class: "hot", Key: key, DC: dc})
+		})
+		time.Sleep(ms)
+	}
 }
 
 // bulk has handlers write more than a frame holds, and reads, moves and exports their actors at once.

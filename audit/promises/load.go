@@ -314,6 +314,9 @@ func (r *run) finish() {
 	r.awaitTasks()
 	r.phase(Phase{Name: "quiet"}, 8*sec, nil)
 	r.rec.Quiet = now()
+	if r.rec.Outages != nil && len(r.rec.Lost) == 0 {
+		r.requireBackups()
+	}
 	r.sweep("sweep", dcs)
 	for _, dc := range dcs {
 		r.rec.Listings[dc] = r.list(dc)

@@ -36,6 +36,7 @@ type Order struct {
 	Name, Relation string `json:",omitempty"` // an alarm's or a socket's; the key that a relay calls, or those that a chain calls in turn
 	Noise          int    `json:",omitempty"` // random bytes to keep in the state
 	Bulk           int    `json:",omitempty"` // values of 256 KiB to write, in place of the last such
+	Watch          T      `json:",omitempty"` // the handler reads no other keys than those, but again and again for so long
 	Cargo          int    `json:",omitempty"` // bytes to add to the request
 	Cursor         bool   `json:",omitempty"` // the hook for this message writes nothing, and sends an ephemeral one
 	Fails          bool   `json:",omitempty"` // the hook fails for this message, or this stream kills its host

@@ -48,7 +48,7 @@ var testedBy = map[string]string{
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
 	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks fullwake",
 	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
-	"B1": withBackups + " backups", "B2": withBackups + " backups", "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": "backup unheld",
+	"B1": withBackups + " backups", "B2": withBackups + " backups " + withOutages, "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": "backup unheld",
 	"B7": "unheld founders leftover oldepoch lose1 lose2 zombie", "B8": "unheld founders movedbackup leftover", "B9": "afresh orphans", "B10": "twolosses",
 	"B11": "thawed newest arrivals", "B12": "arrivals",
 	"H3": "routine oldhosts", "H4": "tenants poisonstream", "H6": "flushes",

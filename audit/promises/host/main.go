@@ -56,7 +56,7 @@ type slot struct {
 type order struct {
 	Op                 int64
 	Pad, Fat, Seq      int
-	Work, In           time.Duration
+	Work, In, Watch    time.Duration
 	Name, Relation     string
 	Noise, Cargo, Bulk int
 	Bytes              string `json:",omitempty"`
@@ -167,7 +167,7 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 		}
 	}
 	if strings.Contains(c.Key(), "shelf") && e.Torn == "" {
-		e.Torn = cmp.Or(restock(c, s, what != "get"), rewrite(c, s, o.Bulk))
+		e.Torn = cmp.Or(browse(c, s, o.Watch, what != "get"), rewrite(c, s, o.Bulk))
 	}
 	if strings.Contains(c.Key(), "ledger") && e.Torn == "" {
 		e.Torn = post(c, s, e.Parent)

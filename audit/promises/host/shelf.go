@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"berth.dev/berth/actor"
 )
@@ -78,6 +79,18 @@ func scanRow(c *actor.Context, s *state, row int) string {
 		return fmt.Sprintf("a scan of %+v gave %.24q, for %.24q", r, got, want)
 	}
 	return ""
+}
+
+// browse restocks the shelf, or else watches the last large write while earlier calls' writes are saved.
+// A host that evicts a value before its home has it reads the older one only in that short time.
+func browse(c *actor.Context, s *state, watch time.Duration, writes bool) (wrong string) {
+	if watch == 0 {
+		return restock(c, s, writes)
+	}
+	for end := now() + watch; wrong == "" && now() < end; time.Sleep(time.Millisecond) {
+		wrong = rewrite(c, s, 0)
+	}
+	return wrong
 }
 
 const bulkValue = 256 << 10

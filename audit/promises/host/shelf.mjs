@@ -1,4 +1,6 @@
 // The twin of shelf.go.
+import { setTimeout as sleep } from "node:timers/promises";
+
 const keys = 300;
 const absent = "-";
 const below = (n) => Math.floor(Math.random() * n);
@@ -36,6 +38,13 @@ function scanRow(c, s, row) {
   const got = Array.from(c.kv.bytes.scan({ prefix: keyOf(row * 10).slice(0, 3), from: from === undefined ? from : keyOf(from), reverse, limit }), ([key, value]) => key + Buffer.from(value));
   const brief = (all) => all.map((entry) => entry.slice(0, 24));
   if (got.join() !== want.join()) return `a scan gave ${brief(got)}, for ${brief(want)}`;
+}
+
+export async function watch(c, nanoseconds) {
+  for (const end = performance.now() + nanoseconds / 1e6; performance.now() < end; await sleep(1)) {
+    const wrong = rewrite(c);
+    if (wrong) return wrong;
+  }
 }
 
 export function rewrite(c, values) {
