@@ -101,7 +101,7 @@ func erased(r *run, _ T) {
 		if r.reshape("N1", "namespace", "delete", doomed.name, "--yes") {
 			gone.Store(true)
 			if _, err := r.cli("namespace", "create", doomed.name); err == nil {
-				r.saw("N1", "a deleted namespace was created again")
+				r.saw("N4", "a deleted namespace was created again")
 			}
 			each(in, func(dc string) {
 				if path := onDisk(dc); path != "" {

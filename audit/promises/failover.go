@@ -123,7 +123,7 @@ func (r *run) outlast(current *atomic.Pointer[flock], o []string, f fault) (end 
 // requireBackups follows the last outage, before any call has woken the actors that slept through it.
 // A backup may omit those for which its home has no lease, and that must not outlast the fault.
 func (r *run) requireBackups() {
-	each(dcs, func(dc string) { r.command("B2", "backup", "take", r.dir+"/"+dc+".backup", "--dc", dc) })
+	each(dcs, func(dc string) { r.command("B14", "backup", "take", r.dir+"/"+dc+".backup", "--dc", dc) })
 }
 
 // failover takes majorities away from the homes of a kind that fails over by itself, beside the whole load on kinds that do not.

@@ -48,7 +48,7 @@ var testedBy = map[string]string{
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
 	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks fullwake",
 	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
-	"B1": withBackups + " backups", "B2": withBackups + " backups " + withOutages, "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": "backup unheld",
+	"B1": withBackups + " backups", "B2": withBackups + " backups", "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": "backup unheld",
 	"B7": "unheld founders leftover oldepoch lose1 lose2 zombie", "B8": "unheld founders movedbackup leftover", "B9": "afresh orphans", "B10": "twolosses",
 	"B11": "thawed newest arrivals", "B12": "arrivals",
 	"H3": "routine oldhosts", "H4": "tenants poisonstream", "H6": "flushes",
@@ -66,6 +66,8 @@ var testedBy = map[string]string{
 	"F1": withOutages, "F2": withOutages, "F3": withOutages, "F4": withOutages, "F5": withOutages, "F6": withOutages, "F7": withOutages, "F8": withOutages, "F9": withOutages,
 	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "V4": "retired", "M1": "lazy upgradelazy", "M2": "lazy lazytasks upgradelazy", "M3": "bulk lazybulk", "M4": "lazysql", "H8": "rules",
 	"I1": "imported", "I2": "imported", "I3": "imported", "I4": "imported", "I5": "imported", "N1": "erased", "N2": "erased", "N3": "erased",
+	"N4": "erased", "B14": withOutages, "F10": "failover", "D15": "thawed arrivals",
+	"E19": "", "C7": "", "W14": "", "Y17": "", "U6": "", "F11": "", "V5": "", "V6": "", "M5": "", "M6": "", "I6": "",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
@@ -75,6 +77,7 @@ var showsAs = map[string]string{
 	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": safety,
 	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
 	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "V4": safety + " V1 Y1 Y3 Y4 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "M4": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2", "N2": safety,
+	"F10": "Y10 D1 F2", "D15": "B11 B12",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.

@@ -39,7 +39,7 @@ func TestThePlanAndTheTablesNameWhatExists(t *testing.T) {
 		}
 	}
 	ids := promises()
-	if len(ids) < 189 {
+	if len(ids) < 204 {
 		t.Errorf("there are %d promises: none may be removed", len(ids))
 	}
 	for id, names := range testedBy {
