@@ -14,8 +14,10 @@ type List struct {
 func (l List) during(op *Op) bool { return l.From <= op.Answered && op.Sent <= l.Until }
 
 // refusedByAList reports whether an operation was refused for naming a home that a list in force left out.
+// An evacuation refuses only moves: a create that names its datacenter gets another home.
 func (k *key) refusedByAList(op *Op) bool {
-	return op.Has(HomeRefused) && slices.ContainsFunc(slices.Concat(k.Lists, k.Evacuations), func(l List) bool { return l.during(op) && !l.Has(op.To) })
+	refuses := func(l List) bool { return l.during(op) && !l.Has(op.To) }
+	return op.Has(HomeRefused) && (slices.ContainsFunc(k.Lists, refuses) || op.Kind == Move && slices.ContainsFunc(k.Evacuations, refuses))
 }
 
 // recoveryMayWait reports whether an operation met one of the two things for which a recovery may wait: receipts that its copy

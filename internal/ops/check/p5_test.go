@@ -141,3 +141,15 @@ func TestNoRecoveryWaitsForADatacenterThatIsAddedLater(t *testing.T) {
 		t.Errorf("the call is excused: %v", got.Reasons)
 	}
 }
+
+func TestAnEvacuationExcusesOnlyARefusedMove(t *testing.T) {
+	for kind, excused := range map[Kind]int{Move: 1, Call: 0, GetOrCreate: 0} {
+		op := move(50, a, usWest).fails(Unavailable).with(HomeRefused)
+		op.Kind = kind
+		history := script{Actor{ID: a, Home: usEast}, op}.history()
+		history.Run.Evacuations = []List{{^SetOf(usWest), 0, Forever}}
+		if got := Check(history).Failures; got.Excused != excused {
+			t.Errorf("%v: %v", kind, got.Reasons)
+		}
+	}
+}
