@@ -55,6 +55,7 @@ func (r *run) outrun() {
 func bulk(r *run, d T) {
 	how := r.variant("nodes and hosts die often", "power cuts", "a datacenter is destroyed")
 	r.more = func() {
+		r.interruptBulk()
 		key := func() string { i := rand.N(6); return fmt.Sprintf("%c/bulk-shelf-%d", "ar"[i%2], i) }
 		r.every(6, func() { r.mixed(key(), false, 0.02) })
 		r.every(0.8, func() {
@@ -74,6 +75,30 @@ func bulk(r *run, d T) {
 		r.destroyBusiest(r.beginCopied())
 	default:
 		chaos(r, d, sec, 5, 11)
+	}
+}
+
+// interruptBulk kills a host just before or just after it answers a large write, when only some of the values are in their places.
+func (r *run) interruptBulk() {
+	r.phase(Phase{Name: "hosts die amid large writes"}, 0, nil)
+	for i, early := range []bool{false, true, false} {
+		read := Attempt{Kind: "get", Class: "hot", Key: fmt.Sprintf("%c/torn-shelf-%d", "aar"[i], i), DC: dcs[i%len(dcs)]}
+		write := read
+		write.Kind, write.Bulk, write.Keyed = "add", 40, true
+		first := r.send(write)
+		if first.Reply == nil {
+			continue
+		}
+		answered := make(chan bool)
+		r.busy.Go(func() { r.send(write); close(answered) })
+		if early {
+			time.Sleep(rand.N(first.Done - first.Sent))
+		} else {
+			<-answered
+		}
+		r.do("kill", first.Reply.Host)
+		r.do("start", first.Reply.Host)
+		r.insist("M3", patience, read)
 	}
 }
 
