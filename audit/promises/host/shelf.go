@@ -83,14 +83,16 @@ func scanRow(c *actor.Context, s *state, row int) string {
 
 // browse restocks the shelf, or else watches the last large write while earlier calls' writes are saved.
 // A host that evicts a value before its home has it reads the older one only in that short time.
-func browse(c *actor.Context, s *state, watch time.Duration, writes bool) (wrong string) {
+func browse(c *actor.Context, s *state, watch time.Duration, writes bool) string {
 	if watch == 0 {
 		return restock(c, s, writes)
 	}
-	for end := now() + watch; wrong == "" && now() < end; time.Sleep(time.Millisecond) {
-		wrong = rewrite(c, s, 0)
+	for end := now() + watch; s.Bulk.Size > 0 && now() < end; time.Sleep(2 * time.Millisecond) {
+		if got, _ := c.Get("y000"); !bytes.HasPrefix(got, []byte(s.Bulk.Head)) {
+			return fmt.Sprintf("the last large write is %+v, but y000 has %.20q", s.Bulk, got)
+		}
 	}
-	return wrong
+	return ""
 }
 
 const bulkValue = 256 << 10

@@ -41,9 +41,10 @@ function scanRow(c, s, row) {
 }
 
 export async function watch(c, nanoseconds) {
-  for (const end = performance.now() + nanoseconds / 1e6; performance.now() < end; await sleep(1)) {
-    const wrong = rewrite(c);
-    if (wrong) return wrong;
+  const head = c.state.Bulk?.Head;
+  for (const end = performance.now() + nanoseconds / 1e6; head && performance.now() < end; await sleep(2)) {
+    const got = Buffer.from(c.kv.bytes.get("y000")?.subarray(0, head.length) ?? []).toString();
+    if (got !== head) return `the last large write is ${head}, but y000 has ${got}`;
   }
 }
 
