@@ -65,7 +65,7 @@ A Go connection reserves 1.2 MB, so a host keeps 50.
 ## Checked by
 
 One list of statements that both SDKs must answer alike, and the conformance story `sql`. That compares random statements with plain SQLite while handlers fail and hosts of alternate languages die in the middle of others.
-The simulator runs no SQL, only the keys beneath it.
+`TestSQL` runs Go's SQLite in the simulator, with each statement as a coroutine that stops at a miss. So the real file, pool and stamps meet every fault. TypeScript's are not simulated.
 
 ## An attempt to break it
 

@@ -25,12 +25,13 @@ type evidence struct {
 	named    quorum.Set
 	released *wire.Revision // the highest for which a holder has given up its copy
 	movedAs  uint64         // the highest wire.CopyRecord.MovedAs of any copy
-	upset    bool           // as in any wire.Found
+	// These are as in any wire.Found.
+	upset, mayYetVouch bool
 }
 
 func (e *evidence) add(from wire.DC, found *wire.Found, id string) {
 	e.named |= quorum.Set(found.Holders)
-	e.upset = e.upset || found.Upset
+	e.upset, e.mayYetVouch = e.upset || found.Upset, e.mayYetVouch || found.MayYetVouch
 	for i := range e.doubtful {
 		if found.Doubtful&(1<<i) != 0 {
 			e.doubtful[i] = e.doubtful[i].With(from)
@@ -50,13 +51,18 @@ func (r *Recoverer) spared(b *wire.Binding, source *wire.Adoption) quorum.Set {
 	if source.FailoverLease == 0 {
 		return former
 	}
-	within, named := namedHolders, f.Holders(source.Home)
+	within, named := namedHolders, f.HoldersFor(source)
 	if j := r.jobs[b.Key]; j != nil {
 		within, named = j.scope, named|j.search.evidence.named
 	}
 	switch {
 	case within == namedHolders:
-		return former | f.Needless(source.Home, r.dir.InReach(), named)
+		absent := r.t.Cluster.Everyone() &^ r.dir.InReach() &^ quorum.Set(r.dir.Lost())
+		spared := former | f.Needless(source.Home, r.dir.InReach(), named)
+		if absent&^spared != 0 && r.dir.InReach().Has(source.Home) && !r.dir.DeclaredSince(source) {
+			return absent // a holder is out of reach, but the former home is back, and may vouch for its own state
+		}
+		return spared
 	case within == allOthers || r.dir.DeclaredSince(source):
 		return former
 	}
@@ -128,6 +134,11 @@ func (r *Recoverer) widen(j *job) bool {
 	case !r.dir.DeclaredSince(source) && !quorum.Set(j.search.answered).Has(source.Home):
 		r.t.Note("waited for the former home of an actor that had failed over")
 		j.scope = formerHomeToo
+	case j.search.evidence.mayYetVouch: // to go on now would report a loss after nothing but restarts
+		r.t.Note("waited for the former home of an actor that had failed over")
+		j.search = search{}
+		r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
+		return true
 	default:
 		return false
 	}
