@@ -213,10 +213,15 @@ func (h *huge) requireKeys() {
 // moveUnderWrites returns a function that checks that the actor has those writes.
 func (h *huge) moveUnderWrites(to string) (require func()) {
 	const keys = 4
-	first, written := *hugeMiB*hugeKeysPerMiB, 0
+	first, written, home := *hugeMiB*hugeKeysPerMiB, 0, h.dc
 	stop := repeatedly(0, func() {
 		order := fmt.Sprintf(`{"from": %d, "keys": %d, "bytes": %d, "mark": 1}`, first+written, keys, hugeValue)
+		began := time.Now()
 		a := h.try(hugeKey, "fill", order, "Berth-Durability", "replicated", "Idempotency-Key", unique())
+		if took := time.Since(began); took > time.Second/2 || a.Home != home {
+			h.Logf("write %d took %v, in %s", written/keys, took.Round(time.Millisecond), a.Home)
+			home = a.Home
+		}
 		if a.Status == http.StatusOK {
 			written += keys
 		} else {

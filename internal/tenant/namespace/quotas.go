@@ -12,7 +12,7 @@ const (
 	defaultStateBytes = 4 << 30
 	defaultActorBytes = 128 << 20
 	// A lazy actor need not fit its host. This is the size at which each operation has been tested: see journal/ten-gibibytes.md.
-	defaultLazyActorBytes = 500 << 20
+	defaultLazyActorBytes = 10 << 30
 	// A destroyed actor's key is kept for good, so there is room for this many keys for each actor.
 	keysPerActor = 4
 

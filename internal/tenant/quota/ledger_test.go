@@ -63,9 +63,9 @@ func TestOnlyCountsNearAQuotaAreUrgent(t *testing.T) {
 func TestDefaults(t *testing.T) {
 	l := newLedger(0)
 	for name, want := range map[string]wire.Quotas{
-		"own":    {Actors: 500_000_000, Keys: 2_000_000_000, StateBytes: 8 << 40, ActorBytes: 128 << 20, LazyActorBytes: 500 << 20},
-		"tenant": {Actors: 1_000_000, Keys: 4_000_000, StateBytes: 4 << 30, ActorBytes: 128 << 20, LazyActorBytes: 500 << 20},
-		"small":  {Actors: 100, Keys: 4_000_000, StateBytes: 4 << 30, ActorBytes: 128 << 20, LazyActorBytes: 500 << 20},
+		"own":    {Actors: 500_000_000, Keys: 2_000_000_000, StateBytes: 8 << 40, ActorBytes: 128 << 20, LazyActorBytes: 10 << 30},
+		"tenant": {Actors: 1_000_000, Keys: 4_000_000, StateBytes: 4 << 30, ActorBytes: 128 << 20, LazyActorBytes: 10 << 30},
+		"small":  {Actors: 100, Keys: 4_000_000, StateBytes: 4 << 30, ActorBytes: 128 << 20, LazyActorBytes: 10 << 30},
 	} {
 		if got := l.Elsewhere(name, 0).Quotas; got != want {
 			t.Errorf("%s has %+v", name, got)
