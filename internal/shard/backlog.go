@@ -26,8 +26,10 @@ func (l *Leader) Waited(now time.Duration, m wire.Message, wait time.Duration) {
 	switch m.(type) {
 	case *wire.Ask:
 		l.backlog.asks.Add(now, wait)
+		l.t.Pace.Observe(now, wait)
 	case *wire.Save:
 		l.backlog.saves.Add(now, wait)
+		l.t.Pace.Observe(now, wait)
 	case *wire.Heartbeat:
 		l.home.NoteHeartbeatWait(wait)
 	}

@@ -44,7 +44,13 @@ func (t *Term) readStore(full []byte) ([]byte, bool) {
 	return f.value, f.ok
 }
 
-func (m *memo) forget(key string) {
-	delete(m.young, key)
-	delete(m.older, key)
+// update follows a write, or a delete if the value is nil. Until that commits, reads do not come as far as the memo.
+func (m *memo) update(key string, value []byte) {
+	for _, records := range [...]map[string]fetched{m.young, m.older} {
+		if _, known := records[key]; known && len(key)+len(value) <= memoBytes {
+			records[key] = fetched{value, value != nil}
+		} else if known {
+			delete(records, key)
+		}
+	}
 }

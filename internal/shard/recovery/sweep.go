@@ -216,6 +216,13 @@ func (s *sweep) step() {
 	}
 }
 
+func (s *sweep) mostReads() int {
+	if s.phase == dueOrphans {
+		return sweepReads
+	}
+	return s.r.t.Pace.Shrink(sweepReads)
+}
+
 // expireAdoptions gives up on those that have not been decided, since the directory may drop a query without a word.
 func (s *sweep) expireAdoptions() {
 	var overdue []string
@@ -246,7 +253,7 @@ func (s *sweep) readRecords() (touched bool) {
 	if s.next = ""; s.cause.declarations > 0 {
 		r.Holder.EachRecord(from, func(key string, record *wire.CopyRecord) bool {
 			switch kind := wire.KindOf(key); {
-			case read == sweepPage || len(keys) >= min(sweepReads, s.size-len(s.begun)):
+			case read == sweepPage || len(keys) >= min(s.mostReads(), s.size-len(s.begun)):
 				s.next = key
 			case s.phase < otherOrphans && s.onlyFailovers() && !r.dir.Failover.Home.FailsOver(kind):
 				s.next, touched = string(kv.PrefixEnd([]byte(kind+"/"))), true
@@ -290,7 +297,7 @@ func (s *sweep) readBindings() (touched bool) {
 		return len(page) < sweepPage
 	})
 	for _, b := range page {
-		if s.full() || s.reads >= sweepReads {
+		if s.full() || s.reads >= s.mostReads() {
 			s.next = b.Key
 			return len(s.begun) > begun
 		}
