@@ -285,3 +285,16 @@ func TestWhileCoresAreShortOnlyAHurriedWriteOvertakes(t *testing.T) {
 	s.Hurry()
 	inFlight(2)
 }
+
+func TestARememberedRecordNeverHidesAWrite(t *testing.T) {
+	s := begin(t)
+	s.Remember()
+	s.reads("a", 0)
+	for generation, write := range []func(){func() { s.Delete(Placements, "a") }, func() { s.put("a", 1) }, func() { s.put("a", 2) }} {
+		s.put("a", 9)
+		write()
+		s.propose()
+		s.commit()
+		s.reads("a", uint64(generation))
+	}
+}

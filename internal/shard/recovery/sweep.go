@@ -91,11 +91,14 @@ type sweep struct {
 	// orphans that were adopted then, and not yet recovered.
 	inherited bool
 
-	phase  phase
-	next   string // the first key of the next page
-	again  bool   // another pass is needed
-	pause  time.Duration
-	restTo time.Duration
+	phase phase
+	next  string // the first key of the next page
+	// A page takes many steps, and is read only once. A scan of a table that is written all the time costs milliseconds, however short.
+	keys     []string
+	bindings []*wire.Binding
+	again    bool // another pass is needed
+	pause    time.Duration
+	restTo   time.Duration
 	// lastChange has, by home, when a copy last changed, as in CopyRecord. For one that is lost that is about when it was.
 	lastChange map[wire.DC]uint64
 
@@ -138,6 +141,7 @@ func (s *sweep) watch() {
 	case s.phase != resting:
 	case s.again && r.t.Now >= s.restTo:
 		s.phase, s.next, s.again, s.lastChange = dueOrphans, "", false, map[wire.DC]uint64{}
+		s.keys, s.bindings = nil, nil
 		r.t.Then(func() { r.t.Timers.Set(&s.timer, r.t.Now) }) // a pass sees only what is durable
 	case !s.again && r.Pending() == 0:
 		s.pause, s.declared = 0, r.dir.Declarations()
@@ -208,7 +212,7 @@ func (s *sweep) step() {
 	if s.phase != dueOrphans { // an alarm is as urgent as a call
 		wait = t.Pace.Stretch(wait)
 	}
-	if !touched && s.next != "" && !s.again && !s.inherited && !s.ownLoss {
+	if !touched && (s.next != "" || len(s.bindings) > 0) && !s.again && !s.inherited && !s.ownLoss {
 		wait = idleStep
 	}
 	if s.phase != resting || len(s.adopting) > 0 {
@@ -216,11 +220,13 @@ func (s *sweep) step() {
 	}
 }
 
-func (s *sweep) mostReads() int {
-	if s.phase == dueOrphans {
-		return sweepReads
+// mayGoOn reports whether this step may look at another actor.
+func (s *sweep) mayGoOn() bool {
+	most := sweepReads
+	if s.phase != dueOrphans {
+		most = s.r.t.Pace.Shrink(most)
 	}
-	return s.r.t.Pace.Shrink(sweepReads)
+	return !s.full() && s.reads < most
 }
 
 // expireAdoptions gives up on those that have not been decided, since the directory may drop a query without a word.
@@ -247,33 +253,37 @@ func (s *sweep) failAdoption(key string) {
 
 // readRecords adopts those of a page of copies that the phase is for. It reports whether any is from a home that was lost.
 func (s *sweep) readRecords() (touched bool) {
-	r := s.r
-	var keys []string
-	from, read := s.next, 0
-	if s.next = ""; s.cause.declarations > 0 {
-		r.Holder.EachRecord(from, func(key string, record *wire.CopyRecord) bool {
-			switch kind := wire.KindOf(key); {
-			case read == sweepPage || len(keys) >= min(s.mostReads(), s.size-len(s.begun)):
-				s.next = key
-			case s.phase < otherOrphans && s.onlyFailovers() && !r.dir.Failover.Home.FailsOver(kind):
-				s.next, touched = string(kv.PrefixEnd([]byte(kind+"/"))), true
-			case r.hasOrphans(record.Home) && record.HasState():
-				if touched = true; s.comesFirst(record) {
-					keys = append(keys, key)
-				}
-			}
-			read++
-			return s.next == ""
-		})
+	touched = len(s.keys) > 0 || s.scanRecords()
+	for ; len(s.keys) > 0 && s.mayGoOn(); s.keys = s.keys[1:] {
+		s.take(s.keys[0])
 	}
-	for _, key := range keys {
-		s.take(key)
-	}
-	if s.next == "" {
+	if s.next == "" && len(s.keys) == 0 {
 		if s.phase++; s.phase == leasedOrphans && !s.onlyFailovers() {
 			s.phase++
 		}
 	}
+	return touched
+}
+
+func (s *sweep) scanRecords() (touched bool) {
+	r, from, read := s.r, s.next, 0
+	if s.next = ""; s.cause.declarations == 0 {
+		return false
+	}
+	r.Holder.EachRecord(from, func(key string, record *wire.CopyRecord) bool {
+		switch kind := wire.KindOf(key); {
+		case read == sweepPage:
+			s.next = key
+		case s.phase < otherOrphans && s.onlyFailovers() && !r.dir.Failover.Home.FailsOver(kind):
+			s.next, touched = string(kv.PrefixEnd([]byte(kind+"/"))), true
+		case r.hasOrphans(record.Home) && record.HasState():
+			if touched = true; s.comesFirst(record) {
+				s.keys = append(s.keys, key)
+			}
+		}
+		read++
+		return s.next == ""
+	})
 	return touched
 }
 
@@ -291,21 +301,19 @@ func (s *sweep) comesFirst(record *wire.CopyRecord) bool {
 // readBindings adopts and recovers whatever is left in a page of bindings, and reports whether anything was.
 func (s *sweep) readBindings() (touched bool) {
 	begun := len(s.begun)
-	var page []*wire.Binding
-	next := s.r.dir.ScanLive([]byte(s.next), func(b *wire.Binding) bool {
-		page = append(page, b)
-		return len(page) < sweepPage
-	})
-	for _, b := range page {
-		if s.full() || s.reads >= s.mostReads() {
-			s.next = b.Key
-			return len(s.begun) > begun
-		}
+	if len(s.bindings) == 0 {
+		s.next = string(s.r.dir.ScanLive([]byte(s.next), func(b *wire.Binding) bool {
+			s.bindings = append(s.bindings, b)
+			return len(s.bindings) < sweepPage
+		}))
+	}
+	for ; len(s.bindings) > 0 && s.mayGoOn(); s.bindings = s.bindings[1:] {
+		b := s.bindings[0]
 		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && (s.wouldHaveCopy(b) || s.hasCopy(b)) {
 			s.take(b.Key)
 		}
 	}
-	if s.next = string(next); next == nil {
+	if s.next == "" && len(s.bindings) == 0 {
 		s.pause = min(max(firstPause, 2*s.pause), longestPause)
 		s.phase, s.restTo = resting, s.r.t.Now+s.pause
 		s.inherited = false
