@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -25,6 +27,8 @@ const (
 type surge struct {
 	keys []*key
 	slow bool // the first datacenter's nodes take serviceTime
+	// lazyWork is the time that they have spent on pages and journals, which only a lazy kind's calls need.
+	lazyWork time.Duration
 }
 
 func (w *world) planSurge() {
@@ -46,6 +50,13 @@ func (n *node) serve(from *process, f wire.Frame) {
 		cost = serviceTime
 	} else if w.surge.slow {
 		cost = serviceTime / 10
+	}
+	save, _ := f.Body.(*wire.Save)
+	if _, page := f.Body.(*wire.ReadPage); page || slices.ContainsFunc(save.GetEntries(), wire.IsJournalPart) {
+		w.surge.lazyWork += cost
+		if save != nil && w.plan.standby.kindsWait { // a replicated kind's Save brings an AwaitCopy and a DeltasAck
+			w.surge.lazyWork += 2 * serviceTime / 10
+		}
 	}
 	n.busyUntil = max(n.busyUntil, w.now) + cost
 	// As on a real connection, a frame that has become too old is lost. It may have been held up on its way too.
@@ -95,6 +106,9 @@ func (w *world) runSurge() {
 		}
 	})
 
+	if w.lazy != nil { // those calls' journals would be over ten seconds of work, which nothing could refuse any more
+		w.await(recoveryTime, "no progress", w.unfinishedJournal)
+	}
 	w.surge.slow = true
 	start, answered := w.now, 0
 	w.offerCalls(pick(w, 2.0, 4.0, 10.0), surgeLength, func(op *operation) {
@@ -107,8 +121,10 @@ func (w *world) runSurge() {
 	})
 	w.runFor(surgeOnset)
 	rung := w.alarms.runs
+	w.surge.lazyWork = 0
 	w.runFor(surgeLength - surgeOnset)
 	answered += w.alarms.runs - rung // each costs a Save, as a call does
+	answered += int(w.surge.lazyWork / serviceTime)
 	// Two calls in three write, and each has other frames too, so a call takes about serviceTime.
 	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried*4/5 {
 		w.failf("in a surge, %d calls and alarms were served of the %d that a node can carry", answered, carried)
@@ -121,6 +137,15 @@ func (w *world) runSurge() {
 	})
 	w.runFor(surgeRecovery + 3*time.Second)
 	w.surge.slow = false
+}
+
+func (w *world) unfinishedJournal() string {
+	for _, k := range w.surge.keys {
+		if len(w.datacenters[0].groups[k.shard].data.journaled(string(lead.States)+statePrefix(w.latest[k.name]))) > 0 {
+			return k.name + " has not finished its journal"
+		}
+	}
+	return ""
 }
 
 // surgeAmidFaults counts as trouble on the datacenter's machines, so its refusals break no promise about cuts.
