@@ -3,7 +3,7 @@ import { toMilliseconds } from "../wire/frame.js";
 import { newRequest } from "../wire/generated/codec.js";
 import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
-import { type Bytes, toArray } from "./bytes.js";
+import { toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
 import { NAMED_OTHERWISE } from "./family.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
@@ -12,6 +12,7 @@ import { Queue } from "./queue.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
 import type { Transaction } from "./submit.js";
+import { Table } from "./table.js";
 import { TASK_METHOD } from "./task-calls.js";
 
 const MAX_ATTEMPTS = 32; // a slow call from another actor has up to 22 with no fault
@@ -39,7 +40,7 @@ export class Calls {
   readonly #held = new Queue<Call>();
   readonly #actor: Actor;
   readonly #admitted = new Usage(8 << 10, 32 << 20);
-  readonly #byKey = new Map<Bytes, Call>();
+  readonly #byKey = new Table<Call>();
   #heldBytes = 0;
   #ringing = false;
   #submitted = 0;

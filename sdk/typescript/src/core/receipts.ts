@@ -4,7 +4,7 @@
 import { toMilliseconds, toNanoseconds } from "../wire/frame.js";
 import type { Bytes } from "./bytes.js";
 import type { Call } from "./call.js";
-import { Queue } from "./queue.js";
+import { ReceiptIndex, type Ref } from "./receipt-index.js";
 import {
   fenceKey,
   isFenceKey,
@@ -15,7 +15,6 @@ import {
   slotSize,
   withoutFingerprint,
 } from "./slots.js";
-import { SplitMap } from "./split-map.js";
 
 const LIFE = [30_000, 600_000] as const;
 /** Expired slots are left to be overwritten, up to this many. */
@@ -32,19 +31,22 @@ export interface Slot {
   readonly expires: number;
 }
 
-interface LiveSlot {
-  readonly number: number;
-  readonly savedAt: bigint;
-  /** The age at which it expires. */
-  readonly until: number;
-  readonly keys: readonly Bytes[];
-  readonly bytes: number;
+/** Records in the order of their expiry. */
+interface Run {
+  first: Ref;
+  last: Ref;
+  count: number;
 }
+
+const NONE: readonly number[] = [];
+const index = new ReceiptIndex();
 
 /** How many more receipts a host has memory for. */
 export interface Allowance {
   left: number;
 }
+
+const isFenced = (call: Pick<Call, "fenced">): boolean => call.fenced;
 
 export class Receipts {
   /** The size of all the slots on disk. */
@@ -53,17 +55,17 @@ export class Receipts {
   readonly #allowance: Allowance;
   /** How much of that they have taken. */
   #taken = 0;
-  readonly #byKey = new SplitMap<LiveSlot>();
-  /** Each is in the order of expiry. A page that is loaded may begin another, so that slots are never sorted as a whole. */
-  #runs: Queue<LiveSlot>[] = [];
+  #owner = index.newOwner();
+  /** None is empty. A page that is loaded may begin another, so that slots are never sorted as a whole. */
+  #runs: Run[] = [];
   /** By class: the run that the next slot joins, unless it expires before the last did. */
-  readonly #open: ({ run: Queue<LiveSlot>; until: number } | undefined)[] = [undefined, undefined];
+  readonly #open: (Run | undefined)[] = [undefined, undefined];
   /** The age at which its last saved fence expires. Most actors have none to look for. */
   #fencedUntil = Number.NEGATIVE_INFINITY;
   /** No slot expires before this age. */
   #firstExpiry = Number.POSITIVE_INFINITY;
   /** Slots that have expired, and are still on disk. */
-  readonly #spent: Pick<LiveSlot, "number" | "bytes">[] = [];
+  readonly #spent: Pick<SlotKeys, "number" | "bytes">[] = [];
   /** When, on this host's clock, the actor's age was 0. */
   #born: number;
   /** The highest age that has been loaded. */
@@ -91,17 +93,18 @@ export class Receipts {
   release(): void {
     this.#allowance.left += this.#taken;
     this.#taken = 0;
+    for (const { first, last, count } of this.#runs) index.free(first, last, count);
     this.#runs = [];
     this.#open.fill(undefined);
-    this.#byKey.clear();
+    this.#owner = index.newOwner();
   }
 
   get count(): number {
-    return this.#byKey.size;
+    return this.#taken;
   }
 
   get hasSlots(): boolean {
-    return this.#byKey.size + this.#spent.length > 0;
+    return this.#taken + this.#spent.length > 0;
   }
 
   age(now: number): number {
@@ -109,10 +112,10 @@ export class Receipts {
   }
 
   find(idempotencyKey: Bytes, now: number): Slot | undefined {
-    const slot = this.#byKey.get(withoutFingerprint(idempotencyKey));
-    if (!slot) return undefined;
-    const expires = this.#born + slot.until;
-    return now < expires ? { number: slot.number, savedAt: slot.savedAt, expires } : undefined;
+    const ref = index.find(this.#owner, withoutFingerprint(idempotencyKey));
+    if (ref === 0) return undefined;
+    const expires = this.#born + index.until(ref);
+    return now < expires ? { number: index.number(ref), savedAt: index.savedAt(ref), expires } : undefined;
   }
 
   /** Returns the number of a call's latest fence, or 0. */
@@ -128,8 +131,9 @@ export class Receipts {
    * which may be from an earlier actor of the key, or from state that was lost.
    */
   ageToSave(calls: readonly Pick<Call, "idempotencyKey" | "fence" | "fenced">[], now: number): bigint {
-    const fenced = calls.filter((call) => call.fenced);
     let age = toNanoseconds(this.age(now));
+    if (!calls.some(isFenced)) return age;
+    const fenced = calls.filter(isFenced);
     for (const { idempotencyKey } of fenced) {
       const last = this.fence(idempotencyKey, now);
       if (last > age) age = last;
@@ -154,17 +158,17 @@ export class Receipts {
     let freed = 0;
     this.#firstExpiry = Number.POSITIVE_INFINITY;
     for (const run of this.#runs) {
-      for (let slot = run.first; slot && this.#born + slot.until <= now && freed < FREED_PER_STEP; slot = run.first) {
-        run.shift();
-        this.#spent.push({ number: slot.number, bytes: slot.bytes });
-        freed += slot.keys.length;
-        for (const key of slot.keys) {
-          if (this.#byKey.get(key) === slot) this.#byKey.delete(key);
-        }
+      for (; run.count > 0 && this.#born + index.until(run.first) <= now && freed < FREED_PER_STEP; freed++) {
+        const ref = run.first;
+        const bytes = index.slotBytes(ref);
+        if (bytes > 0) this.#spent.push({ number: index.number(ref), bytes });
+        run.first = index.next(ref);
+        run.count--;
+        index.remove(ref);
       }
-      this.#firstExpiry = Math.min(this.#firstExpiry, run.first?.until ?? Number.POSITIVE_INFINITY);
+      if (run.count > 0) this.#firstExpiry = Math.min(this.#firstExpiry, index.until(run.first));
     }
-    this.#runs = this.#runs.filter((run) => !run.empty);
+    if (this.#runs.some((run) => run.count === 0)) this.#runs = this.#runs.filter((run) => run.count > 0);
     this.#allowance.left += freed;
     this.#taken -= freed;
     return now < this.#born + this.#firstExpiry;
@@ -176,7 +180,8 @@ export class Receipts {
   }
 
   /** Returns expired slots to delete. Before sleep, none is kept spare. */
-  takeSurplus(sleeping: boolean): number[] {
+  takeSurplus(sleeping: boolean): readonly number[] {
+    if (!sleeping && this.#spent.length <= SPARE_SLOTS) return NONE;
     const surplus = this.#spent.splice(Math.max(sleeping ? 0 : SPARE_SLOTS, this.#spent.length - MAX_DELETES));
     for (const slot of surplus) this.bytes -= slot.bytes;
     return surplus.map((slot) => slot.number);
@@ -184,24 +189,24 @@ export class Receipts {
 
   #enter({ number, receiptClass, savedAt, keys, bytes }: SlotKeys): void {
     const until = toMilliseconds(savedAt) + LIFE[receiptClass];
-    const slot = { number, savedAt, until, keys, bytes };
-    let open = this.#open[receiptClass];
-    if (!open || open.run.empty || open.until > until) {
-      open = this.#open[receiptClass] = { run: new Queue(), until };
-      this.#runs.push(open.run);
+    const use = { number, savedAt, until };
+    let run = this.#open[receiptClass];
+    if (!run || run.count === 0 || index.until(run.last) > until) {
+      run = this.#open[receiptClass] = { first: 0, last: 0, count: 0 };
+      this.#runs.push(run);
     }
-    open.run.push(slot);
-    open.until = until;
+    const records = Math.max(keys.length, 1); // a slot with no receipt must be deleted too
+    for (let i = 0; i < records; i++) {
+      const key = keys[i];
+      if (key !== undefined && isFenceKey(key)) this.#fencedUntil = Math.max(this.#fencedUntil, until);
+      run.last = index.add(this.#owner, key, use, i === records - 1 ? bytes : 0, run.last);
+      run.first ||= run.last;
+    }
+    run.count += records;
     this.#firstExpiry = Math.min(this.#firstExpiry, until);
-    this.bytes += slot.bytes;
+    this.bytes += bytes;
     this.#nextNumber = Math.max(this.#nextNumber, number + 1);
-    this.#allowance.left -= keys.length;
-    this.#taken += keys.length;
-    for (const key of keys) {
-      if (isFenceKey(key)) this.#fencedUntil = Math.max(this.#fencedUntil, until);
-      // An expired receipt and a live one may share a key.
-      const other = this.#byKey.get(key);
-      if (!other || other.until <= until) this.#byKey.set(key, slot);
-    }
+    this.#allowance.left -= records;
+    this.#taken += records;
   }
 }

@@ -29,24 +29,41 @@ export function* scan(entries: Entries, prefix: string, from = prefix): Generato
 
 /** A map that can be read in order. It pays for the order only once someone has asked for it. */
 export class Table<V> {
-  readonly #values = new Map<Bytes, V>();
+  // Most tables never have a second entry, and a Map costs 200 bytes and two cache misses.
+  #onlyKey: Bytes | undefined;
+  #onlyValue: V | undefined;
+  #values: Map<Bytes, V> | undefined;
   #sorted: SortedKeys | undefined;
 
   get size(): number {
-    return this.#values.size;
+    return this.#values?.size ?? (this.#onlyKey === undefined ? 0 : 1);
   }
 
   get(key: Bytes): V | undefined {
-    return this.#values.get(key);
+    if (this.#values) return this.#values.get(key);
+    return this.#onlyKey === key ? this.#onlyValue : undefined;
   }
 
   set(key: Bytes, value: V): void {
-    if (this.#sorted && !this.#values.has(key)) this.#sorted.add(key);
-    this.#values.set(key, value);
+    if (!this.#values && (this.#onlyKey ?? key) === key) {
+      this.#onlyKey ??= key;
+      this.#onlyValue = value;
+      return;
+    }
+    const values = this.#inMap();
+    if (this.#sorted && !values.has(key)) this.#sorted.add(key);
+    values.set(key, value);
   }
 
   delete(key: Bytes): void {
-    if (this.#values.delete(key)) this.#sorted?.delete(key);
+    if (this.#onlyKey === key) this.#onlyKey = this.#onlyValue = undefined;
+    else if (this.#values?.delete(key)) this.#sorted?.delete(key);
+  }
+
+  #inMap(): Map<Bytes, V> {
+    this.#values ??= new Map(this);
+    this.#onlyKey = this.#onlyValue = undefined;
+    return this.#values;
   }
 
   ceiling(from: Bytes): Bytes | undefined {
@@ -58,13 +75,15 @@ export class Table<V> {
   }
 
   #inOrder(): SortedKeys {
-    this.#sorted ??= new SortedKeys([...this.#values.keys()].sort());
+    this.#sorted ??= new SortedKeys([...this.#inMap().keys()].sort());
     return this.#sorted;
   }
 
   /** In no particular order. */
   [Symbol.iterator](): Iterator<[Bytes, V]> {
-    return this.#values.entries();
+    if (this.#values) return this.#values.entries();
+    const only: [Bytes, V][] = this.#onlyKey === undefined ? [] : [[this.#onlyKey, this.#onlyValue as V]];
+    return only.values();
   }
 }
 

@@ -27,8 +27,8 @@ const HEARTBEAT_EVERY = 500;
 const AMPLE_LEASE = 500;
 /** Bounds the actors that a heartbeat names as hung. */
 const MAX_HUNG_KEYS = 5;
-/** Receipts may take about half of the heap. */
-const HEAP_PER_RECEIPT = 2 * 256;
+/** A receipt takes 80 bytes, so all may take about a sixth of the heap. */
+const HEAP_PER_RECEIPT = 512;
 
 /**
  * Hosts actors until it is told to end. Then it hands them over, a few at a time: each finishes its running handler,
