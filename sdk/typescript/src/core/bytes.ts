@@ -10,11 +10,23 @@ export type Bytes = string & { readonly [brand]: true };
 
 export const NO_BYTES = "" as Bytes;
 
-const isAscii = (text: string) => Buffer.byteLength(text) === text.length;
+/** A text this short is quicker to go through in JavaScript than by a call to Node. */
+const SHORT = 32;
+
+function isAscii(text: string): boolean {
+  if (text.length > SHORT) return Buffer.byteLength(text) === text.length;
+  for (let i = 0; i < text.length; i++) if (text.charCodeAt(i) > 127) return false;
+  return true;
+}
 
 export const fromArray = (array: Uint8Array): Bytes => view(array).toString("latin1") as Bytes;
 
-export const toArray = (bytes: Bytes): Buffer => Buffer.from(bytes, "latin1");
+export function toArray(bytes: Bytes): Buffer {
+  if (bytes.length > SHORT) return Buffer.from(bytes, "latin1");
+  const array = Buffer.allocUnsafe(bytes.length);
+  for (let i = 0; i < bytes.length; i++) array[i] = bytes.charCodeAt(i);
+  return array;
+}
 
 export function fromText(text: string): Bytes {
   if (typeof text !== "string") throw new TypeError("a key or name must be a string");

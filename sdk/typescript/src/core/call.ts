@@ -75,13 +75,13 @@ export class Call {
   }
 }
 
-export function answer(host: Host, from: Generation, to: Attempt, outcome: Outcome, maybe = false): Reply {
+export function answer(host: Host, from: Generation, to: Attempt, outcome: Outcome, maybe = false, now = host.now()): Reply {
   const reply = newReply();
   reply.seq = to.seq;
   reply.id = from.id;
   reply.generation = from.generation;
   reply.host = host.name;
-  reply.heldUs = microseconds(host.now() - to.arrived);
+  reply.heldUs = microseconds(now - to.arrived);
   if (outcome instanceof Failure) reply.error = create(ErrorSchema, { ...outcome, maybe });
   else reply.body = outcome;
   return reply;

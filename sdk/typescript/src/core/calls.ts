@@ -81,7 +81,7 @@ export class Calls {
     if (refusal) {
       this.#answer(attempt, refusal, earlier !== undefined);
     } else if (!earlier) {
-      call.attempts.push(attempt);
+      call.attempts = [attempt];
       this.#enqueue(call);
     }
   }
@@ -160,12 +160,13 @@ export class Calls {
         this.hold(call, call.outcome);
         continue;
       }
+      const now = this.#now();
       if (!call.stream?.end(call.outcome)) {
         for (const attempt of call.attempts)
-          this.#answer(attempt, call.outcome, call.outcome === NAMED_OTHERWISE, call);
+          this.#answer(attempt, call.outcome, call.outcome === NAMED_OTHERWISE, call, now);
       }
       this.#held.shift();
-      this.#forget(call);
+      this.#forget(call, now);
       call.transaction?.done(call.outcome, false);
     }
   }
@@ -258,20 +259,20 @@ export class Calls {
     call.attempts = [];
   }
 
-  #forget(call: Call): void {
+  #forget(call: Call, now = this.#now()): void {
     this.#byKey.delete(withoutFingerprint(call.idempotencyKey));
     this.#admitted.count(call, -1);
     this.#actor.shard.admitted.count(call, -1);
     this.#heldBytes -= call.reply.length;
     if (call.ring) this.#ringing = false;
     call.answered = true;
-    if (!call.transaction?.wasIdle?.()) this.lastUsed = this.#now();
+    if (!call.transaction?.wasIdle?.()) this.lastUsed = now;
   }
 
-  #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, released?: Call): void {
+  #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, released?: Call, now = this.#now()): void {
     const { shard } = this.#actor;
-    const reply = answer(shard.host, this.#actor, attempt, outcome, maybe);
-    if (released?.savingSince !== undefined) reply.savingUs = microseconds(this.#now() - released.savingSince);
+    const reply = answer(shard.host, this.#actor, attempt, outcome, maybe, now);
+    if (released?.savingSince !== undefined) reply.savingUs = microseconds(now - released.savingSince);
     if (released && !reply.error) reply.unsaved = !released.wrote && !released.fenced;
     if (released && reply.error) reply.error.endsDoubt = released.fenced;
     if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";

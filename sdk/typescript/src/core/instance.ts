@@ -131,7 +131,7 @@ export class Instance {
     if (this.ended) return ENDED;
     const turn = new Turn(this.#actor, SENDS, undefined, Number.POSITIVE_INFINITY);
     for (const { make } of batch.sends) make(turn);
-    const outcome = turn.failure ?? this.#actor.shard.quotas.charge(turn, 0) ?? NO_REPLY;
+    const outcome = turn.failure ?? this.#actor.shard.quotas.charge(turn, 0, this.#actor.shard.host.now()) ?? NO_REPLY;
     if (outcome instanceof Failure) this.#fail(outcome);
     else turn.commit(outcome);
     this.#settle(batch, outcome);

@@ -1,3 +1,4 @@
+import { Chain } from "./chain.js";
 import { MAX_TIMEOUT, TICK_EVERY } from "./host.js";
 import type { Turn } from "./turn.js";
 
@@ -21,8 +22,7 @@ export class Pauses {
   readonly #now: () => number;
   readonly #cpuTime: () => number;
   readonly #pausedTime: () => number;
-  /** Each with the time that it has been given back for blocking code. */
-  readonly #running = new Map<Turn, number>();
+  readonly #running = new Chain<Turn>();
   #checkedAt: number;
   #cpuAtTick: number;
   /** Not set until a hook for a destroy first meets a gap, since `pausedTime` costs a thread. */
@@ -39,21 +39,25 @@ export class Pauses {
 
   /** Comes before a turn's deadline is set, or compared with the time that this returns. */
   check(): number {
-    const [since, now] = [this.#checkedAt, this.#now()];
-    const gap = now - since;
+    const since = this.#checkedAt;
+    const now = this.#now();
     this.#checkedAt = now;
-    if (gap <= LONGEST_GAP) return now;
+    if (now - since > LONGEST_GAP) this.#giveBack(since, now - since);
+    return now;
+  }
 
+  #giveBack(since: number, gap: number): void {
     const cpuTime = this.#cpuTime();
     const blocked = cpuTime - this.#cpuAtTick >= gap / 2;
     this.#cpuAtTick = cpuTime;
     const paused = Math.min(this.#takePaused(), gap);
     // Node does not say whose code has blocked it. If only one handler is running, it is taken to be that one's.
-    const maxBlocked = this.#running.size === 1 ? 0 : MAX_BLOCKED;
-    for (const [turn, given] of this.#running) {
-      let pause = blocked ? Math.min(gap, Math.max(maxBlocked - given, 0)) : gap;
+    const running = this.#running.list();
+    const maxBlocked = running.length === 1 ? 0 : MAX_BLOCKED;
+    for (const turn of running) {
+      let pause = blocked ? Math.min(gap, Math.max(maxBlocked - turn.blockedFor, 0)) : gap;
       if (gap < LONGEST_LEASE) pause = Math.min(pause, Math.max(MAX_SHORT_GAPS - turn.extended, 0));
-      if (blocked) this.#running.set(turn, given + pause);
+      if (blocked) turn.blockedFor += pause;
       // Nothing repeats a hook that a destroy has skipped, so those bounds must not apply to a real pause.
       if (turn.task.destroying) {
         this.#pausedAtTick ??= this.#pausedTime();
@@ -62,7 +66,6 @@ export class Pauses {
       }
       if (since < turn.deadline) turn.extend(pause);
     }
-    return now;
   }
 
   tick(): void {
@@ -72,7 +75,7 @@ export class Pauses {
   }
 
   add(turn: Turn): void {
-    this.#running.set(turn, 0);
+    this.#running.add(turn);
   }
 
   delete(turn: Turn): void {

@@ -77,7 +77,7 @@ export class Question {
     if (this.#repeats === 0 && this.#isSave) shard.progress.newestAt = this.#sentAt;
     this.#askedIn = shard.term;
     this.#askedAfter = shard.reconnections;
-    this.#againAt = shard.host.now() + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
+    this.#againAt = this.#sentAt + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
   }
 
   /** Puts off the first Load, because the State is known to be on its way. */

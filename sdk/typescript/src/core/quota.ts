@@ -124,7 +124,7 @@ export class Quotas {
   }
 
   /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
-  charge(turn: Turn, replyBytes: number): Failure | undefined {
+  charge(turn: Turn, replyBytes: number, now: number): Failure | undefined {
     const { key, storage } = turn.actor;
     // A node of release 0.1.0 could give the actor to a host that ignores journals.
     if (turn.needsJournal && !turn.actor.shard.tasks.allowed) return NOT_UPGRADED;
@@ -139,7 +139,6 @@ export class Quotas {
     const growth = storage.growth(turn);
     const need = { growth, written: (turn.draft.writes?.bytes ?? 0) + turn.posts.bytes };
     if (waking) turn.actor.waking = need;
-    const now = turn.actor.shard.host.now();
     const cramped = quota.limitsHooks && Math.max(growth, turn.needsJournal ? turn.written : 0) > quota.hookRoom;
     const paused = now < known.pausedUntil;
     // The home may refuse even an overwrite then, and a destroy would run its hook again and again.

@@ -101,7 +101,7 @@ export class Runner {
   expire(): void {
     const turn = this.#turn;
     if (!turn) return;
-    const overrun = this.#overrun(turn, false);
+    const overrun = this.#overrun(turn, false, this.#now());
     const broken = turn.call?.stream?.trouble();
     if (broken) {
       this.#cutOff(turn, broken);
@@ -157,7 +157,7 @@ export class Runner {
     // The earliest alarm may be one whose setting is never saved, and its hook acts outside Berth.
     if (call.ring && (storage.tasks?.turnsIn ?? storage.latest) > storage.saved) return false;
     if (this.#actor.pages && awaitsResult(this.#actor, call.request)) return false;
-    const task = this.#taskFor(call, kind);
+    const task = this.#taskFor(call, kind, now);
     const waits = task instanceof OutOfTurn && this.#actor.withSockets().early.setAside(call, task, now);
     if (waits) return true;
     if (!("job" in task)) {
@@ -187,13 +187,14 @@ export class Runner {
   }
 
   /** Returns what to run for a call, or its outcome if nothing is to be. */
-  #taskFor({ ring, transaction, request, idempotencyKey, fence: named }: Call, kind: Kind): Task | Outcome {
+  #taskFor(call: Call, kind: Kind, now: number): Task | Outcome {
+    const { ring, transaction, request, idempotencyKey, fence: named } = call;
     const { storage, shard } = this.#actor;
     // Only now that the call has no receipt, since an earlier host may have had the method, and saved this call.
     if (!ring && !transaction && !kind.methods.has(request.method))
       return new Failure("unknown_method", `${kind.name} has no method "${request.method}"`);
     if (isInner(request) && namedOtherwise(request, (key) => storage.remembers(key))) return NAMED_OTHERWISE;
-    const fence = storage.fence(idempotencyKey);
+    const fence = storage.fence(idempotencyKey, now);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (storage.lost && !kind.hooks.has("$restore"))
@@ -232,10 +233,11 @@ export class Runner {
 
   /** Unless it streams, the handler starts here and now, straight after the lease was checked. */
   #run(kind: Kind, task: Task, call: Call | undefined, limit: number, expires = Number.POSITIVE_INFINITY): false {
-    const turn = new Turn(this.#actor, task, call, this.#now() + limit, expires);
+    const now = this.#now();
+    const turn = new Turn(this.#actor, task, call, now + limit, expires);
     this.#actor.shard.host.pauses?.add(turn);
     this.#turn = turn;
-    this.#actor.calls.pace.begin(this.#actor.shard.host.now());
+    this.#actor.calls.pace.begin(now);
     task.prepare?.(turn);
     if (call?.request.stream) {
       call.stream = new Stream(turn, call, kind.streamIdleTimeout, () => this.#start(kind, turn));
@@ -266,7 +268,7 @@ export class Runner {
     const { over } = turn;
     if (over) this.#actor.shard.runaways.returned(turn);
     else this.#settle(turn, outcome);
-    for (const close of turn.lostSends?.splice(0) ?? []) close();
+    if (turn.lostSends) for (const close of turn.lostSends.splice(0)) close();
     if (over) return;
     this.#actor.advance();
     this.#actor.shard.host.trials?.advance();
@@ -283,8 +285,7 @@ export class Runner {
     return host.pauses?.check() ?? host.now();
   }
 
-  #overrun(turn: Turn, failed: boolean): Failure | undefined {
-    const now = this.#now();
+  #overrun(turn: Turn, failed: boolean, now: number): Failure | undefined {
     if (turn.call?.stream?.silentAt(now))
       return new Failure("actor_timeout", "the handler emitted nothing for too long");
     // A final error would close its socket, or drop a close hook's writes. If it is at fault, its next run will show that.
@@ -300,17 +301,19 @@ export class Runner {
     return new Failure("timeout", "the handler failed after a pause of its host had used up its time");
   }
 
-  #settle(turn: Turn, returned: Outcome, overrun = this.#overrun(turn, returned instanceof Failure)): void {
+  #settle(turn: Turn, returned: Outcome, late?: Failure): void {
+    const now = this.#now();
+    const overrun = late ?? this.#overrun(turn, returned instanceof Failure, now);
     const { storage, calls, shard } = this.#actor;
     const { task, call, draft } = turn;
     turn.dropLateWrites();
     this.#actor.pages?.cache.release();
-    storage.receipts?.expire(shard.host.now());
+    storage.receipts?.expire(now);
     const replyBytes = returned instanceof Failure ? 0 : returned.length;
     if (overrun) this.#actor.kind?.overran(turn, overrun);
     const fault = overrun ?? turn.failure ?? this.#judge(turn, returned) ?? task.record?.(turn, returned as Uint8Array);
     task.conclude?.(turn, !fault);
-    const failure = fault ?? shard.quotas.charge(turn, replyBytes);
+    const failure = fault ?? shard.quotas.charge(turn, replyBytes, now);
     let outcome = failure ?? task.reply ?? returned;
     // A gateway repeats a socket's message that finds no disk space.
     const repeated = failure?.code === "timeout" || (failure?.code === "disk_full" && task.job.type === "socket");
@@ -318,7 +321,7 @@ export class Runner {
       turn.discard();
       outcome = task.recover(turn, failure);
     }
-    this.#end(turn, failure);
+    this.#end(turn, failure, now);
 
     if (!(outcome instanceof Failure)) {
       this.#actor.sleepAfter = turn.sleepAfter ?? this.#actor.sleepAfter;
@@ -382,9 +385,9 @@ export class Runner {
     if (turn.call) this.#actor.calls.drop(turn.call, failure);
   }
 
-  #end(turn: Turn, failure: Failure | undefined): void {
+  #end(turn: Turn, failure: Failure | undefined, now = this.#actor.shard.host.now()): void {
     this.#turn = undefined;
-    if (turn.call) this.#actor.calls.pace.end(this.#actor.shard.host.now());
+    if (turn.call) this.#actor.calls.pace.end(now);
     this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
     this.#actor.pages?.endTurn();

@@ -15,6 +15,7 @@ import {
 import { Actor, type Generation } from "./actor.js";
 import { BulkLine } from "./bulk.js";
 import { type Attempt, answer, Usage } from "./call.js";
+import { Chain } from "./chain.js";
 import { Drain } from "./drain.js";
 import { FailoverLease } from "./failover.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
@@ -43,7 +44,7 @@ export class Shard {
   session = 0n;
 
   /** The actors that have something under way. A tick visits no others. */
-  readonly busy = new Set<Actor>();
+  readonly busy = new Chain<Actor>();
   /** The open streams, by "node/seq". */
   readonly streams = new Map<string, Stream>();
   readonly admitted = new Usage(32 << 10, 128 << 20);
@@ -158,7 +159,7 @@ export class Shard {
   tick(): void {
     if (!this.leased) this.#lapsedTicks++;
     this.tasks.tick();
-    for (const actor of [...this.busy]) actor.expire();
+    for (const actor of this.busy.list()) actor.expire();
     this.runaways.dropState();
     this.pages.budget.trim(this.host.now());
     this.#drain?.stopDue();
@@ -203,7 +204,7 @@ export class Shard {
         break;
       case "berth.v1.Saved":
         this.#witness(m);
-        this.quotas.learn(m.quota, this.host.now());
+        if (m.quota) this.quotas.learn(m.quota, this.host.now());
         this.#find(m)?.onSaved(m);
         break;
       case "berth.v1.CopyConfirmed":
@@ -321,6 +322,6 @@ export class Shard {
   }
 
   #advanceAll(): void {
-    for (const actor of [...this.busy]) actor.advance();
+    for (const actor of this.busy.list()) actor.advance();
   }
 }

@@ -11,6 +11,11 @@ const SLOT_HEADER = 9;
 const PUT = 1;
 /** Added to the size of each entry, so that empty ones are not free. */
 export const ENTRY_CHARGE = 16;
+/** What a slot counts for beside its value. */
+const SLOT_CHARGE = 8 + ENTRY_CHARGE;
+
+/** Buffer's own methods for a bigint do arithmetic on it, and each step of that allocates. */
+const eightBytes = new DataView(new ArrayBuffer(8));
 
 /** Whether a receipt lasts 30 s or, for a call with keep_receipt, 10 minutes. */
 export type ReceiptClass = 0 | 1;
@@ -43,41 +48,48 @@ export interface SavedSlot {
 export function slotKey(number: number): Buffer {
   const key = Buffer.allocUnsafe(9);
   key[0] = RECEIPT_PREFIX;
-  key.writeBigUInt64BE(BigInt(number), 1);
+  key.writeUInt32BE(Math.floor(number / 2 ** 32), 1);
+  key.writeUInt32BE(number >>> 0, 5);
   return key;
 }
 
 /** The most that a receipt adds to a slot. */
 export const receiptSize = ({ idempotencyKey, reply }: Receipt): number => 6 + idempotencyKey.length + reply.length;
 
-const fieldSize = (length: number): number => length + (length < 1 << 7 ? 1 : length < 1 << 14 ? 2 : 3);
+const fieldSize = (length: number): number => length + Math.ceil((32 - Math.clz32(length | 1)) / 7);
 
 /** What a slot adds to its actor's size: its number, its value and the charge for an entry. */
 export const slotSize = (receipts: readonly Receipt[]): number =>
   receipts.reduce(
     (size, { idempotencyKey, reply }) => size + 1 + fieldSize(idempotencyKey.length) + fieldSize(reply.length),
-    8 + SLOT_HEADER + ENTRY_CHARGE,
+    SLOT_HEADER + SLOT_CHARGE,
   );
 
 /** Returns a slot's value. */
 export function encodeSlot({ receiptClass, savedAt, receipts }: SavedSlot): Buffer {
-  const value = Buffer.allocUnsafe(receipts.reduce((size, receipt) => size + receiptSize(receipt), SLOT_HEADER));
+  const value = Buffer.allocUnsafe(slotSize(receipts) - SLOT_CHARGE);
   value[0] = receiptClass;
-  let at = value.writeBigUInt64BE(savedAt, 1);
-  const writeLength = (length: number) => {
-    let rest = length;
-    for (; rest >= 0x80; rest >>>= 7) value[at++] = (rest & 0x7f) | 0x80;
-    value[at++] = rest;
-  };
+  eightBytes.setBigUint64(0, savedAt);
+  for (let i = 0; i < 8; i++) value[1 + i] = eightBytes.getUint8(i);
+  let at = SLOT_HEADER;
   for (const { idempotencyKey, reply } of receipts) {
     value[at++] = PUT;
-    writeLength(idempotencyKey.length);
-    at += value.write(idempotencyKey, at, "latin1");
-    writeLength(reply.length);
+    at = writeLength(value, at, idempotencyKey.length);
+    for (let i = 0; i < idempotencyKey.length; i++) value[at++] = idempotencyKey.charCodeAt(i);
+    at = writeLength(value, at, reply.length);
     value.set(reply, at);
     at += reply.length;
   }
-  return value.subarray(0, at);
+  return value;
+}
+
+/** Returns where the varint ends. */
+function writeLength(to: Buffer, from: number, length: number): number {
+  let at = from;
+  let rest = length;
+  for (; rest >= 0x80; rest >>>= 7) to[at++] = (rest & 0x7f) | 0x80;
+  to[at++] = rest;
+  return at;
 }
 
 /** Where a receipt's key and reply are in a slot's value. */
@@ -136,7 +148,7 @@ export function decodeSlotKeys(entry: Entry): SlotKeys | undefined {
     while (end < keyEnd && value[end] !== 0) end++;
     keys.push(value.toString("latin1", keyAt, end) as Bytes);
   });
-  return slot && { ...slot, keys, bytes: 8 + entry.value.length + ENTRY_CHARGE };
+  return slot && { ...slot, keys, bytes: entry.value.length + SLOT_CHARGE };
 }
 
 export function encodeAge(age: number): Pick<Entry, "key" | "value"> {

@@ -21,7 +21,7 @@ export function encodeStorable(value: unknown, name: string): Uint8Array {
 
 /** For input, which anybody may have sent. */
 export function decodeJson(bytes: Uint8Array): unknown {
-  if (!isUtf8(bytes)) throw new SyntaxError("it is not UTF-8");
+  if (bytes.length > 0 && !isUtf8(bytes)) throw new SyntaxError("it is not UTF-8");
   return decodeStored(bytes);
 }
 

@@ -99,7 +99,7 @@ export class TestCluster {
     const { tasks, busy } = home.shard;
     const atWork = () =>
       [...tasks.running].some(({ run }) => !run?.onlyWaits) ||
-      (this.#own.count === 0 && [...busy].some(({ storage }) => storage.tasks));
+      (this.#own.count === 0 && busy.list().some(({ storage }) => storage.tasks));
     for (let saves = -1, giveUpAt = 0; this.#patient && atWork(); await setImmediate()) {
       if (home.saves !== saves) [saves, giveUpAt] = [home.saves, performance.now() + STEP_PATIENCE];
       this.#patient = performance.now() < giveUpAt;
@@ -108,7 +108,7 @@ export class TestCluster {
 
   async #settle(): Promise<void> {
     await setImmediate();
-    while (this.#home.shard.busy.size > 0 && this.#own.count === 0) await setTimeout(1);
+    while (this.#home.shard.busy.list().length > 0 && this.#own.count === 0) await setTimeout(1);
     if (this.#own.count === 0) await this.#home.delivered();
   }
 }

@@ -7,6 +7,8 @@ const MAX_VARINT = 10;
 const SLAB = 16 << 10;
 /** A text this short is quicker to copy in JavaScript than by a call to Node, and its length takes one byte. */
 const SHORT_TEXT = 64;
+/** And so are this few bytes. */
+const SHORT_BYTES = 16;
 
 /** Turns a bigint into its two halves and back, which is far cheaper than arithmetic on it. */
 const halves = new DataView(new ArrayBuffer(8));
@@ -50,7 +52,8 @@ export class Writer {
   }
 
   uint32(value: number): void {
-    this.#varint(value >>> 0, 0);
+    if (value >>> 0 < 128 && this.#at < this.#buffer.length) this.#buffer[this.#at++] = value;
+    else this.#varint(value >>> 0, 0);
   }
 
   uint64(value: bigint): void {
@@ -64,7 +67,8 @@ export class Writer {
 
   fixed64(value: bigint): void {
     this.#reserve(8);
-    this.#at = this.#buffer.writeBigUInt64LE(value, this.#at);
+    halves.setBigUint64(0, value, true);
+    for (let i = 0; i < 8; i++) this.#buffer[this.#at++] = halves.getUint8(i);
   }
 
   bytes(value: Uint8Array): void {
@@ -74,8 +78,11 @@ export class Writer {
 
   raw(value: Uint8Array): void {
     this.#reserve(value.length);
-    this.#buffer.set(value, this.#at);
-    this.#at += value.length;
+    const buffer = this.#buffer;
+    const at = this.#at;
+    if (value.length > SHORT_BYTES) buffer.set(value, at);
+    else for (let i = 0; i < value.length; i++) buffer[at + i] = value[i] as number;
+    this.#at = at + value.length;
   }
 
   /** A program with no types may give anything. This runs outside its handler, where an exception would end the host. */
@@ -160,9 +167,14 @@ export class Reader {
   }
 
   uint32(): number {
-    let low = 0;
     this.#high = 0;
-    for (let shift = 0; shift < 7 * MAX_VARINT; shift += 7) {
+    const first = this.#buffer[this.#pass(1)] as number;
+    return first < 128 ? first : this.#longVarint(first);
+  }
+
+  #longVarint(first: number): number {
+    let low = first & 127;
+    for (let shift = 7; shift < 7 * MAX_VARINT; shift += 7) {
       const byte = this.#buffer[this.#pass(1)] as number;
       if (shift < 32) low |= (byte & 127) << shift;
       if (shift === 28) this.#high = (byte & 127) >>> 4;
@@ -181,7 +193,9 @@ export class Reader {
   }
 
   fixed64(): bigint {
-    return this.#buffer.readBigUInt64LE(this.#pass(8));
+    const from = this.#pass(8);
+    for (let i = 0; i < 8; i++) halves.setUint8(i, this.#buffer[from + i] as number);
+    return halves.getBigUint64(0, true);
   }
 
   bytes(): Uint8Array {
