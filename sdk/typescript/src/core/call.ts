@@ -75,7 +75,14 @@ export class Call {
   }
 }
 
-export function answer(host: Host, from: Generation, to: Attempt, outcome: Outcome, maybe = false, now = host.now()): Reply {
+export function answer(
+  host: Host,
+  from: Generation,
+  to: Attempt,
+  outcome: Outcome,
+  maybe = false,
+  now = host.now(),
+): Reply {
   const reply = newReply();
   reply.seq = to.seq;
   reply.id = from.id;
