@@ -3,7 +3,7 @@ import { toMilliseconds } from "../wire/frame.js";
 import { newRequest } from "../wire/generated/codec.js";
 import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
-import { type Bytes, toArray } from "./bytes.js";
+import { toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
 import { NAMED_OTHERWISE } from "./family.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
@@ -12,6 +12,7 @@ import { Queue } from "./queue.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
 import type { Transaction } from "./submit.js";
+import { Table } from "./table.js";
 import { TASK_METHOD } from "./task-calls.js";
 
 const MAX_ATTEMPTS = 32; // a slow call from another actor has up to 22 with no fault
@@ -39,7 +40,7 @@ export class Calls {
   readonly #held = new Queue<Call>();
   readonly #actor: Actor;
   readonly #admitted = new Usage(8 << 10, 32 << 20);
-  readonly #byKey = new Map<Bytes, Call>();
+  readonly #byKey = new Table<Call>();
   #heldBytes = 0;
   #ringing = false;
   #submitted = 0;
@@ -80,7 +81,7 @@ export class Calls {
     if (refusal) {
       this.#answer(attempt, refusal, earlier !== undefined);
     } else if (!earlier) {
-      call.attempts.push(attempt);
+      call.attempts = [attempt];
       this.#enqueue(call);
     }
   }
@@ -159,12 +160,13 @@ export class Calls {
         this.hold(call, call.outcome);
         continue;
       }
+      const now = this.#now();
       if (!call.stream?.end(call.outcome)) {
         for (const attempt of call.attempts)
-          this.#answer(attempt, call.outcome, call.outcome === NAMED_OTHERWISE, call);
+          this.#answer(attempt, call.outcome, call.outcome === NAMED_OTHERWISE, call, now);
       }
       this.#held.shift();
-      this.#forget(call);
+      this.#forget(call, now);
       call.transaction?.done(call.outcome, false);
     }
   }
@@ -257,20 +259,20 @@ export class Calls {
     call.attempts = [];
   }
 
-  #forget(call: Call): void {
+  #forget(call: Call, now = this.#now()): void {
     this.#byKey.delete(withoutFingerprint(call.idempotencyKey));
     this.#admitted.count(call, -1);
     this.#actor.shard.admitted.count(call, -1);
     this.#heldBytes -= call.reply.length;
     if (call.ring) this.#ringing = false;
     call.answered = true;
-    if (!call.transaction?.wasIdle?.()) this.lastUsed = this.#now();
+    if (!call.transaction?.wasIdle?.()) this.lastUsed = now;
   }
 
-  #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, released?: Call): void {
+  #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, released?: Call, now = this.#now()): void {
     const { shard } = this.#actor;
-    const reply = answer(shard.host, this.#actor, attempt, outcome, maybe);
-    if (released?.savingSince !== undefined) reply.savingUs = microseconds(this.#now() - released.savingSince);
+    const reply = answer(shard.host, this.#actor, attempt, outcome, maybe, now);
+    if (released?.savingSince !== undefined) reply.savingUs = microseconds(now - released.savingSince);
     if (released && !reply.error) reply.unsaved = !released.wrote && !released.fenced;
     if (released && reply.error) reply.error.endsDoubt = released.fenced;
     if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";
