@@ -66,7 +66,7 @@ They cannot be removed, since only the handler knows its key. The rest is the wa
 A call of another kind takes about 0.2 µs more in Go's core, or 0.5 if it writes, of 100 to 180 µs in all. That is from `BenchmarkCall` on a busy machine. TypeScript's was not measured.
 
 One actor of 500 MB went through each operation once, on a busy machine (`TestALargeLazyActorOutlastsEachOperation`). Its standby copy was complete 34 s after a fill of 12 s. A refill took 5.5 s, a backup 17, a move 9.5, a recovery 12, and a restore into another cluster 36.
-Nothing was tried at 10 GiB, so `actor_bytes` stays at 128 MiB.
+[10 GiB came later](ten-gibibytes.md).
 
 ## Checked by
 

@@ -42,6 +42,7 @@ type file struct {
 	migrated    bool
 	storedPages uint32
 	written     map[uint32][]byte
+	descent     descent
 	err         error // of a read or write; SQLite may report it as another, or go on without the page
 }
 
@@ -71,7 +72,7 @@ func (f *file) ReadAt(p []byte, at int64) (int, error) {
 	}
 	page := f.written[index]
 	if page == nil && f.err == nil {
-		page, f.err = f.keys.Read(pageKey(index))
+		page, f.err = f.descent.read(f.keys, index)
 	}
 	if f.err == nil && len(page) != pageSize {
 		f.err = fmt.Errorf("the database is damaged: page %d is missing, or has the wrong size", index)
@@ -80,6 +81,36 @@ func (f *file) ReadAt(p []byte, at int64) (int, error) {
 		return 0, f.err
 	}
 	return copy(p, page[at%pageSize:]), nil
+}
+
+// The host reads ahead only of pages that are asked for in rising order. A statement that goes down through the file,
+// as "order by … desc" and integrity_check do, would take a round trip for each. So descent gives it stretches that were read upwards.
+type descent struct {
+	last, steps uint32
+	first       uint32
+	stretch     [][]byte
+}
+
+func (d *descent) read(keys dbfile.Keys, index uint32) ([]byte, error) {
+	const leastSteps, mostBelow = 8, 256
+	if d.steps++; index >= d.last || d.last-index > 4 { // a scan skips pages here and there
+		d.steps = 0
+	}
+	d.last = index
+	if index >= d.first && index-d.first < uint32(len(d.stretch)) {
+		return d.stretch[index-d.first], nil
+	}
+	if d.steps >= leastSteps {
+		d.first, d.stretch = index-min(2*d.steps, mostBelow, index), nil
+		for i := d.first; i < index; i++ {
+			page, err := keys.Read(pageKey(i))
+			if err != nil {
+				return nil, err
+			}
+			d.stretch = append(d.stretch, page)
+		}
+	}
+	return keys.Read(pageKey(index))
 }
 
 // WriteAt writes one page.

@@ -20,9 +20,12 @@ import (
 )
 
 var (
-	hugeMiB = flag.Int("huge-mib", 1024, "the size of the actor in each TestAHuge…, which takes up to four times as much disk")
-	hugeDir = flag.String("huge-dir", "", "where TestTimeHugeWakes keeps its cluster, so that only the first of several runs fills it")
+	hugeMiB     = flag.Int("huge-mib", 1024, "the size of the actor in each TestAHuge…, which takes up to four times as much disk")
+	hugeDir     = flag.String("huge-dir", "", "where TestTimeHugeWakes keeps its cluster, so that only the first of several runs fills it")
+	hugeHostMiB = flag.Int("huge-host-mib", 256, "the memory budget of each host in those tests")
 )
+
+func hugeHostMemory() memory.Size { return memory.Size(*hugeHostMiB) << 20 }
 
 const (
 	hugeKey = "k"
@@ -31,8 +34,8 @@ const (
 	hugeRowsPerMiB            = 1010 // of 1,000 bytes, four to a page
 
 	// These do not depend on the actor's size. The last is for a starved machine: see the log for what was seen.
-	hugeNodeMemory, hugeHostMemory, hugeCommandMemory memory.Size = 1 << 30, 256 << 20, 256 << 20
-	longestNeighbourWait                                          = 3 * time.Second
+	hugeNodeMemory, hugeCommandMemory memory.Size = 1 << 30, 256 << 20
+	longestNeighbourWait                          = 3 * time.Second
 )
 
 // huge is a story about one actor that is many times as large as any process's memory.
@@ -47,7 +50,7 @@ func startHuge(t *testing.T, datacenters, nodes int) *huge {
 	soak(t)
 	w := startWith(t, dev.Options{Datacenters: datacenters, NodesPerDC: nodes, HostsPerDC: 1, Shards: 1, NodeMemory: hugeNodeMemory})
 	h := &huge{story: &story{world: w, kind: "huge", dc: usEast}, languages: buildProbes(t)}
-	h.env = []string{"PROBE_LAZY=1", "BERTH_HOST_MEMORY=" + hugeHostMemory.String()}
+	h.env = []string{"PROBE_LAZY=1", "BERTH_HOST_MEMORY=" + hugeHostMemory().String()}
 	h.firstLanguage = h.languages[0]
 	h.allowSize()
 	for _, dc := range everywhere[:datacenters] {
@@ -140,7 +143,7 @@ func (h *huge) step(name string, do func(), datacenters ...string) {
 		host = max(host, peakMemory(p.command.Process.Pid))
 	}
 	h.Logf("%s took %v; a neighbour's slowest write %v; peak memory so far: node %d MiB, host %d MiB", name, took, waited, node>>20, host>>20)
-	if waited > longestNeighbourWait || node > hugeNodeMemory || host > hugeHostMemory {
+	if waited > longestNeighbourWait || node > hugeNodeMemory || host > hugeHostMemory() {
 		h.Errorf("%s stalled a neighbour, or took a process past its budget", name)
 	}
 }
@@ -218,7 +221,11 @@ func (h *huge) moveUnderWrites(to string) (require func()) {
 		order := fmt.Sprintf(`{"from": %d, "keys": %d, "bytes": %d, "mark": 1}`, first+written, keys, hugeValue)
 		began := time.Now()
 		a := h.try(hugeKey, "fill", order, "Berth-Durability", "replicated", "Idempotency-Key", unique())
-		if took := time.Since(began); took > time.Second/2 || a.Home != home {
+		took := time.Since(began)
+		if took > time.Second && written > 0 { // the first also waits for the standby to apply the fill's backlog
+			h.Errorf("during the move a write took %v", took)
+		}
+		if took > time.Second/2 || a.Home != home {
 			h.Logf("write %d took %v, in %s", written/keys, took.Round(time.Millisecond), a.Home)
 			home = a.Home
 		}
@@ -289,6 +296,25 @@ func TestAHugeDatabaseOutlastsARefill(t *testing.T) {
 			h.call(hugeKey, "sql", h.sqlOrder(query), fmt.Sprintf("[[[%d,%[1]d000]]]", min(rows, all-from)))
 		}
 	}, usEast)
+}
+
+// A statement that Node.js does not await may be unable to read this much.
+func TestAwaitedSQLReadsAndDropsALargeTable(t *testing.T) {
+	const size = 100
+	h := startHuge(t, 1, 3)
+	h.fillDatabase(hugeKey, size)
+	h.replaceHost(h.languages[1])
+	await := func(sql, want string) { h.call(hugeKey, "awaited", h.inJSON(sql), want) }
+	h.step("reading and dropping", func() {
+		await("select count(*), sum(length(v)) from t", fmt.Sprintf("[[%d,%[1]d000]]", size*hugeRowsPerMiB))
+		await("pragma integrity_check", `[["ok"]]`)
+		await("create table counted as select max(id) from t; drop table t", "[]")
+	}, usEast)
+	h.first.kill()
+	h.firstLanguage = h.languages[0]
+	h.addHost(usEast)
+	check := h.sqlOrder("pragma integrity_check", "select * from counted", "select name from sqlite_schema")
+	h.call(hugeKey, "sql", check, fmt.Sprintf(`[[["ok"]],[[%d]],[["counted"]]]`, size*hugeRowsPerMiB))
 }
 
 const hugeDatabase, hugeCrowd = "database", 1000

@@ -23,6 +23,7 @@ export const methods = {
     if (order.then === "die" && order.host === c.host) process.kill(process.pid, "SIGKILL");
     return answers;
   },
+  awaited: async (c: Context, sql: string) => (await database.execAsync(c, sql)).rows,
   export: raw(async (c: Context) => {
     const parts = [];
     for await (const part of database.export(c)) parts.push(part);

@@ -12,8 +12,38 @@ export interface FileState {
   readonly written: Map<number, Bytes>;
 }
 
+const [LEAST_DESCENT, MOST_BELOW] = [8, 256];
+
+/**
+ * The host reads ahead only of pages that are asked for in rising order. A statement that goes down through the file,
+ * as `order by … desc` and `integrity_check` do, would take a round trip for each. So it gets stretches that were read upwards.
+ */
+class Descent {
+  #last = 0;
+  #steps = 0;
+  #first = 0;
+  #stretch: Bytes[] = [];
+
+  constructor(private readonly stored: (index: number) => Bytes) {}
+
+  read(index: number): Bytes {
+    this.#steps = index < this.#last && this.#last - index <= 4 ? this.#steps + 1 : 0; // a scan skips pages here and there
+    this.#last = index;
+    const known = this.#stretch[index - this.#first];
+    if (known !== undefined) return known;
+    if (this.#steps >= LEAST_DESCENT) {
+      const length = Math.min(2 * this.#steps, MOST_BELOW, index);
+      this.#stretch = Array.from({ length }, (_, i) => this.stored(index - length + i));
+      this.#first = index - length;
+    }
+    return this.stored(index);
+  }
+}
+
 /** The database's file as SQLite sees it during one `exec`: the stored pages, under those that it has written. */
 export abstract class PagedFile {
+  readonly #descent = new Descent((index) => this.stored(index));
+
   constructor(
     public state: FileState,
     private readonly maxWritten: number,
@@ -31,7 +61,7 @@ export abstract class PagedFile {
       into.fill(0);
       return false;
     }
-    view(into).write((this.state.written.get(index) ?? this.stored(index)).slice(at % PAGE_SIZE), "latin1");
+    view(into).write((this.state.written.get(index) ?? this.#descent.read(index)).slice(at % PAGE_SIZE), "latin1");
     return true;
   }
 
