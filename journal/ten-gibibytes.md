@@ -18,7 +18,7 @@ Each column is one run, on a busy machine. The first column's rows but the refil
 | A move, under replicated writes | 201 s | 193 s |
 | A recovery, after its home was destroyed | 82 s | 68 s |
 | A backup | 173 s | 161 s |
-| A restore into another cluster | 218 s | RESTORE |
+| A restore into another cluster | 218 s | 172 s |
 | The largest node meanwhile | 946 MiB | 753 MiB |
 | Two refills | 35 s, 29 s | 24 s, 26 s |
 | The largest node meanwhile | **1,026 MiB, a failure** | 515 MiB |
@@ -63,6 +63,6 @@ A thousand actors of 1 GB would need a terabyte, so that was not run. Instead a 
 | The host's budget | Go | TypeScript |
 |---|---|---|
 | 256 MiB | 132 MiB, and none slept | 236 MiB, but **982 were put to sleep** on the way, [as before](loading-on-demand.md#the-budget) |
-CROWD2
+| 512 MiB (`-huge-host-mib`) | 235 MiB, and none slept | 374 MiB, and none slept |
 
-In the first of these runs, to insert a row into the 10 GiB took 1.27 times as long as to write a key in Go, and 1.23 in TypeScript.
+Each row is one run, on a disk and three cores of a busy machine. In them, the median insert into the 10 GiB took 1.27 and 1.26 times as long as the write of a key in Go, and 1.23 and 1.30 in TypeScript.
