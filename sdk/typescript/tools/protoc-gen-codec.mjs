@@ -20,6 +20,7 @@ const MESSAGES = [
   "Saved",
   "State",
   "SocketEvent",
+  "Connection",
   "Ephemeral",
   "ReadPage",
   "Page",
