@@ -1,9 +1,9 @@
 // One TLS connection to a node. It delivers no frame that may have been sent over MAX_FRAME_AGE ago, however
 // long that waited in the socket while this process was frozen or busy. See docs/host-protocol.md.
 
+import { performance } from "node:perf_hooks";
 import { connect, type SecureContext, type TLSSocket } from "node:tls";
 import { create } from "@bufbuild/protobuf";
-import { asHost } from "../core/origin.js";
 import {
   Decoder,
   Encoder,
@@ -19,12 +19,15 @@ import { Hello_Role, HelloSchema, type Ping, type Welcome } from "../wire/messag
 import { Pings } from "../wire/pings.js";
 import { now } from "./clock.js";
 import { PeerClock } from "./peer-clock.js";
+import { Unsent } from "./unsent.js";
 
 const SERVER_NAME = "node.berth.internal";
 const GREET_TIMEOUT = 2500;
 /** How long a closed connection has to get its last frames across. */
 const LINGER = 500;
 const MAX_UNSENT = 3 * MAX_FRAME;
+
+const unsent = new Unsent(() => performance.now());
 
 export interface Listener {
   welcomed(welcome: Welcome): void;
@@ -41,7 +44,6 @@ export class Connection {
   readonly #encoder = new Encoder();
   readonly #nodeClock = new PeerClock();
   #phase: "greeting" | "open" | "closed" = "greeting";
-  #flushDue = false;
   #timer: NodeJS.Timeout;
   /** They ride with other frames. A host's heartbeats come often enough to carry them. */
   readonly #pings = new Pings(now());
@@ -72,9 +74,7 @@ export class Connection {
   send(shard: number, message: Message): void {
     if (this.#phase !== "open" || this.#socket.writableLength + this.#encoder.size >= MAX_UNSENT) return;
     this.#encoder.add(shard, message);
-    if (this.#flushDue) return;
-    this.#flushDue = true;
-    asHost(() => setImmediate(() => this.flush()));
+    unsent.add(this);
   }
 
   /** Ends the connection if the node has been silent for too long. */
@@ -98,10 +98,9 @@ export class Connection {
 
   /** Writes what has been sent, and a ping if one is due. */
   flush(): void {
-    this.#flushDue = false;
     if (this.#phase !== "open") return;
     this.#pings.addTo(this.#encoder, now());
-    this.#socket.write(this.#encoder.take());
+    if (this.#encoder.size > 0) this.#socket.write(this.#encoder.take());
   }
 
   #read(chunk: Buffer): void {
@@ -113,6 +112,7 @@ export class Connection {
       return;
     }
     for (const frame of frames) {
+      unsent.check();
       this.check(); // for each, since the last may have started a handler that blocked
       if (this.#phase === "closed") return;
       // A later welcome says why the node is closing the connection, or else brings news of the nodes.
