@@ -20,7 +20,6 @@ const MESSAGES = [
   "Saved",
   "State",
   "SocketEvent",
-  "Connection",
   "Ephemeral",
   "ReadPage",
   "Page",

@@ -4,6 +4,7 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import {
   AlarmSchema,
+  ConnectionSchema,
   type Entry,
   OutboxSchema,
   StepRecordSchema,
@@ -13,7 +14,6 @@ import {
 import { view } from "./bytes.js";
 import { decodeJournalEntry } from "./journal.js";
 import { decodeSlotKeys, type SlotKeys } from "./slots.js";
-import { decodeConnection } from "./sockets.js";
 
 export function garbled(entry: Entry): boolean {
   try {
@@ -39,7 +39,7 @@ function read(entry: Entry): unknown {
     case "b":
       return view(entry.value).readBigUInt64BE();
     case "c":
-      return decodeConnection(entry.value);
+      return fromBinary(ConnectionSchema, entry.value);
     case "j":
       return decodeJournalEntry(entry);
     case "l":

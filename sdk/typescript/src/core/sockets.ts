@@ -33,9 +33,7 @@ const OLD_NODE_REASON = "too_large: this node must be upgraded to pass on a mess
 const INHERITED_REASON = "unavailable: the actor has restarted, and its sockets end with it";
 
 const keyOf = (id: string) => (CONNECTION + id) as Bytes;
-export const decodeConnection = (value: Uint8Array): wire.Connection =>
-  codecs["berth.v1.Connection"].read(new Reader(view(value), 0, value.length));
-const decode = (value: Bytes) => decodeConnection(toArray(value));
+const decode = (value: Bytes) => fromBinary(wire.ConnectionSchema, toArray(value));
 
 const isInherited = ({ boundTo, instance }: wire.Connection, { generation, sockets }: Actor) =>
   boundTo === generation ? instance < (sockets?.instances ?? 0) : boundTo !== 0n && boundTo < generation;
