@@ -46,7 +46,7 @@ var (
 	neverReached = []string{
 		"waited for word of a new name",
 		"left a method out of a full catalog", "left versions out of a Renew", "dropped a host's frame that was over its namespace's budget",
-		"caught a host understating an actor's size", "refused a Save for lack of disk space",
+		"caught a host understating an actor's size", "corrected the size of a lazy actor", "refused a Save for lack of disk space",
 		"refused a change while too many were undecided", "refused a Save that adds a party",
 		// These take a host that breaks the protocol, or disks that go back with no rejoin.
 		"a host named no Save", "refused a Save that did not follow the last", "a host named a Save that was lost",
@@ -87,7 +87,7 @@ func required(t *testing.T, concerns func(note string) bool) []string {
 
 func TestSeeds(t *testing.T) {
 	cover(t, seedsToRun(1), inTurn(0), required(t, func(note string) bool {
-		return !aboutPages(note) && !aboutImports(note) && !aboutRetirement(note) && !aboutTasks(note) && !aboutSchedules(note) && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
+		return !aboutPages(note) && !aboutSQL(note) && !aboutImports(note) && !aboutRetirement(note) && !aboutTasks(note) && !aboutSchedules(note) && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
 			!aboutSurges(note) && !aboutSpace(note) && !aboutReservations(note) && !aboutLinks(note) && !aboutAfresh(note) &&
 			!aboutStandby(note) && !aboutFailover(note) && !aboutResidency(note) && !aboutEvacuation(note) && !aboutShapes(note) && !aboutGrowth(note) && !aboutTurnover(note) && note != everyHostFull && note != declined
 	}))
@@ -230,6 +230,15 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		5486021684927410378,                    // a task's reader got an empty result
+		3170622271400915328,                    // the check took the end of a generation under a hold for a wake
+		873698362072747236,                     // a failover did not ask a holder whose name had been taken back since
+		873698366367711694,                     // it waited for a holder, though the former home was back
+		918734362641318263,                     // two failovers amid restarts passed for a loss
+		891733794035945168, 298382167013987964, // the checks did not foresee a hook that lacks a page, or a restore that is left unfinished
+		864691248717246932, 308496711916858054, // nor a recovery in a deleted namespace, or a surge of lazy calls
+		299770988638909322,                       // which began with the journals of its own preparation
+		5496239997240009036, 5485950697707799694, // the operator of a retirement left a loss undeclared, and an import unfinished
 		3170534137668831031, 3170534137668831919, // a replicated call failed, though an evacuated datacenter was in reach
 		864691300261137822, 864691300261137786, // an actor that had only staged a write failed over, and passed for lost
 		1649267441712, 1649267442090, // a home with a fast clock put a task off

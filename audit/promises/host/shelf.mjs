@@ -1,4 +1,6 @@
 // The twin of shelf.go.
+import { setTimeout as sleep } from "node:timers/promises";
+
 const keys = 300;
 const absent = "-";
 const below = (n) => Math.floor(Math.random() * n);
@@ -36,6 +38,14 @@ function scanRow(c, s, row) {
   const got = Array.from(c.kv.bytes.scan({ prefix: keyOf(row * 10).slice(0, 3), from: from === undefined ? from : keyOf(from), reverse, limit }), ([key, value]) => key + Buffer.from(value));
   const brief = (all) => all.map((entry) => entry.slice(0, 24));
   if (got.join() !== want.join()) return `a scan gave ${brief(got)}, for ${brief(want)}`;
+}
+
+export async function watch(c, nanoseconds) {
+  const head = c.state.Bulk?.Head;
+  for (const end = performance.now() + nanoseconds / 1e6; head && performance.now() < end; await sleep(2)) {
+    const got = Buffer.from(c.kv.bytes.get("y000")?.subarray(0, head.length) ?? []).toString();
+    if (got !== head) return `the last large write is ${head}, but y000 has ${got}`;
+  }
 }
 
 export function rewrite(c, values) {

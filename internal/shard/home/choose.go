@@ -107,9 +107,9 @@ func (h *Home) newest(kind string) uint64 {
 func (h *Home) Newest() (all []*wire.Newest) {
 	bytes := 0
 	for kind := range h.dir.Kinds {
-		failsOver := h.Failover.FailsOver(kind)
-		if version := h.newest(kind); version > 0 || failsOver || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
-			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver})
+		failsOver, old := h.Failover.FailsOver(kind), h.OldHosts.run(kind)
+		if version := h.newest(kind); version > 0 || failsOver || old || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
+			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver, HasOldHost: old})
 			bytes += len(kind) + newestOverhead
 		}
 	}
@@ -145,6 +145,9 @@ func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
 // place finds a host for a sleeping actor.
 func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	if s, err := h.Failover.place(b, last, avoid); s != nil || err != nil {
+		return s, err
+	}
+	if s, err := placeLarge(h, b, last, avoid); s != nil || err != nil { // a host with a lazy kind knows tasks too
 		return s, err
 	}
 	if s, err := placeWithTasks(h, b, last, avoid); s != nil || err != nil {

@@ -159,3 +159,57 @@ func BenchmarkAPageOfRecords(b *testing.B) {
 		db.Reader(0).Scan([]byte("h"), []byte("i"), func(_, _ []byte) bool { room--; return room > 0 })
 	}
 }
+
+func TestACursorSeeksBothWaysInItsOwnMoment(t *testing.T) {
+	const keys = 10 * firstHelping
+	db, random, m := open(t, vfs.NewMem(), "data"), rand.New(rand.NewPCG(4, 4)), model{}
+	write := func() {
+		apply(t, db, 0, m.bigBatch(random, keys))
+		apply(t, db, 0, m.randomBatch(random))
+	}
+	for round := range 40 {
+		write()
+		then, c := maps.Clone(m), kv.OpenCursor(db.Reader(0), nil, []byte{0xff})
+		sorted := slices.Sorted(maps.Keys(then))
+		if write(); round%7 == 6 {
+			must(t, db.Flush(0))
+		}
+		for at := range 100 {
+			if at = at * keys / 100; random.IntN(5) == 0 {
+				at = random.IntN(keys)
+			}
+			from := []string{fmt.Sprintf("%s%05d", bigActor, at), modelKey(at % modelKeys), "\xfe"}[max(0, random.IntN(20)-17)]
+			first, _ := slices.BinarySearch(sorted, from)
+			want, got := sorted[first:min(len(sorted), first+1+random.IntN(30))], []string{}
+			c.Seek([]byte(from))
+			c.Each(func(key, value []byte) bool {
+				if got = append(got, string(key)); string(value) != then[string(key)] {
+					t.Fatalf("%s reads %s", key, value)
+				}
+				return len(got) < len(want)
+			})
+			if !slices.Equal(got, want) {
+				t.Fatalf("from %q it read %q; want %q", from, got, want)
+			}
+		}
+		c.Close()
+	}
+}
+
+// A scan samples the first keys of some runs. The last run of all has no entry after it, and may have none in the span.
+func TestAScanPassesOverRunsThatEndBeforeItsSpan(t *testing.T) {
+	const runs = stretchesPerKey*firstHelping*2 + 1
+	b := &buffer{latest: map[uint64]int{}}
+	key := func(i int) []byte { return fmt.Appendf(nil, "hdefault/%05d", i) }
+	for i := runs - 1; i >= 0; i-- { // so each write is a run
+		b.write(kv.Put, key(i), nil)
+	}
+	s := span{from: key(1), to: key(runs)}
+	l := layer{writes: b.capture(s)}
+	l.unsorted = l.stretches(s)
+	for i := 1; i < runs; i, l.left = i+1, l.left[1:] {
+		if l.refill(); len(l.left) == 0 || !bytes.Equal(l.next(), key(i)) {
+			t.Fatalf("the scan misses %s", key(i))
+		}
+	}
+}
