@@ -43,7 +43,7 @@ A gateway now calls an actor from which it has heard nothing for 3 s, with an ev
 In the last two rows the median ratio is 1.6, and five of 18 miss the target of 2. Berth's p99 was 30 to 484 ms, against 21 to 49. Each figure for steal covers 140 s, of which this test took 52.
 In the third row's 5.5 s and 7,500 moves, the home's nodes made 332 to 380 commits, and 332 to 349 while they were idle.
 
-The limit is the host's one thread. tldraw itself takes half of its busy time, in encoding and comparing each patch once for each user, and the thread is about 70% busy on either server. So small costs show as queueing.
+The limit is the host's one thread. tldraw itself takes half of its busy time, in encoding and comparing each patch once for each user, and the thread is about 70% busy on either server. So small costs show as queueing. [Writing frames sooner](typescript-host.md#tldraw) has since cut the median a little.
 Generated code for sockets' events and ephemeral frames removed about 7% of that time. Generating it for connections' entries too made the random test fail, since the library checks those on loading, and accepts some that the generated code refuses.
 The adapter first told cursors from edits by the message that `onBeforeSendMessage` gives, but that is not public. It now matches the text, and sends whatever it does not recognize reliably.
 
