@@ -65,15 +65,21 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
-	current := n.namespaces.Current()
-	for _, l := range n.leaders {
-		switch {
-		case n.view.Load().Leader(n.self.DC(), l.shard) != n.self:
-		case current:
-			l.post(h.from, f)
-		default: // an operator may have stopped the host, so it gets no lease; but it may know that the shard's disks have gone back
-			h.externalConn.Send(wire.Frame{From: n.self, Shard: l.shard, Body: new(wire.Witness)})
+	h.passOn(f)
+}
+
+func (h *hostHeartbeats) passOn(f wire.Frame) {
+	n := h.node
+	led := n.view.Load().Led()
+	if !n.namespaces.Current() { // an operator may have stopped the host, so it gets no lease; but it may know that a shard's disks have gone back
+		for _, shard := range led {
+			h.externalConn.Send(wire.Frame{From: n.self, Shard: shard, Body: new(wire.Witness)})
 		}
+		return
+	}
+	f.Size /= uint32(max(1, len(led))) // all the inboxes hold one copy
+	for _, shard := range led {
+		n.leaders[shard].post(h.from, f)
 	}
 }
 
@@ -101,7 +107,7 @@ func (h *hostHeartbeats) release() { h.from.methods.Return(h.kept) }
 
 func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 	h.node.log.Info("met a host", "host", m.Name)
-	h.size = f.Size
+	h.size, m.Program = f.Size, wire.ProgramOf(m.Methods)
 	for _, method := range m.Methods {
 		namespace, _, _ := wire.SplitKey(method)
 		if !slices.Contains(h.namespaces, namespace) {
@@ -119,7 +125,7 @@ func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 // continues completes a heartbeat from the one before, and reports whether to pass it on.
 func (h *hostHeartbeats) continues(before, m *wire.Heartbeat) bool {
 	m.Name, m.Methods, m.HostVersion, m.Lease = before.Name, before.Methods, before.HostVersion, before.Lease
-	m.KnowsTasks = before.KnowsTasks
+	m.KnowsTasks, m.Program = before.KnowsTasks, before.Program
 	// A host cannot take back that it has gone. If it could, two tiny frames would have every shard end its session and
 	// store a new one, with all of its methods.
 	m.Gone, m.Draining = m.Gone || before.Gone, m.Draining || before.Draining

@@ -89,20 +89,29 @@ func TestAHostCannotHaveALeaderLookUpKeysWithoutEnd(t *testing.T) {
 	}
 }
 
+// At the first of these cluster versions each session stores its own methods, and so costs far more.
+var sessionVersions = []uint32{wire.Version1, wire.Version2}
+
 func TestAWholeFleetGetsSessionsAtOnceAfterAPowerCut(t *testing.T) {
 	t.Parallel()
-	s := newStageOfFive(t)
-	s.cutPower(dcA)
-	s.run(leasesLapse)
-	s.startFleet(t, 200, 3000)
+	for _, version := range sessionVersions {
+		s := newStageOfFive(t)
+		s.cutPower(dcA)
+		s.run(leasesLapse)
+		s.leaders[dcA].t.Version = func() uint32 { return version }
+		s.startFleet(t, 200, 3000)
+	}
 }
 
 func TestAFleetThatRestartsGetsSessionsAtOnce(t *testing.T) {
 	t.Parallel()
-	s := newStage(t, 3)
-	for restart := range uint64(3) {
-		s.run(6 * time.Second)
-		s.startFleet(t, 200+600*restart, 600)
+	for _, version := range sessionVersions {
+		s := newStage(t, 3)
+		s.leaders[dcA].t.Version = func() uint32 { return version }
+		for restart := range uint64(3) {
+			s.run(6 * time.Second)
+			s.startFleet(t, 200+600*restart, 600)
+		}
 	}
 }
 

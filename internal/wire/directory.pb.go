@@ -636,8 +636,11 @@ type Renew struct {
 	Seats []*Seat `protobuf:"bytes,9,rep,name=seats,proto3" json:"seats,omitempty"`
 	// As in Progress.
 	FirstLives []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
-	// Left out for a kind whose hosts declare none, unless it fails over.
+	// Left out for a kind whose hosts declare none, unless it fails over; and all of it if the home's last Renew showed that it has it.
 	Newest []*Newest `protobuf:"bytes,100,rep,name=newest,proto3" json:"newest,omitempty"`
+	// A checksum of the whole of that, or 0 if it is empty; and of the home's, as the holder has it.
+	NewestSum uint64 `protobuf:"fixed64,101,opt,name=newest_sum,json=newestSum,proto3" json:"newest_sum,omitempty"`
+	HasNewest uint64 `protobuf:"fixed64,102,opt,name=has_newest,json=hasNewest,proto3" json:"has_newest,omitempty"`
 	// See Seat. The home may trim its change log up to here.
 	SurveySince uint64 `protobuf:"varint,20,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
 	// As in Losses.
@@ -763,6 +766,20 @@ func (x *Renew) GetNewest() []*Newest {
 		return x.Newest
 	}
 	return nil
+}
+
+func (x *Renew) GetNewestSum() uint64 {
+	if x != nil {
+		return x.NewestSum
+	}
+	return 0
+}
+
+func (x *Renew) GetHasNewest() uint64 {
+	if x != nil {
+		return x.HasNewest
+	}
+	return 0
 }
 
 func (x *Renew) GetSurveySince() uint64 {
@@ -1564,7 +1581,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
-	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\x93\x05\n" +
+	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\xd1\x05\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1579,7 +1596,11 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x05seats\x18\t \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
 	"firstLives\x12(\n" +
-	"\x06newest\x18d \x03(\v2\x10.berth.v1.NewestR\x06newest\x12!\n" +
+	"\x06newest\x18d \x03(\v2\x10.berth.v1.NewestR\x06newest\x12\x1d\n" +
+	"\n" +
+	"newest_sum\x18e \x01(\x06R\tnewestSum\x12\x1d\n" +
+	"\n" +
+	"has_newest\x18f \x01(\x06R\thasNewest\x12!\n" +
 	"\fsurvey_since\x18\x14 \x01(\x04R\vsurveySince\x12/\n" +
 	"\vlate_losses\x18- \x03(\v2\x0e.berth.v1.LossR\n" +
 	"lateLosses\x12\"\n" +

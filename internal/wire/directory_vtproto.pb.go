@@ -221,6 +221,8 @@ func (m *Renew) CloneVT() *Renew {
 	r.GrantSeq = m.GrantSeq
 	r.HasMethods = m.HasMethods
 	r.Beat = m.Beat
+	r.NewestSum = m.NewestSum
+	r.HasNewest = m.HasNewest
 	r.SurveySince = m.SurveySince
 	r.VotersKnown = m.VotersKnown
 	r.VotersPassed = m.VotersPassed
@@ -1115,6 +1117,22 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.HasNewest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HasNewest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb1
+	}
+	if m.NewestSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NewestSum))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa9
 	}
 	if len(m.Newest) > 0 {
 		for iNdEx := len(m.Newest) - 1; iNdEx >= 0; iNdEx-- {
@@ -2111,6 +2129,12 @@ func (m *Renew) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NewestSum != 0 {
+		n += 10
+	}
+	if m.HasNewest != 0 {
+		n += 10
 	}
 	if m.Failover != nil {
 		l = m.Failover.SizeVT()
@@ -4176,6 +4200,26 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestSum", wireType)
+			}
+			m.NewestSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewestSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 102:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewest", wireType)
+			}
+			m.HasNewest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HasNewest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Failover", wireType)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"time"
 )
@@ -92,4 +93,10 @@ func atMost(what string, length, limit int) *Error {
 
 func tooLong(what string, limit int) *Error {
 	return Errorf(CodeTooLarge, "%s is at most %d bytes", what, limit)
+}
+
+// ProgramOf names a set of methods. It is cryptographic, so that no host can pass for one that has other methods.
+func ProgramOf(methods []string) []byte {
+	sum := sha256.Sum256(Marshal(&Program{Methods: slices.Sorted(slices.Values(methods))}))
+	return sum[:]
 }

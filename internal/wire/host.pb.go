@@ -157,6 +157,8 @@ type Heartbeat struct {
 	// Set by the node for its leaders, whatever the host sent: how long the host has been taking to echo pings, in nanoseconds.
 	SustainedRoundTrip int64 `protobuf:"varint,50,opt,name=sustained_round_trip,json=sustainedRoundTrip,proto3" json:"sustained_round_trip,omitempty"`
 	PeakRoundTrip      int64 `protobuf:"varint,51,opt,name=peak_round_trip,json=peakRoundTrip,proto3" json:"peak_round_trip,omitempty"`
+	// Set by the node too: a digest of the methods.
+	Program []byte `protobuf:"bytes,52,opt,name=program,proto3" json:"program,omitempty"`
 	// How many actors have handlers that were given up on 5 s ago or more and have not returned, and the full keys of at most five.
 	// They are only for the status.
 	HungActors uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
@@ -281,6 +283,13 @@ func (x *Heartbeat) GetPeakRoundTrip() int64 {
 		return x.PeakRoundTrip
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetProgram() []byte {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetHungActors() uint64 {
@@ -2107,7 +2116,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xe4\x03\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xfe\x03\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2120,7 +2129,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x14\n" +
 	"\x05lease\x18P \x01(\x03R\x05lease\x120\n" +
 	"\x14sustained_round_trip\x182 \x01(\x03R\x12sustainedRoundTrip\x12&\n" +
-	"\x0fpeak_round_trip\x183 \x01(\x03R\rpeakRoundTrip\x12\x1f\n" +
+	"\x0fpeak_round_trip\x183 \x01(\x03R\rpeakRoundTrip\x12\x18\n" +
+	"\aprogram\x184 \x01(\fR\aprogram\x12\x1f\n" +
 	"\vhung_actors\x18n \x01(\x04R\n" +
 	"hungActors\x12\x1b\n" +
 	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +

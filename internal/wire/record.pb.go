@@ -215,12 +215,14 @@ func (x *Placement) GetBeat() uint64 {
 
 // Session is one host's standing with one shard. Deleting it declares the host dead.
 type Session struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Host        uint64                 `protobuf:"fixed64,1,opt,name=host,proto3" json:"host,omitempty"`
-	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Methods     []string               `protobuf:"bytes,3,rep,name=methods,proto3" json:"methods,omitempty"`
-	HostVersion uint64                 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
-	Draining    bool                   `protobuf:"varint,101,opt,name=draining,proto3" json:"draining,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  uint64                 `protobuf:"fixed64,1,opt,name=host,proto3" json:"host,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Left out from cluster version 2 on, where `program` is the key of the Program that has them.
+	Methods     []string `protobuf:"bytes,3,rep,name=methods,proto3" json:"methods,omitempty"`
+	Program     []byte   `protobuf:"bytes,4,opt,name=program,proto3" json:"program,omitempty"`
+	HostVersion uint64   `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	Draining    bool     `protobuf:"varint,101,opt,name=draining,proto3" json:"draining,omitempty"`
 	// As in Heartbeat.
 	Lease         int64 `protobuf:"varint,80,opt,name=lease,proto3" json:"lease,omitempty"`
 	KnowsTasks    bool  `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
@@ -279,6 +281,13 @@ func (x *Session) GetMethods() []string {
 	return nil
 }
 
+func (x *Session) GetProgram() []byte {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
 func (x *Session) GetHostVersion() uint64 {
 	if x != nil {
 		return x.HostVersion
@@ -305,6 +314,51 @@ func (x *Session) GetKnowsTasks() bool {
 		return x.KnowsTasks
 	}
 	return false
+}
+
+// Program is the methods that some hosts have in common.
+type Program struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Methods       []string               `protobuf:"bytes,1,rep,name=methods,proto3" json:"methods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_berth_v1_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Program) GetMethods() []string {
+	if x != nil {
+		return x.Methods
+	}
+	return nil
 }
 
 // Suspect notes an actor whose host died while it owed that actor an answer. Times are the shard's age, in nanoseconds.
@@ -336,7 +390,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_berth_v1_record_proto_msgTypes[3]
+	mi := &file_berth_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +402,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[3]
+	mi := &file_berth_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +415,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Suspect) GetKey() string {
@@ -461,7 +515,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +527,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +540,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Arrival) GetId() string {
@@ -567,7 +621,7 @@ type CopyOrigin struct {
 
 func (x *CopyOrigin) Reset() {
 	*x = CopyOrigin{}
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +633,7 @@ func (x *CopyOrigin) String() string {
 func (*CopyOrigin) ProtoMessage() {}
 
 func (x *CopyOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +646,7 @@ func (x *CopyOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrigin.ProtoReflect.Descriptor instead.
 func (*CopyOrigin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyOrigin) GetBeganAt() uint64 {
@@ -645,7 +699,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +711,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +724,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Losses) GetLosses() []*Loss {
@@ -748,7 +802,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +814,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +827,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Loss) GetNumber() uint32 {
@@ -860,7 +914,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +926,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +939,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Remains) GetId() string {
@@ -1001,7 +1055,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1067,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1080,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetTail() uint64 {
@@ -1252,7 +1306,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1318,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1331,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stream) GetNumber() uint64 {
@@ -1350,7 +1404,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1416,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1429,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Watermark) GetNamespace() string {
@@ -1438,7 +1492,7 @@ type SkippedBeats struct {
 
 func (x *SkippedBeats) Reset() {
 	*x = SkippedBeats{}
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1504,7 @@ func (x *SkippedBeats) String() string {
 func (*SkippedBeats) ProtoMessage() {}
 
 func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1517,7 @@ func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedBeats.ProtoReflect.Descriptor instead.
 func (*SkippedBeats) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SkippedBeats) GetFrom() uint64 {
@@ -1490,7 +1544,7 @@ type Skips struct {
 
 func (x *Skips) Reset() {
 	*x = Skips{}
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1556,7 @@ func (x *Skips) String() string {
 func (*Skips) ProtoMessage() {}
 
 func (x *Skips) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1569,7 @@ func (x *Skips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skips.ProtoReflect.Descriptor instead.
 func (*Skips) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Skips) GetSkipped() []*SkippedBeats {
@@ -1538,7 +1592,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1604,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1617,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rejoin) GetEpoch() uint64 {
@@ -1616,7 +1670,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1682,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1695,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -1726,7 +1780,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[16]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1792,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[16]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1805,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -1785,7 +1839,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[17]
+	mi := &file_berth_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1851,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[17]
+	mi := &file_berth_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1864,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -1834,7 +1888,7 @@ type Residency struct {
 
 func (x *Residency) Reset() {
 	*x = Residency{}
-	mi := &file_berth_v1_record_proto_msgTypes[18]
+	mi := &file_berth_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1900,7 @@ func (x *Residency) String() string {
 func (*Residency) ProtoMessage() {}
 
 func (x *Residency) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[18]
+	mi := &file_berth_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1913,7 @@ func (x *Residency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residency.ProtoReflect.Descriptor instead.
 func (*Residency) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Residency) GetVersion() uint64 {
@@ -1902,7 +1956,7 @@ type FailoverHome struct {
 
 func (x *FailoverHome) Reset() {
 	*x = FailoverHome{}
-	mi := &file_berth_v1_record_proto_msgTypes[19]
+	mi := &file_berth_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1968,7 @@ func (x *FailoverHome) String() string {
 func (*FailoverHome) ProtoMessage() {}
 
 func (x *FailoverHome) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[19]
+	mi := &file_berth_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1981,7 @@ func (x *FailoverHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverHome.ProtoReflect.Descriptor instead.
 func (*FailoverHome) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FailoverHome) GetActors() []*LeasedActors {
@@ -1982,7 +2036,7 @@ type LeasedActors struct {
 
 func (x *LeasedActors) Reset() {
 	*x = LeasedActors{}
-	mi := &file_berth_v1_record_proto_msgTypes[20]
+	mi := &file_berth_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2048,7 @@ func (x *LeasedActors) String() string {
 func (*LeasedActors) ProtoMessage() {}
 
 func (x *LeasedActors) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[20]
+	mi := &file_berth_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2061,7 @@ func (x *LeasedActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedActors.ProtoReflect.Descriptor instead.
 func (*LeasedActors) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeasedActors) GetLease() uint64 {
@@ -2048,16 +2102,19 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\vreserved_in\x18K \x01(\x04R\n" +
 	"reservedIn\x12\x18\n" +
 	"\arefused\x18L \x01(\bR\arefused\x12\x13\n" +
-	"\x04beat\x18\xaa\x01 \x01(\x04R\x04beat\"\xc1\x01\n" +
+	"\x04beat\x18\xaa\x01 \x01(\x04R\x04beat\"\xdb\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
+	"\amethods\x18\x03 \x03(\tR\amethods\x12\x18\n" +
+	"\aprogram\x18\x04 \x01(\fR\aprogram\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
 	"\bdraining\x18e \x01(\bR\bdraining\x12\x14\n" +
 	"\x05lease\x18P \x01(\x03R\x05lease\x12\x1f\n" +
 	"\vknows_tasks\x18y \x01(\bR\n" +
-	"knowsTasks\"\xfd\x02\n" +
+	"knowsTasks\"#\n" +
+	"\aProgram\x12\x18\n" +
+	"\amethods\x18\x01 \x03(\tR\amethods\"\xfd\x02\n" +
 	"\aSuspect\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -2230,44 +2287,45 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),       // 0: berth.v1.Record
 	(*Placement)(nil),    // 1: berth.v1.Placement
 	(*Session)(nil),      // 2: berth.v1.Session
-	(*Suspect)(nil),      // 3: berth.v1.Suspect
-	(*Arrival)(nil),      // 4: berth.v1.Arrival
-	(*CopyOrigin)(nil),   // 5: berth.v1.CopyOrigin
-	(*Losses)(nil),       // 6: berth.v1.Losses
-	(*Loss)(nil),         // 7: berth.v1.Loss
-	(*Remains)(nil),      // 8: berth.v1.Remains
-	(*Progress)(nil),     // 9: berth.v1.Progress
-	(*Stream)(nil),       // 10: berth.v1.Stream
-	(*Watermark)(nil),    // 11: berth.v1.Watermark
-	(*SkippedBeats)(nil), // 12: berth.v1.SkippedBeats
-	(*Skips)(nil),        // 13: berth.v1.Skips
-	(*Rejoin)(nil),       // 14: berth.v1.Rejoin
-	(*Seat)(nil),         // 15: berth.v1.Seat
-	(*Unsurveyed)(nil),   // 16: berth.v1.Unsurveyed
-	(*History)(nil),      // 17: berth.v1.History
-	(*Residency)(nil),    // 18: berth.v1.Residency
-	(*FailoverHome)(nil), // 19: berth.v1.FailoverHome
-	(*LeasedActors)(nil), // 20: berth.v1.LeasedActors
-	(*Binding)(nil),      // 21: berth.v1.Binding
-	(*Stay)(nil),         // 22: berth.v1.Stay
+	(*Program)(nil),      // 3: berth.v1.Program
+	(*Suspect)(nil),      // 4: berth.v1.Suspect
+	(*Arrival)(nil),      // 5: berth.v1.Arrival
+	(*CopyOrigin)(nil),   // 6: berth.v1.CopyOrigin
+	(*Losses)(nil),       // 7: berth.v1.Losses
+	(*Loss)(nil),         // 8: berth.v1.Loss
+	(*Remains)(nil),      // 9: berth.v1.Remains
+	(*Progress)(nil),     // 10: berth.v1.Progress
+	(*Stream)(nil),       // 11: berth.v1.Stream
+	(*Watermark)(nil),    // 12: berth.v1.Watermark
+	(*SkippedBeats)(nil), // 13: berth.v1.SkippedBeats
+	(*Skips)(nil),        // 14: berth.v1.Skips
+	(*Rejoin)(nil),       // 15: berth.v1.Rejoin
+	(*Seat)(nil),         // 16: berth.v1.Seat
+	(*Unsurveyed)(nil),   // 17: berth.v1.Unsurveyed
+	(*History)(nil),      // 18: berth.v1.History
+	(*Residency)(nil),    // 19: berth.v1.Residency
+	(*FailoverHome)(nil), // 20: berth.v1.FailoverHome
+	(*LeasedActors)(nil), // 21: berth.v1.LeasedActors
+	(*Binding)(nil),      // 22: berth.v1.Binding
+	(*Stay)(nil),         // 23: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	21, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
-	5,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	22, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
-	7,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
-	7,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
-	15, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	14, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
-	10, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
-	12, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
-	16, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	20, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
+	22, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	6,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
+	23, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	8,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
+	8,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
+	16, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	15, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
+	11, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
+	13, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
+	17, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	21, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -2287,7 +2345,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

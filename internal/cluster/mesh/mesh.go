@@ -234,6 +234,11 @@ func (m *Mesh) survey(now time.Duration) *View {
 			d.leaderless = append(d.leaderless, leaderlessFor > cutAfter)
 		}
 	}
+	for shard, leader := range v.datacenters[m.self.DC()].leaders {
+		if leader == m.self {
+			v.led = append(v.led, wire.Shard(shard))
+		}
+	}
 	return v
 }
 

@@ -12,6 +12,7 @@ type View struct {
 	self        wire.Addr
 	cluster     *cluster.Cluster
 	datacenters []datacenter
+	led         []wire.Shard
 	// relays has the other ways to each node that is reached only through a third datacenter.
 	relays map[wire.Addr][]wire.Addr
 
@@ -50,6 +51,9 @@ func (v *View) Leader(dc wire.DC, shard wire.Shard) wire.Addr {
 	}
 	return v.datacenters[dc].leaders[shard]
 }
+
+// Led lists the shards for which Leader gives this node. The list must not be changed.
+func (v *View) Led() []wire.Shard { return v.led }
 
 // SlowNeighbours lists the slow nodes of this datacenter, which may include this one. The list must not be changed.
 func (v *View) SlowNeighbours() []wire.Addr { return v.slowNeighbours }

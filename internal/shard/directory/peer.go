@@ -30,6 +30,8 @@ type peer struct {
 	methodsSum   uint64   // the checksum of that
 	hasMethods   uint64   // the checksum of this datacenter's catalog, as it has it
 	newest       []*wire.Newest
+	newestSum    uint64 // the checksum of that
+	hasNewest    uint64 // and of this datacenter's, as it has it
 	majorityTrip time.Duration
 
 	votersKnown, votersPassed uint64 // the highest that its present life has said

@@ -13,6 +13,7 @@ import (
 // repeat them. Renewing a lease, saving, and loading a state for the first time need no budget.
 const (
 	// Starting a session costs the bytes of its methods, and these overheads. A typical host costs under 1 KiB.
+	// It pays nothing for methods that the shard has from another host: see program.go.
 	sessionCost, methodCost              = 256, 32
 	sessionCostPerSecond, sessionReserve = 64 << 10, 2 << 20
 	// A fleet that restarts needs all its sessions at once, so ordinary ones have a larger reserve. Each takes a TLS
@@ -21,6 +22,8 @@ const (
 	// A new method has the whole catalog sorted and sent to the other datacenters. The charge for that is capped, since
 	// most of a large catalog is other namespaces'.
 	maxCatalogCost = sessionReserve / 4
+	// A new program is work for each shard, and those of one node share its cores. They get no more than so many would.
+	shardsWithOwnBudget = 12
 
 	// Reading state again costs its bytes, and at least minReadCost. The rate is for all shards together.
 	minReadCost                    = 1 << 10
@@ -93,8 +96,40 @@ func (h *Home) overdrawnBy(b *budget, reserve int64) bool {
 	return true
 }
 
-// announce adds a host's methods to the catalog and charges for them, or reports that the budget is overdrawn.
-func (h *Home) announce(b *budget, m *wire.Heartbeat) bool {
+// admit charges for a host's new session, and returns its program, or nil if the budget is overdrawn.
+func (h *Home) admit(m *wire.Heartbeat) *program {
+	b := &h.budgetsOfHost(m).sessions
+	if h.overdrawnBy(b, ordinarySessionReserve) { // which keeps a refusal cheap
+		return nil
+	}
+	digest := digestOf(m)
+	p := h.programs.byDigest[digest]
+	switch {
+	case p == nil:
+		led := h.t.Cluster.Shards / max(1, len(h.t.Roster.NodesOf(h.t.DC())))
+		if h.announce(b, m, max(1, led/shardsWithOwnBudget)) {
+			return h.programs.open(digest, m.Methods)
+		}
+	case p.stored && p.relistAt == 0 && h.programs.storesApart():
+		h.chargeSession(b, sessionCost+len(m.Name)+methodCost*(len(p.runs.pools)+len(p.failsOver.pools)))
+		return p
+	case h.announce(b, m, 1):
+		if p.relistAt != 0 {
+			h.programs.relist(p, m.Methods)
+		}
+		return p
+	}
+	return nil
+}
+
+func (h *Home) chargeSession(b *budget, cost int) {
+	if h.t.Now >= h.freeSessionsUntil {
+		b.charge(h.t.Now, cost)
+	}
+}
+
+// announce adds a host's methods to the catalog and charges for them so many times, or reports that the budget is overdrawn.
+func (h *Home) announce(b *budget, m *wire.Heartbeat, times int) bool {
 	cost, reserve := sessionCost+methodCost*len(m.Methods), b.reserve
 	if cost <= maxOrdinarySession && cost+m.SizeVT() <= maxOrdinarySession { // the first test keeps a refusal cheap
 		reserve = ordinarySessionReserve
@@ -102,22 +137,19 @@ func (h *Home) announce(b *budget, m *wire.Heartbeat) bool {
 	if h.overdrawnBy(b, reserve) {
 		return false
 	}
-	cost += m.SizeVT()
+	cost = (cost + m.SizeVT()) * times
 	rebuilt := 0
 	// Until then a host may be running and have no session here, and its methods would seem to be out of use.
 	if h.dir.ServingAsHome() && h.t.Now >= max(h.freeSessionsUntil, h.t.Inherited(sessionLength)) {
 		rebuilt = h.dir.MakeRoom(m.Methods)
 	}
-	cost += min(max(rebuilt, h.dir.Announce(m.Methods)), maxCatalogCost)
-	if h.t.Now >= h.freeSessionsUntil {
-		b.charge(h.t.Now, cost)
-	}
+	h.chargeSession(b, cost+min(max(rebuilt, h.dir.Announce(m.Methods)), maxCatalogCost))
 	return true
 }
 
 // Announce takes a host's methods while the shard does not serve. Hosts have no sessions then, so every heartbeat comes
 // here. It has a budget of its own, which leaves the one for sessions full for when the shard serves again.
-func (h *Home) Announce(m *wire.Heartbeat) { h.announce(&h.budgetsOfHost(m).announcements, m) }
+func (h *Home) Announce(m *wire.Heartbeat) { h.announce(&h.budgetsOfHost(m).announcements, m, 1) }
 
 func (h *Home) chargeRead(key string, bytes int) {
 	h.budgetsOf(key).reads.charge(h.t.Now, max(bytes, minReadCost))

@@ -339,7 +339,7 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 		return false
 	}
 	kind := wire.KindOf(key)
-	able := h.byKind[kind].from(last.hostVersion)
+	able := h.byKind.of(kind).from(last.hostVersion)
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
 	// A leader that was paused declares every host dead before it has read their heartbeats, and a host that has left may only be restarting.
 	// An operator's suspension or revocation disconnects hosts that are alive, and a node that may have missed a revocation drops their heartbeats.
@@ -355,7 +355,7 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 
 // onlyOlderHosts reports whether a kind has hosts, and none of them may run an actor.
 func (h *Home) onlyOlderHosts(kind string, last past) bool {
-	return len(h.byKind[kind]) > 0 && len(h.byKind[kind].from(last.hostVersion)) == 0
+	return len(h.byKind.of(kind)) > 0 && len(h.byKind.of(kind).from(last.hostVersion)) == 0
 }
 
 // needHostForHook refuses a destroy as a call would be refused, if only the hosts' version keeps its hook from running.

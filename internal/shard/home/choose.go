@@ -16,9 +16,6 @@ import (
 //
 // Any other wake goes by load alone, or the first new host would get every wake in the datacenter.
 
-// In a Renew, a kind's version takes at most newestOverhead more than its name.
-const maxNewestBytes, newestOverhead = 1 << 20, 20
-
 const (
 	// A node prefers its own share of a kind's hosts once there are minShare for each node. With fewer, every connection is busy anyway.
 	minShare = 8
@@ -42,13 +39,18 @@ func (all hosts) with(s *session) hosts {
 	return slices.Insert(all, i, s)
 }
 
+func (all hosts) without(s *session) hosts {
+	i, _ := slices.BinarySearchFunc(all, s, compareHosts)
+	return slices.Delete(all, i, i+1)
+}
+
 func (all hosts) has(s *session) bool {
 	_, found := slices.BinarySearchFunc(all, s, compareHosts)
 	return found
 }
 
 func compareHosts(a, b *session) int {
-	return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.host, b.host))
+	return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.host, b.host), cmp.Compare(a.number, b.number))
 }
 
 // leaves reports whether going from one host to another would take an actor out of these. Only reported loads can justify that:
@@ -83,63 +85,13 @@ func (h *Home) slow(s *session, kind string) bool {
 	limit, cached := h.slowLimits.byKind[kind]
 	if !cached {
 		var peaks []time.Duration
-		for _, other := range h.byKind[kind] {
+		for _, other := range h.byKind.of(kind) {
 			peaks = append(peaks, other.roundTrip.Peak)
 		}
 		limit = health.HostLimit(peaks)
 		h.slowLimits.byKind[kind] = limit
 	}
 	return s.roundTrip.Sustained > limit
-}
-
-// newest returns the highest version among a kind's hosts that are fit.
-func (h *Home) newest(kind string) uint64 {
-	for _, s := range slices.Backward(h.byKind[kind]) {
-		if h.fit(s) {
-			return s.version
-		}
-	}
-	return 0
-}
-
-// Newest returns the highest version of host that there is for each kind. It goes with every Renew, so it is bounded by
-// maxNewestBytes. To leave a kind out is safe: other datacenters then move none of its actors here that have a version.
-func (h *Home) Newest() (all []*wire.Newest) {
-	bytes := 0
-	for kind := range h.dir.Kinds {
-		failsOver := h.Failover.FailsOver(kind)
-		if version := h.newest(kind); version > 0 || failsOver || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
-			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver})
-			bytes += len(kind) + newestOverhead
-		}
-	}
-	if bytes <= maxNewestBytes {
-		return all
-	}
-	h.t.Note("left versions out of a Renew")
-	return inTurns(all)
-}
-
-// inTurns keeps each namespace's first kind, then each one's second, and so on while there is room.
-func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
-	var rounds [][]*wire.Newest
-	had := map[string]int{}
-	for _, n := range all {
-		namespace, _, _ := wire.SplitKey(n.Kind)
-		round := had[namespace]
-		if had[namespace]++; round == len(rounds) {
-			rounds = append(rounds, nil)
-		}
-		rounds[round] = append(rounds[round], n)
-	}
-	room := maxNewestBytes
-	for _, n := range slices.Concat(rounds...) {
-		if room -= len(n.Kind) + newestOverhead; room < 0 {
-			break
-		}
-		kept = append(kept, n)
-	}
-	return kept
 }
 
 // place finds a host for a sleeping actor.
@@ -156,7 +108,7 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 		}
 	}
 	kind, here := wire.KindOf(b.Key), h.t.Cluster.Datacenters[h.t.DC()].Name
-	all := h.byKind[kind]
+	all := h.byKind.of(kind)
 	if last.handedTo > last.hostVersion {
 		if s := h.choose(kind, all.from(last.handedTo), avoid); s != nil {
 			h.t.Note("handed an actor to a newer host")

@@ -64,7 +64,7 @@ func (e *enroller) beforeWake(b *wire.Binding) *wire.Error {
 	case h.changes[b.Key] != nil || h.Recovery.Awaits(b):
 		return nil
 	case b.FailoverLease != 0:
-		if _, last := h.placement(b); len(e.k.byKind[kind].from(last.hostVersion)) > 0 || len(h.byKind[kind].from(last.hostVersion)) == 0 {
+		if _, last := h.placement(b); len(e.k.byKind.of(kind).from(last.hostVersion)) > 0 || len(h.byKind.of(kind).from(last.hostVersion)) == 0 {
 			return nil
 		}
 	case !e.k.FailsOver(kind):

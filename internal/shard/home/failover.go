@@ -20,28 +20,14 @@ const shortLease = directory.FailoverLease / 2
 // FailoverKinds is the home's part in the kinds that fail over by themselves. It implements directory.FailoverHome.
 type FailoverKinds struct {
 	h        *Home
-	byKind   map[string]hosts // those that have announced it as failing over
+	byKind   kindIndex // those that have announced it as failing over
 	enroller enroller
 }
 
 func newFailoverKinds(h *Home) *FailoverKinds {
-	k := &FailoverKinds{h: h, byKind: map[string]hosts{}}
+	k := &FailoverKinds{h: h, byKind: kindIndex{}}
 	k.enroller.open(k)
 	return k
-}
-
-func (k *FailoverKinds) add(s *session, kind string) {
-	if !k.byKind[kind].has(s) && k.h.byKind[kind].has(s) { // the catalog may have had no room for it
-		k.byKind[kind], s.failsOver = k.byKind[kind].with(s), append(s.failsOver, kind)
-	}
-}
-
-func (k *FailoverKinds) remove(s *session) {
-	for _, kind := range s.failsOver {
-		if k.byKind[kind] = slices.DeleteFunc(k.byKind[kind], func(other *session) bool { return other == s }); len(k.byKind[kind]) == 0 {
-			delete(k.byKind, kind)
-		}
-	}
 }
 
 // Wanted reports whether some host runs a kind that fails over.
@@ -49,8 +35,8 @@ func (k *FailoverKinds) Wanted() bool { return len(k.byKind) > 0 }
 
 // FailsOver reports whether a kind has hosts, and all of them say that it fails over.
 func (k *FailoverKinds) FailsOver(kind string) bool {
-	n := len(k.byKind[kind])
-	return n > 0 && n == len(k.h.byKind[kind]) && k.h.t.ClusterVersion() >= wire.Version2
+	n := len(k.byKind.of(kind))
+	return n > 0 && n == len(k.h.byKind.of(kind)) && k.h.t.ClusterVersion() >= wire.Version2
 }
 
 // Enrolling reports whether a key's actor is getting a failover lease.
@@ -69,7 +55,7 @@ func (k *FailoverKinds) Extended(left time.Duration) {
 	}
 	var waiting hosts
 	for _, s := range k.h.sessions {
-		if len(s.failsOver) > 0 && s.askedAt != 0 && !s.suspended() {
+		if len(s.failsOver.kinds) > 0 && s.askedAt != 0 && !s.suspended() {
 			waiting = append(waiting, s)
 		}
 	}
@@ -81,7 +67,7 @@ func (k *FailoverKinds) Extended(left time.Duration) {
 
 // passOn adds the home's lease to a host's. The host's clock read AskedAt before s.heardAt, so its lease ends first.
 func (k *FailoverKinds) passOn(s *session, m *wire.Lease) *wire.Lease {
-	if len(s.failsOver) > 0 {
+	if len(s.failsOver.kinds) > 0 {
 		number, until := k.h.dir.Failover.Lease()
 		m.FailoverLease, m.FailoverDuration = number, int64(max(0, until-s.heardAt))
 	}
@@ -130,10 +116,10 @@ func (k *FailoverKinds) onceCopied(c *change, next func()) {
 // place is Home.place for an actor that fails over.
 func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	kind := wire.KindOf(b.Key)
-	if b.FailoverLease == 0 || len(k.byKind[kind]) == len(k.h.byKind[kind]) {
+	if b.FailoverLease == 0 || len(k.byKind.of(kind)) == len(k.h.byKind.of(kind)) {
 		return nil, nil // any host will do
 	}
-	if s := k.h.choose(kind, k.byKind[kind].from(last.hostVersion), avoid); s != nil {
+	if s := k.h.choose(kind, k.byKind.of(kind).from(last.hostVersion), avoid); s != nil {
 		return s, nil
 	}
 	return nil, wire.Errorf(wire.CodeNoHost, "the actor fails over by itself, and no host of %s that can take it has that option", kind)
@@ -141,7 +127,7 @@ func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*sess
 
 // suits reports whether a host would respect an actor's lease.
 func (k *FailoverKinds) suits(s *session, b *wire.Binding) bool {
-	return b.FailoverLease == 0 || k.byKind[wire.KindOf(b.Key)].has(s)
+	return b.FailoverLease == 0 || k.byKind.of(wire.KindOf(b.Key)).has(s)
 }
 
 // onBinding comes before the home clears away what a key's new version leaves behind.

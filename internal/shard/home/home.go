@@ -36,7 +36,9 @@ type Home struct {
 
 	sessions   map[uint64]*session
 	byHost     map[wire.Addr]*session
-	byKind     map[string]hosts
+	byKind     kindIndex
+	programs   programs
+	newestList newestList
 	mayReturn  map[string]time.Duration // by kind: until when a host whose session has ended may yet be back, or be replaced
 	slowLimits slowLimits
 	budgets    map[string]*budgets // by namespace
@@ -131,18 +133,19 @@ type Route struct {
 func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	h := &Home{
 		t: t, dir: dir, states: table, savedBeat: t.StoredBeat(),
-		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
+		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: kindIndex{},
 		mayReturn: map[string]time.Duration{},
 		awake:     map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
+	h.programs = programs{h: h, byDigest: map[string]*program{}}
 	h.Replicated = newReplicatedKinds(h)
 	h.Failover = newFailoverKinds(h)
 	h.Tails = newTails(h)
 	h.working, h.schedules = workingActors{h, map[string]*workingActor{}}, scheduledKinds{h, map[string]int{}}
 	h.pages = newPageReads(h)
-	dir.HasHost = func(kind string) bool { return len(h.byKind[kind]) > 0 }
+	dir.HasHost = func(kind string) bool { return len(h.byKind.of(kind)) > 0 }
 	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.Replicated.oncePublishable)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
@@ -488,6 +491,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 // OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.
 func (h *Home) OnRejoined(lostData bool) {
 	h.t.Clear(lead.Sessions)
+	h.t.Clear(lead.Programs)
 	h.freeSessionsUntil = h.t.Now + freeSessionsFor
 	if lostData {
 		h.recordLoss()

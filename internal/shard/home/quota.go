@@ -1,8 +1,6 @@
 package home
 
 import (
-	"slices"
-
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -73,11 +71,8 @@ func (h *Home) quotas(s *session) (all []*wire.Quota) {
 	if h.t.Elsewhere == nil {
 		return nil
 	}
-	for _, kind := range s.kinds {
-		namespace := wire.NamespaceOf(kind)
-		if !slices.ContainsFunc(all, func(q *wire.Quota) bool { return q.Namespace == namespace }) {
-			all = append(all, h.quota(namespace))
-		}
+	for _, namespace := range s.namespaces {
+		all = append(all, h.quota(namespace))
 	}
 	return all
 }

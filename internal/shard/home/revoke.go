@@ -119,7 +119,7 @@ func (h *Home) revokeIfSilent(b *wire.Binding) {
 
 // hasOtherHost reports whether an actor could wake on another host than its own.
 func (h *Home) hasOtherHost(a *actor) bool {
-	return slices.ContainsFunc(h.byKind[wire.KindOf(a.binding.Key)].from(a.session.version), func(s *session) bool {
+	return slices.ContainsFunc(h.byKind.of(wire.KindOf(a.binding.Key)).from(a.session.version), func(s *session) bool {
 		return s != a.session && h.fit(s) && !s.full
 	})
 }

@@ -15,16 +15,16 @@ import (
 // scheduledKinds knows which kinds have schedules.
 type scheduledKinds struct {
 	h     *Home
-	hosts map[string]int // by kind: how many say so
+	hosts map[string]int // by kind: how many programs say so
 }
 
 func startListing(key string) listing { return listing(lead.Number(0) + key) }
 
-// count adds the methods of a session to the count, or takes them away.
-func (k *scheduledKinds) count(methods []string, sessions int) {
+// count adds the methods of a program to the count, or takes them away.
+func (k *scheduledKinds) count(methods []string, programs int) {
 	for _, method := range methods {
 		if kind, ok := strings.CutSuffix(method, "/"+wire.MethodSchedules); ok {
-			if k.hosts[kind] += sessions; k.hosts[kind] == 0 {
+			if k.hosts[kind] += programs; k.hosts[kind] == 0 {
 				delete(k.hosts, kind)
 			}
 		}
@@ -35,7 +35,7 @@ func (k *scheduledKinds) count(methods []string, sessions int) {
 // It leaves out an actor that has lost its state, whose hooks could shut out a backup.
 func (k *scheduledKinds) mayNeedStart(b *wire.Binding) bool {
 	h, kind := k.h, wire.KindOf(b.Key)
-	scheduled := k.hosts[kind] > 0 || len(h.byKind[kind]) == 0 && h.dir.NeedMethod(h.t.DC(), b.Key, wire.MethodSchedules) == nil
+	scheduled := k.hosts[kind] > 0 || len(h.byKind.of(kind)) == 0 && h.dir.NeedMethod(h.t.DC(), b.Key, wire.MethodSchedules) == nil
 	return scheduled && !h.stateLost(b) && h.listingOf(b) == ""
 }
 

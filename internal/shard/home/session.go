@@ -1,9 +1,6 @@
 package home
 
 import (
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
@@ -19,19 +16,16 @@ const (
 	sessionLength = lead.LongestLease
 	// A host that has missed two heartbeats keeps its actors, but gets no more.
 	doubtAfter = 1200 * time.Millisecond
-	// A host whose methods did not all fit the catalog has them tried again this often.
-	relistEvery = 5 * time.Second
 )
 
 // session is one host's standing with this shard. Placements name a session, so
 // ending it puts all of the host's actors to sleep with a single write.
 type session struct {
+	*program
 	number    uint64
 	host      wire.Addr
 	name      string
 	version   uint64
-	kinds     []string
-	hooked    []string // the kinds that have a hook for being destroyed
 	heardAt   time.Duration
 	draining  bool
 	load      uint64 // its awake actors, as it last reported
@@ -46,12 +40,6 @@ type session struct {
 	witness   witness
 
 	knowsTasks bool
-	lazy       []string // the kinds whose keys are loaded on demand
-	replicated []string // the kinds that always wait for a second datacenter
-	failsOver  []string // and those of them that fail over
-
-	listed   []string      // those of its methods that the catalog has
-	relistAt time.Duration // when the others are tried again, or 0 if there are none
 
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
@@ -75,33 +63,22 @@ func (h *Home) loadSessions() {
 	h.t.Scan(lead.Sessions, "", nil, func(key, value []byte) bool {
 		var stored wire.Session
 		lead.Decode(value, &stored)
-		s := h.addSession(lead.ParseNumber(key), &stored)
+		s := h.addSession(lead.ParseNumber(key), &stored, h.programs.load(&stored))
 		s.used = true
 		s.leaseEnd = max(s.leaseEnd, h.t.Inherited(h.horizonOf(s)))
 		h.t.SendNow(s.host, &wire.Lease{Term: h.t.Number(), Session: s.number})
 		return true
 	})
+	h.programs.sweep()
 }
 
 // addSession assumes that the host has just been given a full lease.
-func (h *Home) addSession(number uint64, stored *wire.Session) *session {
-	s := &session{number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
+func (h *Home) addSession(number uint64, stored *wire.Session, p *program) *session {
+	s := &session{program: p, number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
 	s.knowsTasks = stored.KnowsTasks
 	s.usualLease = leaseLength(stored.Lease)
 	s.lease = s.usualLease
-	h.list(s, stored.Methods)
-	for _, method := range stored.Methods {
-		if kind, ok := strings.CutSuffix(method, "/"+wire.MethodDestroy); ok {
-			s.hooked = append(s.hooked, kind)
-		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodReplicated); ok {
-			s.replicated = append(s.replicated, kind)
-		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodLazy); ok {
-			s.lazy = append(s.lazy, kind)
-		} else if kind, ok := strings.CutSuffix(method, "/"+wire.MethodFailover); ok {
-			h.Failover.add(s, kind)
-		}
-	}
-	h.Replicated.count(s, 1)
+	p.add(s)
 	s.expiry.Fire = func() { h.declareDead(s) }
 	s.silence.Fire = func() { h.onSilence(s) }
 	h.sessions[number], h.byHost[s.host] = s, s
@@ -109,25 +86,19 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	return s
 }
 
-// list has a session keep its methods in the catalog, and run their kinds.
-// It leaves out the kinds that the catalog had no room for, since each kind's version goes with every Renew.
-func (h *Home) list(s *session, methods []string) {
-	h.schedules.count(s.listed, -1)
-	h.dir.Release(s.listed)
-	if s.listed, s.relistAt = h.dir.Use(methods), 0; len(s.listed) < len(methods) {
-		s.relistAt = h.t.Now + relistEvery
+// startSession returns nil if the host's namespace is over its budget.
+func (h *Home) startSession(host wire.Addr, m *wire.Heartbeat) *session {
+	p := h.admit(m)
+	if p == nil {
+		return nil
 	}
-	h.schedules.count(s.listed, 1)
-	seen := map[string]bool{}
-	for _, kind := range s.kinds {
-		seen[kind] = true
-	}
-	for _, method := range s.listed {
-		if kind := wire.KindOf(method); !seen[kind] {
-			s.kinds, seen[kind] = append(s.kinds, kind), true
-			h.byKind[kind] = h.byKind[kind].with(s)
-		}
-	}
+	h.t.Progress.Sessions++
+	h.t.SaveProgress()
+	stored := &wire.Session{Host: uint64(host), Name: m.Name, HostVersion: m.HostVersion, Lease: m.Lease, KnowsTasks: m.KnowsTasks}
+	h.programs.store(p, m.Methods, stored)
+	s := h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored, p)
+	h.t.Put(lead.Sessions, lead.Number(s.number), stored)
+	return s
 }
 
 // relist tries again to add a host's methods to the catalog, since the hosts that had filled it may have gone.
@@ -135,10 +106,9 @@ func (h *Home) list(s *session, methods []string) {
 func (h *Home) relist(s *session, m *wire.Heartbeat) {
 	s.relistAt = h.t.Now + relistEvery
 	if b := &h.budgetsOfHost(m).announcements; !h.overdrawn(b) {
-		var stored wire.Session
-		h.t.Get(lead.Sessions, lead.Number(s.number), &stored)
-		if h.announce(b, &wire.Heartbeat{Methods: stored.Methods}) {
-			h.list(s, stored.Methods)
+		methods := h.programs.methodsOf(s)
+		if h.announce(b, &wire.Heartbeat{Methods: methods}, 1) {
+			h.programs.relist(s.program, methods)
 		}
 	}
 }
@@ -184,15 +154,9 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		return // so its session ends
 	}
 	if s == nil {
-		announced := h.announce(&h.budgetsOfHost(m).sessions, m)
-		if !announced {
+		if s = h.startSession(host, m); s == nil {
 			return
 		}
-		h.t.Progress.Sessions++
-		h.t.SaveProgress()
-		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion, Lease: m.Lease, KnowsTasks: m.KnowsTasks}
-		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
-		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 	}
 	h.askWitness(s)
 	if s.relistAt != 0 && h.t.Now >= s.relistAt && !s.suspended() {
@@ -230,19 +194,7 @@ func (h *Home) endSession(s *session) {
 	h.endSilence(s)
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
-	h.Replicated.count(s, -1)
-	h.Failover.remove(s)
-	h.schedules.count(s.listed, -1)
-	h.dir.Release(s.listed)
-	s.listed = nil
-	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })
-	for _, kind := range s.kinds {
-		h.mayReturn[kind] = h.t.Now + sessionLength
-		h.byKind[kind] = slices.DeleteFunc(h.byKind[kind], func(other *session) bool { return other == s })
-		if len(h.byKind[kind]) == 0 {
-			delete(h.byKind, kind)
-		}
-	}
+	h.programs.end(s)
 	for _, a := range s.actors {
 		delete(h.awake, a.binding.Key)
 	}

@@ -42,10 +42,10 @@ func onlyOutput(m *wire.Save) (only bool) {
 // It returns neither a host nor an error if any host will do.
 func placeWithTasks(h *Home, b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	kind, predates := wire.KindOf(b.Key), func(s *session) bool { return !s.knowsTasks }
-	if !slices.ContainsFunc(h.byKind[kind], predates) || !hasTasks(h, b, last) {
+	if !slices.ContainsFunc(h.byKind.of(kind), predates) || !hasTasks(h, b, last) {
 		return nil, nil
 	}
-	if s := h.choose(kind, slices.DeleteFunc(slices.Clone(h.byKind[kind].from(last.hostVersion)), predates), avoid); s != nil {
+	if s := h.choose(kind, slices.DeleteFunc(slices.Clone(h.byKind.of(kind).from(last.hostVersion)), predates), avoid); s != nil {
 		return s, nil
 	}
 	return nil, wire.Errorf(wire.CodeNoHost, "the actor has tasks or an unfinished large write, and no host of %s that can take it has an SDK later than 0.1.0", kind)
