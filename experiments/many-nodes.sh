@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Starts a cluster of many nodes on this machine, with the default shards and no delays, and prints what it costs while idle.
-# usage: experiments/many-nodes.sh BERTH DATACENTERS NODES-IN-EACH [FIRST-PORT]
+# Starts a cluster of many nodes on this machine, with no delays, and prints what it costs while idle.
+# usage: [SHARDS=N] [PATIENCE=SECONDS] experiments/many-nodes.sh BERTH DATACENTERS NODES-IN-EACH [FIRST-PORT]
 set -euo pipefail
 berth=$(realpath "$1") datacenters=$2 each=$3 port=${4:-20000}
 dir=$(mktemp -d) && cd "$dir"
 pids=()
 trap 'kill -9 "${pids[@]}" 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
 
-jq -n --argjson d "$datacenters" --argjson n "$each" --argjson p "$port" '{datacenters: [range($d) as $dc | {name: "dc\($dc)", nodes: [
+jq -n --argjson d "$datacenters" --argjson n "$each" --argjson p "$port" --argjson s "${SHARDS:-0}" '{shards: $s, datacenters: [range($d) as $dc | {name: "dc\($dc)", nodes: [
   range($n) | ($p + 2 * ($dc * $n + .)) | {address: "127.0.0.1:\(.)", http: "http://127.0.0.1:\(. + 1)"}]}]}' >plan.json
 "$berth" init plan.json >/dev/null
 printf '%s\n' cluster/*/node.json | xargs -P 16 -n 1 "$berth" node --create --config >/dev/null 2>&1
@@ -17,6 +17,7 @@ for config in cluster/*/node.json; do
   pids+=($!)
 done
 
+sum() { printf '/proc/%s/stat\n' "${pids[@]}" | xargs awk "{s += $1} END {print s / NR}"; }
 healthy() { "$berth" status --dir cluster --json 2>/dev/null >status.json && jq -e 'all(.shards[]; .state == "serving") and all(.nodes[]; .state != "unreachable")' status.json >/dev/null; }
 until healthy; do
   if ((SECONDS - began > ${PATIENCE:-90})); then
@@ -27,9 +28,8 @@ until healthy; do
   fi
   sleep 1
 done
-echo "${#pids[@]} nodes, $((SECONDS - began)) s to serve"
+echo "${#pids[@]} nodes, $((SECONDS - began)) s to serve, and $(sum '($14 + $15) / 100') CPU-seconds each"
 
-sum() { for pid in "${pids[@]}"; do cat "/proc/$pid/stat"; done | awk "{s += $1} END {print s / NR}"; }
 sleep 5
 ticks=$(sum '$14 + $15') since=$(date +%s.%N)
 sleep 10

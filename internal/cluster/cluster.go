@@ -16,8 +16,18 @@ const (
 	shardsPerNode = 4
 )
 
+// Large is the count of nodes above which what each does for each other is paced, since together they do its square.
+const Large = 24
+
 // DefaultShards gives each of a datacenter's nodes the same number to lead and to hold, however many nodes there are.
 func DefaultShards(nodes int) int { return nodes * min(shardsPerNode, maxShards/max(nodes, 1)) }
+
+// ShardsToGrow is DefaultShards, but at least enough for datacenters of 40 nodes, each of which then leads three.
+func ShardsToGrow(nodes int) int {
+	const least = 120
+	nodes = max(nodes, 1)
+	return max(DefaultShards(nodes), (least+nodes-1)/nodes*nodes)
+}
 
 // Cluster is the same on every node, but for addresses, and for news of nodes, datacenters and voters that is still on its way.
 // It is never changed in place: see Merge.

@@ -166,7 +166,8 @@ func (n *node) confirm(other wire.Addr, process uint64) bool {
 		return true
 	}
 	dialledAt := clock.Now()
-	welcome, err := n.swapRosters(n.running, other, 0) // with no process, so that the other does not dial back in turn
+	// Even an answer that comes too late for this connection spares the next one the dialling back.
+	welcome, err := n.swapRosters(n.running, transport.DialPatiently, other, 0) // with no process, so that the other does not dial back in turn
 	if err != nil {
 		n.log.Debug("cannot dial back a node that has dialled this one", "peer", n.name(other), "error", err)
 		return false
@@ -280,7 +281,7 @@ func (n *node) checkAddress(ctx context.Context) error {
 		return nil //nolint:nilerr // nobody is there
 	}
 	probe.Close()
-	if _, err := n.swapRosters(ctx, n.self, 0); errors.Is(err, transport.ErrRefused) { // as a node refuses its own name
+	if _, err := n.swapRosters(ctx, transport.Dial, n.self, 0); errors.Is(err, transport.ErrRefused) { // as a node refuses its own name
 		return errSuperseded
 	}
 	return nil

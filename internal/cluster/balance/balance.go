@@ -91,12 +91,19 @@ type survey struct {
 // moveReplica empties the dead, and then the leaving, and then evens out the fit.
 func (s *survey) moveReplica() (move Move, found bool) {
 	var best []int
+	fewest := len(s.shards)
+	for _, to := range s.fit {
+		fewest = min(fewest, s.holds[to])
+	}
 	for _, shard := range s.free {
 		m := s.shards[shard]
 		for place, from := range m.Voters {
+			if health := s.health[from]; health == Unfit || health == Fit && s.holds[from] < fewest+2 {
+				continue // which spares a balanced datacenter the search
+			}
 			for _, to := range s.withRoom {
 				health, gap := s.health[from], s.holds[from]-s.holds[to]
-				if len(m.Voters) < 3 || slices.Contains(m.Voters, to) || health == Unfit || health == Fit && (gap < 2 || !s.sound(m)) {
+				if len(m.Voters) < 3 || slices.Contains(m.Voters, to) || health == Fit && (gap < 2 || !s.sound(m)) {
 					continue
 				}
 				// Moving a follower costs no election.
@@ -121,6 +128,9 @@ func (s *survey) sound(m *wire.Members) bool {
 func (s *survey) moveLeader() (Move, bool) {
 	busiest := slices.SortedStableFunc(slices.Values(s.fit), func(a, b uint32) int { return cmp.Compare(s.leads[b], s.leads[a]) })
 	for _, first := range busiest {
+		if s.leads[first] < s.leads[busiest[len(busiest)-1]]+2 {
+			break
+		}
 		for reached, i := []uint32{first}, 0; i < len(reached); i++ {
 			for _, shard := range s.free {
 				m := s.shards[shard]

@@ -32,8 +32,8 @@ const (
 	cutAfter = 3 * time.Second
 	maxHops  = 3
 	// When links come or go, every node tells every other, and a survey may try every pair of nodes.
-	// In a large cluster that takes so long that more links go. So there, news of links is gathered for a moment.
-	largeCluster, gatherFor = 24, 100 * time.Millisecond
+	// In a large cluster that takes so long that more links go. So there, news of links and of leaders abroad is gathered for a moment.
+	gatherFor = 100 * time.Millisecond
 )
 
 // Mesh gathers what a node hears of the others.
@@ -42,7 +42,7 @@ type Mesh struct {
 	self    wire.Addr
 	nodes   []wire.Addr
 	guesses [][][]wire.Addr    // by datacenter and shard: all its nodes, those on which the shard started out first
-	links   map[wire.Addr]link // to the nodes that have been heard of late
+	links   links
 	leads   []uint64
 	health  *health.Monitor
 	reached []time.Duration // when each datacenter last had a way to it
@@ -50,7 +50,7 @@ type Mesh struct {
 	leaderlessSince map[group]time.Duration
 
 	stale      bool // a new View is needed at once
-	relinked   bool // links have changed, but no leader, and nothing near by is lost
+	relinked   bool // links or leaders abroad have changed, but nothing near by is lost
 	restUntil  time.Duration
 	view       *View
 	status     *wire.Status
@@ -65,16 +65,10 @@ type group struct {
 	shard wire.Shard
 }
 
-type link struct {
-	heardAt time.Duration
-	status  *wire.Status
-	hears   nodeSet
-}
-
 // New returns a Mesh that has heard nobody yet.
 func New(c *cluster.Cluster, self wire.Addr, now time.Duration) *Mesh {
 	m := &Mesh{
-		self: self, health: health.NewMonitor(self), links: map[wire.Addr]link{}, leaderlessSince: map[group]time.Duration{},
+		self: self, health: health.NewMonitor(self), leaderlessSince: map[group]time.Duration{},
 		leads: make([]uint64, c.Shards), reached: slices.Repeat([]time.Duration{now}, len(c.Datacenters)),
 	}
 	m.Regroup(c)
@@ -100,16 +94,16 @@ func (m *Mesh) Regroup(c *cluster.Cluster) {
 // Heard takes in a Status that came directly from a node.
 func (m *Mesh) Heard(now time.Duration, from wire.Addr, s *wire.Status) {
 	if len(s.Leads) == len(m.leads) {
-		old := m.links[from].status
-		m.stale = m.stale || old != nil && !slices.Equal(old.Leads, s.Leads)
+		old := m.links.of(from).status
+		m.stale = m.stale || old != nil && from.DC() == m.self.DC() && !slices.Equal(old.Leads, s.Leads)
 		m.relinked = m.relinked || !sameStatus(old, s)
-		m.links[from] = link{now, s, heardBy(s)}
+		m.links.set(from, link{now, s, heardBy(s)})
 	}
 }
 
 // Closed says that the connection to a node has ended.
 func (m *Mesh) Closed(node wire.Addr) {
-	delete(m.links, node)
+	m.links.set(node, link{})
 	m.stale = m.stale || node.DC() == m.self.DC()
 	m.relinked = true
 }
@@ -125,7 +119,7 @@ func (m *Mesh) Measure(now time.Duration, totals health.Totals) {
 	nodes := m.cluster.NodesOf(m.self.DC())
 	var peers []health.Peer
 	for _, node := range nodes {
-		if l, heard := m.links[node]; heard {
+		if l := m.links.of(node); l.heard() {
 			peers = append(peers, health.Peer{Addr: node, Health: l.status.Health})
 		}
 	}
@@ -139,7 +133,7 @@ func (m *Mesh) slow(node wire.Addr) bool {
 	if node == m.self {
 		return m.health.Reason() != ""
 	}
-	return m.links[node].status.GetHealth().GetSlow()
+	return m.links.of(node).status.GetHealth().GetSlow()
 }
 
 // View returns the latest view. It never changes, so any goroutine may read it.
@@ -148,16 +142,12 @@ func (m *Mesh) View() *View { return m.view }
 // Settle is called after any of the above, and a few dozen times a second.
 // It reports whether there is a new View, and returns a Status if one is due to every other node.
 func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
-	for node, l := range m.links {
-		if now-l.heardAt > doubtAfter {
-			m.Closed(node)
-		}
-	}
+	m.links.expire(now, m.Closed)
 	due := now >= m.nextStatus
 	if !m.stale && !due && (!m.relinked || now < m.restUntil) {
 		return false, nil
 	}
-	if m.stale, m.relinked = false, false; len(m.nodes) > largeCluster {
+	if m.stale, m.relinked = false, false; len(m.nodes) > cluster.Large {
 		m.restUntil = now + gatherFor
 	}
 	if view := m.survey(now); !view.equal(m.view) {
@@ -167,13 +157,14 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 	}
 	status := &wire.Status{Leads: slices.Clone(m.leads), Health: m.health.Health()}
 	for _, node := range m.nodes {
-		if _, heard := m.links[node]; heard && m.compact {
+		if heard := m.links.of(node).heard(); heard && m.compact {
 			status.HearsByIndex = nodeSet(status.HearsByIndex).with(node)
 		} else if heard {
 			status.Hears = append(status.Hears, uint32(node))
 		}
 	}
-	if due || !sameStatus(m.status, status) {
+	// Were each link that comes up told to every node, a large cluster's start would take a number of frames that is cubic.
+	if due || !sameLeads(m.status, status) || len(m.nodes) <= cluster.Large && !sameStatus(m.status, status) {
 		m.status, m.nextStatus, announce = status, m.nextStatusTime(now), status
 	}
 	return changed, announce
@@ -187,19 +178,22 @@ func (m *Mesh) AlignStatuses() { m.aligned = true }
 func (m *Mesh) CompactStatuses() { m.compact = true }
 
 func (m *Mesh) nextStatusTime(now time.Duration) time.Duration {
-	if !m.aligned || len(m.nodes) > largeCluster {
+	if !m.aligned || len(m.nodes) > cluster.Large {
 		return now + statusEvery
 	}
 	return now.Truncate(statusEvery) + statusEvery
 }
 
 func sameStatus(a, b *wire.Status) bool {
-	return a != nil && slices.Equal(a.Hears, b.Hears) && slices.Equal(a.HearsByIndex, b.HearsByIndex) &&
-		slices.Equal(a.Leads, b.Leads) && a.Health.GetSlow() == b.Health.GetSlow()
+	return sameLeads(a, b) && slices.Equal(a.Hears, b.Hears) && slices.Equal(a.HearsByIndex, b.HearsByIndex)
+}
+
+func sameLeads(a, b *wire.Status) bool {
+	return a != nil && slices.Equal(a.Leads, b.Leads) && a.Health.GetSlow() == b.Health.GetSlow()
 }
 
 func (m *Mesh) hears(listener, speaker wire.Addr) bool {
-	return m.links[listener].hears.has(speaker)
+	return m.links.of(listener).hears.has(speaker)
 }
 
 // survey works out a View from the Statuses that have been heard.
@@ -209,14 +203,15 @@ func (m *Mesh) survey(now time.Duration) *View {
 	for dc, d := range m.cluster.Datacenters {
 		v.datacenters[dc].via = make([]wire.Addr, len(d.Nodes))
 	}
+	relayed := m.heardByRelays()
 	for _, node := range m.nodes {
-		if via := m.way(node); via != 0 {
+		if via := m.way(node, relayed); via != 0 {
 			v.datacenters[node.DC()].via[node.Index()], m.reached[node.DC()] = via, now
 		}
 		if via := v.Via(node); via != 0 && via.DC() != m.self.DC() && via.DC() != node.DC() {
 			v.noteRelays(node, m.relays(node))
 		}
-		v.neighbourIsCopy = v.neighbourIsCopy || node.DC() == m.self.DC() && m.links[node].status.GetCopied()
+		v.neighbourIsCopy = v.neighbourIsCopy || node.DC() == m.self.DC() && m.links.of(node).status.GetCopied()
 		if node.DC() == m.self.DC() && m.slow(node) {
 			v.slowNeighbours = append(v.slowNeighbours, node)
 		}
@@ -242,10 +237,24 @@ func (m *Mesh) survey(now time.Duration) *View {
 	return v
 }
 
+// heardByRelays returns the nodes that some relay hears. It spares a search for each of the others, which while a
+// cluster starts or is cut are most.
+func (m *Mesh) heardByRelays() (all nodeSet) {
+	for _, relay := range m.nodes {
+		if m.hears(relay, m.self) {
+			all = all.union(m.links.of(relay).hears)
+		}
+	}
+	return all
+}
+
 // way returns the neighbour to hand a node's frames to, or 0. A link counts only if it works both ways.
-func (m *Mesh) way(to wire.Addr) wire.Addr {
+func (m *Mesh) way(to wire.Addr, relayed nodeSet) wire.Addr {
 	if to == m.self || m.hears(to, m.self) {
 		return to
+	}
+	if !relayed.has(to) {
+		return 0
 	}
 	best, bestScore := wire.Addr(0), -1
 	for _, relay := range m.nodes {
@@ -275,7 +284,7 @@ func (m *Mesh) mayRelay(relay, to wire.Addr) bool {
 		return false
 	}
 	// In a one-way cut our neighbours hear the node as well as we do, and would only hand its frames back.
-	if _, heard := m.links[to]; heard && !m.hears(to, relay) {
+	if heard := m.links.of(to).heard(); heard && !m.hears(to, relay) {
 		return false
 	}
 	return true
@@ -327,7 +336,7 @@ func (m *Mesh) leadsOf(node wire.Addr) []uint64 {
 	if node == m.self {
 		return m.leads
 	}
-	return m.links[node].status.GetLeads()
+	return m.links.of(node).status.GetLeads()
 }
 
 // timeWithoutLeader updates and returns how long a shard has been known to have no leader.

@@ -20,6 +20,16 @@ func (s nodeSet) with(node wire.Addr) nodeSet {
 	return s
 }
 
+func (s nodeSet) union(other nodeSet) nodeSet {
+	for len(s) < len(other) {
+		s = append(s, 0)
+	}
+	for i, bits := range other {
+		s[i] |= bits
+	}
+	return s
+}
+
 // heardBy returns the nodes that the sender of a Status hears, in whichever form it has listed them.
 func heardBy(s *wire.Status) (heard nodeSet) {
 	if len(s.HearsByIndex) > 0 {

@@ -18,7 +18,7 @@ func TestSlowNodesAreTheLastChoiceOfRelayAndOfGatewayAbroad(t *testing.T) {
 		"gateway": func() wire.Addr { return m.View().Leader(2, 0) }, // nobody leads
 	} {
 		first := choose()
-		well := m.links[first].status
+		well := m.links.of(first).status
 		slow := well.CloneVT()
 		slow.Health = &wire.Health{Slow: true}
 		m.Heard(0, first, slow)

@@ -43,6 +43,11 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello *wire.H
 	return dial(ctx, address, config, hello, greetTimeout)
 }
 
+// DialPatiently is Dial for a node that is known to run, and so is worth the longest wait for a handshake.
+func DialPatiently(ctx context.Context, address string, config *tls.Config, hello *wire.Hello) (*Conn, *wire.Welcome, error) {
+	return dial(ctx, address, config, hello, maxPatience)
+}
+
 func dial(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, patience time.Duration) (*Conn, *wire.Welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	raw, err := dialer.DialContext(ctx, "tcp", address)
@@ -99,10 +104,25 @@ func Keep(ctx context.Context, address string, config *tls.Config, hello *wire.H
 func KeepAs(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, tokens *bearer.Keeper,
 	serve func(*Conn, *wire.Welcome), ended func(*Refusal),
 ) {
+	keep(ctx, address, config, hello, tokens, func(context.Context) func() { return func() {} }, serve, ended)
+}
+
+// KeepInTurns is KeepAs with no token. Before each dial it waits for takeTurn, and after it calls what that returned.
+func KeepInTurns(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, takeTurn func(context.Context) (end func()),
+	serve func(*Conn, *wire.Welcome), ended func(*Refusal),
+) {
+	keep(ctx, address, config, hello, nil, takeTurn, serve, ended)
+}
+
+func keep(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, tokens *bearer.Keeper,
+	takeTurn func(context.Context) (end func()), serve func(*Conn, *wire.Welcome), ended func(*Refusal),
+) {
 	backoff, patience, warned := minRedial, greetTimeout, false
 	for ctx.Err() == nil {
+		endTurn := takeTurn(ctx)
 		began := clock.Now()
 		c, welcome, err := dialAs(ctx, address, config, hello, tokens, patience)
+		endTurn()
 		if patience = min(2*patience, maxPatience); err == nil || clock.Now()-began < greetTimeout {
 			patience = greetTimeout
 		}
