@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times a change of a cluster on this machine. Each load is checked by `berth bench`.
-# usage: experiments/growth.sh BERTH grow|keys|neighbours ACTORS [FIRST-PORT]
+# usage: experiments/growth.sh BERTH grow|keys|adding|creates|neighbours ACTORS [FIRST-PORT]
 set -uo pipefail
 berth=$(realpath "$1") mode=$2 actors=$3 port=${4:-20000} template=$(realpath "$(dirname "$0")/../workloads/nine.json")
 dir=$(mktemp -d) && cd "$dir" || exit
@@ -43,6 +43,25 @@ keys) # a second datacenter fetches many bindings, and then they are deleted
   verdict
   timed dc add us-west
   timed namespace delete default
+  ;;
+adding) # what a fourth datacenter's fetching of many bindings costs the calls of the other three
+  start --datacenters 3 --nodes-per-dc 3 --hosts-per-dc 2
+  load ".awake = ([$actors / 100, 500] | max) | .failover_share = 0 | .phases[0] += {duration_s: 10, weights: [1, 1, 1]} | .phases[0].rates[] *= ${LOAD:-50}" \
+    "{name: \"before\", duration_s: 20}, (range(0; ${WATCH:-120}; 10) | {name: \"from \(.) s\", duration_s: 10})" --concurrency 4096 --json report.json
+  echo "set up in $SECONDS s"
+  sleep 30
+  timed dc add eu-central
+  verdict
+  jq -r '.phases[1:][] | "\(.name): \(.ops_per_s | round) a second, p99 overhead \(.p99_over_floor_ms * 10 | round / 10) ms"' report.json
+  ;;
+creates) # from each of nine datacenters, of which five vote
+  start --datacenters 9 --nodes-per-dc 3
+  load '.phases[0] += {weights: [1, 1, 1, 1, 1, 1, 1, 1, 1], locality: 1, new_share: {get_or_create: 1}, cold_share: {}, rates: {call: 900, get_or_create: 180}}' \
+    '{name: "creating", duration_s: 10}' --json report.json
+  verdict
+  jq -r '.timed.origins[] | .name as $dc | .rows[] | select(.op == "get_or_create" and .keys == "new")
+    | "\($dc): p50 \(.wait_ms.p50 * 10 | round / 10) ms, \(.over_floor_ms.p50 * 10 | round / 10) over its floor"' report.json
+  jq -c '{non_voters}' report.json
   ;;
 neighbours) # what the deletion of one namespace costs another, which overwrites large values
   start --datacenters 1 --nodes-per-dc 3 --node-memory 2GiB
