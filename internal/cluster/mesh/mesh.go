@@ -41,7 +41,7 @@ type Mesh struct {
 	cluster *cluster.Cluster
 	self    wire.Addr
 	nodes   []wire.Addr
-	guesses [][][]wire.Addr    // by datacenter and shard: all its nodes, those on which the shard started out first
+	guesses [][][]wire.Addr // by datacenter and shard: all its nodes, those on which the shard started out first
 	links   links
 	leads   []uint64
 	health  *health.Monitor
