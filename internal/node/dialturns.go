@@ -25,7 +25,7 @@ type dialQueues struct{ neighbours, partners, others *dialTurns }
 
 func newDialQueues(nodes int) dialQueues {
 	queue := func() *dialTurns {
-		return &dialTurns{make(chan struct{}, max(fewestTurns, dialsInCluster/nodes)), arrival.Stalled}
+		return &dialTurns{make(chan struct{}, max(fewestTurns, dialsInCluster/nodes)), clock.Now, arrival.Stalled}
 	}
 	return dialQueues{queue(), queue(), queue()}
 }
@@ -41,8 +41,8 @@ func (q dialQueues) of(neighbour, partner bool) *dialTurns {
 }
 
 type dialTurns struct {
-	taken   chan struct{}
-	stalled func() time.Duration
+	taken        chan struct{}
+	now, stalled func() time.Duration
 }
 
 // take waits for a turn, or until ctx ends. The function that it returns ends the turn.
@@ -53,10 +53,10 @@ func (t *dialTurns) take(ctx context.Context) (end func()) {
 		return func() {}
 	}
 	ctx, end = context.WithTimeout(ctx, longestTurn)
-	began, stalled := clock.Now(), t.stalled()
+	began, stalled := t.now(), t.stalled()
 	go func() {
 		defer func() { <-t.taken }()
-		for starved := true; starved; starved = t.stalled()-stalled > (clock.Now()-began)/starvedPart {
+		for starved := true; starved; starved = t.stalled()-stalled > (t.now()-began)/starvedPart {
 			select {
 			case <-ctx.Done():
 				return

@@ -104,3 +104,22 @@ func TestHostsVersionsAreSentOnlyToThoseWhoLackThem(t *testing.T) {
 		t.Error("the version of a host that drains is still offered")
 	}
 }
+
+// Hosts whose methods differ share nothing, and all the shards of a node work through each one's.
+func TestAShardTakesFewerNewProgramsAtOnceIfItsNodeLeadsMany(t *testing.T) {
+	t.Parallel()
+	admitted := func(shards int) int {
+		s := newStage(t, 1)
+		term := s.leaders[dcA].t
+		before := term.Progress.Sessions
+		term.Cluster.Shards = shards
+		for i := range uint64(70) {
+			s.say(&host{addr: wire.HostAddr(100 + i)}, &wire.Heartbeat{Methods: append(manyKinds(), fmt.Sprint("large/own/m", i))})
+		}
+		s.run(100 * time.Millisecond)
+		return int(term.Progress.Sessions - before)
+	}
+	if few, many := admitted(12), admitted(120); many == 0 || many > few/4 {
+		t.Errorf("one of 12 shards took %d programs, and one of 120 took %d", few, many)
+	}
+}

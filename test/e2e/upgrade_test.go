@@ -113,6 +113,8 @@ func TestAnUpgradeFailsNoCall(t *testing.T) {
 			old[i].stop()
 		}
 	})
+	roll("new leaders load sessions with their methods, and without", binary, 1)
+	w.awaitHosts(usEast, usWest) // whose hosts began before and after the upgrade was finished
 	load.stop()
 	checkStored(usWest)
 }

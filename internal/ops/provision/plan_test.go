@@ -77,3 +77,17 @@ func TestBadPlanWritesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestANewClusterHasShardsForFortyNodesInADatacenter(t *testing.T) {
+	dir := t.TempDir()
+	if err := initFrom(t, threeDatacenters, dir); err != nil {
+		t.Fatal(err)
+	}
+	config, err := cluster.LoadConfig(ConfigPath(dir, "a-node-1"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if config.Cluster.Shards != 120 {
+		t.Errorf("it has %d shards", config.Cluster.Shards)
+	}
+}

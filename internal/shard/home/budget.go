@@ -22,7 +22,7 @@ const (
 	// A new method has the whole catalog sorted and sent to the other datacenters. The charge for that is capped, since
 	// most of a large catalog is other namespaces'.
 	maxCatalogCost = sessionReserve / 4
-	// A new program is work for each shard, and those of one node share its cores. They get no more than so many would.
+	// A new program is work for each shard, and those of one node share its cores. So its methods cost once more for each so many.
 	shardsWithOwnBudget = 12
 
 	// Reading state again costs its bytes, and at least minReadCost. The rate is for all shards together.
