@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times a change of a cluster on this machine. Each load is checked by `berth bench`.
-# usage: experiments/growth.sh BERTH grow|keys|adding|creates|neighbours ACTORS [FIRST-PORT]
+# usage: experiments/growth.sh BERTH grow|keys|adding|creates|shards|nine|neighbours ACTORS [FIRST-PORT]
 set -uo pipefail
 berth=$(realpath "$1") mode=$2 actors=$3 port=${4:-20000} template=$(realpath "$(dirname "$0")/../workloads/nine.json")
 dir=$(mktemp -d) && cd "$dir" || exit
@@ -25,6 +25,14 @@ load() {
 verdict() { wait $bench; tail -1 load.log; mv load.log last.log; }
 timed() { time "$berth" "$@" --yes 2>&1 | tail -1 | cut -c1-60; }
 
+# cost WORKLOAD CHANGES [FLAGS] runs a load on a cluster of its own.
+cost() {
+  trap 'rm -rf "$dir"' EXIT
+  jq ".phases[0].duration_s = 5 | $2" "${template%/*}/$1.json" >load.json
+  "$berth" bench load.json --port "$port" --json report.json "${@:3}" >load.log 2>&1 || tail -3 load.log
+  jq -c '{cpu_us_per_op, p99_over_floor_ms, ops_per_s, failed, violations, non_voters} | walk(if type == "number" then . * 10 | round / 10 else . end)' report.json
+}
+
 case $mode in
 grow) # from one datacenter to nine, and then without the first
   start --datacenters 1 --nodes-per-dc 1
@@ -45,7 +53,7 @@ keys) # a second datacenter fetches many bindings, and then they are deleted
   timed namespace delete default
   ;;
 adding) # what a fourth datacenter's fetching of many bindings costs the calls of the other three
-  start --datacenters 3 --nodes-per-dc 3 --hosts-per-dc 2
+  start --datacenters 3 --nodes-per-dc "${NODES:-3}" --shards 12 --hosts-per-dc 2
   load ".awake = ([$actors / 100, 500] | max) | .failover_share = 0 | .phases[0] += {duration_s: 10, weights: [1, 1, 1]} | .phases[0].rates[] *= ${LOAD:-50}" \
     "{name: \"before\", duration_s: 20}, (range(0; ${WATCH:-120}; 10) | {name: \"from \(.) s\", duration_s: 10})" --concurrency 4096 --json report.json
   echo "set up in $SECONDS s"
@@ -62,6 +70,13 @@ creates) # from each of nine datacenters, of which five vote
   jq -r '.timed.origins[] | .name as $dc | .rows[] | select(.op == "get_or_create" and .keys == "new")
     | "\($dc): p50 \(.wait_ms.p50 * 10 | round / 10) ms, \(.over_floor_ms.p50 * 10 | round / 10) over its floor"' report.json
   jq -c '{non_voters}' report.json
+  ;;
+shards) # a quarter of the peak, with SHARDS
+  cost peak ".population = $actors * 4 | .awake = .population * 0.4 | .phases[1].duration_s = 15" --scale "${SCALE:-0.25}" --concurrency 2048 --shards "${SHARDS:-120}"
+  ;;
+nine) # the same traffic in nine datacenters, or in DATACENTERS
+  cost nine ".population = ($actors / 0.03 | round) | .awake = (.population * 4 / 9 | round) | .phases[1].duration_s = 10
+    | .phases[0].weights |= .[:${DATACENTERS:-9}]" --scale "${SCALE:-0.03}" --concurrency 2048
   ;;
 neighbours) # what the deletion of one namespace costs another, which overwrites large values
   start --datacenters 1 --nodes-per-dc 3 --node-memory 2GiB

@@ -23,9 +23,12 @@ const Large = 24
 func DefaultShards(nodes int) int { return nodes * min(shardsPerNode, maxShards/max(nodes, 1)) }
 
 // ShardsToGrow is DefaultShards, but at least enough for datacenters of 40 nodes, each of which then leads three.
+// A datacenter of one node can never grow, and that node would lead them all for ever: see journal/large-meshes.md.
 func ShardsToGrow(nodes int) int {
 	const least = 120
-	nodes = max(nodes, 1)
+	if nodes <= 1 {
+		return DefaultShards(nodes)
+	}
 	return max(DefaultShards(nodes), (least+nodes-1)/nodes*nodes)
 }
 

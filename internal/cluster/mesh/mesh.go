@@ -49,14 +49,15 @@ type Mesh struct {
 	// leaderlessSince has the shards that are known to have no leader, and when this node first saw that.
 	leaderlessSince map[group]time.Duration
 
-	stale      bool // a new View is needed at once
-	relinked   bool // links or leaders abroad have changed, but nothing near by is lost
-	restUntil  time.Duration
-	view       *View
-	status     *wire.Status
-	nextStatus time.Duration
-	aligned    bool
-	compact    bool
+	stale       bool // a new View is needed at once
+	relinked    bool // links or leaders abroad have changed, but nothing near by is lost
+	restUntil   time.Duration
+	view        *View
+	status      *wire.Status
+	announcedAt time.Duration
+	nextStatus  time.Duration
+	aligned     bool
+	compact     bool
 }
 
 // group names one shard in one datacenter.
@@ -164,8 +165,9 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 		}
 	}
 	// Were each link that comes up told to every node, a large cluster's start would take a number of frames that is cubic.
-	if due || !sameLeads(m.status, status) || len(m.nodes) <= cluster.Large && !sameStatus(m.status, status) {
-		m.status, m.nextStatus, announce = status, m.nextStatusTime(now), status
+	gathered := len(m.nodes) <= cluster.Large || now >= m.announcedAt+gatherFor
+	if due || !sameLeads(m.status, status) || gathered && !sameStatus(m.status, status) {
+		m.status, m.announcedAt, m.nextStatus, announce = status, now, m.nextStatusTime(now), status
 	}
 	return changed, announce
 }

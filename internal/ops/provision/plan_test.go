@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,16 +79,18 @@ func TestBadPlanWritesNothing(t *testing.T) {
 	}
 }
 
-func TestANewClusterHasShardsForFortyNodesInADatacenter(t *testing.T) {
-	dir := t.TempDir()
-	if err := initFrom(t, threeDatacenters, dir); err != nil {
-		t.Fatal(err)
-	}
-	config, err := cluster.LoadConfig(ConfigPath(dir, "a-node-1"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if config.Cluster.Shards != 120 {
-		t.Errorf("it has %d shards", config.Cluster.Shards)
+func TestAClusterThatCanGrowHasShardsForFortyNodesInADatacenter(t *testing.T) {
+	for nodes, want := range map[int]int{1: 4, 3: 120, 7: 126, 40: 160} {
+		dc := PlannedDatacenter{Name: "a"}
+		for i := range nodes {
+			dc.Nodes = append(dc.Nodes, PlannedNode{Address: fmt.Sprintf("10.0.0.%d:1", i+1), HTTP: fmt.Sprintf("10.0.0.%d:2", i+1)})
+		}
+		c, err := (&Plan{Datacenters: []PlannedDatacenter{dc}}).Cluster()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c.Shards != want {
+			t.Errorf("%d nodes get %d shards, want %d", nodes, c.Shards, want)
+		}
 	}
 }
