@@ -957,7 +957,7 @@ components:
         | 409 | `confirm_actor` | yes | Only for a get-or-create that has `tombstone`. Repeat it with the one in this answer. |
         | 409 | `conflict` | no | Somebody else has made or changed the namespace. |
         | 409 | `idempotency_key_reused` | no | The `Idempotency-Key` was already used for a different request to this actor. |
-        | 409 | `not_upgraded` | no | It needs `berth upgrade finish`; or that needs every node to run the new release. |
+        | 409 | `not_upgraded` | no | It needs `berth upgrade finish`, or hosts of the new release; or that command needs every node to run the new release. |
         | 409 | `still_heard` | no | The datacenter is not lost: someone still hears it. |
         | 409 | `parts_lost` | no | A call that was to stream had already succeeded. Repeat it without streaming for its result. |
         | 409 | `task_cancelled` | no | The task whose output was read has been cancelled. |
@@ -1234,6 +1234,7 @@ components:
                 properties:
                   datacenters: {type: array, items: {type: string}, description: "Usually one, but each shard chooses for itself. Empty if none has been in reach."}
                   lag_seconds: {type: number, description: The age of the oldest write that the standby may lack.}
+                  unknown_shards: {type: integer, description: "Only while some shards have no leader that gives a figure. They may be any time behind, and `lag_seconds` is then at least 3."}
                   seeded_percent: {type: integer, description: Only while some namespace has yet to be copied in full.}
         links:
           description: One for each pair of datacenters.

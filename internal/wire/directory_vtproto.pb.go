@@ -284,6 +284,7 @@ func (m *FailoverNews) CloneVT() *FailoverNews {
 	r.HasMajority = m.HasMajority
 	r.Holders = m.Holders
 	r.HoldersSince = m.HoldersSince
+	r.HoldersLease = m.HoldersLease
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -303,6 +304,7 @@ func (m *Newest) CloneVT() *Newest {
 	r.Kind = m.Kind
 	r.HostVersion = m.HostVersion
 	r.FailsOver = m.FailsOver
+	r.HasOldHost = m.HasOldHost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1283,6 +1285,11 @@ func (m *FailoverNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldersLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersLease))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HoldersSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersSince))
 		i--
@@ -1360,6 +1367,16 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOldHost {
+		i--
+		if m.HasOldHost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.FailsOver {
 		i--
@@ -2186,6 +2203,9 @@ func (m *FailoverNews) SizeVT() (n int) {
 	if m.HoldersSince != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersSince))
 	}
+	if m.HoldersLease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersLease))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2204,6 +2224,9 @@ func (m *Newest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
 	}
 	if m.FailsOver {
+		n += 2
+	}
+	if m.HasOldHost {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4537,6 +4560,25 @@ func (m *FailoverNews) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldersLease", wireType)
+			}
+			m.HoldersLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldersLease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4659,6 +4701,26 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FailsOver = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOldHost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOldHost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

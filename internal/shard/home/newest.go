@@ -19,6 +19,7 @@ type newestList struct {
 
 type newestBasis struct {
 	programChanges uint64
+	oldHostChanges uint64
 	clusterVersion uint32
 	anyClosed      bool
 }
@@ -38,7 +39,7 @@ func (h *Home) newestAmong(all hosts) uint64 {
 // Newest returns the highest version of host that there is for each kind. The list is never changed.
 func (h *Home) Newest() []*wire.Newest {
 	known := &h.newestList
-	basis := newestBasis{h.programs.changes, h.t.ClusterVersion(), h.dir.Closure.Any()}
+	basis := newestBasis{h.programs.changes, h.OldHosts.changes, h.t.ClusterVersion(), h.dir.Closure.Any()}
 	changed := basis != known.basis
 	if changed {
 		known.basis, known.versions = basis, map[*program]uint64{}
@@ -59,9 +60,9 @@ func (h *Home) Newest() []*wire.Newest {
 func (h *Home) listNewest() (all []*wire.Newest) {
 	bytes := 0
 	for kind := range h.dir.Kinds {
-		failsOver := h.Failover.FailsOver(kind)
-		if version := h.newest(kind); version > 0 || failsOver || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
-			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver})
+		failsOver, old := h.Failover.FailsOver(kind), h.OldHosts.run(kind)
+		if version := h.newest(kind); version > 0 || failsOver || old || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
+			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver, HasOldHost: old})
 			bytes += len(kind) + newestOverhead
 		}
 	}
