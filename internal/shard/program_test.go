@@ -123,3 +123,22 @@ func TestAShardTakesFewerNewProgramsAtOnceIfItsNodeLeadsMany(t *testing.T) {
 		t.Errorf("one of 12 shards took %d programs, and one of 120 took %d", few, many)
 	}
 }
+
+func TestOthersLearnOfAnOldHostThatSharesItsMethodsWithANewOne(t *testing.T) {
+	t.Parallel()
+	s, methods := newStage(t, 3), []string{"default/shared/get"}
+	current, old := &host{addr: wire.HostAddr(100)}, &host{addr: wire.HostAddr(101)}
+	known := func() bool {
+		s.say(current, &wire.Heartbeat{Methods: methods, KnowsTasks: true})
+		s.run(1100 * time.Millisecond)
+		_, found := s.leaders[dcB].dir.WithOldHost(wire.KindOf(methods[0]))
+		return found
+	}
+	before := known()
+	s.say(old, &wire.Heartbeat{Methods: methods})
+	during := known()
+	s.say(old, &wire.Heartbeat{Gone: true})
+	if after := known(); before || !during || after {
+		t.Errorf("it was known before it came: %v, while it ran: %v, and once it had gone: %v", before, during, after)
+	}
+}
