@@ -23,7 +23,7 @@ Each column is one run, on a busy machine. The first column's rows but the refil
 | Two refills | 35 s, 29 s | 24 s, 26 s |
 | The largest node meanwhile | **1,026 MiB, a failure** | 515 MiB |
 
-[That failure was malloc's](bugs/cache-left-memory-in-every-arena.md). No host passed 150 MiB, and no neighbour's write took over 0.4 s. The default for lazy kinds is therefore 10 GiB.
+[That failure was malloc's](bugs/cache-left-memory-in-every-arena.md). A build without cgo passed the refills too, with 702 MiB. No host passed 150 MiB, and no neighbour's write took over 0.4 s. The default for lazy kinds is therefore 10 GiB.
 Not tried at this size: an election or a cut during one of these, an evacuation, a failover, or a TypeScript host during them. An election starts a move again, which now costs minutes.
 
 ## The pause in a move
@@ -66,3 +66,17 @@ A thousand actors of 1 GB would need a terabyte, so that was not run. Instead a 
 | 512 MiB (`-huge-host-mib`) | 235 MiB, and none slept | 374 MiB, and none slept |
 
 Each row is one run, on a disk and three cores of a busy machine. In them, the median insert into the 10 GiB took 1.27 and 1.26 times as long as the write of a key in Go, and 1.23 and 1.30 in TypeScript.
+
+## What other kinds pay
+
+We timed `80427b21`, from just before loading on demand, against `20baabde` with the large writes of `b5bd15ff` on top. Later commits mix in other work, so their part is not measured.
+These are three alternated runs, on three cores of a busy machine.
+
+| CPU, in µs | Before | After |
+|---|---|---|
+| An operation of a shortened `docs/measure.sh load 0.02`, with Go hosts | 389, 384, 390 | 373, 383, 386 |
+| A write in TypeScript's `npm run bench` | 242, 264, 239 | 247, 263, 244 |
+| A read there | 109, 97, 109 | 123, 100, 101 |
+| Go's core alone, the median of 12 runs of `BenchmarkCall`: a read; a write | 1.15; 5.5 | 1.14; 5.4 |
+
+Go shows no cost. TypeScript's runs differ among themselves by far more than the 2% that we allowed, so they settle nothing.
