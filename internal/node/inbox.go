@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/shard"
@@ -17,6 +18,8 @@ const (
 	maxWaitingBytes = 256 << 20
 	// A frame takes about this much more memory than its Size.
 	frameOverhead = 256
+	// A Renew and its Grant may each wait this long before a failover lease is in danger.
+	leasePatience = time.Second
 )
 
 // sender is whose frames count together at a node: those of one namespace's hosts, or those of all nodes.
@@ -57,12 +60,26 @@ type line struct {
 	behind queue // the rest, of which one moves up each time that one of those is taken
 }
 
+func (l *line) len() int { return l.ahead + l.behind.len() }
+
 // inbox holds a leader's letters in the order in which they came, except that a sender with
-// a backlog takes turns with the others. Each sender's own keep their order. Its owner locks it.
+// a backlog takes turns with the others. Each sender's own keep their order, but see overtakes. Its owner locks it.
 type inbox struct {
 	shard  wire.Shard
 	next   queue
 	length int
+	leases line // the letters that overtake
+}
+
+// overtakes reports whether a node's letter is about a lease, and passes the others. Claims from abroad come at the pace of the quickest
+// majority, so they can bury a slower leader for as long as they last. Its actors would then fail over though nothing had failed.
+// It waits its turn while it can, since a Grant that passes the feed extends no freshness lease.
+func (in *inbox) overtakes(m letter) bool {
+	switch m.Body.(type) {
+	case *wire.Renew, *wire.Grant:
+		return m.line.len() >= maxWaiting || in.length > 0 && m.at-in.next.first().at >= leasePatience
+	}
+	return false
 }
 
 // put reports whether the sender had room for a letter.
@@ -77,7 +94,10 @@ func (in *inbox) put(from *sender, m letter) bool {
 	if from.bulk != nil && m.Bulk() {
 		m.share, m.Size = from.bulk, uint32(m.Body.SizeVT())
 	}
-	if m.line.ahead+m.line.behind.len() >= room {
+	if from.bulk != nil && in.overtakes(m) {
+		m.line = &in.leases
+	}
+	if m.line.len() >= room {
 		return false
 	}
 	if m.share != nil {
@@ -119,6 +139,8 @@ type queue struct {
 }
 
 func (q *queue) len() int { return len(q.letters) - q.popped }
+
+func (q *queue) first() *letter { return &q.letters[q.popped] }
 
 func (q *queue) push(m letter) { q.letters = append(q.letters, m) }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/wire"
@@ -137,5 +138,24 @@ func TestAHeartbeatsMethodsAreWeighedOnce(t *testing.T) {
 	f := fromAHost(t, &wire.Heartbeat{Methods: slices.Repeat([]string{"a/b/c"}, 100)})
 	if got := weigh(f); got > frameOverhead+int(f.Size) {
 		t.Fatalf("a heartbeat that takes %d bytes weighs %d", f.Size, got)
+	}
+}
+
+func TestAFloodOfClaimsCostsNoLease(t *testing.T) {
+	for _, c := range []struct {
+		claims int
+		after  time.Duration
+		ahead  int
+	}{{maxWaiting, 0, maxAhead}, {maxWaiting / 2, leasePatience, maxAhead}, {maxWaiting / 2, leasePatience / 2, maxWaiting / 2}} {
+		for _, lease := range []wire.Message{new(wire.Renew), new(wire.Grant)} {
+			all, in := newSenders(1), new(inbox)
+			for range c.claims {
+				in.put(&all.nodes, letter{Frame: wire.Frame{Body: new(wire.Consensus)}})
+			}
+			in.put(&all.nodes, letter{Frame: wire.Frame{Body: lease}, at: c.after})
+			if ahead := slices.IndexFunc(drainInbox(in), func(m letter) bool { return m.Body == lease }); ahead != c.ahead {
+				t.Errorf("a %T that came %v after %d claims had place %d, and not %d", lease, c.after, c.claims, ahead, c.ahead)
+			}
+		}
 	}
 }
