@@ -1,6 +1,35 @@
 package node
 
-import "berth.dev/berth/internal/wire"
+import (
+	"log/slog"
+	"slices"
+
+	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/wire"
+)
+
+// logFailovers logs what has changed between two of a leader's reports.
+func logFailovers(log *slog.Logger, shard wire.Shard, c *cluster.Cluster, before, after []*wire.FailoverReport) {
+	for _, is := range after {
+		i := slices.IndexFunc(before, func(r *wire.FailoverReport) bool { return r.Home == is.Home })
+		if i < 0 {
+			continue
+		}
+		was := before[i]
+		if is.Lease > was.Lease {
+			because := "it was silent"
+			if is.Last.GetHeard() {
+				because = "it was heard, but got no lease from a majority"
+			}
+			log.Warn("a home's actors fail over", "shard", shard, "home", c.Datacenters[is.Home].Name, "actors", is.Last.GetActors(), "because", because)
+		}
+		if is.Stopped && !was.Stopped {
+			log.Warn("no majority has renewed the failover lease: the actors here that fail over are stopped", "shard", shard)
+		} else if was.Stopped && !is.Stopped && is.Lease == was.Lease {
+			log.Info("has the failover lease again", "shard", shard)
+		}
+	}
+}
 
 func (s scraper) failover(p page) {
 	type figures struct{ actors, orphans, lastAt float64 }
