@@ -152,6 +152,26 @@ func TestCallsThatWaitForAnotherDatacenterFillNoValve(t *testing.T) {
 	}
 }
 
+func TestCallsThatWaitForAnAdoptionKeepNoOtherOut(t *testing.T) {
+	c := newCrowd(t)
+	c.trickle(new(wire.Reply), host1, host2)
+	for range 1000 {
+		c.submit(call())
+		c.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
+	}
+	c.submit(callOf(0))
+	c.hostReplies(host1, nil)
+	c.callerGets(outcome{id: x})
+
+	if c.wait(2 * maxBackoff); len(c.sent) != 1000 {
+		t.Errorf("%d asked again", len(c.sent))
+	}
+	c.wait(wire.MaxTimeout)
+	if c.g.usage != (usage{}) {
+		t.Errorf("%+v is left", c.g.usage)
+	}
+}
+
 func TestAnswersThatWereGivenUpOnShowAQueueToo(t *testing.T) {
 	c := newCrowd(t)
 	for actor := range crowdSize {

@@ -15,3 +15,12 @@ func (g *Gateway) onFailover(home wire.DC) {
 		}
 	}
 }
+
+// awaitAdoption has a request ask again for an orphan that the shard has no room to adopt yet. Meanwhile it is no part of the load,
+// or such requests would soon hold every place under the limit, and calls to the survivors' own actors would be refused.
+func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
+	r.to, r.lastErr = 0, m.Error
+	g.leaveWay(r)
+	g.waitFor(r, wire.LeaderAddr(m.Binding.Home))
+	g.retryWithin(r, 2*maxBackoff)
+}

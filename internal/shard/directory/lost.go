@@ -165,6 +165,12 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
+	if q.Adoptions != nil && !q.Adoptions.MayAdopt(q.Key) {
+		q.Done(Result{Binding: b, Err: &wire.Error{
+			Code: wire.CodeUnavailable, Detail: "the actor's home is gone, and the actor waits its turn for another", Maybe: q.claimed != "",
+		}})
+		return
+	}
 	firstLife := d.firstLife[b.Home]
 	if !d.orphan(b) {
 		d.t.Note("adopted an actor whose failover lease had ended")

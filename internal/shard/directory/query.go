@@ -41,6 +41,8 @@ type Query struct {
 	Import *wire.Import
 	// AdoptHere refuses an orphan that this datacenter cannot run, which would otherwise be given to one that can.
 	AdoptHere bool
+	// Adoptions is optional. An orphan that it has no room for is the Binding of a Result with a retryable error.
+	Adoptions AdoptionLimit
 	// Repeat says that an earlier attempt at the same create may be on its way.
 	Repeat bool
 	// Fence is the number of the last fence that the create has met.
@@ -55,6 +57,12 @@ type Query struct {
 	verified bool   // a majority has been asked
 	atLeast  uint64 // and showed this version to be decided or in flight
 	claimed  string // the ID that was proposed for this query
+}
+
+// AdoptionLimit paces the adoptions that queries cause.
+type AdoptionLimit interface {
+	// MayAdopt reports whether there is room for an orphan, and if so takes it.
+	MayAdopt(key string) bool
 }
 
 // Result is the answer to a Query.

@@ -87,6 +87,7 @@ type Recoverer struct {
 	fetching line
 	pumping  timer.Timer
 	sweep    sweep
+	called   window // the orphans that callers have had adopted, until they are found
 	exposure exposure
 }
 
@@ -125,7 +126,7 @@ type request struct {
 
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
-	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}}
+	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}, called: newWindow(calledWindow, calledQueueing)}
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
 	r.pumping.Fire = r.pump
 	r.sweep.open(r)
@@ -338,7 +339,7 @@ func (r *Recoverer) end(j *job) {
 	r.leaveLine(j)
 	r.t.Timers.Stop(&j.timer)
 	delete(r.jobs, j.binding.Key)
-	r.sweep.ended(j.binding.Key)
+	r.ended(j.binding.Key)
 	r.release(j)
 }
 
@@ -372,7 +373,7 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 		r.sweep.missed()
 	}
 	if r.jobs[next.Key] == nil {
-		r.sweep.ended(next.Key)
+		r.ended(next.Key)
 	}
 	if j != nil {
 		r.release(j)

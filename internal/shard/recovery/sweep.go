@@ -29,6 +29,8 @@ const (
 	// An alarm counts as due this long before its time, and an actor was at work if it saved this long before its home was lost.
 	dueWithin, workedWithin = time.Minute, 5 * time.Minute
 
+	sweepWindow, sweepQueueing = 64, 80 * time.Millisecond
+
 	adoptionTimeout = 3 * time.Second
 
 	// The pause between passes doubles, since a kind may have no host for good.
@@ -111,7 +113,7 @@ type sweep struct {
 }
 
 func (s *sweep) open(r *Recoverer) {
-	s.r, s.window, s.timer.Fire = r, newWindow(), s.step
+	s.r, s.window, s.timer.Fire = r, newWindow(sweepWindow, sweepQueueing), s.step
 	s.adopting = map[string]time.Duration{}
 	if value, ok := r.t.Read(lead.Progress, sweptKey); ok {
 		s.saved = lead.ParseNumber(value)
@@ -136,6 +138,7 @@ func (s *sweep) watch() {
 		}
 	}
 	s.watchOrphans()
+	r.expireCalled()
 	r.exposure.watch(r)
 	switch {
 	case s.phase != resting:
@@ -146,6 +149,7 @@ func (s *sweep) watch() {
 	case !s.again && r.Pending() == 0:
 		s.pause, s.declared = 0, r.dir.Declarations()
 		clear(s.quickest) // the next loss changes the round trips
+		clear(r.called.quickest)
 		s.save(s.cause.sum())
 	}
 }
@@ -203,6 +207,7 @@ func (s *sweep) step() {
 	s.reads = 0
 	switch {
 	case t.Congested() || s.full() || len(s.r.jobs) > maxJobs/2: // the other half is for callers
+	case s.r.called.full() && s.phase != dueOrphans:
 	case s.phase == allBindings:
 		touched = s.readBindings()
 	case s.phase != resting:
