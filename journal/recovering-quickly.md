@@ -69,8 +69,21 @@ The busy machine hides any gain in that p99, and the two builds differ in other 
 | 2 | Stopped at 480 s | 12 s | No report | | | | | | | |
 | 3 | 274 s | 20 s | 3.54 s | 5.24 s | 258; 0 | 0 | 212 ms | 69.5 | 22.8 | 72.2 |
 
-Ten times the load left the recovery time as it was, as the roofline predicts. Three things remain open.
+Ten times the load left the recovery time as it was, as the roofline predicts. Three things were left open. The first was [probably a panic](bugs/scan-read-past-its-buffer.md), and the second [a mistake in the report](bugs/report-took-a-lost-actor-for-a-survivors.md).
 
 - **The second run did not finish.** It used 5,246 s of processor time, against 5,058 and 4,992. That suggests that it did most of its work and then waited. Its log was to be printed when it ended, and so was lost: that was a mistake in the method. We cannot say whether the cluster or the benchmark was stuck, and we have no verdict on its record.
 - **29 of the survivors' calls failed in each finished run:** 4 while failing over, 25 in the next 50 s, and none once the loss was declared. The checker left no failure unexcused. Equal counts from one seed point to particular keys and not to load. They may be keys that the lost datacenter was claiming, or that the report wrongly counts as the survivors'. The calls were not examined.
 - **The p99 before the loss is a poor baseline.** Against it the target is met, barely in the first run. But it differs fivefold between the runs, and the failover and the declaration each have three times the p99 of the phase between them.
+
+## Pacing by the longest waits
+
+A step of a search holds up only the callers that come just then. So no queue stands, the mean wait hardly moves, and the first `Pace` let the p99 rise. These changes followed. None was timed by itself.
+
+| Cause | Change |
+|---|---|
+| The pace went by the mean wait in the inbox. | It goes by the longest in each 100 ms, commits included, and allows half as much again as usual. |
+| Rarer steps hold up fewer callers, but each for as long. | Pauses stretch up to 8 times, and steps shrink to a quarter. |
+| A scan of a table that is written all the time costs milliseconds however short it is, and each step began one. | A page is read once, and serves many steps. |
+| The leader forgot a record that it had just written, and read it from the store again. | Its memo follows writes. |
+
+At full size, the roofline above was wrong to pass over the called actors: [they need a pace too](bugs/called-orphans-crowded-out-survivors.md).

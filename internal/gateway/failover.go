@@ -22,5 +22,6 @@ func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
 	r.to, r.lastErr = 0, m.Error
 	g.leaveWay(r)
 	g.waitFor(r, wire.LeaderAddr(m.Binding.Home))
-	g.retryWithin(r, 2*maxBackoff)
+	g.retryWithin(r, 2*maxBackoff<<min(r.refused, 2)) // thousands may wait, and each question costs the leader a read
+	r.refused++
 }

@@ -1,0 +1,16 @@
+# A flood of creates caused a failover
+
+**How it showed.** Before any release. `region-loss.json` at full size, on 35 noisy machines, had 630 violations of P2 and P3. In the six that were printed, an actor that setup had left in eu-west answered from elsewhere, with its ID and the right count.
+It had failed over during setup, which has no faults, and makes 300,000 actors a second. No log said so.
+
+**Cause.** This is inferred. One node of eu-west failed 10,568 requests as `unavailable` in ten seconds, though it stayed ready, kept its shards and lost no link. That is what a gateway says when a leader's inbox is full.
+A claim needs no vote from the slowest datacenter, so nothing slows the others' claims when that one falls behind. All nodes' frames shared one line of 32,768 there, and the Grants of its failover lease waited in it, or were dropped.
+A home that is heard but has had no lease for 6 s is failed over, as it must be in a cut in one direction.
+
+**Fix.** A Renew or a Grant takes a line of its own once the common one is full, or a second long. It does not always, since a Grant that passes the feed extends no freshness lease.
+Each failover is now logged with its shard, home and reason, as is a home's stopping for lack of its lease. The benchmark notes a failover in its setup, and still counts the violations.
+
+**What is left.** A leader whose store is far behind still drops those frames, since it could not answer them before a commit anyway. The failover itself was not reproduced on one machine.
+In the same setup a leader of us-west took over 3 s to begin serving after a handover, and its hosts' leases lapsed. That was not looked into, and a silence so long can cause a failover too.
+
+**Tests.** `TestAFloodOfClaimsCostsNoLease`, with the mutant `leases_wait_behind_claims`, and `TestAFailoverIsLoggedOnceWithItsReason`.
