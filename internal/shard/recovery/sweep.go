@@ -132,6 +132,7 @@ func (s *sweep) watch() {
 		s.ownLoss = now.lossLife != 0 && (now.lossLife != s.cause.lossLife || s.cause.sum() != s.saved)
 		first := !s.cause.settings.Known()
 		s.cause = now
+		r.called.size = min(r.called.size, calledWindow) // the trickle after a failover has grown it, and says nothing of a flood
 		if sum := now.sum(); sum != 0 && sum != s.saved {
 			s.phase, s.again, s.pause, s.restTo = resting, true, 0, 0
 			s.inherited = s.inherited || first && now.declarations > 0
