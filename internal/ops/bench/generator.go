@@ -24,7 +24,8 @@ type generator struct {
 	machine *machine // nil unless the run is on separate machines
 	w       *workload.Workload
 	plan    workload.Plan
-	uses    []use // by the plan's index
+	uses    []use         // by the plan's index
+	own     []workload.Op // see generator.schedule
 	cluster *target
 	callers [workload.MaxDCs]caller // of its own origins
 
@@ -61,7 +62,11 @@ func (g *generator) rehearse() (err error) {
 	var ofPopulation, ofNewKeys []use
 	g.plan, err = g.w.Plan(func(op workload.Op) {
 		var u use
-		if op.Verb.ByID() && g.Slice.has(g.w.DCs(), op.Origin, op.Key) {
+		own := g.Slice.has(g.w.DCs(), op.Origin, op.Key)
+		if own && g.machine != nil {
+			g.own = append(g.own, op)
+		}
+		if own && op.Verb.ByID() {
 			u |= pinnedHere
 		}
 		if op.Write {
