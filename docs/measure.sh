@@ -1,5 +1,5 @@
 #!/bin/bash
-# Makes one run of docs/performance.md, and prints its line of docs/results/runs.jsonl.
+# Makes one run of docs/performance.md, and prints its figures as a line of JSON.
 # From the repository's root, after `make build`, on a Linux machine that does nothing else:
 #
 #   docs/measure.sh quarter
@@ -31,6 +31,9 @@ one-dc) file=peak concurrency=512 scale=${2:-1} edit="
 flat | steep | one-region | abroad) edit="$tenth | .phases[0].duration_s = 10 | .phases[1].duration_s = 20" ;;
 storm-calls) edit="$tenth | .phases[0].duration_s = 10 | .phases[1].duration_s = 26 | .storms[].at_s |= 12 + (. - 25) * 0.3" ;;
 bursts-few) file=bursts edit='.population = 1000000 | .awake = 400000' ;;
+agents) edit='.population = 600000 | .awake = 200000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 15' ;;
+kills) file=failover edit='.population = 1000000 | .awake = 400000 | .phases = [(.phases[0] | .duration_s = 5), {name: "kills", duration_s: 30}]
+	| .faults = [.faults[0] + {at_s: 8, for_s: 6}, .faults[1] + {at_s: 24, for_s: 6}]' ;;
 big-payloads) edit='.population = 400000 | .awake = 40000 | .phases[].duration_s = 10' ;;
 big-states) edit='.population = 20000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 25' concurrency=32 ;;
 evacuate) edit=. scale=${2:-1} concurrency=8192 ;;

@@ -5,7 +5,7 @@ Each bug's page gives its own cost. This page has the measurements of all of the
 
 ## At a quarter of the peak
 
-`5f53012a` and `2f441f82` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle virtual machine of 32 cores. Nothing was tuned, and no run had a failure or a violation. [docs/performance.md](../docs/performance.md#what-the-fixes-for-correctness-cost) has every run.
+`5f53012a` and `2f441f82` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle virtual machine of 32 cores. Nothing was tuned, and no run had a failure or a violation. [docs/performance.md](past-performance.md#what-the-fixes-for-correctness-cost) has every run.
 A difference counts only if the median after lies outside the range before.
 
 | Median (range) | Before | After | Outside the range before |
@@ -28,7 +28,7 @@ The fixes that came after `2f441f82` have not been timed.
 
 ## Earlier comparisons
 
-`e7a22c8d`, `f194caa9` and then `6407f9b5` were compared with `5f53012a` in the same way. Their runs are the first eighteen of [fixes.jsonl](../docs/results/fixes.jsonl). Bold marks a median outside the range before.
+`e7a22c8d`, `f194caa9` and then `6407f9b5` were compared with `5f53012a` in the same way. Their runs are the first eighteen of [fixes.jsonl](results/manual/fixes.jsonl). Bold marks a median outside the range before.
 
 | Median | Before | `e7a22c8d` | Before | `f194caa9` | Before | `6407f9b5` |
 |---|---|---|---|---|---|---|

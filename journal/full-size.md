@@ -25,7 +25,7 @@ A site had four nodes (16 shards, `cache_mb` 1024), and three machines that each
 The machines were not equally fast. In the second attempt we replaced the nine that had lost most time to their neighbours, but the loss moved about:
 in a sample during the peak, nine of the 35 still lost 15 to 23%. A bare UDP echo ran between the machines of each site throughout.
 
-The reports are `machines-*.json`, in [results](results) and [docs/results](../docs/results). Those with no commit in their name are the second attempt's, all on fa68d24.
+The reports are `machines-*.json`, in [results](results) and [results/manual](results/manual). Those with no commit in their name are the second attempt's, all on fa68d24.
 Its other workloads had the full rates and 2 million awake, but **3 million actors of their own, not 40**. They ran one after another on the cluster that still held the peak's 40 million.
 The first attempt's had 4 million on a new cluster, and an uncommitted build from just before dbce2c6. Faults came from outside, and the checker was told of the cut with a second's margin on both sides.
 

@@ -1,9 +1,9 @@
 # Heavy writes on separate machines
 <!-- topic: Speed -->
 
-[The summary](../docs/performance.md#heavy-writes-on-separate-machines) compares these runs with their targets. Every figure is from a single run on virtual machines in five sites, with TLS, fsync and a memory budget of 4 GiB for each node.
+[The summary](past-performance.md#heavy-writes-on-separate-machines) compares these runs with their targets. Every figure is from a single run on virtual machines in five sites, with TLS, fsync and a memory budget of 4 GiB for each node.
 Their traffic goes through tunnels that use the machines' own cores, and their speed varies: a bare copy between two of them ran at 136 to 246 MB/s.
-Runs of `c106862` and `2ceda6e` are in [the results](../docs/results/machines-heavy-writes.jsonl). "Earlier" runs are of builds from `ba6a7da` to `2e57355`, and their report files were not kept.
+Runs of `c106862` and `2ceda6e` are in [the results](results/manual/machines-heavy-writes.jsonl). "Earlier" runs are of builds from `ba6a7da` to `2e57355`, and their report files were not kept.
 
 ## Thirty minutes
 
@@ -11,7 +11,7 @@ Runs of `c106862` and `2ceda6e` are in [the results](../docs/results/machines-he
 The scale was chosen so that live data fills about a quarter of a 24 GB disk. The busiest machine received 72 MB/s.
 Two of the 30 machines were replaced before the run, because one copied at only 46 to 63 MB/s and the other had a third of the others' CPU speed.
 
-None of the 121.6 million timed operations failed, at 67,542 a second and 501 µs each. [The figures by minute](../docs/performance.md#heavy-writes-on-separate-machines) show that space amplification and compaction debt were level.
+None of the 121.6 million timed operations failed, at 67,542 a second and 501 µs each. [The figures by minute](past-performance.md#heavy-writes-on-separate-machines) show that space amplification and compaction debt were level.
 
 - **Median latency was level, but p99 was not quite.** It was 142 to 190 ms in minutes 1 to 14, 171 to 250 in minutes 15 to 28, and 498 and 458 in the last two.
   In minute 29 a node of `us-east` judged its disk slow, at 11 ms a sync, and handed its shards over for 22 s. We did not find the cause of the step at minute 15, or of the last minute.

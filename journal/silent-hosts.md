@@ -35,7 +35,7 @@ For a frozen node, followers now stand after 400 ms and 100 for each rank, not 7
 ## Figures
 
 All are from 16 cores that other work kept saturated, with a load average of 70 to 215. The two builds of each pair ran at the same time. None of them is at full size.
-[One later run at scale 0.25](../docs/performance.md#latency-and-failover-on-one-machine) had a 32-core machine to itself, but lost a fifth of its CPU time to steal. Nothing failed, but **it missed every target**:
+[One later run at scale 0.25](past-performance.md#latency-and-failover-on-one-machine) had a 32-core machine to itself, but lost a fifth of its CPU time to steal. Nothing failed, but **it missed every target**:
 2.4 s for a killed host, 2.9 for a frozen one, 0.8 for a killed node and 1.0 for a frozen one.
 
     berth bench workloads/failover.json --scale 0.03                    # with a tenth of the population

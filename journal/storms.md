@@ -38,7 +38,7 @@ Each is the slowest request of ten storms: five choices of datacenters, and two 
 | | 24 | 467 | 246 | 467 | **246** |
 
 We also ran real clusters at scale 0.02 with whole storms, alternately, on a machine with a load average of 100 to 290. The noise in the table below is larger than the gain. `docs/compare.sh storms` makes that comparison.
-[One later run on a quiet machine](../docs/performance.md#latency-and-failover-on-one-machine), at scale 0.25, **met both targets**: 244 to 294 ms on five new keys, and 115 to 172 on three sleeping ones.
+[One later run on a quiet machine](past-performance.md#latency-and-failover-on-one-machine), at scale 0.25, **met both targets**: 244 to 294 ms on five new keys, and 115 to 172 on three sleeping ones.
 
 | Three runs | Before | After |
 |---|---|---|

@@ -12,7 +12,7 @@ Nobody has run this. It is arithmetic on runs of a tenth of the size and less, a
 | Shards | 16 | 160 |
 
 Each node then has the same share of calls, creates, bindings and state as it had: 16,000 operations a second, and 30 million bindings in 1.4 GB.
-Three nodes [carried that for 30 minutes](../docs/performance.md#thirty-minutes) on one core each. What follows is what does not divide.
+Three nodes [carried that for 30 minutes](past-performance.md#thirty-minutes) on one core each. What follows is what does not divide.
 
 ## What breaks, in order
 

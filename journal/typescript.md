@@ -80,7 +80,7 @@ Each has a test in `test/` that failed first.
 `npm run bench`, in `sdk/typescript`, starts `berth dev` and one host, wakes many counters, and calls them over HTTP, checking every answer. It reads CPU and resident memory from `/proc` for the host, the three nodes of its datacenter,
 and the twelve others, which only hold the bindings. Rivet 3.0.0 took 745 µs and 720 KB in one datacenter, at 10,500 calls/s. The goals are 248 µs and 14.4 KB.
 
-On a quiet 32-core machine, with 100,000 actors and the host's one thread saturated ([typescript.json](../docs/results/typescript.json): `--seconds 15 --callers 512`):
+On a quiet 32-core machine, with 100,000 actors and the host's one thread saturated ([typescript.json](results/manual/typescript.json): `--seconds 15 --callers 512`):
 
 | | Host | Its datacenter's nodes | The other twelve |
 |---|---|---|---|

@@ -89,6 +89,6 @@ Every node sends every other a status five times a second. With 60 nodes that is
 At so light a load that is mostly the cost of idling, and the first two rows are of a slightly earlier build. The statuses are what grows: each node's share is linear in the cluster's size.
 Sending them less often between nodes that share no shard is the next thing to try.
 
-One machine could not carry twelve nodes a datacenter at a real load, so we later grew one datacenter alone, on 18 virtual machines, with tokens on ([the runs](../docs/results/machines-nodes.json), one each).
+One machine could not carry twelve nodes a datacenter at a real load, so we later grew one datacenter alone, on 18 virtual machines, with tokens on ([the runs](results/manual/machines-nodes.json), one each).
 At 4,100 operations a second for each node, an operation took 196, 189 and 185 µs on 3, 6 and 12 nodes. The number was 22, 25 and 63 ms. We did not find out why the last is so high:
 new keys stayed at 18 ms, so it is on the way to the hosts, and all 192 of those shared one machine.

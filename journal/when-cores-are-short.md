@@ -58,7 +58,7 @@ So keeping a worker out once it is awake gained on six cores, and is not confirm
 
 ## The result
 
-[The performance page](../docs/performance.md#reads-writes-and-load-on-one-machine) has three runs of `3425d186`, which includes the store's changes too.
+[The performance page](past-performance.md#reads-writes-and-load-on-one-machine) has three runs of `3425d186`, which includes the store's changes too.
 At scale 0.35 the p99 overhead was 25.4, 22.5 and 24.4 ms. It had been 36.5, 26.6 and 43.7 on another machine, at the same 170 µs an operation. **The whole peak is as far off as it was.**
 At 0.25 it was 24.2, 25.1 and 21.1, no better than at 0.35, and worse than 0.1.0's 18.7, 24.0 and 16.1. We have not found why. The loops probably batch too little there for these changes to apply, and that is the next thing to try.
 With 12 cores stolen, scale 0.4 fell 10 s behind, and 3.4 million operations failed. No answer was wrong.

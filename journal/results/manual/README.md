@@ -1,7 +1,7 @@
 # Results
 
-All that [performance.md](../performance.md) cites. Each names its commit, within or in its file's name. Waits are over the floor, but for etcd's, which are whole. `cpu_us` is that of nodes and hosts.
-Older results are [with the journal](../../journal/results).
+All that [past-performance.md](../../past-performance.md) cites. Each names its commit, within or in its file's name. Waits are over the floor, but for etcd's, which are whole. `cpu_us` is that of nodes and hosts.
+Other results are [one folder up](..).
 
 | File | Made by | On |
 |---|---|---|
@@ -13,8 +13,8 @@ Older results are [with the journal](../../journal/results).
 | `hot.jsonl` | `bin/rivals hot` | one machine |
 | `board.jsonl` | `bin/berth bench board` | one machine |
 | `runs.jsonl` | `docs/measure.sh NAME`, in the order in which they ran. Those with `"cores": 30` shared their machine with tests on its other two. | one machine |
-| `machines-*.json` | `berth bench`, as in [the journal](../../journal/full-size.md) | separate machines |
-| `machines-heavy-writes.jsonl` | `berth bench machine`, as in [the journal](../../journal/heavy-writes-on-machines.md); a summary of each report | separate machines |
+| `machines-*.json` | `berth bench`, as in [the journal](../../full-size.md) | separate machines |
+| `machines-heavy-writes.jsonl` | `berth bench machine`, as in [the journal](../../heavy-writes-on-machines.md); a summary of each report | separate machines |
 | The other `.json` files | the command within | one machine |
 
-[experiments/](../../experiments/README.md) says how to build `rivals`.
+[experiments/](../../../experiments/README.md) says how to build `rivals`.

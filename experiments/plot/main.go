@@ -1,5 +1,5 @@
-// Plot draws docs/plots from docs/results, so that no picture says what the results do not.
-// Run it from the repository's root: go run ./docs/plot
+// Plot draws journal/plots from journal/results/manual, so that no picture says what the results do not.
+// Run it from the repository's root: go run ./experiments/plot
 package main
 
 import (
@@ -53,7 +53,7 @@ func main() {
 }
 
 func read(name string) (rows []row) {
-	data, err := os.ReadFile(filepath.Join("docs", "results", name+".jsonl"))
+	data, err := os.ReadFile(filepath.Join("journal", "results", "manual", name+".jsonl"))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -68,7 +68,7 @@ func read(name string) (rows []row) {
 }
 
 func write(name string, c *canvas) error {
-	return os.WriteFile(filepath.Join("docs", "plots", name+".svg"), c.svg(), 0o644)
+	return os.WriteFile(filepath.Join("journal", "plots", name+".svg"), c.svg(), 0o644)
 }
 
 func drawLoad(runs []row) *canvas {
