@@ -762,6 +762,28 @@ func TestAnActorThatHasLostItsStateNeverPassesForOneThatSavedNothing(t *testing.
 	}
 }
 
+// The standby is seeded while a restore has left the actor with half of a state, which cannot be sent.
+func TestAnActorWithHalfAStateNeverPassesForOneThatSavedNothing(t *testing.T) {
+	s := newCopiedStage(t, 4)
+	file := s.homeBackUp()
+	s.setStandby(false)
+	s.run(copyTime)
+	s.wipe()
+	s.homeRestore(file, 1, 3)
+	s.run(receiptsExpire)
+	if len(s.stored(savedKey)) == 0 {
+		t.Fatal("the restore wrote nothing")
+	}
+	s.setStandby(true)
+	s.run(2 * copyTime)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(copyTime)
+	home := s.tryCall(s.anyBut(), savedKey).Binding.Home
+	if err := s.tryCall(home, savedKey).Error; err.GetCode() != wire.CodeHeld {
+		t.Fatalf("not held: it has started empty in its next home, and the error is %v", err)
+	}
+}
+
 func TestAnActorThatAnOlderReleaseMovedBeforeItSavedAnythingStartsEmpty(t *testing.T) {
 	const key = kind + "blank"
 	s := newCopiedStage(t, 0)

@@ -35,8 +35,9 @@ func taskValue(name string, deleted bool) *wire.Entry {
 	return &wire.Entry{Key: []byte(wire.TaskValueKey(savedTask, name)), Value: []byte("7"), Deleted: deleted}
 }
 
-func (s *backupStage) saveEntries(entries ...*wire.Entry) {
-	h := s.call(0)
+func (s *backupStage) saveEntries(entries ...*wire.Entry) { s.saveEntriesOn(s.call(0), entries...) }
+
+func (s *backupStage) saveEntriesOn(h *host, entries ...*wire.Entry) {
 	h.saves++
 	s.say(h, &wire.Save{Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves, Entries: entries})
 	s.run(10 * tick)
@@ -73,6 +74,24 @@ func TestWhichChangesToATaskShutOutABackup(t *testing.T) {
 			s.header, s.bundle = header, bundle
 			s.wantVerdict(2, c.want)
 		})
+	}
+}
+
+// If a task has ended in another home, the first Save that shows its end here has no result.
+func TestAWaitingReaderGetsAResultThatAnotherSaveStored(t *testing.T) {
+	s := newBackupStage(t)
+	s.saveEntries(taskEntry(&wire.TaskRecord{Status: wire.TaskRecord_RUNNING}), taskValue(wire.TaskResult, false))
+	s.ask(0, &wire.Tail{Seq: 1, Key: savedKey, Id: s.latest().Id, Task: savedTask})
+	h := s.call(0)
+	var last *wire.Tailed
+	s.onAnswer = func(answer wire.Message) {
+		if m, ok := answer.(*wire.Tailed); ok {
+			last = m
+		}
+	}
+	s.saveEntriesOn(h, taskEntry(&wire.TaskRecord{Status: wire.TaskRecord_COMPLETED, Closed: true}))
+	if string(last.GetOutcome().GetResult()) != "7" {
+		t.Errorf("wrong result: the reader gets {%v}", last)
 	}
 }
 

@@ -7,4 +7,4 @@ The next Save of the task's record, which only closed it, passed for its end.
 
 **Fix.** If a Save has an ended task and not its result, the home reads the result from the store.
 
-**Test.** The seed.
+**Tests.** `TestAWaitingReaderGetsAResultThatAnotherSaveStored`, a mutant, and the seed.

@@ -8,4 +8,4 @@ One was down, so it answered the search with a doubt. The search then waited sev
 **Fix.** A former home says when its doubt is of that kind (`Found.may_yet_vouch`). A search that is not complete, and has such an answer, starts again instead of reporting a loss.
 To have the former home not answer until then would have held up every failover whose holders are enough.
 
-**Tests.** `TestAFailoverWaitsForItsFormerHomeToFinishARejoin`, and the seed.
+**Tests.** `TestAFailoverWaitsForItsFormerHomeToFinishARejoin`, a mutant, and the seed.

@@ -182,6 +182,9 @@ func (g *group) wakes(key string, p *wire.Placement) bool {
 	if p.Refused && repeats && (stuck || g.outlivedLease(g.data.binding(key).GetId(), p.Generation)) { // that ends the generation
 		return false
 	}
+	if repeats && old.ReservedIn == 0 && p.Size() != old.Size() { // a Save has resized a generation whose wake has been judged
+		return false
+	}
 	return p.Session != 0 && (!repeats || g.data.record(lead.Sessions, lead.Number(p.Session), new(wire.Session)))
 }
 

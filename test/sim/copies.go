@@ -194,15 +194,16 @@ func (g *group) inspectExact(id string, revision *wire.Revision, held contents) 
 	}
 }
 
+// tellsOfLoss reports whether a delta neither names nor carries any state.
+func tellsOfLoss(d *wire.Delta) bool { return states.IsLost(d.Revision) && len(d.Entries) == 0 }
+
 // inspectStandbyFrame returns the bindings that a frame tells of.
 func (g *group) inspectStandbyFrame(body wire.Message) (told []*wire.Binding) {
 	switch m := body.(type) {
 	case *wire.Deltas:
 		for _, d := range m.Deltas {
-			// A partial state has a number, and no revision. A probe with that number can match no copy.
-			probesPartial := d.Revision.Compare(d.Base) == 0 && len(d.Entries) == 0 && g.data.partial(d.Id+lead.Number(d.Revision.Arrival))
 			erased := g.w.deleted(d.Key) && !g.data.binding(d.Key).Live() // perhaps by the very commit that saved it
-			if _, committed := g.w.revisions[revisedAt(d.Id, d.Revision)]; !committed && !d.More && !probesPartial && !erased {
+			if _, committed := g.w.revisions[revisedAt(d.Id, d.Revision)]; !committed && !d.More && !tellsOfLoss(d) && !erased {
 				g.w.failf("told before it was durable: %s sends {%v} of %s", g.dc.name, d.Revision, d.Id)
 			}
 			if d.Binding != nil {

@@ -81,7 +81,7 @@ func (t *term) inspectWithheld(body wire.Message) {
 	case *wire.Deltas:
 		for _, d := range m.Deltas {
 			b, n := g.own(d.Key), states.SaveNumber{Generation: d.Revision.GetGeneration(), Seq: d.Revision.GetSeq()}
-			if b.GetId() == d.Id && b.Generation == d.Revision.GetArrival() && !g.w.plan.standby.switched && g.data.precedesRecovery(b, n) {
+			if b.GetId() == d.Id && b.Generation == d.Revision.GetArrival() && !g.w.plan.standby.switched && g.data.precedesRecovery(b, n) && !tellsOfLoss(d) {
 				g.w.failf("not recovered: %s sends {%v} of %s", g.dc.name, d.Revision, d.Id)
 			}
 		}

@@ -230,6 +230,9 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		5661957254906024608,                      // an actor with half of a state passed for one that had saved nothing
+		2757329495629844884, 5621126821889084308, // the number of half an import was sent to the standby
+		2621113266807413532,                    // the check took a Save under a hold for a wake
 		5486021684927410378,                    // a task's reader got an empty result
 		3170622271400915328,                    // the check took the end of a generation under a hold for a wake
 		873698362072747236,                     // a failover did not ask a holder whose name had been taken back since

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"testing"
+
+	"berth.dev/berth/test/knownbug"
 )
 
 // Hosts that repeat Saves which are only queued fail about one of these seeds in six. Only the surge without faults is run.
@@ -23,6 +25,16 @@ func TestASurgeWithAlarmsKeepsItsThroughputOnTheRealStore(t *testing.T) {
 		if problem := firstSurge(newWorld(features+n, nil)); problem != "" {
 			t.Fatalf("seed %d: %s", features+n, problem)
 		}
+	}
+}
+
+// In this seed a write takes about as many Saves as one of 20 MiB really does.
+func TestASurgeOfWritesThatEachTakeManySavesTimesNothingOut(t *testing.T) {
+	knownbug.Expect(t, "large-writes-outlast-a-surge")
+	w := newWorld(surgeSeeds+lazySeeds+3, nil)
+	w.lazy.journalPart = 1 << 10
+	if problem := firstSurge(w); problem != "" {
+		t.Fatal(problem)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -250,7 +251,7 @@ func (s *sweep) readRecords() (touched bool) {
 				s.next = key
 			case s.phase < otherOrphans && s.onlyFailovers() && !r.dir.Failover.Home.FailsOver(kind):
 				s.next, touched = string(kv.PrefixEnd([]byte(kind+"/"))), true
-			case r.hasOrphans(record.Home) && record.HasState():
+			case r.hasOrphans(record.Home) && (record.HasState() || states.IsLost(record.Revision)):
 				if touched = true; s.comesFirst(record) {
 					keys = append(keys, key)
 				}
