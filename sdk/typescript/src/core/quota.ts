@@ -26,6 +26,9 @@ const exceeded = ({ namespace }: Quota, name: string, limit: bigint): Failure =>
     `${name} is limited to ${limit}; raise it with \`berth namespace set ${namespace} --limit ${name}=N\``,
   );
 
+const limitOf = ({ actorBytes, lazyActorBytes }: Quota, { pages }: Actor): bigint =>
+  pages && lazyActorBytes > actorBytes ? lazyActorBytes : actorBytes;
+
 /**
  * An actor whose hook was refused could be neither read nor cleaned up, so hooks may grow past a quota.
  * But an actor that has no state yet has nothing to read. If that is being destroyed, its hook for the destroy must still run.
@@ -110,21 +113,23 @@ export class Quotas {
   }
 
   /** Takes room for a task's write that is part of no turn, or returns the quota that refuses it. */
-  grow({ key, storage, shard }: Actor, bytes: number): Failure | undefined {
+  grow(actor: Actor, bytes: number): Failure | undefined {
+    const { key, storage, shard } = actor;
     const known = this.#byNamespace.get(key.slice(0, key.indexOf("/")));
     if (!known) return undefined;
     const [{ quota }, growth] = [known, bytes + ENTRY_CHARGE];
     const { disk } = quota;
     if (disk && (disk.noWrites || disk.noGrowth || shard.host.now() < known.pausedUntil))
       return new Failure("disk_full", disk.detail);
-    if (storage.stateBytes + growth > quota.actorBytes) return exceeded(quota, "actor_bytes", quota.actorBytes);
+    const limit = limitOf(quota, actor);
+    if (storage.stateBytes + growth > limit) return exceeded(quota, "actor_bytes", limit);
     if (growth > known.room) return exceeded(quota, "state_bytes", quota.stateBytes);
     known.room -= growth;
     return undefined;
   }
 
   /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
-  charge(turn: Turn, replyBytes: number): Failure | undefined {
+  charge(turn: Turn, replyBytes: number, now: number): Failure | undefined {
     const { key, storage } = turn.actor;
     // A node of release 0.1.0 could give the actor to a host that ignores journals.
     if (turn.needsJournal && !turn.actor.shard.tasks.allowed) return NOT_UPGRADED;
@@ -139,7 +144,6 @@ export class Quotas {
     const growth = storage.growth(turn);
     const need = { growth, written: (turn.draft.writes?.bytes ?? 0) + turn.posts.bytes };
     if (waking) turn.actor.waking = need;
-    const now = turn.actor.shard.host.now();
     const cramped = quota.limitsHooks && Math.max(growth, turn.needsJournal ? turn.written : 0) > quota.hookRoom;
     const paused = now < known.pausedUntil;
     // The home may refuse even an overwrite then, and a destroy would run its hook again and again.
@@ -155,8 +159,8 @@ export class Quotas {
       if (disk.noWrites || paused || (growth > 0 && disk.noGrowth)) return new Failure("disk_full", disk.detail);
     }
     if (growth >= 0 && !exempt(turn)) {
-      if (growth > 0 && storage.stateBytes + growth > quota.actorBytes)
-        return exceeded(quota, "actor_bytes", quota.actorBytes);
+      const limit = limitOf(quota, turn.actor);
+      if (growth > 0 && storage.stateBytes + growth > limit) return exceeded(quota, "actor_bytes", limit);
       if (growth > Math.max(room, 0) || cramped || (quota.receiptsFull && turn.call?.idempotencyKey))
         return exceeded(quota, "state_bytes", quota.stateBytes);
     }
