@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/base/memory"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/node"
@@ -44,6 +45,8 @@ func (c *nodeRunCmd) Run(ctx context.Context) error {
 	// Either would end the node with no drain, and systemd would take that for a clean exit and leave it stopped.
 	// One comes when the reader of its log restarts, and the other from a terminal that closes or a tool that rotates logs.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+	self, _ := config.Cluster.Find(config.Name) // LoadConfig has checked it
+	clock.Shift(node.Phase(self.DC()))
 	slog.SetDefault(slog.With("node", config.Name))
 	stop, err := telemetry.Export(ctx, "berth-node", config.Name)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,9 +14,13 @@ import (
 	"berth.dev/berth/client"
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/node"
 	"berth.dev/berth/internal/ops/dev"
 	"berth.dev/berth/internal/wire"
 )
+
+// phaseOf returns how far the clocks of a datacenter's nodes are ahead of the test's.
+func phaseOf(dc string) time.Duration { return node.Phase(wire.DC(slices.Index(everywhere, dc))) }
 
 // storeBurst prepares get-or-creates of new keys of 1 KB, which all belong to one shard. The function that it returns makes them at once.
 func storeBurst(w *world, dc, name string, creates int) (fire func()) {
@@ -105,7 +110,8 @@ func TestBurstsOfCreatesCrashNoNode(t *testing.T) {
 	for ; bursts < 12 && len(storeNodesDown(w)) == 0; bursts++ {
 		fire := storeBurst(w, apNortheast, fmt.Sprint(bursts), 20_000)
 		ahead := time.Duration(800+400*(bursts%4)) * time.Millisecond
-		time.Sleep((clock.Now() + ahead).Truncate(10*time.Second) + 10*time.Second - ahead - clock.Now())
+		now := clock.Now() + phaseOf(apNortheast)
+		time.Sleep((now + ahead).Truncate(10*time.Second) + 10*time.Second - ahead - now)
 		fire()
 	}
 	if len(storeNodesDown(w)) > 0 {

@@ -101,10 +101,11 @@ func TestNodesSurviveATenantsBurstOfCreates(t *testing.T) {
 		w.must(err)
 		bursts.Go(func() {
 			<-begin
+			time.Sleep(phaseOf(apNortheast) - phaseOf(dc)) // each burst is as far ahead of its own datacenter's sweep
 			directoryBurst(w.ctx, c, "acme", "room", keys[1:])
 		})
 	}
-	time.Sleep(sweepEvery - (clock.Now()+500*time.Millisecond)%sweepEvery)
+	time.Sleep(sweepEvery - (clock.Now()+phaseOf(apNortheast)+500*time.Millisecond)%sweepEvery)
 	close(begin)
 	bursts.Wait()
 	time.Sleep(sweepEvery)

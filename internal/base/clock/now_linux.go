@@ -28,7 +28,7 @@ func Now() time.Duration {
 	if (ahead - time.Duration(lead.Load())).Abs() > tolerance {
 		calibrate(ahead)
 	}
-	return elapsed + time.Duration(offset.Load())
+	return elapsed + time.Duration(offset.Load()) + Shifted()
 }
 
 func calibrate(ahead time.Duration) {

@@ -184,14 +184,14 @@ func offer(tick chan<- struct{}) {
 	}
 }
 
-// origin is when clock.Now was 0.
+// origin is when clock.Now was 0, before any shift.
 var origin = time.Now().Add(-clock.Now())
 
 // Until returns the time until the next multiple of the period, so that a runtime timer can share a wake-up with other work.
 // It uses only package time, and so also works under testing/synctest, and starts no goroutine in a host's or a client's process.
 func Until(period time.Duration) time.Duration {
 	elapsed := max(0, time.Since(origin)) // under synctest the origin is in the future, and must not make a test's timing vary
-	return period - elapsed%period
+	return period - (elapsed+clock.Shifted())%period
 }
 
 // After is time.After for the next multiple of the period.

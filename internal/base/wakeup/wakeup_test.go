@@ -124,3 +124,16 @@ func TestOnlySustainedWorkMakesAProcessBusy(t *testing.T) {
 		t.Error("it is busy after a second of no work")
 	}
 }
+
+func TestUntilFollowsAShiftOfTheClock(t *testing.T) {
+	const period, shift = 100_000 * time.Hour, 60 * time.Millisecond
+	unshifted := clock.Now()
+	clock.Shift(shift)
+	before, left, after := clock.Now(), Until(period), clock.Now()
+	if before < unshifted+shift {
+		t.Errorf("the clock went from %v to %v", unshifted, before)
+	}
+	if before+left > period+shift/2 || after+left < period-shift/2 {
+		t.Errorf("between %v and %v, %v was left of %v", before, after, left, period)
+	}
+}
