@@ -10,7 +10,7 @@ type poller struct {
 	timer *time.Timer
 }
 
-type sleeper struct{}
+type sleeper struct{ timeSlice }
 
 func newPoller() *poller {
 	p := &poller{woken: make(chan struct{}, 1)}
