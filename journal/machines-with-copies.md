@@ -58,6 +58,8 @@ when every caller who had been retrying for a minute had its actor adopted at on
 **The violations were of one kind,** in the six that the report printed. An actor of the kind that fails over had been left in eu-west by setup, and answered from elsewhere, with the same ID and the right count, in the first generation after a change of home.
 So a shard had failed over during setup, which the checker knew nothing of. That is an inference: no node logged a failover, which was a fault in itself. One of eu-west's nodes did time out requests for over 10 s, amid a flood of creates.
 
+That left a fifth question for the same 35 machines: do paced adoptions spare the survivors at this size, and do the violations go once setup moves such actors back?
+
 ## 3. Eight datacenters: the benchmark broke first
 
 The machines allowed only eight sites. So `nine.json` had its whole 1.5 million operations a second spread over eight datacenters, with all 12 million awake actors, but 20 million in all and 30 timed seconds. The build had `72ddafc7` and `7a6e8cd5`.
