@@ -149,13 +149,6 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]pb.Entry, error) {
 }
 
 func (r *replica) sendAppend(p *peer, m *pb.Message) {
-	if unread := m.Index < r.applied.Index; !r.deferAppend(p, m, unread) {
-		r.queueAppend(p, m, unread)
-	}
-}
-
-// queueAppend sends an append as soon as the flow has room for it.
-func (r *replica) queueAppend(p *peer, m *pb.Message, unread bool) {
 	f := &p.packet.flow
 	if len(m.Entries) == 0 {
 		// Raft spends a round of messages on each new commit index, which the next append or heartbeat carries anyway.
@@ -165,9 +158,7 @@ func (r *replica) queueAppend(p *peer, m *pb.Message, unread bool) {
 		}
 		return
 	}
-	if r.third != nil {
-		p.watch.sent(m.Index+uint64(len(m.Entries)), r.node.Now())
-	}
+	unread := m.Index < r.applied.Index
 	if !unread && len(p.queue) == 0 && !f.queued && r.node.hasRoom(f) {
 		r.transmit(p, m)
 		return

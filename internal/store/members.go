@@ -81,7 +81,6 @@ func (r *replica) applyMembers(e pb.Entry) bool {
 }
 
 func (r *replica) adopt(next raftlog.Members) {
-	r.stopDeferring()
 	was := r.hard.Members
 	change := func(kind pb.ConfChangeType, node wire.Addr) {
 		r.raft.ApplyConfChange(pb.ConfChange{Type: kind, NodeID: uint64(node)})

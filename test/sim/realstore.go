@@ -101,10 +101,7 @@ func (n *node) openStore() {
 	if w.trace != nil {
 		cfg.Log = slog.New(storeLog{n.process})
 	}
-	stepper, err := store.OpenStepper(cfg, store.StepperConfig{
-		Rand: w.Rand, Observer: s, Schedule: s.schedule, LogWrites: w.plan.logWrites,
-		WakeIn: func(d time.Duration) { s.after(d, s.settleSoon) },
-	})
+	stepper, err := store.OpenStepper(cfg, store.StepperConfig{Rand: w.Rand, Observer: s, Schedule: s.schedule, LogWrites: w.plan.logWrites})
 	if err != nil {
 		w.failf("%s cannot open its store: %v", n.name, err)
 	}
