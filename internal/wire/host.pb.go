@@ -157,6 +157,8 @@ type Heartbeat struct {
 	// Set by the node for its leaders, whatever the host sent: how long the host has been taking to echo pings, in nanoseconds.
 	SustainedRoundTrip int64 `protobuf:"varint,50,opt,name=sustained_round_trip,json=sustainedRoundTrip,proto3" json:"sustained_round_trip,omitempty"`
 	PeakRoundTrip      int64 `protobuf:"varint,51,opt,name=peak_round_trip,json=peakRoundTrip,proto3" json:"peak_round_trip,omitempty"`
+	// Set by the node too: a digest of the methods.
+	Program []byte `protobuf:"bytes,52,opt,name=program,proto3" json:"program,omitempty"`
 	// How many actors have handlers that were given up on 5 s ago or more and have not returned, and the full keys of at most five.
 	// They are only for the status.
 	HungActors uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
@@ -281,6 +283,13 @@ func (x *Heartbeat) GetPeakRoundTrip() int64 {
 		return x.PeakRoundTrip
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetProgram() []byte {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetHungActors() uint64 {
@@ -441,10 +450,12 @@ type Quota struct {
 	// Set while the shard is short of disk space.
 	Disk *DiskLimit `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Set while the home limits even the hooks, and the closes of sockets: each may grow its actor by at most `hook_room`.
-	LimitsHooks   bool  `protobuf:"varint,77,opt,name=limits_hooks,json=limitsHooks,proto3" json:"limits_hooks,omitempty"`
-	HookRoom      int64 `protobuf:"varint,78,opt,name=hook_room,json=hookRoom,proto3" json:"hook_room,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LimitsHooks bool  `protobuf:"varint,77,opt,name=limits_hooks,json=limitsHooks,proto3" json:"limits_hooks,omitempty"`
+	HookRoom    int64 `protobuf:"varint,78,opt,name=hook_room,json=hookRoom,proto3" json:"hook_room,omitempty"`
+	// If it is larger than `actor_bytes`, it takes the place of that for an actor whose keys are loaded on demand.
+	LazyActorBytes int64 `protobuf:"varint,140,opt,name=lazy_actor_bytes,json=lazyActorBytes,proto3" json:"lazy_actor_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -529,6 +540,13 @@ func (x *Quota) GetLimitsHooks() bool {
 func (x *Quota) GetHookRoom() int64 {
 	if x != nil {
 		return x.HookRoom
+	}
+	return 0
+}
+
+func (x *Quota) GetLazyActorBytes() int64 {
+	if x != nil {
+		return x.LazyActorBytes
 	}
 	return 0
 }
@@ -2107,7 +2125,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xe4\x03\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xfe\x03\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2120,7 +2138,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x14\n" +
 	"\x05lease\x18P \x01(\x03R\x05lease\x120\n" +
 	"\x14sustained_round_trip\x182 \x01(\x03R\x12sustainedRoundTrip\x12&\n" +
-	"\x0fpeak_round_trip\x183 \x01(\x03R\rpeakRoundTrip\x12\x1f\n" +
+	"\x0fpeak_round_trip\x183 \x01(\x03R\rpeakRoundTrip\x12\x18\n" +
+	"\aprogram\x184 \x01(\fR\aprogram\x12\x1f\n" +
 	"\vhung_actors\x18n \x01(\x04R\n" +
 	"hungActors\x12\x1b\n" +
 	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
@@ -2136,7 +2155,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
-	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\x89\x02\n" +
+	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xb4\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -2147,7 +2166,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12'\n" +
 	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\x12!\n" +
 	"\flimits_hooks\x18M \x01(\bR\vlimitsHooks\x12\x1b\n" +
-	"\thook_room\x18N \x01(\x03R\bhookRoom\"\xb5\x01\n" +
+	"\thook_room\x18N \x01(\x03R\bhookRoom\x12)\n" +
+	"\x10lazy_actor_bytes\x18\x8c\x01 \x01(\x03R\x0elazyActorBytes\"\xb5\x01\n" +
 	"\tDiskLimit\x12\x1b\n" +
 	"\tno_growth\x18\x01 \x01(\bR\bnoGrowth\x12\x1b\n" +
 	"\tno_writes\x18\x02 \x01(\bR\bnoWrites\x12\x14\n" +

@@ -43,6 +43,11 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 		copy(tmpContainer, rhs)
 		r.Methods = tmpContainer
 	}
+	if rhs := m.Program; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Program = tmpBytes
+	}
 	if rhs := m.HungKeys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -108,6 +113,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.Disk = m.Disk.CloneVT()
 	r.LimitsHooks = m.LimitsHooks
 	r.HookRoom = m.HookRoom
+	r.LazyActorBytes = m.LazyActorBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -685,6 +691,15 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.Program) > 0 {
+		i -= len(m.Program)
+		copy(dAtA[i:], m.Program)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Program)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.PeakRoundTrip != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakRoundTrip))
 		i--
@@ -887,6 +902,13 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LazyActorBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LazyActorBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HookRoom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HookRoom))
@@ -2351,6 +2373,10 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.PeakRoundTrip != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakRoundTrip))
 	}
+	l = len(m.Program)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Full {
 		n += 3
 	}
@@ -2453,6 +2479,9 @@ func (m *Quota) SizeVT() (n int) {
 	}
 	if m.HookRoom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HookRoom))
+	}
+	if m.LazyActorBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LazyActorBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3250,6 +3279,40 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Program", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Program = append(m.Program[:0], dAtA[iNdEx:postIndex]...)
+			if m.Program == nil {
+				m.Program = []byte{}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Full", wireType)
@@ -3880,6 +3943,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HookRoom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LazyActorBytes", wireType)
+			}
+			m.LazyActorBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LazyActorBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

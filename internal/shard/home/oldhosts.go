@@ -11,17 +11,19 @@ import (
 // that host would not do: the actor may be on it by the time of the other run. See journal/bugs/named-call-beside-an-old-host.md.
 type OldHosts struct {
 	h        *Home
-	sessions int // spares a cluster with none of them any search
+	sessions int    // spares a cluster with none of them any search
+	changes  uint64 // counts those that have come or gone
 }
 
 func (o *OldHosts) count(s *session, n int) {
 	if !s.knowsTasks {
 		o.sessions += n
+		o.changes++
 	}
 }
 
 func (o *OldHosts) run(kind string) bool {
-	return o.sessions > 0 && slices.ContainsFunc(o.h.byKind[kind], func(s *session) bool { return !s.knowsTasks })
+	return o.sessions > 0 && slices.ContainsFunc(o.h.byKind.of(kind), func(s *session) bool { return !s.knowsTasks })
 }
 
 // NeedNone returns an error if any datacenter has one for a key's kind.

@@ -19,7 +19,7 @@ type lazyOrder struct {
 }
 
 // lazyKind has its keys loaded on demand. fill writes Keys values of Bytes each, which start with Mark, or deletes them if
-// they would be empty. sum scans Keys of them, or all, and answers their number, the sum of their marks, and the last key.
+// they would be empty. sum scans Keys of them from From, or all, and answers their number, the sum of their marks, and the last key.
 // mark reads one.
 func lazyKind() actor.Kind {
 	keyOf := func(i int) string { return fmt.Sprintf("%08d", i) }
@@ -49,8 +49,11 @@ func lazyKind() actor.Kind {
 				return -1, nil
 			}),
 			"sum": actor.JSON(func(c *actor.Context, _ *actor.NoState, o lazyOrder) (string, error) {
-				count, sum, last := 0, 0, ""
-				for key, value := range c.Range(actor.Range{Reverse: o.Reverse, Limit: o.Keys}) {
+				count, sum, last, from := 0, 0, "", ""
+				if o.From > 0 {
+					from = keyOf(o.From)
+				}
+				for key, value := range c.Range(actor.Range{From: from, Reverse: o.Reverse, Limit: o.Keys}) {
 					count, sum, last = count+1, sum+int(value[0]), key
 				}
 				return fmt.Sprint(count, sum, " ", last), nil
