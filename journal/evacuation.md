@@ -52,6 +52,9 @@ Leaders' own time for a move fell from about 700 µs to about 140, but the secon
 The second run at full size moved 12,000 a second, and left the datacenter empty after 180 to 185 s, which just misses the target. No call failed. The slowest took under a second in 33 of its 36 periods of 5 s, and 1.0, 2.2 and 2.5 s in the others.
 The longest came when a shard began to count again, so it was probably an election. The others are not explained. The closed home's sender still spent a quarter of its nodes' time on a scan, which is the next thing to look at.
 
+Later, with 150,000 actors and two shards on four cores of a busy machine, a shard moved about 1,250 a second, while its leader's thread was a third busy. That is the window of 768 over 0.6 s, and near the rate at full size.
+So the window, and not the processor, seems to set the pace, and the limit of 1,024 changes in a shard bounds the window. Batches of 96 every 50 ms, to shorten a move, gained nothing: 66 s against 67, in one run each.
+
 ## Trying to break it
 
 A reader who had written none of it went through moves that copy first, evacuation, retirement, deletion and imports. That found four bugs, which are fixed:

@@ -87,3 +87,17 @@ A step of a search holds up only the callers that come just then. So no queue st
 | The leader forgot a record that it had just written, and read it from the store again. | Its memo follows writes. |
 
 At full size, the roofline above was wrong to pass over the called actors: [they need a pace too](bugs/called-orphans-crowded-out-survivors.md).
+
+## A quarter of the load, with the callers' window
+
+`region-loss.json` ran three times at `496604e8`, at scale 0.25, on 32 cores that did nothing else but whose host was busy. It had 600,000 actors, of which 500,000 were awake. Its phases were cut to 6, 12, 10, 20 and 16 s, so the declaration came 30 s after the loss.
+
+| Run | Steal | First answer | 99.9% prompt | Writes lost: local; replicated | Survivors' p99 before | Failing over | Failed over | Declared |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 320 s | 3.70 s | 5.25 s | 347; 0 | 39 ms | 123 | 70 | 152 |
+| 2 | 128 s | 3.66 s | 5.18 s | 238; 0 | 104 ms | 146 | 42 | 112 |
+| 3 | 270 s | 3.57 s | 5.07 s | 293; 0 | 48 ms | 89 | 59 | 200 |
+
+All three finished with no violation, and no call to a survivor's actor or to one that failed over failed. The lag's p99 was at most 0.45 s.
+**Twice the usual p99 is missed:** in one run while failing over, and in two after the declaration. The second that begins with the loss has a p99 of about 800 ms in every run, before any recovery has begun. That was not looked into.
+In each run 21 operations failed after the declaration, all excused. That is the number of moves that the workload would aim at the lost datacenter.

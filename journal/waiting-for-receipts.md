@@ -30,6 +30,7 @@ What must still wait is refused at once if the wait outlasts the call's deadline
 | Run at once, and hold back only the calls that write | Wrong. A repeat of "take the last item" finds none, writes nothing, and says so, though its first attempt took one. |
 
 The wait that is left runs from the last copied write, and not from the declaration or the rejoin. An operator who takes 30 s to declare a loss never sees it, and nor does an actor whose home's own state is as new as its copy.
+Losing a standby never causes it: only a recovery from a copy waits.
 So it is a stated limit, in the guarantees and in [the reference](../docs/reference/durability.md#the-standby-copy).
 
 ## How it is checked

@@ -8,9 +8,13 @@ A claim needs no vote from the slowest datacenter, so nothing slows the others' 
 A home that is heard but has had no lease for 6 s is failed over, as it must be in a cut in one direction.
 
 **Fix.** A Renew or a Grant takes a line of its own once the common one is full, or a second long. It does not always, since a Grant that passes the feed extends no freshness lease.
-Each failover is now logged with its shard, home and reason, as is a home's stopping for lack of its lease. The benchmark notes a failover in its setup, and still counts the violations.
+Each failover is now logged with its shard, home and reason, as is a home's stopping for lack of its lease.
 
-**What is left.** A leader whose store is far behind still drops those frames, since it could not answer them before a commit anyway. The failover itself was not reproduced on one machine.
+**A second cause.** It happened again on 144 machines, where ten shards of one node committed nothing for 17 s, probably because two disks stalled under setup's writes. That failover was right, and the benchmark was wrong to assume that its actors stay where it made them.
+Setup now ends by finding each actor that can fail over, moves back those that have left, and says so in the report. The check is unchanged.
+With a home frozen for 7 s during a small setup, 80 actors were moved back, and there was no violation. No automatic test does that.
+
+**What is left.** A leader whose store is far behind still drops those frames, since it could not answer them before a commit anyway. A failover from a full inbox was not reproduced on one machine.
 In the same setup a leader of us-west took over 3 s to begin serving after a handover, and its hosts' leases lapsed. That was not looked into, and a silence so long can cause a failover too.
 
 **Tests.** `TestAFloodOfClaimsCostsNoLease`, with the mutant `leases_wait_behind_claims`, and `TestAFailoverIsLoggedOnceWithItsReason`.
