@@ -42,3 +42,39 @@ One run went round the settings, with 1.25 s for each. Times are p50 and p99 in 
 | After | 1.4, 7.7 | 3.9, 16 | 8.5, 22 | 2.97 | 8.4 | 66 |
 | **The same; `one-dc 0.1`:** before | 0.68, 8.7 | 1.8, 13 | 4.7, 12 | 2.35 | 4.0 | 60 |
 | After | 0.71, 5.5 | 1.8, 10 | 4.7, 23 | 2.40 | 4.3 | 57 |
+
+## Both together
+
+`05205302` and `4687de77` ran `AWAKE=10000 GOMAXPROCS=4 docs/measure.sh one-dc 0.15` alternately, on six cores of a **busy** machine. Nothing failed, and no answer was wrong.
+Fifteen nodes on six cores collide harder than on 32, so this flatters the phases.
+
+| Three runs each, ms | Before | After |
+|---|---|---|
+| p99 overhead | 20.6, 21.2, 364 | 15.4, 15.9, 11.5 |
+| Local read, p50 | 0.91, 1.03, 2.32 | 0.86, 0.83, 0.78 |
+| Local read, p99 | 8.7, 10.1, 138 | 5.8, 5.7, 5.6 |
+| Local write, p50 | 2.7, 2.9, 9.9 | 2.5, 2.3, 2.1 |
+| Local write, p99 | 16.9, 17.0, 357 | 11.1, 14.5, 10.3 |
+| µs an operation | 307, 294, 297 | 307, 314, 302 |
+| Steal, s | 0, 0, **32** | 0, 2, 3 |
+
+**What the phases gain by themselves is not settled.** Within one run on 32 cores, with 6 stolen, a create's p92 went from 44 to 34 ms, but its p99 from 57 to 60. Within one on six busy cores they gained nothing, and another was spoiled by a stall.
+
+## What lost
+
+Each is one setting of the run of `one-dc 0.2` above. Without any, the nodes took 2.97 cores, a write 3.9 ms at p50, and a create 22 at p99.
+
+| Option | Nodes' cores; write; create | Verdict |
+|---|---|---|
+| A phase for each node | 2.90; 3.6; 20 | Within the noise, and an idle datacenter's nodes would share no syncs. |
+| Eight processors for each process | 2.94; 3.9; 24 | No gain. |
+| No interval, but one batch in flight, and syncs 1.2 ms apart | 2.84; 4.9; 21 | 4% of the CPU for a millisecond on each write. |
+| No interval, but leaders and the store run only every 0.8 ms, unless for a create | 2.83; 5.2; 21 | The same, for a second kind of queue in the loop. |
+| Behave as if cores were short, with an interval of 0.5 ms | 2.36; 8.9; 21 | A fifth of the CPU is more than the gap to 0.1.0, but it gives back all that [waking on packets](waking-on-packets.md) gained. |
+
+## Still open
+
+- **The [suspected loss in an HTTP surge](when-cores-are-short.md#the-result) is neither confirmed nor mended.** Two surges of 72 s on one core of a busy machine changed the setting every 2 s.
+  Without urgent tasks and the rule of one worker, 8% more calls were answered in the first, and 6% fewer in the second. With the new yield it was 12% more, and 5% fewer. The generator was 65 to 160 ms late at p99.
+- **Under steal, threads wait while cores are idle.** In a trace at scale 0.3 with 9 cores stolen, 8.7 were idle during the average wait of over a millisecond. We believe that the kernel will not wake a thread on a virtual core that is not running.
+- The highest scale within 25 ms was not measured again.
