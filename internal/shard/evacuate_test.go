@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -69,6 +70,27 @@ func TestARetirementWaitsUntilKeptCopiesAreElsewhere(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReplicatedWriteDoesNotCountOnADatacenterThatIsAboutToBeRetired(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.setStandby(true)
+	s.run(10 * time.Second)
+	s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: &wire.Evacuate{Close: 1 << dcB, Retire: true}})
+	if s.run(20 * time.Second); !s.leaders[dcA].dir.Closure.Emptied(dcB) {
+		t.Fatal("b should be emptied")
+	}
+	s.leaders[dcC].t.Space = func() *wire.Space { return &wire.Space{Node: "n7", Reserve: 32 << 20} }
+	s.write(s.call(dcA), 2, 1)
+	var copied bool
+	s.leaders[dcA].sender.Await(s.latest(), func(_ standby.Copied, ok bool) { copied = ok })
+	if s.run(2 * wire.MaxTimeout); copied {
+		t.Fatal("not replicated: its only second copy is in b")
+	}
+	s.leaders[dcC].t.Space = nil
+	s.run(copyTime)
+	s.replicate()
 }
 
 func TestARetirementWaitsForAnActorThatCannotLeave(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -274,6 +275,20 @@ func TestAFailoverWaitsForItsFormerHomeToFinishARejoin(t *testing.T) {
 	s.drops = nil
 	s.run(3 * time.Second)
 	s.wantRunning("one")
+}
+
+// A restore's first page erases the state, for which the next home may yet have to ask.
+func TestAHomeWithNoLeaseRestoresNothing(t *testing.T) {
+	s := newFailoverStage(t)
+	file, id := s.homeBackUp(), s.latest().Id
+	s.cut[dcA] = true
+	s.awaitEnding(5 * time.Second)
+	piece := &wire.Piece{Key: savedKey, Id: id, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("half")}}}
+	s.ask(dcA, &wire.Restore{Backup: file.header, Token: 1, Overwrite: true, Pieces: []*wire.Piece{piece}})
+	home := s.leaders[dcA]
+	if value, _ := states.Open(home.t).Read(states.Of(home.dir.Binding(savedKey)), "u"); string(value) != "one" {
+		t.Fatalf("wrong state: the former home has %q", value)
+	}
 }
 
 // Its move has given it an empty copy. The first adoption marks its binding, and that is no sign that the copy is what a loss left.

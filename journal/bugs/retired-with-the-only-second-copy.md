@@ -7,6 +7,8 @@ Replicated writes were then in one datacenter, and the command told the operator
 **Fix.** The step that makes a datacenter leaving also takes back that it is emptied, so it searches again. In that search it keeps nothing. A home prefers an evacuated datacenter to a leaving one as its standby.
 Barring a leaving standby altogether lost: if the others are lost meanwhile, it is better than none.
 
-**What remains.** Between that search and the last step, a replicated call may still put its copy there, if no other datacenter takes it. The last step needs all of them in reach, so its standby is then catching up, unless its disk is full.
+**Its sibling.** After that search, a replicated call could still put its copy there if no other datacenter took it. In mixed seed 5487094091015442464 the datacenter was retired three seconds later with that copy.
+A leaving datacenter now refuses copies, as a full one does, from when it proposes that it is emptied. A copy that it takes during a search makes it search again. So a replicated call that has nowhere else fails as retryable.
+Barring it from the first step would have failed such calls for as long as the evacuation lasts.
 
-**Test.** `TestARetirementWaitsUntilKeptCopiesAreElsewhere`.
+**Tests.** `TestARetirementWaitsUntilKeptCopiesAreElsewhere`, `TestAReplicatedWriteDoesNotCountOnADatacenterThatIsAboutToBeRetired`, a mutant, and the seed.

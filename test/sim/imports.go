@@ -152,7 +152,7 @@ func (w *world) destroyInterruptedImports(dc *datacenter) {
 	}
 	for _, key := range w.imports.keys {
 		g := dc.groups[wire.ShardOf(key, w.plan.shards)]
-		if b := g.own(key); b != nil && (g.data.partial(statePrefix(b)) || g.data.blank(statePrefix(b))) {
+		if b := g.own(key); b.GetImport() != nil && g.data.blank(statePrefix(b)) {
 			w.askParcel(dc, key, wire.Op_DESTROY, func(*wire.Reply) {})
 		}
 	}

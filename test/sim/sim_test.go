@@ -230,6 +230,10 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		5487094091015442464,                      // a datacenter was retired with a copy that it had taken after its last search
+		5571603821741658850,                      // a cut-off home restored an actor that had failed over
+		5494954495347435600, 5476940096837960180, // the check wanted a new copy for a replicated kind's read, with nowhere to put it
+		865308200293474035,                       // it took a write that was only staged for state
 		5661957254906024608,                      // an actor with half of a state passed for one that had saved nothing
 		2757329495629844884, 5621126821889084308, // the number of half an import was sent to the standby
 		2621113266807413532,                    // the check took a Save under a hold for a wake
@@ -240,7 +244,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		918734362641318263,                     // two failovers amid restarts passed for a loss
 		891733794035945168, 298382167013987964, // the checks did not foresee a hook that lacks a page, or a restore that is left unfinished
 		864691248717246932, 308496711916858054, // nor a recovery in a deleted namespace, or a surge of lazy calls
-		299770988638909322,                       // which began with the journals of its own preparation
 		5496239997240009036, 5485950697707799694, // the operator of a retirement left a loss undeclared, and an import unfinished
 		3170534137668831031, 3170534137668831919, // a replicated call failed, though an evacuated datacenter was in reach
 		864691300261137822, 864691300261137786, // an actor that had only staged a write failed over, and passed for lost

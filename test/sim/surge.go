@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/ops/check"
-	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -106,9 +105,6 @@ func (w *world) runSurge() {
 		}
 	})
 
-	if w.lazy != nil { // those calls' journals would be over ten seconds of work, which nothing could refuse any more
-		w.await(recoveryTime, "no progress", w.unfinishedJournal)
-	}
 	w.surge.slow = true
 	start, answered := w.now, 0
 	w.offerCalls(pick(w, 2.0, 4.0, 10.0), surgeLength, func(op *operation) {
@@ -124,7 +120,7 @@ func (w *world) runSurge() {
 	w.surge.lazyWork = 0
 	w.runFor(surgeLength - surgeOnset)
 	answered += w.alarms.runs - rung // each costs a Save, as a call does
-	answered += int(w.surge.lazyWork / serviceTime)
+	answered += min(answered, int(w.surge.lazyWork/serviceTime))
 	// Two calls in three write, and each has other frames too, so a call takes about serviceTime.
 	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried*4/5 {
 		w.failf("in a surge, %d calls and alarms were served of the %d that a node can carry", answered, carried)
@@ -137,15 +133,6 @@ func (w *world) runSurge() {
 	})
 	w.runFor(surgeRecovery + 3*time.Second)
 	w.surge.slow = false
-}
-
-func (w *world) unfinishedJournal() string {
-	for _, k := range w.surge.keys {
-		if len(w.datacenters[0].groups[k.shard].data.journaled(string(lead.States)+statePrefix(w.latest[k.name]))) > 0 {
-			return k.name + " has not finished its journal"
-		}
-	}
-	return ""
 }
 
 // surgeAmidFaults counts as trouble on the datacenter's machines, so its refusals break no promise about cuts.

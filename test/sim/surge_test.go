@@ -28,13 +28,15 @@ func TestASurgeWithAlarmsKeepsItsThroughputOnTheRealStore(t *testing.T) {
 	}
 }
 
-// In this seed a write takes about as many Saves as one of 20 MiB really does.
+// Here a write takes about as many Saves as one of 4 to 20 MiB really does.
 func TestASurgeOfWritesThatEachTakeManySavesTimesNothingOut(t *testing.T) {
 	knownbug.Expect(t, "large-writes-outlast-a-surge")
-	w := newWorld(surgeSeeds+lazySeeds+3, nil)
-	w.lazy.journalPart = 1 << 10
-	if problem := firstSurge(w); problem != "" {
-		t.Fatal(problem)
+	for _, seed := range []uint64{2251937252638723, 299770988638909322, 156429855747901792} {
+		w := newWorld(seed, nil)
+		w.lazy.journalPart = 1 << 10
+		if problem := firstSurge(w); problem != "" {
+			t.Fatalf("seed %d: %s", seed, problem)
+		}
 	}
 }
 

@@ -55,6 +55,12 @@ func (c *Closure) leaving() quorum.Set { return quorum.Set(c.record.GetLeaving()
 // Leaving reports whether a datacenter's retirement has begun.
 func (c *Closure) Leaving(dc wire.DC) bool { return c.leaving().Has(dc) }
 
+// MayGo reports whether this datacenter may be retired with no further search of it. A version in flight may be the one that says so.
+func (c *Closure) MayGo() bool {
+	here := c.d.t.DC()
+	return c.Leaving(here) && (c.Emptied(here) || c.d.InFlight(closedKey))
+}
+
 // Retired reports whether a datacenter has been taken out for good.
 func (c *Closure) Retired(dc wire.DC) bool { return quorum.Set(c.record.Retired()).Has(dc) }
 

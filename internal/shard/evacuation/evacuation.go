@@ -85,6 +85,11 @@ type Evacuator struct {
 func Open(t *lead.Term, dir *directory.Directory, keeper *residency.Keeper, holder *standby.Holder) *Evacuator {
 	e := &Evacuator{t: t, dir: dir, holder: holder, window: newWindow(t, dir, keeper)}
 	e.step.Fire = e.takeStep
+	holder.OnCopy = func() {
+		if dir.Closure.Leaving(t.DC()) {
+			e.sealedAt = 0 // the pass may be past it
+		}
+	}
 	e.start()
 	return e
 }

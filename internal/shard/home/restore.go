@@ -66,7 +66,8 @@ const startAgain = wire.Verdict_KIND_UNSPECIFIED
 
 // Restore takes a page for an actor whose next version is not in flight.
 func (h *Home) Restore(r Restore) {
-	if h.Recovery.Need(r.Binding) != nil { // a copy may be newer than the backup
+	// A copy may be newer than the backup. And with no lease the actor may have failed over, and its next home may need this state.
+	if h.Recovery.Need(r.Binding) != nil || h.dir.Failover.NeedLease(r.Binding) != nil {
 		r.Done(startAgain)
 		return
 	}
