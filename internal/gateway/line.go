@@ -188,9 +188,6 @@ func (g *Gateway) leaveLine(r *request) {
 	if was == waiting {
 		g.use(r.tenant, usage{inLine: -1, load: r.cost})
 	}
-	if was == waiting || was == unadmitted {
-		r.Request, r.origin, r.reply = nil, origin{}, nil // it stays in its queue until its turn, and its body is no longer counted
-	}
 	if was < placed {
 		return
 	}

@@ -131,6 +131,25 @@ func TestAReplicatedCallIsRepeatedIfItsStateHasGone(t *testing.T) {
 	s.holdsNothing()
 }
 
+func TestALateReplyIsHeldThoughItsRepeatWaitsInLine(t *testing.T) {
+	s := newStandbyStage(t)
+	s.submit(replicatedCall())
+	s.leaderAnswers(runs(x, host1, 1))
+	first := s.hostAnswersReplicated(&wire.Reply{LastSave: saveName})
+	copied := takeSent[*wire.Ask](s, wire.LeaderAddr(s.g.Self.DC()))
+	for range minPlaces {
+		s.submit(call())
+	}
+	s.sent = nil
+	s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Seq: copied.Seq, Error: wire.Errorf(wire.CodeStaleRoute, "restarted")}})
+	if s.leaderAnswers(runs(x, host1, 1)); s.g.inLine != 1 {
+		t.Fatalf("%d calls wait in line", s.g.inLine)
+	}
+	s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: first.Seq, LastSave: saveName}})
+	s.leaderAnswers(&wire.Answer{Done: true})
+	s.callerGets(outcome{id: x})
+}
+
 func TestHeldRepliesKeepNoOrdinaryCallWaiting(t *testing.T) {
 	s := held(t, &wire.Reply{LastSave: saveName})
 	holding := 1
