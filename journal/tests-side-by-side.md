@@ -12,5 +12,8 @@ A first version also tried to listen on each port, to notice programs that take 
 **The indexes.** A generated file that is checked in conflicts just as a written one does, if each branch generates it. So branches leave the indexes alone, `make check` does not look at them, and whoever merges runs `make journal`.
 A page names its own section, so that the index keeps its topics.
 
+**Mutants.** The simulator went on to five failures, though a mutant needs one with the right words. It now stops there. Five of its 83 mutants ran 287 seeds in place of 788.
+In one run each, on a busy machine, they took 107 s of processor time in place of 254, but the second figure includes a cold build. The whole of `make test` was not timed again.
+
 **What did not work.** `nice` was meant to let seeds use idle cores without harming others' clusters. It does nothing between terminals when the kernel gives each its own scheduling group. Only `taskset` kept them apart.
 Go's build cache also grew by about 20 GB an hour under eight checkouts.

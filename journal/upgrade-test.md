@@ -24,6 +24,9 @@ The old `berth dev` starts nodes from its own path. Once it is up, the test puts
 | `TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn` | Seeds state that old hosts wrote under old nodes, and recovers it, still with old hosts. |
 | `TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter` | Has new nodes, still at version 1, back up, adopt and restore. The old release then goes on from that, and what it writes must reach a standby later. |
 | `TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade` | Heals a cut to a datacenter that the upgrade skipped. |
+| `TestNewHostsConformUnderOldNodes` | Runs twelve of the conformance suite's stories with new hosts under old nodes. |
+| `TestTasksWaitForTheUpgradeAndKeepOffOldHosts` | Requires each feature and command that needs version 2 to wait for it, and runs each release's command line against the other's nodes. |
+| `TestTheLastReleaseDecodesEveryMessageAndKeepsItsNewFields` | Sets every field of each of the release's 128 messages, new ones included, and has the release's own code decode and encode them. Nothing may be lost, and no field, value of an enum or kind of frame may have changed its number. It takes its list from the schema, so it covers later fields too. It says nothing of what they mean. |
 
 The first four share one table of stored things, each row of which writes through the old release and returns its check.
 

@@ -12,6 +12,7 @@ import (
 	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 const (
@@ -445,12 +446,7 @@ func TestAnAdoptionTeachesItsDeclaration(t *testing.T) {
 	}
 }
 
-func TestTheNextLeaderFinishesARecovery(t *testing.T) {
-	const pages = 20
-	s := newCopiedStage(t, pages)
-	old := s.copyDisk(0)
-	s.write(s.call(0), 2, pages)
-	s.run(receiptsExpire)
+func (s *backupStage) putBackAndFetchThreePages(old disk) {
 	fetched := 0
 	s.drops = func(f wire.Frame) bool {
 		if _, ok := f.Body.(*wire.FetchedCopy); !ok {
@@ -461,12 +457,34 @@ func TestTheNextLeaderFinishesARecovery(t *testing.T) {
 	}
 	s.putBack(old)
 	if fetched <= 3 {
-		t.Fatal("no pages were fetched")
+		s.Fatal("no pages were fetched")
 	}
+}
+
+func TestTheNextLeaderFinishesARecovery(t *testing.T) {
+	const pages = 20
+	s := newCopiedStage(t, pages)
+	old := s.copyDisk(0)
+	s.write(s.call(0), 2, pages)
+	s.run(receiptsExpire)
+	s.putBackAndFetchThreePages(old)
 	s.drops = nil
 	s.electOn(0, s.disk(0))
 	s.run(prologue)
 	s.wantPages(2, pages)
+}
+
+func TestARecoveryWhoseHolderIsLostLeavesTheOlderState(t *testing.T) {
+	knownbug.Expect(t, "interrupted-recovery-erases-older-state")
+	const pages = 20
+	s := newCopiedStage(t, pages)
+	old, holder := s.copyDisk(0), s.standbyOf(0)
+	s.write(s.call(0), 2, pages)
+	s.run(receiptsExpire)
+	s.putBackAndFetchThreePages(old)
+	s.destroyDatacenter(holder, prologue)
+	s.run(receiptsExpire)
+	s.wantPages(1, pages)
 }
 
 func TestOnlyABackupThatIsNewerThanTheCopyReplacesIt(t *testing.T) {

@@ -293,7 +293,7 @@ func (w *world) inspectRestored(file []byte) {
 	for _, bundle := range bundles {
 		for _, a := range bundle.Actors {
 			b := w.latest[a.Key]
-			hadState := slices.ContainsFunc(a.Entries, func(e *wire.Entry) bool { return !wire.IsJournalPart(e) })
+			hadState := len(a.Entries) == 0 || slices.ContainsFunc(a.Entries, func(e *wire.Entry) bool { return !wire.IsJournalPart(e) })
 			if data := w.datacenters[b.Home].groups[bundle.Shard].data; b.Live() && b.Id == a.Id && hadState && data.blank(statePrefix(b)) {
 				w.failf("not restored: %s has no state", a.Id)
 			}

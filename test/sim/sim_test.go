@@ -330,6 +330,10 @@ const maxRounds = 6
 // sought is what a failure must say, if the code has been given a bug on purpose: see package mutants.
 var sought = os.Getenv("BERTH_MUTANT_SAYS")
 
+func showsMutant(failure error) bool {
+	return sought != "" && strings.Contains(failure.Error(), sought)
+}
+
 // cover runs so many seeds, and requires that they reach some notes. It returns how many seeds reached each note, and how many it numbered.
 //
 // Any change to Berth draws every seed anew, and the usual seeds may then miss a note, or a mutant, by chance. So it goes on with
@@ -353,7 +357,7 @@ func cover(t *testing.T, seeds uint64, numbered func(n uint64) []uint64, notes [
 			reached[note] += n
 		}
 		ran, missing = ran+seeds, slices.DeleteFunc(missing, func(note string) bool { return reached[note] > 0 })
-		found = found || slices.ContainsFunc(failures, func(err error) bool { return strings.Contains(err.Error(), sought) })
+		found = found || slices.ContainsFunc(failures, showsMutant)
 	}
 	for _, note := range notes {
 		t.Logf("%6d seeds: %s", reached[note], note)
@@ -394,7 +398,7 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int, failur
 	for seed := range seeds {
 		todo <- seed
 		mu.Lock()
-		enough := len(failures) >= *maxReports
+		enough := len(failures) >= *maxReports || slices.ContainsFunc(failures, showsMutant)
 		mu.Unlock()
 		if enough {
 			break
