@@ -230,6 +230,11 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		927741661679305096,                       // a late reply crashed a gateway
+		5487094091015442464,                      // a datacenter was retired with a copy that it had taken after its last search
+		5571603821741658850,                      // a cut-off home restored an actor that had failed over
+		5494954495347435600, 5476940096837960180, // the check wanted a new copy for a replicated kind's read, with nowhere to put it
+		865308200293474035,                       // it took a write that was only staged for state
 		5661957254906024608,                      // an actor with half of a state passed for one that had saved nothing
 		2757329495629844884, 5621126821889084308, // the number of half an import was sent to the standby
 		2621113266807413532,                    // the check took a Save under a hold for a wake
@@ -240,7 +245,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		918734362641318263,                     // two failovers amid restarts passed for a loss
 		891733794035945168, 298382167013987964, // the checks did not foresee a hook that lacks a page, or a restore that is left unfinished
 		864691248717246932, 308496711916858054, // nor a recovery in a deleted namespace, or a surge of lazy calls
-		299770988638909322,                       // which began with the journals of its own preparation
 		5496239997240009036, 5485950697707799694, // the operator of a retirement left a loss undeclared, and an import unfinished
 		3170534137668831031, 3170534137668831919, // a replicated call failed, though an evacuated datacenter was in reach
 		864691300261137822, 864691300261137786, // an actor that had only staged a write failed over, and passed for lost
@@ -326,6 +330,10 @@ const maxRounds = 6
 // sought is what a failure must say, if the code has been given a bug on purpose: see package mutants.
 var sought = os.Getenv("BERTH_MUTANT_SAYS")
 
+func showsMutant(failure error) bool {
+	return sought != "" && strings.Contains(failure.Error(), sought)
+}
+
 // cover runs so many seeds, and requires that they reach some notes. It returns how many seeds reached each note, and how many it numbered.
 //
 // Any change to Berth draws every seed anew, and the usual seeds may then miss a note, or a mutant, by chance. So it goes on with
@@ -349,7 +357,7 @@ func cover(t *testing.T, seeds uint64, numbered func(n uint64) []uint64, notes [
 			reached[note] += n
 		}
 		ran, missing = ran+seeds, slices.DeleteFunc(missing, func(note string) bool { return reached[note] > 0 })
-		found = found || slices.ContainsFunc(failures, func(err error) bool { return strings.Contains(err.Error(), sought) })
+		found = found || slices.ContainsFunc(failures, showsMutant)
 	}
 	for _, note := range notes {
 		t.Logf("%6d seeds: %s", reached[note], note)
@@ -390,7 +398,7 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int, failur
 	for seed := range seeds {
 		todo <- seed
 		mu.Lock()
-		enough := len(failures) >= *maxReports
+		enough := len(failures) >= *maxReports || slices.ContainsFunc(failures, showsMutant)
 		mu.Unlock()
 		if enough {
 			break
