@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -49,4 +50,57 @@ func TestABacklogCostsOnlyWhatHasChanged(t *testing.T) {
 			s.wantCopied(1, w)
 		})
 	}
+}
+
+// seekCounter counts the seeks of all its cursors.
+type seekCounter struct {
+	kv.Reader
+	seeks int
+}
+
+func (r *seekCounter) Cursor(from, to []byte) kv.Cursor {
+	return countedCursor{kv.OpenCursor(r.Reader, from, to), &r.seeks}
+}
+
+type countedCursor struct {
+	kv.Cursor
+	seeks *int
+}
+
+func (c countedCursor) Seek(key []byte) {
+	*c.seeks++
+	c.Cursor.Seek(key)
+}
+
+// To read from a deleted key, the store steps over all the deleted keys that follow it. That is on the leader's thread.
+func TestABacklogPassesEachStretchOfDeletedKeysOnce(t *testing.T) {
+	s := newSenderStage(t)
+	s.leaders[0].t.StandbyQueueBytes = 512 << 10
+	w := s.newSaver("k")
+	s.fill(w, 80)
+	write := func(deleted bool) {
+		for save := range 40 {
+			entries := []*wire.Entry{entry(fmt.Sprintf("uqueue/%02d", save/10*10), fmt.Sprint(deleted))}
+			for i := range 500 {
+				entries = append(entries, &wire.Entry{Key: fmt.Appendf(nil, "uqueue/%02d/%03d", save, i), Deleted: deleted})
+			}
+			s.put(w, entries...)
+		}
+	}
+	write(false)
+	s.put(w, entry("uqueue/05", "untouched"))
+	s.run(20 * time.Second)
+	s.wantCopied(1, w)
+
+	s.cut[0] = true
+	write(true)
+	s.run(5 * time.Second)
+	s.sentSince()
+	reader := &seekCounter{Reader: s.leaders[0].t.Reader}
+	s.leaders[0].t.Reader, s.cut[0] = reader, false
+	s.run(15 * time.Second)
+	if _, size := s.sentSince(); size > 3<<20 || reader.seeks == 0 || reader.seeks > 50 {
+		t.Fatalf("sent %d bytes, with %d seeks", size, reader.seeks)
+	}
+	s.wantCopied(1, w)
 }

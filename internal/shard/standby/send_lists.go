@@ -86,7 +86,17 @@ type changes struct {
 	bytes    int      // of those
 	keys     []string // in order, whose values are yet to be read
 	sent     int64    // bytes of values
+	gap      gap      // the last that the cursor has crossed
 }
+
+// gap is a range in which a cursor has no key. To cross one the store steps over each key that was deleted there,
+// so to look for each of those would take time that grows as their square.
+type gap struct {
+	from, to string
+	endless  bool
+}
+
+func (g gap) has(key string) bool { return key >= g.from && (g.endless || key < g.to) }
 
 func (l *lists) changesSince(base states.SaveNumber) *changes {
 	return &changes{base: base, reached: base, period: l.period - min(l.period, maxListPeriods), gathered: map[string]bool{}}
@@ -152,21 +162,27 @@ func (c *changes) readValues(o *outbound, u *upload) bool {
 		o.s.credit -= scanCost + byteCost*time.Duration(len(value))
 	}
 	for wanted() {
-		left := len(c.keys)
+		if c.gap.has(c.keys[0]) {
+			take(nil, false)
+			continue
+		}
+		crossed := gap{endless: true}
 		u.cursor.Seek([]byte(c.keys[0]))
 		o.s.credit -= readCost
 		open := u.cursor.Each(func(key, value []byte) bool {
-			next := len(c.keys) > 0 && string(key) == c.keys[0]
-			if next {
-				take(value, true)
+			if string(key) != c.keys[0] {
+				crossed = gap{to: string(key)}
+				return false
 			}
-			return next && wanted()
+			take(value, true)
+			return wanted()
 		})
 		if !open {
 			return false
 		}
-		if len(c.keys) == left {
-			take(nil, false)
+		if wanted() {
+			crossed.from = c.keys[0]
+			c.gap = crossed
 		}
 	}
 	return true
