@@ -1,7 +1,7 @@
 import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { setImmediate, setTimeout } from "node:timers/promises";
+import { setTimeout } from "node:timers/promises";
 import { actor, type Context } from "@berth/sdk";
 import { type Database, type SqlArgument, type SqlResult, sqlite } from "@berth/sdk/sqlite";
 import { TestCluster } from "@berth/sdk/testing";
@@ -281,7 +281,7 @@ test("awaited statements give what they give in Go", async (t) => {
   equal(readNow.mock.callCount(), 0);
 });
 
-test("an awaited statement is part of its handler", async () => {
+test("an awaited statement is part of its handler", async (t) => {
   const s = subject();
   await s.handle(async (c) => {
     table.exec(c, "insert into t values (1)");
@@ -305,12 +305,29 @@ test("an awaited statement is part of its handler", async () => {
   await rejects(s.expectAwaited(table, FILL, "", -1, 1e6), { code: "too_large" });
   await s.handle(async (c) => {
     const overtaken = rejects(table.execAsync(c, "delete from t"), /changed during/);
-    await setImmediate();
+    const { readRun } = DatabaseFile.prototype;
+    await new Promise<void>((begun) =>
+      t.mock.method(DatabaseFile.prototype, "readRun", function (this: DatabaseFile, first: number, into: Uint8Array) {
+        begun();
+        return readRun.call(this, first, into);
+      }),
+    );
     table.exec(c, "insert into t values (3)");
     await overtaken;
   });
   s.actor.crash();
   await s.expect(table, "select v, (select * from pragma_integrity_check) from t", '[[1,"ok"],["02","ok"],[3,"ok"]]');
+});
+
+test("an awaited statement never runs after a later one that is not awaited", async () => {
+  const s = subject();
+  await s.handle(async (c) => {
+    const overtaken = table.execAsync(c, "delete from t");
+    table.exec(c, "insert into t values (1)");
+    const later = table.execAsync(c, "insert into t values (2)");
+    await Promise.all([rejects(overtaken, /changed during/), later]);
+  });
+  await s.expect(table, "select v from t", "[[1],[2]]");
 });
 
 test("an awaited statement ends with its handler, even inside a function", async () => {

@@ -11,6 +11,7 @@ import { type FileState, MALFORMED, PAGE_SIZE, PagedFile } from "./paged.js";
 
 const [STAMP_SIZE, HEADER_SIZE] = [12, 28];
 const EXPORT_PAGES = 64;
+export const CHANGED = "the database was changed during its export, or during a statement that was being awaited";
 
 const pageKey = (index: number) =>
   (DATABASE + String.fromCharCode(index >>> 24, (index >>> 16) & 255, (index >>> 8) & 255, index & 255)) as Bytes;
@@ -143,7 +144,6 @@ export class DatabaseFile extends PagedFile {
   /** Only its own turn can have changed it, while something was awaited. */
   #checkUnchanged(): void {
     const header = this.#turn.draft.writes?.get(DATABASE);
-    if (header && header.slice(0, STAMP_SIZE) !== this.stamp)
-      throw new Error("the database was changed during its export, or during a statement that was being awaited");
+    if (header && header.slice(0, STAMP_SIZE) !== this.stamp) throw new Error(CHANGED);
   }
 }

@@ -60,13 +60,15 @@ export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}
   function run<T>(c: SqlContext, sql: string, args: SqlArgument[], convert: (result: SqlResult) => T): T {
     const turn = ActorContext.turnOf(c);
     const file = new DatabaseFile(turn);
-    const connection = idle.take(c.id, file.stamp);
+    const { stamp } = file;
+    const connection = idle.take(c.id, stamp);
     const spent = budget(timeLimit);
     const overdue = () => spent() || turn.actor.shard.host.now() >= turn.deadline;
     try {
       const { result, wrote } = connection.run({ file, migrations, sql, args, overdue });
       const converted = convert(result);
       if (wrote) file.save(BigInt(result.lastInsertRowId));
+      if (file.stamp !== stamp) thread.overtake(turn);
       idle.put(c.id, file.stamp, connection);
       return converted;
     } catch (error) {

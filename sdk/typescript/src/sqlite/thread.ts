@@ -5,7 +5,7 @@ import { on } from "node:events";
 import { Worker } from "node:worker_threads";
 import { asHost } from "../core/origin.js";
 import { MAX_WRITTEN_VALUES, type Turn } from "../core/turn.js";
-import { DatabaseFile } from "./file.js";
+import { CHANGED, DatabaseFile } from "./file.js";
 import { type FileState, PAGE_SIZE } from "./paged.js";
 import { type SqlArgument, SqlError, type SqlResult } from "./values.js";
 
@@ -41,12 +41,23 @@ export class StatementThread {
   #running: { readonly worker: Worker; readonly shared: Shared } | undefined;
   #last: Promise<unknown> = Promise.resolve();
   #idle: NodeJS.Timeout | undefined;
+  /** How often each turn has changed its database synchronously, since it first came here. */
+  readonly #changes = new WeakMap<Turn, number>();
+
+  /** Fails the turn's statements that have yet to begin, which would otherwise run after one that it made later. */
+  overtake(turn: Turn): void {
+    const changes = this.#changes.get(turn);
+    if (changes !== undefined) this.#changes.set(turn, changes + 1);
+  }
 
   /** Saves nothing unless `convert` takes the result. */
   async run<T>(turn: Turn, given: Statement, convert: (result: SqlResult) => T): Promise<T> {
     const statement = { ...given, args: structuredClone(given.args) }; // the caller may reuse a buffer before its turn comes
+    const changes = this.#changes.get(turn) ?? 0;
+    this.#changes.set(turn, changes);
     const done = this.#last.then(async () => {
       const file = await DatabaseFile.open(turn);
+      if (this.#changes.get(turn) !== changes) throw new Error(CHANGED);
       const { state, result } = await file.passing(() => this.#serve(turn, file, statement));
       const converted = result && convert(result);
       file.state = state;
