@@ -5,13 +5,14 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 )
 
 // lazy has every kind load its keys on demand, into a cache that is far too small. The hosts check each read (host/shelf.go).
 func lazy(r *run, d T) {
 	r.more = func() {
-		if r.stock(); r.rec.Scenario != "lazysql" {
+		if r.stock(); !usesSQL(r.rec.Scenario) {
 			r.every(0.7, r.outrun)
 		}
 	}
@@ -30,9 +31,11 @@ func lazy(r *run, d T) {
 	}
 }
 
+func usesSQL(scenario string) bool { return strings.HasPrefix(scenario, "lazysql") }
+
 // stock adds every sort of request to actors that have a shelf, or a database (host/ledger.go).
 func (r *run) stock() {
-	what := map[bool]string{true: "ledger", false: "shelf"}[r.rec.Scenario == "lazysql"]
+	what := map[bool]string{true: "ledger", false: "shelf"}[usesSQL(r.rec.Scenario)]
 	r.every(80, func() {
 		i := rand.N(1 + rand.N(36))
 		r.mixed(fmt.Sprintf("%c/%s-%d", "aqh"[i%3], what, i), i >= 30, 0.01)

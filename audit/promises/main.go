@@ -79,8 +79,8 @@ func main() {
 		os.Setenv("AUDIT_LAZY", "1")
 		os.Setenv("BERTH_HOST_CACHE", "1MiB")
 	}
-	if *scenario == "lazysql" {
-		os.Setenv("AUDIT_SQL", "1")
+	if usesSQL(*scenario) {
+		os.Setenv("AUDIT_SQL", *scenario)
 	}
 	if *scenario == "browser" {
 		os.Setenv("AUDIT_BROWSER", "1")

@@ -4,10 +4,12 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -195,6 +197,57 @@ func upgradeLive(r *run, d T) {
 	r.snapshots()
 	r.disturb(d, 1500*ms, 0, 13)
 	r.heal("both releases", "U4", nil)
+}
+
+// upgradeNamed has new hosts give IDs to calls that old hosts make with none. Nodes and hosts die at each stage of the upgrade.
+func upgradeNamed(r *run, d T) {
+	disk := r.variant("rollback", "wipe")
+	o := r.begin(2)
+	r.snapshots()
+	r.deployNew(1, 2)
+	relay := func() Attempt {
+		return Attempt{Order: Order{Name: "named", Relation: fmt.Sprint("q/inner-", rand.N(20)), Work: rand.N(sec / 2)}, Kind: "relay", Class: "hot",
+			Key: fmt.Sprint("a/namer-", rand.N(200)), DC: pick(o), Keyed: true}
+	}
+	var allowed atomic.Bool
+	r.every(40, func() {
+		if a := r.repeat(relay()); a.Reply != nil && r.releases.isNew(a.Reply.Host) && !allowed.Load() {
+			r.saw("H9", "a call with an ID ran beside the last release: %v", a)
+		}
+	})
+	upset := func(stage string) {
+		r.phase(Phase{Name: "faults beside " + stage}, 0, nil)
+		r.disturb(d, sec, 5, 9)
+		r.heal(stage, "U4", nil)
+		r.phase(Phase{Name: "the upgrade goes on", Owed: "U1"}, 0, nil)
+	}
+	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
+	r.change(true, someNodes)
+	upset("old nodes")
+	r.change(true, nodesOf)
+	r.command("U3", "upgrade", "finish", "--yes")
+	upset("old hosts")
+	allowed.Store(true)
+	r.deployNew(3)
+	if !within(patience, func() bool { return r.send(relay()).ok() }) {
+		r.saw("H9", "calls with IDs are still refused, though nothing old is left")
+	}
+	r.phase(Phase{Name: "the last release comes back"}, 0, nil)
+	r.shunsOldNode(o[1], disk)
+	r.heal("its return", "U4", nil)
+}
+
+// shunsOldNode starts the last release on a disk that knows nothing of the finished upgrade.
+func (r *run) shunsOldNode(dc, damage string) {
+	n := nodeName(dc, 1)
+	r.do(damage, n)
+	old := r.spawn("shunned.txt", nil, r.releases.oldBerth, "node", "--config", r.dir+"/cluster/nodes/"+n+"/node.json")
+	if within(10*sec, func() bool { return ready(r.nodes[n]) }) {
+		r.saw("U6", "the last release became ready as %s after a %s", n, damage)
+	}
+	_ = old.Process.Kill()
+	_ = old.Wait()
+	r.do("start", n)
 }
 
 // someNodes returns one or two of a datacenter's three.

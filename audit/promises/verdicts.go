@@ -27,7 +27,7 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
-	withUpgrade = "upgrade upgradecargo upgradetasks upgradelive upgradelazy upgradefailover"
+	withUpgrade = "upgrade upgradecargo upgradetasks upgradelive upgradelazy upgradefailover upgradenamed"
 	withTasks   = "tasks upgradetasks lazytasks failovertasks"
 	withOutages = "failover failovertasks upgradefailover"
 
@@ -64,10 +64,11 @@ var testedBy = map[string]string{
 	"O1": withTasks, "O2": withTasks, "O3": withTasks, "O4": withTasks,
 	"G1": "sized", "G2": "sized", "G3": "grown", "G4": "grown revoted", "G5": "grown revoted",
 	"F1": withOutages, "F2": withOutages, "F3": withOutages, "F4": withOutages, "F5": withOutages, "F6": withOutages, "F7": withOutages, "F8": withOutages, "F9": withOutages,
-	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "V4": "retired", "M1": "lazy upgradelazy", "M2": "lazy lazytasks upgradelazy", "M3": "bulk lazybulk", "M4": "lazysql", "H8": "rules",
+	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "V4": "retired", "M1": "lazy upgradelazy", "M2": "lazy lazytasks upgradelazy", "M3": "bulk lazybulk", "M4": "lazysql lazysqlawaited", "H8": "rules",
+	"M7": "lazysqlawaited", "H9": "upgradenamed", "U6": "upgradenamed",
 	"I1": "imported", "I2": "imported", "I3": "imported", "I4": "imported", "I5": "imported", "N1": "erased", "N2": "erased", "N3": "erased",
 	"N4": "erased", "B14": withOutages, "F10": "failover", "D15": "thawed arrivals",
-	"E19": "", "C7": "", "W14": "", "Y17": "", "U6": "", "F11": "", "V5": "", "V6": "", "M5": "", "M6": "", "I6": "",
+	"E19": "", "C7": "", "W14": "", "Y17": "", "Y18": "", "M8": "", "F11": "", "V5": "", "V6": "", "M5": "", "M6": "", "I6": "",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
@@ -77,7 +78,7 @@ var showsAs = map[string]string{
 	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": safety,
 	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
 	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "V4": safety + " V1 Y1 Y3 Y4 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "M4": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2", "N2": safety,
-	"F10": "Y10 D1 F2", "D15": "B11 B12",
+	"M7": "D9 D1 E4", "H9": "H1", "F10": "Y10 D1 F2", "D15": "B11 B12",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
