@@ -1,0 +1,103 @@
+# Auditing the checks that had never failed, and a second reading
+<!-- topic: Knowing that it is right -->
+
+This continues [the audit of failover and large states](audit-failover-and-large-state.md). A model that wrote none of the product made these runs, one at a time on four cores.
+
+## The runs
+
+**36 lines were run, where the plan has 302,** and 18 of them had no recorded run before. That took 38 runs, with 1,783,416 requests and 1,194 faults.
+In Go 28 of 29 passed, and in TypeScript 3 of 9. Here is [each run, with its commit and seed](results/promises-checks-that-can-fail.txt).
+The records of some earlier runs were lost, and those are not counted.
+
+No run lost a write untold, forked an actor or gave a wrong answer. These broke promises of progress. Most had too few cores, but that is proven for none.
+
+| Failed | In | By |
+|---|---|---|
+| F6, E3 | `failover 1`, TypeScript | [See below.](#why-failover-1-fails-with-typescript) |
+| R3 | `lazy 2` and `lazysqlawaited 2`, TypeScript | After a power cut of all five datacenters, calls were slow or refused for longer than is allowed: 22 s in the second. `lazy 2` passed in Go. |
+| E4 | `lazysqlawaited 1`, TypeScript | Two handlers with a few small statements overran their 5 s. A host runs awaited statements one at a time, and these hosts began only a few such handlers a second. A local call's median was 236 ms before any fault. |
+| H5, R8 | `repeats 0`, TypeScript | H5 is [a known issue](bugs/two-kills-cost-a-quarantine.md). Four probes were also refused as `overloaded`, up to 12.8 s after the heal. The seed passed at `133e085a`, which lacks the flat receipts, among other changes. |
+| R9 | `rules 0`, TypeScript | One probe was refused as `overloaded`, 4 s after the load began. |
+| V4 | `retired 0`, Go | One lookup was refused as `overloaded` by the datacenter that was taking the actors. The linter shared the cores, and the load average was 236. |
+
+## Why `failover 1` fails with TypeScript
+
+**It is most likely short of cores, and it is still open.** The seed 1285202521 failed F6 again at `8c903873`, where probes went unserved until 14.3 s after the restart. It also failed E3 once, by 0.9 s that a reply spent in the audit's bridge.
+
+| | Go | TypeScript |
+|---|---|---|
+| A local call's median, before any fault | 14 ms | 106 ms |
+| All probes are served after the restart by | 6.8 s | 14.3 s |
+
+The restarted datacenter ran its first handler after 6.3 s, so Berth's own waits are about the same in both, and take over half of the 11 s. Three cold processes of Node.js then had those seconds' calls to work through, on cores that 15 nodes and 17 other such processes had already filled.
+Every probe that failed from 11 s on, 75 in all, was refused as `overloaded` and not executed. The bridges' event loops lagged for 8.4 s in all, and waited 6.3 s for a core meanwhile.
+
+Three earlier runs of that seed at `26588f8b` failed too, but their records were lost. In one, that datacenter's processes had a higher priority, and the refusals moved to the four datacenters that had had no fault.
+The proof would be a run on more than four cores, which has not been made. The limit and the load are unchanged.
+
+## Mutants
+
+Each was built into the Go host with a compiler overlay, at `133e085a`. All three show as D9.
+
+| Promise | The mutation | Line | Violations | What it took |
+|---|---|---|---|---|
+| M1 | `host_evicts_unsaved_writes` | `lazy 1`, with the seed that had missed it | 9 | Two writes of 768 KiB, which overflow the cache, and a handler behind them that reads for 60 ms. So it reads after the first is acknowledged, and before the second is saved. |
+| M3 | `loadJournal` drops a committed journal | `bulk 0` | 2 | It passed at first, since no host had died between a commit and its last part. Three are now killed just before or after a write of 10 MiB is answered. |
+| M4 | `sql_keeps_the_cache_of_a_failed_handler` | `lazysql 1` | 3,242 | Nothing |
+
+The reading handler first compared a megabyte every millisecond, which was a load of its own. It now reads one value's head.
+
+Mutants for N1 to N3 were tried too, but their records were lost, and they were not run again. **N2 had a hole.** It looked only for a count that went back, which a neighbour that is never served again does not show.
+Neighbours' calls are now owed while there is no fault, and all their keys at the end.
+
+## Sockets
+
+A socket of a kind that fails over could close in any datacenter's outage, at any time of its life. The outage must now be of a home that its actor may then have had, and have ended at most 11 s before the close.
+That alone would have changed little, since any long cut anywhere excused any socket. A cut or a loss must now name the socket's datacenter, or a home of its actor. Three doctored records show each case.
+In the variant `mayhem`, whose faults are not recorded as outages one by one, the old exception remains.
+
+## The list of promises
+
+It lacked fifteen: D15, E19, C7, B14, W14, Y17, U6, F10, F11, V5, V6, M5, M6, I6 and N4. B14 and N4 have new checks, and D15 and F10 are judged by old ones. Later work added H9, M7, M8 and Y18.
+The new scenario `upgradenamed` checks H9 and U6, and `lazysqlawaited` checks M7. Those three checks have not been seen to fail, and U6 goes only by whether the old node says that it is ready.
+**The other twelve have no scenario,** and rest on the product's own tests.
+
+## Second readings since `26588f8b`
+
+Only the first verdict rests on runs. The others come from reading.
+
+| Change | Verdict |
+|---|---|
+| A surge of lazy calls (`affa6f65`, `ddd2758a`, `4f4ee80f`) | **Looser, and it hid a bug.** The test waited for journals before the surge, and gave unlimited credit for pages and journals. Even so, 5 of 22 fresh seeds failed, and 6 without the wait. The wait is gone, the credit is at most the count of real answers, and [the bug](bugs/large-writes-outlast-a-surge.md) has an expected failure. A lazy kind must still answer only 300 calls, where another must answer 600. |
+| The operator destroys an interrupted import | **Too wide, and narrowed.** It destroyed any imported key's actor that had no state. |
+| A hook that lacks a page; a restore left unfinished; a deleted namespace; a retirement's loss | Right. The first also adds a check. |
+| Two placements that are no wakes | Right. Each repeats a generation whose wake has been judged. |
+| A delta that tells of lost state | As strict. It has no entries, and an older excuse went with it. |
+| A backed-up actor with only staged writes | Right, since those were never saved. It first excused an actor with no entries too. |
+| A replicated kind's read after its standby's loss | Narrow, but **a real limit:** the read says `replicated` while one datacenter has the state. The reference now says so, and the earlier promise for that state is still checked. |
+| Survivors in the benchmark's report (`cf10a599`) | Right. An actor that a settled answer shows to have been made anew in the lost datacenter now counts against the recovery time. A destroyed key whose create from there went unanswered counts in neither figure, as a new key already did. So survivors' figures from before and after it do not compare. |
+| The benchmark's setup moves back actors that failed over (`5155c8ea`) | The checker is unchanged, and its premise is now true. But **a failover in setup is now only a note,** even if nothing justified it. It had failed the run, though as P2 and P3, which it does not break. One in the timed part still does. |
+| Two bursts of creates (`ce7f4561`) | As strict. They aim at their datacenter's sweep, which has moved. |
+| Hostile hosts, fleets' sessions, SQL's stack overflow, a huge actor's move | Stricter |
+| The simulator's cache of records; ported mutants; fixtures for calls with IDs; `machines_test.go` | As strict |
+
+## Earlier second readings
+
+These are of changes between `8d7fff77` and `26588f8b`. A verdict that names no run comes from reading alone, and the others' logs were lost.
+
+| Change | Verdict |
+|---|---|
+| E10 leaves out inspections | Right. The reference defines no start for one, and the API gives it no timeout. X5 still requires a fresh answer. |
+| I2 allows an empty start | Right. The actor must still be told first, and I1 fails it if the source had an acknowledged write. |
+| T2 and `behindARecovery` | Right, and narrow. It needs a relay of that actor, unanswered until a second before the ring, whose target was then told of a loss. |
+| The simulator lets a backup omit an actor that fails over | **Too wide.** Any earlier fault excuses it, for any reason and for good. It cannot hide lost data, since the file says what it lacks, but it could hide an actor that is never backed up again. The simulator's rule stands, and the audit now requires a whole backup of every datacenter after its last outage (B14). |
+| `excuses.go` covers evacuations | **Too wide, and narrowed.** It excused a create that named the datacenter, which must get another home. It now excuses only a move, and the simulator's evacuations and retirements pass. Its other change is stricter. |
+| `restored-actor-unusable` | Stricter: such an actor's alarms and sockets were not judged, and now are. The exception needs an operator's command, and is documented. |
+| `ledger.skip()` | It skips no test. It clears the log of the first call, so that only the second's refusal counts. |
+| Two skips where there is no direct I/O | They hide nothing here, where both tests ran and passed. The first would also skip if the writer wrongly gave up direct I/O, which would cost only speed. |
+| `endless_drain_test.go` | As strict. The limit rose to 64 MiB, and 700 jobs pass it while staying under the test's bound of 1,000 rounds. |
+| `check_disks_test.go`, `verdicts_test.go`, `reuse_test.go`, `p5_test.go`, the node's `fuzz_test.go` | Stricter. Each keeps its cases, and has more. |
+| The cluster's `fuzz_test.go` | As strict as it can be: a retired datacenter has no replicas. |
+| `gateway_test.go` | As strict. A call that names an unknown home now reaches an actor that exists, as the changelog says. `namedhome_test.go` has that case, and the refusal of a create. |
+| `reach_test.go` | The test moved to `internal/cluster/balance`, with the same six cases. |
+| `sweep_test.go` | Only its fixture changed. |
