@@ -142,3 +142,16 @@ func TestOthersLearnOfAnOldHostThatSharesItsMethodsWithANewOne(t *testing.T) {
 		t.Errorf("it was known before it came: %v, while it ran: %v, and once it had gone: %v", before, during, after)
 	}
 }
+
+func TestAnotherOldHostOfAProgramDoesNotHaveItsKindsListedAgain(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3)
+	listAfter := func(addr uint64) []*wire.Newest {
+		s.say(&host{addr: wire.HostAddr(addr)}, &wire.Heartbeat{Methods: manyKinds()})
+		s.run(100 * time.Millisecond)
+		return s.leaders[dcA].home.Newest()
+	}
+	if listAfter(100)[0] != listAfter(101)[0] {
+		t.Error("the list was made again")
+	}
+}

@@ -12,13 +12,16 @@ import (
 type OldHosts struct {
 	h        *Home
 	sessions int    // spares a cluster with none of them any search
-	changes  uint64 // counts those that have come or gone
+	changes  uint64 // counts the times that a program has gained its first, or lost its last
 }
 
 func (o *OldHosts) count(s *session, n int) {
 	if !s.knowsTasks {
 		o.sessions += n
-		o.changes++
+		had := s.oldHosts > 0
+		if s.oldHosts += n; had != (s.oldHosts > 0) {
+			o.changes++
+		}
 	}
 }
 
