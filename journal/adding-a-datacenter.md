@@ -27,8 +27,16 @@ So `dc add` rewrites the founder's file, and says to copy it first. That check m
 
 ## On real processes
 
-One datacenter of three nodes grew to nine, and changed its voters twice, in 58 s on three busy cores. Meanwhile `berth bench` sent 46,179 operations from the first, with no failure and no violation. That had 30,000 bindings, and each addition took 5 to 9 s. Ten million have not been tried.
+One datacenter of three nodes grew to nine, and changed its voters twice, in 58 s on three busy cores. Meanwhile `berth bench` sent 46,179 operations from the first, with no failure and no violation. That had 30,000 bindings, and each addition took 5 to 9 s.
 A cluster from `berth init` also grew from 31 datacenters to 32, with no load.
+
+## Timed
+
+`NODES=1 LOAD=5 WATCH=60 experiments/growth.sh bin/berth adding 1000000` ran once, on three cores of a busy machine. It adds a fourth datacenter to a million bindings, under 1,750 checked operations a second.
+That took 19.6 s, with no failure and no violation. The others' p99 overhead was 10 ms before, 289 and 150 ms in the next two spans of 10 s, and 16 to 33 ms afterwards.
+The aim was at most twice. All four datacenters shared the three cores, so this does not show what separate machines would do. Ten million have been added [only with no load](deleting-a-namespace.md#measured).
+
+The mode `creates` starves three cores: every datacenter's p50 was over 400 ms above its floor.
 
 ## The simulator
 

@@ -19,7 +19,7 @@ Most of what is left is a term for each of 120 shards, nearly all zero. Clients 
 
 ## Heartbeats
 
-With 6,000 idle hosts, a node that leads three shards uses 0.46 to 0.62 cores and about 700 MiB (`experiments/heartbeats`, on a busy machine). Two fifths of that is system calls. Nothing has been done to lower it.
+With 6,000 idle hosts, a node that leads three shards uses 0.46 to 0.62 cores and about 700 MiB (`experiments/heartbeats`, on a busy machine). Two fifths of that is system calls. With hosts' methods indexed once it was 0.55 to 0.56 cores, in three samples on a busy machine. So the target of half a core is missed.
 
 ## 360 nodes did not start on one machine
 
@@ -27,7 +27,10 @@ With 6,000 idle hosts, a node that leads three shards uses 0.46 to 0.62 cores an
 Each run was ended at 65 s, having used 1,300 to 1,800 CPU-seconds. That is only 4 or 5 for each node, which must make or accept TLS connections with 359 others.
 So it is not known whether the machine was too small, the wait too short, or the mesh unable to form when handshakes time out. The next step is to try 90 and 180 nodes, and then 360 with a wait of minutes.
 
-## 120 shards are not the default
+Since then dials take turns (`node/dialturns.go`), a node of a large cluster greets about one node of each other datacenter, and a survey skips the nodes that no relay hears.
+Those were not timed apart. Routes with one datacenter cut off now take 0.34 to 0.52 ms, on a busy machine.
+
+## 120 shards by default
 
 `berth init` made about 120 shards for a while. Then `TestATenantsHostsCannotMakeADatacenterSeemDown` failed under the race detector: with 70 hosts of 1,300 methods each on a datacenter of one node, another tenant's calls timed out.
 
@@ -37,7 +40,8 @@ So it is not known whether the machine was too small, the wait too short, or the
 | 120 | on | Failed in the whole suite, and again in a run of its own |
 | 4 | on | Passed: none of 10 calls failed (one run) |
 
-So the default is four shards for each node again. 120 also [missed their target for CPU](smooth-writes.md#many-shards-and-the-standby-under-steal).
+So the default went back to four shards for each node. 120 also [missed their target for CPU](smooth-writes.md#many-shards-and-the-standby-under-steal).
 
-**The cause is not fixed.** A plan that asks for many shards has the same cost, and no test shows it now. We suppose that each shard indexes each host's methods for itself, which is 30 times the work here. That was not profiled.
-The next thing to try is one index for each host, shared by a node's shards. Only then should the default rise.
+With [the cause fixed](bugs/many-shards-multiply-hosts-work.md), the default is about 120 again, unless every datacenter has one node.
+Such a datacenter can never grow, so its node would lead all 120 for ever. `TestSeparateMachinesLoseADatacenter` showed the cost: on three cores and under the race detector, six such nodes used 2.6 cores for 78 operations a second.
+Every promise held, but `berth restore release` could not reach a shard, and the test failed. It passes with four shards, and has not been run with 120 on more cores.
