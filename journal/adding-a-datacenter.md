@@ -37,6 +37,7 @@ That took 19.6 s, with no failure and no violation. The others' p99 overhead was
 The aim was at most twice. All four datacenters shared the three cores, so this does not show what separate machines would do. Ten million have been added [only with no load](deleting-a-namespace.md#measured).
 
 The mode `creates` starves three cores: every datacenter's p50 was over 400 ms above its floor.
+On 32 quiet cores, in one run at 1,080 operations a second, a voter's create was 4.4 to 4.7 ms over its floor at p50, and a non-voter's 7.0 to 7.6. So an offer added 3 ms to its round trip, where the aim was 10.
 
 ## The simulator
 

@@ -28,7 +28,7 @@ Each run was ended at 65 s, having used 1,300 to 1,800 CPU-seconds. That is only
 So it is not known whether the machine was too small, the wait too short, or the mesh unable to form when handshakes time out. The next step is to try 90 and 180 nodes, and then 360 with a wait of minutes.
 
 Since then dials take turns (`node/dialturns.go`), a node of a large cluster greets about one node of each other datacenter, and a survey skips the nodes that no relay hears.
-Those were not timed apart. Routes with one datacenter cut off now take 0.34 to 0.52 ms, on a busy machine.
+With those, 360 nodes still did not serve after 46 s on 32 quiet cores, in one run at `ac29a3e6`. Routes with one datacenter cut off now take 0.34 to 0.52 ms, on a busy machine.
 
 ## 120 shards by default
 
@@ -42,6 +42,15 @@ Those were not timed apart. Routes with one datacenter cut off now take 0.34 to 
 
 So the default went back to four shards for each node. 120 also [missed their target for CPU](smooth-writes.md#many-shards-and-the-standby-under-steal).
 
-With [the cause fixed](bugs/many-shards-multiply-hosts-work.md), the default is about 120 again, unless every datacenter has one node.
+With [part of the cause fixed](bugs/many-shards-multiply-hosts-work.md), the default is about 120 again, unless every datacenter has one node.
 Such a datacenter can never grow, so its node would lead all 120 for ever. `TestSeparateMachinesLoseADatacenter` showed the cost: on three cores and under the race detector, six such nodes used 2.6 cores for 78 operations a second.
 Every promise held, but `berth restore release` could not reach a shard, and the test failed. It passes with four shards, and has not been run with 120 on more cores.
+
+`experiments/growth.sh bin/berth shards 250000` is a quarter of the peak. It ran alternately on 32 cores, with 12 shards at `7b9d641d` and 120 at the next commit, and was ended after 60 s.
+
+| Runs 1, 2, 3 | CPU an operation, µs | p99 overhead, ms | Steal, s |
+|---|---|---|---|
+| 12 shards | 164, 228, 235 | 1,488, 409, 18 | 216, 61, 7 |
+| 120 shards | unfinished, unfinished, 242 | unfinished, unfinished, 31 | 185, 446, 2 |
+
+The one quiet pair differs by 3%, which does not settle the target of 15%. Under like steal, 12 shards finished in 47 s and 120 did not in 60. We did not find out why.

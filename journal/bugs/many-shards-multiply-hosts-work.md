@@ -7,8 +7,10 @@
 **Fix.** Hosts with the same methods share one *program* in each shard (`home/program.go`). It is stored once from cluster version 2 on. Until then each session keeps its methods, where 0.1.0 looks for them.
 The list of kinds' versions is kept, and sent only to a peer that lacks it. A new program costs more of a namespace's budget if the node leads many shards.
 
-**It came back once.** When that list began to tell of old hosts, each one that came had every shard make and hash it anew. The test failed, with 6 of 10 calls, while a second cluster shared its three cores.
-A profile put a third of the node's own code in those renewals. Now only a program's first or last old host counts. We do not know how much of that failure was the second cluster's.
+**It came back.** When that list began to tell of old hosts, each one that came had every shard make and hash it anew. The test failed, with 6 of 10 calls, while a second cluster shared its three cores.
+A profile put a third of the node's own code in those renewals. Now only a program's first or last old host counts.
+**That was not enough.** Alone on three cores the test failed again: 1 of 10 calls, and the datacenter seemed cut off.
+The test's hosts count as old, so each shard still makes, hashes and sends a list of about 250 KB. We suppose that this is the cause. The next thing to try is one bit for each kind of the catalog.
 
 **What is left.** Each shard still works through each program once, and sends its lists to each peer. Under the race detector, before that last change, the node used 0.3 cores when idle and 1.7 to 1.9 in the 8 s after the hosts began to come.
 
