@@ -1234,7 +1234,7 @@ components:
                 properties:
                   datacenters: {type: array, items: {type: string}, description: "Usually one, but each shard chooses for itself. Empty if none has been in reach."}
                   lag_seconds: {type: number, description: The age of the oldest write that the standby may lack.}
-                  unknown_shards: {type: integer, description: "Only while some shards have no leader that gives a figure. They may be any time behind, and `lag_seconds` is then at least 3."}
+                  unknown_shards: {type: integer, description: "How many shards have no leader that gives a figure, which is usually none. They may be any time behind, and `lag_seconds` is then at least 3."}
                   seeded_percent: {type: integer, description: Only while some namespace has yet to be copied in full.}
         links:
           description: One for each pair of datacenters.

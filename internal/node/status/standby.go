@@ -21,7 +21,7 @@ type Standby struct {
 	Datacenters []string `json:"datacenters"`
 	LagSeconds  float64  `json:"lag_seconds"`
 	// UnknownShards have no leader that gives a figure. They may be any time behind, and LagSeconds is then at least unknownLag.
-	UnknownShards int `json:"unknown_shards,omitempty"`
+	UnknownShards int `json:"unknown_shards"`
 	// SeededPercent is set while some namespace has yet to be copied in full.
 	SeededPercent *int `json:"seeded_percent,omitempty"`
 
