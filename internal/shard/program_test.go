@@ -155,3 +155,33 @@ func TestAnotherOldHostOfAProgramDoesNotHaveItsKindsListedAgain(t *testing.T) {
 		t.Error("the list was made again")
 	}
 }
+
+func TestNewsOfOldHostsIsShortAndCoversEveryKindThatTheyRun(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ kinds, entries int }{{32, 32}, {33, 1}, {1000, 1}} {
+		s, old, methods := newStage(t, 3), &host{addr: wire.HostAddr(100)}, manyKinds()[:c.kinds]
+		known := func(kind string) bool {
+			_, found := s.leaders[dcB].dir.WithOldHost(kind)
+			return found
+		}
+		before := len(s.leaders[dcA].home.Newest())
+		s.say(old, &wire.Heartbeat{Methods: methods})
+		s.run(1100 * time.Millisecond)
+		if entries := len(s.leaders[dcA].home.Newest()) - before; entries != c.entries {
+			t.Errorf("%d kinds took %d entries, want %d", c.kinds, entries, c.entries)
+		}
+		for _, method := range methods {
+			if !known(wire.KindOf(method)) {
+				t.Fatalf("of %d kinds, the old host of %s is not known", c.kinds, method)
+			}
+		}
+		if own, other := known("large/another"), known("larger/another"); own != (c.entries < c.kinds) || other {
+			t.Errorf("%d kinds count against another kind of their namespace: %v, and of another namespace: %v", c.kinds, own, other)
+		}
+		s.say(old, &wire.Heartbeat{Gone: true})
+		s.run(1100 * time.Millisecond)
+		if known(wire.KindOf(methods[0])) {
+			t.Errorf("an old host of %d kinds still counts once it has gone", c.kinds)
+		}
+	}
+}

@@ -954,7 +954,7 @@ type Newest struct {
 	HostVersion uint64 `protobuf:"varint,2,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// All of those hosts ask for automatic failover.
 	FailsOver bool `protobuf:"varint,3,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
-	// Some of its hosts are of release 0.1.0.
+	// Some of its hosts are of release 0.1.0. If kind is only a namespace, that may be so of any kind in it.
 	HasOldHost    bool `protobuf:"varint,4,opt,name=has_old_host,json=hasOldHost,proto3" json:"has_old_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

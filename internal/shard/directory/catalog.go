@@ -271,10 +271,11 @@ func (d *Directory) NeedHostVersion(dc wire.DC, key string, version uint64) *wir
 	return wire.NoNewerHost(d.name(dc), kind, version)
 }
 
-// WithOldHost returns another datacenter that had a host of release 0.1.0 for a kind when it was last heard.
+// WithOldHost returns another datacenter that had a host of release 0.1.0 when it was last heard: for a kind, or for many of its namespace.
 func (d *Directory) WithOldHost(kind string) (_ wire.DC, found bool) {
+	namespace := wire.NamespaceOf(kind)
 	for _, p := range d.peers {
-		if !d.lost(p) && slices.ContainsFunc(p.newest, func(n *wire.Newest) bool { return n.HasOldHost && n.Kind == kind }) {
+		if !d.lost(p) && slices.ContainsFunc(p.newest, func(n *wire.Newest) bool { return n.HasOldHost && (n.Kind == kind || n.Kind == namespace) }) {
 			return p.dc, true
 		}
 	}

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"maps"
 	"slices"
 
 	"berth.dev/berth/internal/wire"
@@ -58,9 +59,13 @@ func (h *Home) Newest() []*wire.Newest {
 // listNewest is bounded by maxNewestBytes, since its list goes in one Renew.
 // To leave a kind out is safe: other datacenters then move none of its actors here that have a version.
 func (h *Home) listNewest() (all []*wire.Newest) {
-	bytes := 0
+	bytes, whole := 0, h.OldHosts.namespacesWithMany()
+	for _, namespace := range slices.Sorted(maps.Keys(whole)) { // first, so that inTurns keeps them
+		all = append(all, &wire.Newest{Kind: namespace, HasOldHost: true})
+		bytes += len(namespace) + newestOverhead
+	}
 	for kind := range h.dir.Kinds {
-		failsOver, old := h.Failover.FailsOver(kind), h.OldHosts.run(kind)
+		failsOver, old := h.Failover.FailsOver(kind), !whole[wire.NamespaceOf(kind)] && h.OldHosts.run(kind)
 		if version := h.newest(kind); version > 0 || failsOver || old || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
 			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver, HasOldHost: old})
 			bytes += len(kind) + newestOverhead

@@ -6,6 +6,10 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// If old hosts run more of a namespace's kinds than this, other datacenters are told only of the namespace.
+// Otherwise each shard of a node would make, hash and send a list as long as the catalog, and stall it.
+const maxOldKindsNamed = 32
+
 // OldHosts keeps calls that have IDs from the kinds that a host of release 0.1.0 runs. Such a host knows nothing of a call's
 // family, so a handler that ran once with the ID and once without would write twice there. To keep only the call itself off
 // that host would not do: the actor may be on it by the time of the other run. See journal/bugs/named-call-beside-an-old-host.md.
@@ -29,7 +33,23 @@ func (o *OldHosts) run(kind string) bool {
 	return o.sessions > 0 && slices.ContainsFunc(o.h.byKind.of(kind), func(s *session) bool { return !s.knowsTasks })
 }
 
-// NeedNone returns an error if any datacenter has one for a key's kind.
+// namespacesWithMany returns those in which they run more than maxOldKindsNamed kinds.
+func (o *OldHosts) namespacesWithMany() map[string]bool {
+	if o.sessions == 0 {
+		return nil
+	}
+	many, kinds := map[string]bool{}, map[string]int{}
+	for kind := range o.h.dir.Kinds {
+		if namespace := wire.NamespaceOf(kind); !many[namespace] && o.run(kind) {
+			if kinds[namespace]++; kinds[namespace] > maxOldKindsNamed {
+				many[namespace] = true
+			}
+		}
+	}
+	return many
+}
+
+// NeedNone returns an error if any datacenter may have one for a key's kind.
 func (o *OldHosts) NeedNone(key string) *wire.Error {
 	kind := wire.KindOf(key)
 	dc, found := o.h.t.DC(), o.run(kind)
