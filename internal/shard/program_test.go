@@ -185,3 +185,32 @@ func TestNewsOfOldHostsIsShortAndCoversEveryKindThatTheyRun(t *testing.T) {
 		}
 	}
 }
+
+func TestALongCatalogIsSentAgainOnlyOnceItIsKnownToBeLost(t *testing.T) {
+	t.Parallel()
+	s, methods := newStage(t, 3), manyKinds()
+	copies, held := 0, true
+	s.drops = func(f wire.Frame) bool {
+		m, ok := f.Body.(*wire.Renew)
+		if !ok || f.From.DC() != dcA || f.To.DC() != dcB {
+			return false
+		}
+		if len(m.Methods) > 0 {
+			copies++
+		}
+		return held
+	}
+	s.leaders[dcA].dir.Announce(methods)
+	if s.run(3 * time.Second); copies != 1 {
+		t.Errorf("%d copies were sent while none was answered", copies)
+	}
+	knows := func() bool { return s.leaders[dcB].dir.NeedMethod(dcA, methods[0], "get") == nil }
+	held = false
+	if s.run(2 * time.Second); !knows() {
+		t.Error("a lost copy was not replaced")
+	}
+	s.lead(t, dcB, true)
+	if s.run(6 * time.Second); !knows() {
+		t.Error("a new leader was not sent one")
+	}
+}

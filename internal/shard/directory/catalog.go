@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
@@ -23,6 +24,8 @@ const (
 	methodOverhead  = 3 // in a Renew
 	// A namespace's part is bounded too, and to a fraction of what is still free, so that a latecomer finds room.
 	maxPartBytes, partOfFree = 256 << 10, 16
+	// Up to this size, to repeat the catalog with every Renew costs little, and mends a loss sooner.
+	longCatalogBytes = 16 << 10
 )
 
 // overflowMark is the entry that says that the catalog has had no room for some method of a namespace. It is stored and sent
@@ -48,12 +51,29 @@ func checksum(methods []string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// newsFor returns the catalog, unless a peer has said that it has it.
+// newsFor returns the catalog, unless a peer has said that it has it, or a long one may still be on its way there.
 func (d *Directory) newsFor(p *peer) []string {
-	if p.hasMethods == d.methodsSum {
+	if p.hasMethods == d.methodsSum || p.inTransit.sum == d.methodsSum && d.catalogSize.total > longCatalogBytes {
 		return nil
 	}
+	p.inTransit = catalogInTransit{sum: d.methodsSum, sentAt: d.t.Now}
 	return d.methods
+}
+
+// catalogInTransit is a copy of the catalog that is not yet known to have arrived or been lost. If a hundred shards repeated
+// theirs with every Renew, a link that had once fallen behind would stay full of copies, and seem to be cut.
+type catalogInTransit struct {
+	sum    uint64 // 0 if there is none
+	sentAt time.Duration
+	passed bool // the peer has answered that Renew or a later one, so its own next one says whether the copy came
+}
+
+func (c *catalogInTransit) onGrant(askedAt time.Duration) { c.passed = c.passed || askedAt >= c.sentAt }
+
+func (c *catalogInTransit) onRenew(has uint64) {
+	if c.passed || has == c.sum {
+		*c = catalogInTransit{}
+	}
 }
 
 func has(sorted []string, method string) bool {

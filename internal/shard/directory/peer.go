@@ -39,7 +39,8 @@ type peer struct {
 	surveysSince uint64 // the position in our change log at which its next survey would start
 	echoed       bool   // it has told this leader the highest beat that it has heard
 
-	trip shortestTrip
+	trip      shortestTrip
+	inTransit catalogInTransit
 
 	savedMarks *wire.Grant // its record in lead.PeerMarks, once that has been read
 
