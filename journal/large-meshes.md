@@ -42,7 +42,7 @@ With those, 360 nodes still did not serve after 46 s on 32 quiet cores, in one r
 
 So the default went back to four shards for each node. 120 also [missed their target for CPU](smooth-writes.md#many-shards-and-the-standby-under-steal).
 
-With [part of the cause fixed](bugs/many-shards-multiply-hosts-work.md), the default is about 120 again, unless every datacenter has one node.
+With [part of the cause fixed](bugs/many-shards-multiply-hosts-work.md), the default became about 120 again, unless every datacenter has one node.
 Such a datacenter can never grow, so its node would lead all 120 for ever. `TestSeparateMachinesLoseADatacenter` showed the cost: on three cores and under the race detector, six such nodes used 2.6 cores for 78 operations a second.
 Every promise held, but `berth restore release` could not reach a shard, and the test failed. It passes with four shards, and has not been run with 120 on more cores.
 
@@ -54,3 +54,4 @@ Every promise held, but `berth restore release` could not reach a shard, and the
 | 120 shards | unfinished, unfinished, 242 | unfinished, unfinished, 31 | 185, 446, 2 |
 
 The one quiet pair differs by 3%, which does not settle the target of 15%. Under like steal, 12 shards finished in 47 s and 120 did not in 60. We did not find out why.
+For that, and for the stall that is left, the default is four shards for each node once more.

@@ -22,16 +22,6 @@ const Large = 24
 // DefaultShards gives each of a datacenter's nodes the same number to lead and to hold, however many nodes there are.
 func DefaultShards(nodes int) int { return nodes * min(shardsPerNode, maxShards/max(nodes, 1)) }
 
-// ShardsToGrow is DefaultShards, but at least enough for datacenters of 40 nodes, each of which then leads three.
-// A datacenter of one node can never grow, and that node would lead them all for ever: see journal/large-meshes.md.
-func ShardsToGrow(nodes int) int {
-	const least = 120
-	if nodes <= 1 {
-		return DefaultShards(nodes)
-	}
-	return max(DefaultShards(nodes), (least+nodes-1)/nodes*nodes)
-}
-
 // Cluster is the same on every node, but for addresses, and for news of nodes, datacenters and voters that is still on its way.
 // It is never changed in place: see Merge.
 type Cluster struct {

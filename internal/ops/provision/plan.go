@@ -22,7 +22,7 @@ import (
 
 // Plan is the short description that an operator writes of a cluster to be.
 type Plan struct {
-	Shards      int                 `json:"shards"`     // default: cluster.ShardsToGrow of the largest datacenter
+	Shards      int                 `json:"shards"`     // default: cluster.DefaultShards of the largest datacenter
 	Namespaces  []string            `json:"namespaces"` // default: just "default"
 	Datacenters []PlannedDatacenter `json:"datacenters"`
 	// Voters names the datacenters that vote. Default: all of them, or the five most central.
@@ -104,7 +104,7 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 		}
 		c.Datacenters, largest = append(c.Datacenters, dc), max(largest, len(dc.Nodes))
 	}
-	c.Shards = cmp.Or(p.Shards, cluster.ShardsToGrow(largest))
+	c.Shards = cmp.Or(p.Shards, cluster.DefaultShards(largest))
 	rank(c.Datacenters, trips)
 	for i := range c.Datacenters {
 		c.Datacenters[i].NonVoting = c.Datacenters[i].Rank < len(c.Datacenters)-quorum.MaxVoters

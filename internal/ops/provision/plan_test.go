@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -75,22 +74,6 @@ func TestBadPlanWritesNothing(t *testing.T) {
 		}
 		if _, err := os.Stat(dir); err == nil {
 			t.Errorf("with %s for %s: it wrote the folder", c.new, c.old)
-		}
-	}
-}
-
-func TestAClusterThatCanGrowHasShardsForFortyNodesInADatacenter(t *testing.T) {
-	for nodes, want := range map[int]int{1: 4, 3: 120, 7: 126, 40: 160} {
-		dc := PlannedDatacenter{Name: "a"}
-		for i := range nodes {
-			dc.Nodes = append(dc.Nodes, PlannedNode{Address: fmt.Sprintf("10.0.0.%d:1", i+1), HTTP: fmt.Sprintf("10.0.0.%d:2", i+1)})
-		}
-		c, err := (&Plan{Datacenters: []PlannedDatacenter{dc}}).Cluster()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if c.Shards != want {
-			t.Errorf("%d nodes get %d shards, want %d", nodes, c.Shards, want)
 		}
 	}
 }
