@@ -14,4 +14,4 @@ The test's hosts count as old, so each shard still makes, hashes and sends a lis
 
 **What is left.** Each shard still works through each program once, and sends its lists to each peer. Under the race detector, before that last change, the node used 0.3 cores when idle and 1.7 to 1.9 in the 8 s after the hosts began to come.
 
-**Tests.** `TestATenantsHostsCannotMakeADatacenterSeemDown`, which asks for 120 shards, and `internal/shard/program_test.go`. A form of the first in which all 70 hosts differ passed its one run.
+**Tests.** `TestATenantsHostsCannotMakeADatacenterSeemDown` ran with 120 shards for this page. It has the default again, so no test shows what is left. See also `internal/shard/program_test.go`. A form of the first in which all 70 hosts differ passed its one run.

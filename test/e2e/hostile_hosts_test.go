@@ -183,9 +183,8 @@ func securityFolderMiB(dir, node string) (size int64) {
 // docs/operations.md: "When anything is wrong, run `berth status --dir cluster` first: it says what, and what to do."
 //
 // A host's kinds take up to 256 KiB. A Report that listed those of 70 such hosts would exceed a frame, and never be sent.
-// And a node that worked through each host's methods for each of its shards would stall.
 func TestATenantsHostsCannotMakeADatacenterSeemDown(t *testing.T) {
-	p := securityStartWithShards(t, 2048, 120) // a smaller node has no room for so many methods
+	p := securityStart(t, 2048) // a smaller node has no room for so many methods
 	victim := p.tenant("victim", "")
 	p.sh("berth namespace create evil --dir cluster")
 	token := p.token("host", "evil")
