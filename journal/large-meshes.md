@@ -54,4 +54,4 @@ Every promise held, but `berth restore release` could not reach a shard, and the
 | 120 shards | unfinished, unfinished, 242 | unfinished, unfinished, 31 | 185, 446, 2 |
 
 The one quiet pair differs by 3%, which does not settle the target of 15%. Under like steal, 12 shards finished in 47 s and 120 did not in 60. We did not find out why.
-For that, and for the stall that is left, the default is four shards for each node once more.
+For that, and for [the stall that is left](bugs/many-shards-multiply-hosts-work.md), which failed one of four runs, the default is four shards for each node once more.

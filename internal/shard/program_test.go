@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // manyKinds returns the methods of a large program.
@@ -212,5 +213,27 @@ func TestALongCatalogIsSentAgainOnlyOnceItIsKnownToBeLost(t *testing.T) {
 	s.lead(t, dcB, true)
 	if s.run(6 * time.Second); !knows() {
 		t.Error("a new leader was not sent one")
+	}
+}
+
+// Every shard has the same lists, and sends them on the connection that carries votes and calls.
+func TestOneHostsListsFromManyShardsDoNotFillALink(t *testing.T) {
+	knownbug.Expect(t, "many-shards-multiply-hosts-work")
+	const shards = 120
+	s, bytes := newStage(t, 3), 0
+	for _, l := range s.leaders {
+		many := *l.t.Cluster
+		many.Shards = shards
+		l.t.Cluster = &many
+	}
+	s.drops = func(f wire.Frame) bool {
+		if m, ok := f.Body.(*wire.Renew); ok && f.From.DC() == dcA && f.To.DC() == dcB {
+			bytes += m.SizeVT()
+		}
+		return false
+	}
+	s.say(&host{addr: wire.HostAddr(100)}, &wire.Heartbeat{Methods: manyKinds(), HostVersion: 1, KnowsTasks: true})
+	if s.run(time.Second); shards*bytes > wire.MaxFrame {
+		t.Errorf("a node that led every shard would send a peer %d MiB in a second", shards*bytes>>20)
 	}
 }

@@ -13,6 +13,7 @@ It is what [aliases-are-a-guess](aliases-are-a-guess.md) left, with only a note 
 
 **The fix** is one rule: a call with an ID in its chain fails with `not_upgraded`, and does not run, while that release could see it or its other run.
 The caller's host refuses it until the cluster is at version 2, as it does a task. The target's home refuses it while any datacenter has an old host of the target's kind, which homes tell each other in their `Renew`.
+Past 32 kinds of a namespace they [name only the namespace](many-shards-multiply-hosts-work.md), which refuses more calls and never fewer.
 A gateway uses a cached route for such a call only if the home gave it for one. So a call with no ID pays nothing, and one with an ID at most one more question for each route.
 
 **What lost.**

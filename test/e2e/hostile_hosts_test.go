@@ -184,7 +184,17 @@ func securityFolderMiB(dir, node string) (size int64) {
 //
 // A host's kinds take up to 256 KiB. A Report that listed those of 70 such hosts would exceed a frame, and never be sent.
 func TestATenantsHostsCannotMakeADatacenterSeemDown(t *testing.T) {
-	p := securityStart(t, 2048) // a smaller node has no room for so many methods
+	securityManyMethods(t, securityStart(t, 2048)) // a smaller node has no room for so many methods
+}
+
+// This shows the open bug many-shards-multiply-hosts-work, but only in some runs, with the race detector and few cores.
+// So it cannot be marked as expected to fail.
+func TestATenantsHostsCannotMakeADatacenterOfManyShardsSeemDown(t *testing.T) {
+	soak(t)
+	securityManyMethods(t, securityStartWithShards(t, 2048, 120))
+}
+
+func securityManyMethods(t *testing.T, p *securityPlant) {
 	victim := p.tenant("victim", "")
 	p.sh("berth namespace create evil --dir cluster")
 	token := p.token("host", "evil")

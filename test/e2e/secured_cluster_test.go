@@ -41,6 +41,13 @@ func securityStart(t *testing.T, budgetMiB int) *securityPlant {
 	return (&securityPlant{plant: newPlant(t), budgetMiB: budgetMiB, program: binary}).found()
 }
 
+// securityStartWithShards is for a test whose cost depends on the count of shards, all of which one node leads.
+func securityStartWithShards(t *testing.T, budgetMiB, shards int) *securityPlant {
+	p := &securityPlant{plant: newPlant(t), budgetMiB: budgetMiB, program: binary}
+	p.sh(fmt.Sprintf(`sed -i.old 's/^{/{"shards": %d, /' plan.json`, shards))
+	return p.found()
+}
+
 // securityStartMeasured is for a test of the budget. Its nodes never have the race detector, which takes more memory than they do.
 func securityStartMeasured(t *testing.T, budgetMiB int) *securityPlant {
 	p := &securityPlant{plant: newPlant(t), budgetMiB: budgetMiB, program: filepath.Join(t.TempDir(), "berth")}
