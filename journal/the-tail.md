@@ -1,7 +1,8 @@
-# What sets the tail at a quarter of the peak
+# Two causes of slow calls, and neither sets the p99 overhead
 <!-- topic: Speed -->
 
 The p99 overhead was [no better at scale 0.25 than at 0.35](when-cores-are-short.md#the-result), and [no better at 0.1](waking-on-packets.md#what-it-gains) either. So much of it could not be queueing behind other calls.
+We found two other causes. Removing them shortened the tail on six cores, **but on 32 the p99 overhead is as it was.**
 
 ## Fifteen nodes on one clock
 
@@ -58,6 +59,21 @@ Fifteen nodes on six cores collide harder than on 32, so this flatters the phase
 | µs an operation | 307, 294, 297 | 307, 314, 302 |
 | Steal, s | 0, 0, **32** | 0, 2, 3 |
 
+The same two builds ran `docs/measure.sh load 0.25` alternately on 32 cores that did nothing else. Nothing failed there either.
+
+| Three runs each, ms | Before | After |
+|---|---|---|
+| p99 overhead, which creates set | 24.9, 21.7, 19.2 | 21.9, 21.4, 21.2 |
+| All operations, p99 | 14.7, 14.7, 11.3 | 11.0, 13.1, 11.0 |
+| Local read, p50 | 2.15, 2.14, 1.82 | 1.51, 1.91, 1.76 |
+| Local write, p50 | 5.73, 5.96, 5.07 | 4.32, 5.38, 5.07 |
+| Local write, p99 | 17.7, 17.2, 13.1 | 12.8, 15.1, 12.6 |
+| Create, p50 | 10.1, 10.7, 9.6 | 8.7, 10.2, 9.9 |
+| µs an operation | 231, 218, 228 | 227, 217, 222 |
+| Steal, s | 22, 40, 14 | 4, 34, 17 |
+
+Calls look a tenth faster, but their times follow the steal. In the third pair, which had about the same, the gain is 0 to 4%.
+
 **What the phases gain by themselves is not settled.** Within one run on 32 cores, with 6 stolen, a create's p92 went from 44 to 34 ms, but its p99 from 57 to 60. Within one on six busy cores they gained nothing, and another was spoiled by a stall.
 
 ## What lost
@@ -74,6 +90,7 @@ Each is one setting of the run of `one-dc 0.2` above. Without any, the nodes too
 
 ## Still open
 
+- **What makes a create's p99 twice its median on 32 cores.** We sorted the slowest operations there only in runs that lost 6 cores or more.
 - **The [suspected loss in an HTTP surge](when-cores-are-short.md#the-result) is neither confirmed nor mended.** Two surges of 72 s on one core of a busy machine changed the setting every 2 s.
   Without urgent tasks and the rule of one worker, 8% more calls were answered in the first, and 6% fewer in the second. With the new yield it was 12% more, and 5% fewer. The generator was 65 to 160 ms late at p99.
 - **Under steal, threads wait while cores are idle.** In a trace at scale 0.3 with 9 cores stolen, 8.7 were idle during the average wait of over a millisecond. We believe that the kernel will not wake a thread on a virtual core that is not running.
