@@ -162,3 +162,16 @@ Against a Berth that always counts these disks as short, those files fell to und
 The short form, which CI runs, cannot fail in this way. Its 512 MiB are less than twice the least reserve, so its nodes never stop freeing space. In one run its disks fell from 135, 119 and 120 MiB to 33 each, about 2 s after the destroys.
 
 Neither Berth nor the test was changed, so the long form can fail like this again.
+
+## In parts, with failover and growth
+
+At `812aeadd`, for an hour, at a load average of 70 to 190. The real processes shared three cores, and had no race detector. Each test ran once.
+
+| Part | Result |
+|---|---|
+| `check`, `shard`, `consensus` | Each ran whole, and passed. |
+| `store` | Stopped by hand after half an hour, with no failure. |
+| `sim` | Only [its mixed seeds](every-feature-mixed.md) ran. About one in 1,200 fails, so this part cannot yet pass. |
+| `TestAnHoursCut` | Every promise held over 2,450,633 operations. **It failed** because a node panicked, through [a scan that read past its buffer](bugs/scan-read-past-its-buffer.md). That is fixed, but the hour was not run again. |
+| The other 64 long tests of `e2e` | 30 ran, and passed, among them those of upgrades. The rest were not reached. |
+| `TestScenarios` | 10 passed. `past` could not start, since one of its ports was in use, for an unknown reason. The rest were not reached. |
