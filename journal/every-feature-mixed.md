@@ -40,7 +40,7 @@ That reader also found that earlier changes to the surge had hidden a bug. Its w
 
 ## Still failing
 
-Three are known issues, each with a test: [large writes outlast a surge](bugs/large-writes-outlast-a-surge.md), which is the commonest failure, [a release misses a moved actor](bugs/afresh-misses-a-moved-failover.md), and [an interrupted recovery erases older state](bugs/interrupted-recovery-erases-older-state.md).
+Three are known issues, each with a test: [large writes outlast a surge](bugs/large-writes-outlast-a-surge.md), which fits all 12 of the 16 failed surges whose settings were read, [a release misses a moved actor](bugs/afresh-misses-a-moved-failover.md), and [an interrupted recovery erases older state](bugs/interrupted-recovery-erases-older-state.md).
 
 For these, neither Berth nor the check has changed, and there is no test but the seed.
 
