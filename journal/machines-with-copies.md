@@ -12,13 +12,14 @@ The first two need the 35 machines of eight cores that [carried the peak before]
 
 ## The machines
 
-They were virtual, on shared hosts, and their traffic passed through tunnels that used their own cores. Sites had the workloads' round trips. Each machine timed a bare TCP echo of 64 bytes to a neighbour in its site throughout.
+They were virtual, on shared hosts, and their traffic passed through tunnels that used their own cores. Sites had the workloads' round trips. In the first four runs, each machine timed a bare TCP echo of 64 bytes to a neighbour in its site throughout.
 **Each figure below is from one run.** The echo and the steal are those of the median machine during the load, with the worst in brackets.
 
 | Run | Machines | Nodes; shards; hosts | Echo p50, ms | Echo p99, ms | Cores stolen from each |
 |---|---|---|---|---|---|
 | The peak | 35 of 8 cores | 20; 16; 3,000 | 3.6 (12) | 13 (50) | 0.5 (2.8) |
 | The first loss | 35 of 8 cores | 20; 16; 3,000 | 3.2 (16) | 12 (67) | 0.4 (4.3) |
+| The second loss | 35 of 8 cores | 20; 16; 3,000 | 8.2 (16) | 24 (69) | 1.3 (3.2) |
 | Eight datacenters | 144 of 6 cores | 96; 120; 4,800 | 6.0 (29) | 22 (111) | 0.4 (3.7) |
 
 A local read crosses such a link four times, and a write eight. So these machines could not have shown a p99 overhead of 25 ms, whatever Berth did.
@@ -37,7 +38,7 @@ A local read crosses such a link four times, and a write eight. So these machine
 | The standby's lag, p99 | 0.3 s |
 
 The worst origin had the two machines with most steal. But the best still had 85 ms, and a read's median was twice that of its two bare round trips. We did not run the release beside it, so **we cannot say how much of the rise from 47 ms is Berth's.**
-System calls were 26% of a node's profile. Compaction debt rose all the time, to 13 GB on one node, which we took for a leak. A replay of one node's share then showed a sawtooth with a period of three to four minutes, longer than the run.
+System calls were 26% of a node's profile. Compaction debt rose all the time, to 13 GB on one node, which we took for a leak. A replay of one node's share then [showed](compaction-debt.md) a sawtooth with a period of three to four minutes, longer than the run.
 
 ## 2. A lost datacenter: first answers in 3.9 s, and then too much at once
 
@@ -53,12 +54,23 @@ System calls were 26% of a node's profile. Compaction debt rose all the time, to
 | Violations | none | **630:** see below |
 
 All of those failures were refusals for overload. The first wave came mostly through one node whose machine had lost half of its cores. The second came through three healthy nodes of the standby, 7 to 14 s after the declaration,
-when every caller who had been retrying for a minute had its actor adopted at once. One machine had never shown that, since it had a fortieth of the actors.
+most likely because every caller who had been retrying for a minute had its actor adopted at once. One machine had never shown that, since it had a fortieth of the actors.
 
 **The violations were of one kind,** in the six that the report printed. An actor of the kind that fails over had been left in eu-west by setup, and answered from elsewhere, with the same ID and the right count, in the first generation after a change of home.
 So a shard had failed over during setup, which the checker knew nothing of. That is an inference: no node logged a failover, which was a fault in itself. One of eu-west's nodes did time out requests for over 10 s, amid a flood of creates.
 
 That left a fifth question for the same 35 machines: do paced adoptions spare the survivors at this size, and do the violations go once setup moves such actors back?
+
+**The second run, of `bb93cff1`, did not answer it.**
+
+- Its machines had three times the steal, and could not carry the load even before the loss: the survivors' generators saw 250,000 operations fail in the first 25 s.
+- We gave the machines back while the record was still being checked, through a wait that was too short. So there is no report, and no verdict on its promises. The generators' and nodes' logs were fetched.
+- Those confirm the inference above. Three shards of us-east failed over during setup, which the nodes now logged, and setup moved 742 actors back.
+- All 16 shards failed over within 4 s of the loss, by the logs of all four survivors.
+- After the declaration about 44,000 operations failed each second until the end, most of them refused for shards that were behind with their writes. In the first run the failures had ended after 16 s.
+  `declare-lost` itself timed out once. We cannot tell whether the machines or the pacing made that difference.
+
+So **recovery within 10 s has not been shown at full size, and survivors that are near their capacity refuse calls during one.**
 
 ## 3. Eight datacenters: the benchmark broke first
 
@@ -77,7 +89,23 @@ So the CPU time is within the 25%, but in a run that was not healthy, and its la
 
 1. **The generators.** Each drew the whole schedule on one thread while it sent, and kept its own forty-eighth. A thread draws 1.8 million operations a second at best, so on slower machines they ran up to 10 s late, and their operations timed out before they were sent.
    They now keep their share from the rehearsal. That was not run again at this size.
-2. **Single slow nodes.** Refusals came from a few nodes whose shards were behind with their writes. With 96 shared disks, some are always slow.
+2. **Single slow nodes.** Most refusals came from a few nodes whose shards were behind with their writes. With 96 shared disks, some are always slow.
 3. **Two of a shard's three disks.** In setup, ten shards of one node in eu-west committed nothing for 17 s, while one of their followers was stalled too, and their elections failed. To fail those over was right, and the checker again knew nothing of it.
 
 No node used more than 2.9 cores, or 5.1 GiB. In one node's profile, neither statuses nor heartbeats were among the sixty costliest functions.
+
+## 4. A loss of power loses nothing
+
+This was `0ffd2ef8` on 21 small machines: five datacenters of three nodes and one machine of hosts, with 120 shards, and a recorder. Each loss of power killed a machine's processes and dropped its unsynced writes.
+
+[The audit](../audit/FAR.md) recorded for 200 s, with seed 93261353, while the power was cut to one node, to three datacenters in turn, to every node, and last to every node and host.
+It found **no violation** in 239,676 requests and 192,286 executions. Every datacenter was healthy within 8.7 s of a fault's end.
+
+That load has no `replicated` calls. So 200 callers then counted on a counter each in us-east, as fast as they could, and every other one asked for that. The whole world lost power in the midst of it.
+
+| Afterwards | Local writes: acknowledged; lost | Replicated writes: acknowledged; lost |
+|---|---|---|
+| Every machine came back | 37,263; none | 8,387; none |
+| All but us-east came back, and it was declared lost | 37,085; 916, the oldest from 0.27 s before the end | 10,022; none |
+
+No counter was too high. One thing was wrong: `declare-lost` said that no complete copy was in reach, though all 200 actors then came back from us-west. We did not find out why. The standby had restarted since it last heard from that home.
