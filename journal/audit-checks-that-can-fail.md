@@ -1,7 +1,7 @@
 # Auditing the checks that had never failed, and a second reading
 <!-- topic: Knowing that it is right -->
 
-This continues [the audit of failover and large states](audit-failover-and-large-state.md). A model that wrote none of the product made these runs, one at a time on four cores.
+This continues [the audit of failover and large states](audit-failover-and-large-state.md). A model that wrote none of the product made these runs. Each had four cores of a busy machine, unless it says otherwise.
 
 ## The runs
 
@@ -22,18 +22,20 @@ No run lost a write untold, forked an actor or gave a wrong answer. These broke 
 
 ## Why `failover 1` fails with TypeScript
 
-**It is most likely short of cores, and it is still open.** The seed 1285202521 failed F6 again at `8c903873`, where probes went unserved until 14.3 s after the restart. It also failed E3 once, by 0.9 s that a reply spent in the audit's bridge.
+**The audit is short of cores.** It runs 15 nodes and 20 processes of Node.js. F6 allows 11 s after a dead datacenter restarts. Every run in TypeScript here had the seed 1285202521, and the limit and the load are unchanged.
 
-| | Go | TypeScript |
-|---|---|---|
-| A local call's median, before any fault | 14 ms | 106 ms |
-| All probes are served after the restart by | 6.8 s | 14.3 s |
+| Hosts | Commit | Cores | A local call's median, before any fault | All probes are served by | Verdict |
+|---|---|---|---|---|---|
+| Go | `133e085a` | 4 | 14 ms | 6.8 s | Pass |
+| TypeScript | `8c903873` | 4 | 106 ms | 14.3 s | **F6,** and E3 by 0.9 s that a reply spent in the audit's bridge |
+| TypeScript | `0ffd2ef8` | 4 | 209 ms | 9.2 s | **C1, T2,** early in the run, when other tests shared the cores |
+| TypeScript | `0ffd2ef8` | 7 | 155 ms | 8.6 s | Pass |
+| TypeScript | `0ffd2ef8` | 13 | 8 ms | 6.0 s | Pass |
 
-The restarted datacenter ran its first handler after 6.3 s, so Berth's own waits are about the same in both, and take over half of the 11 s. Three cold processes of Node.js then had those seconds' calls to work through, on cores that 15 nodes and 17 other such processes had already filled.
-Every probe that failed from 11 s on, 75 in all, was refused as `overloaded` and not executed. The bridges' event loops lagged for 8.4 s in all, and waited 6.3 s for a core meanwhile.
+In the run that failed F6, the restarted datacenter ran its first handler after 6.3 s. So Berth's own waits take about 6 of the 11 s on any count of cores. Three cold processes then have those seconds' calls to work through.
+Every probe that failed from 11 s on, 75 in all, was refused as `overloaded` and not executed. A real datacenter whose hosts have no CPU to spare would do the same.
 
-Three earlier runs of that seed at `26588f8b` failed too, but their records were lost. In one, that datacenter's processes had a higher priority, and the refusals moved to the four datacenters that had had no fault.
-The proof would be a run on more than four cores, which has not been made. The limit and the load are unchanged.
+Each row is one run, on a machine that did other work. Three earlier runs of that seed on four cores failed too, at `26588f8b`, but their records were lost.
 
 ## Mutants
 
@@ -78,8 +80,11 @@ Only the first verdict rests on runs. The others come from reading.
 | Survivors in the benchmark's report (`cf10a599`) | Right. An actor that a settled answer shows to have been made anew in the lost datacenter now counts against the recovery time. A destroyed key whose create from there went unanswered counts in neither figure, as a new key already did. So survivors' figures from before and after it do not compare. |
 | The benchmark's setup moves back actors that failed over (`5155c8ea`) | The checker is unchanged, and its premise is now true. But **a failover in setup is now only a note,** even if nothing justified it. It had failed the run, though as P2 and P3, which it does not break. One in the timed part still does. |
 | Two bursts of creates (`ce7f4561`) | As strict. They aim at their datacenter's sweep, which has moved. |
-| Hostile hosts, fleets' sessions, SQL's stack overflow, a huge actor's move | Stricter |
-| The simulator's cache of records; ported mutants; fixtures for calls with IDs; `machines_test.go` | As strict |
+| Hostile hosts with 120 shards (`f1cd77fa`, `91008cf1`) | It was tightened, failed, and was put back as it had been. The harder form is kept as a soak, and [its bug](bugs/many-shards-multiply-hosts-work.md) has an expected failure. |
+| A huge actor's move | Stricter, since no write had a bound. Its first write, which has taken up to 4.9 s, still has none. |
+| The store's ledger, for a leader that is elected late (`e21161e9`) | Stricter. It forgets its history in one case fewer. |
+| Fleets' sessions; SQL's stack overflow | Stricter |
+| The simulator's cache of records; ported mutants; a mutant's seeds that stop once it shows; default quotas; fixtures for calls with IDs; `machines_test.go` | As strict |
 
 ## Earlier second readings
 
