@@ -213,7 +213,9 @@ func (g *Gateway) leaveLine(r *request) {
 		g.closeLine(r.Key, l)
 	}
 	for _, w := range late {
-		g.fail(w, g.refusal(lineFull, "too many calls are waiting for this actor"))
+		if w.standing == waiting { // one that left to wait for a copy, and came back, is listed twice but must end once
+			g.fail(w, g.refusal(lineFull, "too many calls are waiting for this actor"))
+		}
 	}
 	for _, w := range next {
 		g.again(w)

@@ -131,8 +131,9 @@ func TestAReplicatedCallIsRepeatedIfItsStateHasGone(t *testing.T) {
 	s.holdsNothing()
 }
 
-func TestALateReplyIsHeldThoughItsRepeatWaitsInLine(t *testing.T) {
-	s := newStandbyStage(t)
+// heldFromTheLine has the gateway hold a late reply to a replicated call whose repeat was waiting in line. It returns a call that is ahead.
+func heldFromTheLine(t *testing.T) (s *stage, ahead *wire.Request) {
+	s = newStandbyStage(t)
 	s.submit(replicatedCall())
 	s.leaderAnswers(runs(x, host1, 1))
 	first := s.hostAnswersReplicated(&wire.Reply{LastSave: saveName})
@@ -140,14 +141,32 @@ func TestALateReplyIsHeldThoughItsRepeatWaitsInLine(t *testing.T) {
 	for range minPlaces {
 		s.submit(call())
 	}
-	s.sent = nil
+	ahead, s.sent = s.sent[0].Body.(*wire.Request), nil
 	s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Seq: copied.Seq, Error: wire.Errorf(wire.CodeStaleRoute, "restarted")}})
 	if s.leaderAnswers(runs(x, host1, 1)); s.g.inLine != 1 {
 		t.Fatalf("%d calls wait in line", s.g.inLine)
 	}
 	s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: first.Seq, LastSave: saveName}})
+	return s, ahead
+}
+
+func TestALateReplyIsHeldThoughItsRepeatWaitsInLine(t *testing.T) {
+	s, _ := heldFromTheLine(t)
 	s.leaderAnswers(&wire.Answer{Done: true})
 	s.callerGets(outcome{id: x})
+}
+
+func TestACallThatJoinedItsLineTwiceIsRefusedOnce(t *testing.T) {
+	s, ahead := heldFromTheLine(t)
+	s.leaderAnswers(&wire.Answer{Error: wire.Errorf(wire.CodeStaleRoute, "restarted")})
+	s.wait(maxBackoff)
+	if s.leaderAnswers(runs(x, host1, 1)); s.g.inLine != 1 {
+		t.Fatalf("%d calls wait in line", s.g.inLine)
+	}
+	s.now = s.g.lines[ahead.Key].waiting[0].admitBy()
+	s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: ahead.Seq}})
+	s.replies = s.replies[1:]
+	s.callerGets(outcome{code: wire.CodeInDoubt(wire.CodeOverloaded), id: x, maybe: true})
 }
 
 func TestHeldRepliesKeepNoOrdinaryCallWaiting(t *testing.T) {
