@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -73,14 +75,18 @@ func (c *devCmd) Run(ctx context.Context) error {
 	}
 	punctual.TakeShortTurns()
 	punctual.CollectEvery(64 << 20)
-	c.greet(cluster.Manifest(), time.Since(began))
+	c.greet(os.Stdout, cluster.Manifest(), cluster.Lost(), time.Since(began))
 	<-ctx.Done()
 	return cluster.Stop()
 }
 
-func (c *devCmd) greet(m dev.Manifest, took time.Duration) {
-	fmt.Printf("Berth is serving, after %.1f s.\n", took.Seconds())
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+func (c *devCmd) greet(w io.Writer, m dev.Manifest, lost []string, took time.Duration) {
+	if len(lost) == 0 {
+		fmt.Fprintf(w, "Berth is serving, after %.1f s.\n", took.Seconds())
+	} else {
+		fmt.Fprintf(w, "Berth has started without %s, after %.1f s.\n", strings.Join(lost, " and "), took.Seconds())
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	var dc string
 	var gateways []dev.Process // the first node of each datacenter
 	for _, p := range m.Processes {
@@ -94,17 +100,31 @@ func (c *devCmd) greet(m dev.Manifest, took time.Duration) {
 		fmt.Fprintf(table, "\t%s", p.URL)
 	}
 	_ = table.Flush()
-	fmt.Printf("\n\n  console     %s\n  whiteboard  %[1]s/examples/whiteboard/\n  logs        %s\n", m.Console, filepath.Join(c.Dir, "logs"))
+	fmt.Fprintf(w, "\n\n  console     %s\n  whiteboard  %[1]s/examples/whiteboard/\n  logs        %s\n", m.Console, filepath.Join(c.Dir, "logs"))
+	if len(lost) > 0 {
+		c.adviseOnLoss(w, lost)
+	}
 	if len(gateways) == 1 {
-		fmt.Printf("\nCall an actor:\n\n  curl -X POST %s/v1/namespaces/default/actors/counter/hello/call/add\n", gateways[0].URL)
+		fmt.Fprintf(w, "\nCall an actor:\n\n  curl -X POST %s/v1/namespaces/default/actors/counter/hello/call/add\n", gateways[0].URL)
 	} else if len(gateways) > 1 {
 		near, far := gateways[0], gateways[len(gateways)-1]
-		fmt.Printf("\nCall one actor from %s, then from %s:\n\n", near.DC, far.DC)
+		fmt.Fprintf(w, "\nCall one actor from %s, then from %s:\n\n", near.DC, far.DC)
 		for _, p := range []dev.Process{near, far} {
-			fmt.Printf("  curl -X POST %s/v1/namespaces/default/actors/counter/hello/call/add\n", p.URL)
+			fmt.Fprintf(w, "  curl -X POST %s/v1/namespaces/default/actors/counter/hello/call/add\n", p.URL)
 		}
 	}
-	fmt.Println("\nCtrl-C stops every process.")
+	fmt.Fprintln(w, "\nCtrl-C stops every process.")
+}
+
+func (c *devCmd) adviseOnLoss(w io.Writer, lost []string) {
+	fmt.Fprint(w, "\nAfter a restart, shards wait to hear from every datacenter, so calls fail until each loss is declared.\nUnless you have done so, run:\n\n")
+	var dir string
+	if c.Dir != dev.DefaultDir {
+		dir = fmt.Sprintf(" --dir %q", c.Dir)
+	}
+	for _, dc := range lost {
+		fmt.Fprintf(w, "  berth dc declare-lost %s%s\n", dc, dir)
+	}
 }
 
 type devRunCmd struct {

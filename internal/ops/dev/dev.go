@@ -99,6 +99,7 @@ type Cluster struct {
 
 // Start creates the cluster in o.Dir, or resumes the one that is there. It returns once the
 // cluster serves and cluster.json is written. Ctx bounds only the start; Stop ends the cluster.
+// If any datacenter is Lost, it waits only until the nodes are up.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err := o.complete(); err != nil {
 		return nil, err

@@ -199,6 +199,9 @@ func TestResumeKeepsIdentityAndLosses(t *testing.T) {
 	if _, err := os.Stat(wantState(t, o.Dir, "us-east-node-1", provision.StateLost).Data); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a lost disk: %v", err)
 	}
+	if lost := c.Lost(); !slices.Equal(lost, []string{"us-east"}) {
+		t.Errorf("it resumed without %q", lost)
+	}
 	wantError(t, control.Start(ctx, "us-east-node-1"), "lost for good")
 	check(t, control.Heal(ctx))
 	if state := describeLink(c, "us-west", "us-east"); state != "cut" {

@@ -22,12 +22,17 @@ const (
 	probe = "%s/v1/namespaces/default/actors/counter/.berth-dev.%s"
 )
 
+// Lost names the datacenters that are gone, and not yet replaced.
+func (c *Cluster) Lost() []string {
+	return slices.DeleteFunc(slices.Clone(datacenters), func(dc string) bool { return !c.folder.isLost(dc) })
+}
+
 // awaitServing waits until every node is ready and has served a call on a host of its own datacenter.
 func (c *Cluster) awaitServing(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, startLimit, fmt.Errorf("gave up after %v", startLimit))
 	defer cancel()
 	// After a loss, serving may have to wait for the operator to declare it, who needs the cluster up for that.
-	bereaved := slices.ContainsFunc(datacenters, c.folder.isLost)
+	bereaved := len(c.Lost()) > 0
 	probes, ctx := errgroup.WithContext(ctx)
 	for _, m := range c.members() {
 		if m.Role != provision.RoleNode || m.lost.Load() || m.leaving.Load() {
