@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestAReleaseAfreshWakesAnActorThatLostStateInAFailover(t *testing.T) {
-	for name, moves := range map[string]bool{"and stayed": false, "and then moved": true} {
+	for name, moves := range map[string]uint64{"and stayed": 0, "and then moved": 1, "and then moved twice": 2} {
 		t.Run(name, func(t *testing.T) {
-			if moves {
-				knownbug.Expect(t, "afresh-misses-a-moved-failover")
-			}
 			s := newFailoverStage(t)
 			holder := s.standbyOf(dcA)
 			s.cut[dcA], s.drops = true, func(f wire.Frame) bool { _, found := f.Body.(*wire.FoundCopy); return found }
@@ -27,8 +23,12 @@ func TestAReleaseAfreshWakesAnActorThatLostStateInAFailover(t *testing.T) {
 			if s.run(receiptsExpire); markOf(s.stored(savedKey)) == 0 {
 				t.Fatal("its state should be marked as older")
 			}
-			if b := s.leaders[holder].dir.Binding(savedKey); moves {
-				s.ask(b.Home, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: s.anyBut(b.Home), Token: 7})
+			for i := range moves {
+				b := s.latest()
+				s.ask(b.Home, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: s.anyBut(b.Home), Token: 7 + i})
+				if s.latest().Home == b.Home {
+					t.Fatal("it should have moved")
+				}
 			}
 			var told bool
 			s.onRing = func(_ *host, m *wire.Ring) { told = told || m.TellsOfLoss }

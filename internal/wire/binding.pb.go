@@ -66,6 +66,9 @@ type Binding struct {
 	// By datacenter: the life in which it found the actor's last loss there, of those that were known at the actor's last move.
 	// An adoption keeps it. It holds no actor, and only keeps backups until those losses are released. See internal/shard/home/earlier.go.
 	PastLosses []uint32 `protobuf:"varint,117,rep,packed,name=past_losses,json=pastLosses,proto3" json:"past_losses,omitempty"`
+	// The failover that lost some of the actor's state, if the actor moved on before it was told. It holds no actor and keeps no backup,
+	// and only says which release starts the actor afresh. See internal/shard/home/afresh.go.
+	UntoldFailover *Adoption `protobuf:"bytes,118,opt,name=untold_failover,json=untoldFailover,proto3" json:"untold_failover,omitempty"`
 	// Only under a namespace's key, which no actor can have.
 	Namespace *Namespace `protobuf:"bytes,70,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The highest of any host that the actor was placed on in its earlier homes.
@@ -244,6 +247,13 @@ func (x *Binding) GetLeftover() bool {
 func (x *Binding) GetPastLosses() []uint32 {
 	if x != nil {
 		return x.PastLosses
+	}
+	return nil
+}
+
+func (x *Binding) GetUntoldFailover() *Adoption {
+	if x != nil {
+		return x.UntoldFailover
 	}
 	return nil
 }
@@ -814,7 +824,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xd1\a\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\x8e\b\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -839,7 +849,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"lost_lives\x18q \x03(\rR\tlostLives\x12\x1a\n" +
 	"\bleftover\x18t \x01(\bR\bleftover\x12\x1f\n" +
 	"\vpast_losses\x18u \x03(\rR\n" +
-	"pastLosses\x121\n" +
+	"pastLosses\x12;\n" +
+	"\x0funtold_failover\x18v \x01(\v2\x12.berth.v1.AdoptionR\x0euntoldFailover\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
@@ -931,20 +942,21 @@ var file_berth_v1_binding_proto_goTypes = []any{
 	(*Closure)(nil),    // 9: berth.v1.Closure
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
-	4, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
-	7, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
-	5, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
-	2, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
-	8, // 4: berth.v1.Binding.roster:type_name -> berth.v1.Roster
-	9, // 5: berth.v1.Binding.closure:type_name -> berth.v1.Closure
-	6, // 6: berth.v1.Binding.failover:type_name -> berth.v1.Failover
-	1, // 7: berth.v1.Binding.import:type_name -> berth.v1.Import
-	3, // 8: berth.v1.Adoption.earlier:type_name -> berth.v1.FormerHome
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
+	2,  // 1: berth.v1.Binding.untold_failover:type_name -> berth.v1.Adoption
+	7,  // 2: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	5,  // 3: berth.v1.Binding.stays:type_name -> berth.v1.Stay
+	2,  // 4: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
+	8,  // 5: berth.v1.Binding.roster:type_name -> berth.v1.Roster
+	9,  // 6: berth.v1.Binding.closure:type_name -> berth.v1.Closure
+	6,  // 7: berth.v1.Binding.failover:type_name -> berth.v1.Failover
+	1,  // 8: berth.v1.Binding.import:type_name -> berth.v1.Import
+	3,  // 9: berth.v1.Adoption.earlier:type_name -> berth.v1.FormerHome
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }

@@ -37,6 +37,7 @@ func (m *Binding) CloneVT() *Binding {
 	r.Holds = m.Holds
 	r.AfreshIn = m.AfreshIn
 	r.Leftover = m.Leftover
+	r.UntoldFailover = m.UntoldFailover.CloneVT()
 	r.Namespace = m.Namespace.CloneVT()
 	r.HostVersion = m.HostVersion
 	r.Adoption = m.Adoption.CloneVT()
@@ -374,6 +375,18 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x9a
 		}
+	}
+	if m.UntoldFailover != nil {
+		size, err := m.UntoldFailover.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.PastLosses) > 0 {
 		var pksize4 int
@@ -1104,6 +1117,10 @@ func (m *Binding) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UntoldFailover != nil {
+		l = m.UntoldFailover.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Destroys) > 0 {
 		for _, e := range m.Destroys {
@@ -2104,6 +2121,42 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastLosses", wireType)
 			}
+		case 118:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntoldFailover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UntoldFailover == nil {
+				m.UntoldFailover = &Adoption{}
+			}
+			if err := m.UntoldFailover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 147:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Destroys", wireType)

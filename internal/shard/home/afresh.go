@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 	lives := wire.MergeLives(holds.Losses(b), livesOfLosses(h.losses, b))
 	lives = wire.MergeLives(lives, livesOfStays(b))
 	// One that has failed over lacks writes only if its former home has lost them too, which its binding does not say.
-	if a := directory.Adoption(b); len(lives) == 0 && a.GetUndeclared() {
+	if a := lastFailover(b); len(lives) == 0 && a != nil {
 		life := a.FirstLife
 		if !h.dir.DeclaredSince(a) { // it may have been rejoining from that loss at the time
 			life = min(life, max(h.t.Life(a.Home), a.HomeLife+1))
@@ -72,6 +73,22 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 		lives = wire.WithLife(nil, a.Home, life)
 	}
 	return len(lives) > 0 && holds.Decided.StartsAfresh(lives)
+}
+
+// lastFailover returns the adoption by which an actor left a home that nobody had declared lost, or nil.
+func lastFailover(b *wire.Binding) *wire.Adoption {
+	if a := cmp.Or(directory.Adoption(b), b.UntoldFailover); a.GetUndeclared() {
+		return a
+	}
+	return nil
+}
+
+// untoldFailover is lastFailover for an actor that has yet to be told of a loss. A move keeps it, or no release would name that loss.
+func untoldFailover(h *Home, b *wire.Binding) *wire.Adoption {
+	if a := lastFailover(b); a != nil && (h.states.Blank(states.Of(b)) || h.olderTime(b) != 0) {
+		return a
+	}
+	return nil
 }
 
 // awaitsWaking reports whether an actor is this datacenter's to adopt or to wake.

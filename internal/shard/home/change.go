@@ -312,7 +312,7 @@ func (h *Home) stop(c *change) {
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
 		tombstone.LostLives, tombstone.PastLosses, tombstone.SecondCopies, tombstone.Leftover = nil, nil, nil, false
-		tombstone.Adoption, tombstone.FailoverLease = nil, 0
+		tombstone.Adoption, tombstone.UntoldFailover, tombstone.FailoverLease = nil, nil, 0
 		if c.KeepToken {
 			tombstone.Destroys = h.destroysAfter(c.Change)
 		}

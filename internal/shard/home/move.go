@@ -223,6 +223,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved.Stays, moved.LostLives = out.stays, h.dir.Holds().Losses(c.Binding)
 	moved.SecondCopies, moved.Leftover = out.secondCopies, h.dir.Holds().Leftover(c.Binding)
 	moved.PastLosses = wire.MergeLives(moved.PastLosses, livesOfLosses(h.losses, c.Binding))
+	moved.UntoldFailover = untoldFailover(h, c.Binding)
 	moved.Adoption, moved.FailoverLease = nil, h.dir.Failover.LeaseAfter(c.Binding, c.Target)
 	moved.NoteDeparture(h.t.DC(), h.t.Wall())
 	h.propose(c, moved)
