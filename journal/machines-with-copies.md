@@ -36,6 +36,7 @@ A local read crosses such a link four times, and a write eight. So these machine
 | A local read, a local write and a create, p50 | 13, 29 and 34 ms |
 | CPU for an operation | 164 µs: 115 in nodes and 49 in hosts. Without a standby it [was 117](past-performance.md#latency-on-separate-machines), on other machines |
 | The standby's lag, p99 | 0.3 s |
+| The largest node | 6.0 GiB, of a budget of 24 |
 
 The worst origin had the two machines with most steal. But the best still had 85 ms, and a read's median was twice that of its two bare round trips. We did not run the release beside it, so **we cannot say how much of the rise from 47 ms is Berth's.**
 System calls were 26% of a node's profile. Compaction debt rose all the time, to 13 GB on one node, which we took for a leak. A replay of one node's share then [showed](compaction-debt.md) a sawtooth with a period of three to four minutes, longer than the run.
@@ -64,7 +65,7 @@ That left a fifth question for the same 35 machines: do paced adoptions spare th
 **The second run, of `bb93cff1`, did not answer it.**
 
 - Its machines had three times the steal, and could not carry the load even before the loss: the survivors' generators saw 250,000 operations fail in the first 25 s.
-- We gave the machines back while the record was still being checked, through a wait that was too short. So there is no report, and no verdict on its promises. The generators' and nodes' logs were fetched.
+- We did not wait long enough, and the machines were shut down while the record was still being checked. So there is no report, and no verdict on its promises. The generators' and nodes' logs were fetched.
 - Those confirm the inference above. Three shards of us-east failed over during setup, which the nodes now logged, and setup moved 742 actors back.
 - All 16 shards failed over within 4 s of the loss, by the logs of all four survivors.
 - After the declaration about 44,000 operations failed each second until the end, most of them refused for shards that were behind with their writes. In the first run the failures had ended after 16 s.

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Attacked.** A reviewer read every command that writes in the folder. The `berth token key` commands [had the same race](withdrawn-key-comes-back.md), and now take the lock.
+**Attacked.** A reviewing model read every command that writes in the folder. The `berth token key` commands [had the same race](withdrawn-key-comes-back.md), and now take the lock.
 `berth cert issue` changes no file that it has read, though two at once for one node could leave the key of one with the certificate of the other. That was not tried. `berth dev` locks a file in the folder, so it keeps no command waiting.

@@ -12,6 +12,6 @@ If a request ended among them and still parsed, it ran, with its idempotency key
 
 **Cost.** None.
 
-**Attacked.** A reviewer's proxies ended 936 connections at random bytes, in both directions, with a FIN or a reset. Each of 31,848 calls got its own body back, and the actors counted exactly that many.
+**Attacked.** A reviewing model's proxies ended 936 connections at random bytes, in both directions, with a FIN or a reset. Each of 31,848 calls got its own body back, and the actors counted exactly that many.
 Another read why this route needs no `wire.SocketConn`. A failed `payForWaste` returns `io.EOF` while TLS may still hold the rest of a frame, and the WebSocket library takes that for a message's end.
 But it reads through an `io.MultiReader`, which reads no more after an `io.EOF`, so the rest is never parsed as a frame. Bytes that come with the error are dropped. That was not tried on a cluster.

@@ -11,4 +11,4 @@ Ignoring such a claim lost: a token with `Sub` would have lost its subject witho
 
 **Cost.** Tokens that were spelt so no longer work. Berth never made any. The first check of a token reads its claims once more.
 
-**Attacked.** A reviewer sent a real node tokens whose names were repeated through escapes or with `null`, or spelt with the non-ASCII letters that Go folds to `s` and `k`. All were refused.
+**Attacked.** A reviewing model sent a real node tokens whose names were repeated through escapes or with `null`, or spelt with the non-ASCII letters that Go folds to `s` and `k`. All were refused.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attacked.** A reviewer's slow clients had messages withheld by an expiry or a revocation. Some then sent a new token, or a close of their own with 1000. Each that missed a message got 4401 or 4403.
+**Attacked.** A reviewing model's slow clients had messages withheld by an expiry or a revocation. Some then sent a new token, or a close of their own with 1000. Each that missed a message got 4401 or 4403.

@@ -12,6 +12,6 @@ All 146 calls then returned their results, and each was saved once. HTTPS is lef
 
 **Cost.** Behind a proxy that serves plain HTTP and drops `Content-Length: 0`, a call that returns nothing fails as `unavailable` with `"maybe"`, if it goes through `fetch`. A page that calls `fetch` without the SDK must make the same check.
 
-**Attacked.** A reviewer ran a lookup of no actor, a create, calls with and without a result, a repeat, a stream, a reschedule and a destroy on a real cluster: in Chromium from another origin, through Node.js's `fetch`, and through its `http`.
+**Attacked.** A reviewing model ran a lookup of no actor, a create, calls with and without a result, a repeat, a stream, a reschedule and a destroy on a real cluster: in Chromium from another origin, through Node.js's `fetch`, and through its `http`.
 All passed directly, and behind nginx 1.22, HAProxy 2.6 and Caddy 2.6, each with and without gzip. No route that the SDK uses takes HEAD or answers 204, apart from a preflight, which a page never sees.
 The cost above showed only when nginx had `gzip_min_length 0` and `gzip_types *`, so that it compressed the empty body. The console [had the same bug](console-takes-cut-answer.md).

@@ -14,6 +14,6 @@ The tester's script, which cuts a connection between fragments and at seven plac
 
 **A test that hung by chance.** The node of `TestCloseWaitsForTheNodesAnswerAndReportsIt` read 15 bytes straight from a connection, though `net/http` may have taken the first into its buffer. It now reads through that buffer, and demands the same.
 
-**Attacked.** A reviewer ended a client's connection at each of 196 bytes of two messages, one of them in fragments around a ping: with a FIN, with a reset, and straight after the request. The actor got only whole messages, and 1006 unless the close was whole too.
+**Attacked.** A reviewing model ended a client's connection at each of 196 bytes of two messages, one of them in fragments around a ping: with a FIN, with a reset, and straight after the request. The actor got only whole messages, and 1006 unless the close was whole too.
 The TypeScript client got no part of a message, and no clean close, when the node's side was cut at each byte in Chromium and with Node.js's own WebSocket, or at every third with `ws`.
 Cut request bodies, streamed replies, backups and files to restore never passed for whole. [A browser's cut reply did](cut-headers-pass-for-reply.md). The changed test still catches its mutant, `client_closes_without_the_nodes_answer`.

@@ -10,5 +10,5 @@
 
 **Cost.** None. A caller must still keep its connection open to get a stream.
 
-**Attacked.** A reviewer half-closed 180 streams at different moments, at the actor's home and away from it, in HTTP/1.1 and 1.0. Each ended with its result or with `"maybe"`.
+**Attacked.** A reviewing model half-closed 180 streams at different moments, at the actor's home and away from it, in HTTP/1.1 and 1.0. Each ended with its result or with `"maybe"`.
 Calls, lookups, tickets, listings, backups, releases, the status and the metrics gave no empty success either. [A restore gave a false "no"](unanswered-restore-told-no.md).

@@ -14,4 +14,4 @@ All 20 calls of the first case now succeed, and the Go client says `unavailable`
 
 **Cost.** A refused TypeScript client dials each node two to four times a second while it has a request in doubt, as Go always does.
 
-**Attacked.** On a real cluster, a reviewer's TypeScript sources went on returning an expired token, and then a good one. The next call succeeded and was saved once, over frames and over HTTP. The change to Go was only read.
+**Attacked.** On a real cluster, a reviewing model's TypeScript sources went on returning an expired token, and then a good one. The next call succeeded and was saved once, over frames and over HTTP. The change to Go was only read.

@@ -15,5 +15,5 @@ On a real cluster, calls with the source that takes 6 s now succeed. With one th
 
 **Cost.** If a source is slow and its tokens are also bad, some requests get a retryable error in place of `unauthenticated`.
 
-**Attacked.** On a real cluster, a reviewer's TypeScript sources took 6 s, threw late, or gave a bad token after a newer good one. Every call succeeded and was saved once, over frames and over HTTP.
+**Attacked.** On a real cluster, a reviewing model's TypeScript sources took 6 s, threw late, or gave a bad token after a newer good one. Every call succeeded and was saved once, over frames and over HTTP.
 A late answer with an expired token gives `unauthenticated` and `"no"`, even while the source is being asked again. The change to Go was only read.

@@ -12,5 +12,5 @@ No close after more than a second was seen, but in the worst phase any lateness 
 
 **Cost.** A node reads its file of keys and looks over its connections twice as often, in two wake-ups a second that other work does not share. A refresh that comes after the expiry no longer saves its connection by luck.
 
-**Attacked.** A reviewer's ten sockets each closed with 4401 within 100 ms of their expiry. The changed test is stricter than it was, since an expiry comes before the close that it used to count from.
+**Attacked.** A reviewing model's ten sockets each closed with 4401 within 100 ms of their expiry. The changed test is stricter than it was, since an expiry comes before the close that it used to count from.
 It passed 12 runs of 12, in eight of which its process was stopped for 1.6 s at about the expiry. It fails if a node is held up for a whole second just then, which would break the promise.

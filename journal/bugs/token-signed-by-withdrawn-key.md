@@ -10,4 +10,4 @@
 
 **Cost.** To sign with a key that the folder does not know, give `--cluster`.
 
-**Attacked.** A reviewer got no token with a withdrawn key, whether it was the folder's or named with `--signer`, nor with a damaged file of keys. A new key signed.
+**Attacked.** A reviewing model got no token with a withdrawn key, whether it was the folder's or named with `--signer`, nor with a damaged file of keys. A new key signed.

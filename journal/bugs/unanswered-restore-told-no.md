@@ -11,7 +11,7 @@ The node answered `unavailable` with `executed: "no"`, and the actor's state was
 
 **Cost.** None.
 
-**Attacked.** On a real cluster, a reviewer half-closed requests to define a namespace, hold, release and vouch after 0 to 150 ms. Each succeeded or said `"maybe"`. Adding and removing a node, and a declaration of loss, were tried only where they must be refused; their code says `"maybe"` once a change may have left.
+**Attacked.** On a real cluster, a reviewing model half-closed requests to define a namespace, hold, release and vouch after 0 to 150 ms. Each succeeded or said `"maybe"`. Adding and removing a node, and a declaration of loss, were tried only where they must be refused; their code says `"maybe"` once a change may have left.
 The error that `Restore` changes is made anew for each answer, so nothing shares it.
 The code showed one more false "no", which was not shown on separate processes: a node repeats its question each second, and the home's disk may have filled since the first copy was written.
 So `disk_full` says `"maybe"` too (`TestAPartOfARestoreWhoseRepeatMeetsAFullDiskMayHaveTakenEffect`), even when there was only one copy.
