@@ -42,14 +42,21 @@ That reader also found that earlier changes to the surge had hidden a bug. Its w
 
 Three are known issues, each with a test: [large writes outlast a surge](bugs/large-writes-outlast-a-surge.md), which fits all 12 of the 16 failed surges whose settings were read, [a release misses a moved actor](bugs/afresh-misses-a-moved-failover.md), and [an interrupted recovery erases older state](bugs/interrupted-recovery-erases-older-state.md).
 
-For these, neither Berth nor the check has changed, and there is no test but the seed.
+These led to four more. Each has a test that needs no seed.
+
+| Seed | What fails | Known issue |
+|---|---|---|
+| 878219695619000074 | A replicated write is in only one datacenter. | [An interrupted restore leaves one copy](bugs/interrupted-restore-leaves-one-copy.md). |
+| 5496151897869853133 | A failover does not take the newest copy, whose write was never answered. | [A holder that is named after a failover confirms a write](bugs/late-name-confirms-a-write.md), though not in this seed. |
+| 5477011707827699311 | Just after a cut, replicated calls are refused as `overloaded`. | [A slow copy looks like overload](bugs/slow-copy-looks-like-overload.md). |
+| 3197839649953222470 | An evacuated datacenter keeps a copy. | [Half of a state pins its copy](bugs/half-a-state-pins-its-copy.md). |
+
+The first two were also run on past the check that fails, and passed every other.
+
+In the rest, the simulator seems to ask for more than Berth promises. Its checks are unchanged, and there is no test but the seed.
 
 | Seeds | What fails | What is known |
 |---|---|---|
-| 5517474933025708880, 918736695807552883, 865272941906946201, 900861934274811782, 396318005161194581 | A failover takes 11.25 to 12.75 s, or replicated calls do not succeed in time. | All have lazy keys and a standby's queue of at most 4 KiB, so a copy takes seconds. Two of them still failed on a later build, and passed there with a queue of the real size. |
-| 903552508947434354, 166088515642142822 | A restore does not finish. | The operator gives up after 30 questions, which seems too few for a surge's 200 lazy actors. |
-| 5477011707827699311 | Just after a cut, replicated calls to a lazy actor are refused as `overloaded`, which breaks P5. | The gateway takes the actor's line for hopeless. It also fails with a queue of the real size. This is probably Berth's fault. |
-| 3197839649953222470 | An evacuated datacenter keeps a copy. | Its actor's import, in another home, seems to have been interrupted. A home releases no copy of half a state. |
-| 5496151897869853133 | A failover does not take the newest copy. | That write was never confirmed to its host. The copy seems to be at a holder that was named only after the search. |
-| 5495167389286396388 | A task's call takes effect twice. | The home was wiped a second after the task began, and the call that started it ran again. So there were two tasks. The kind does not wait for its copy. |
-| 878219695619000074 | At a second failover, a replicated write is in only one datacenter. | Its home had been wiped twice, 20 s before. The write was not lost. The cause was not found. |
+| 5517474933025708880, 918736695807552883, 865272941906946201, 900861934274811782, 396318005161194581 | A failover takes 11.25 to 12.75 s, or replicated calls do not succeed in time. | All have lazy keys and a standby's queue of at most 4 KiB, so a copy takes seconds. A node's is at least 64 KiB. The second and fourth still fail, and pass with the default queue. |
+| 903552508947434354, 166088515642142822 | A restore does not finish. | The simulator's operator starts again after 30 questions, which is too few for a surge's 200 lazy actors. Both pass if it goes on. |
+| 5495167389286396388 | A task's call takes effect twice. | The home was wiped a second after the task began, and the call that started it ran again. So there were two tasks, with two idempotency keys. The kind does not wait for its copy. |

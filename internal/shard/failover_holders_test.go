@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // C has the last write, and the standby an older one. A comes back, no longer has the actor, and takes C's name back.
@@ -46,4 +47,31 @@ func TestAFormerHomeThatIsBackStandsInForItsStandby(t *testing.T) {
 	s.drops = nil
 	s.run(3 * time.Second)
 	s.wantRunning("one")
+}
+
+// A and C are cut off together, so C takes the last write and cannot be named. The first that A then hears of the others is their Grants.
+func TestAHolderThatIsNamedAfterAFailoverCountsForNothing(t *testing.T) {
+	knownbug.Expect(t, "late-name-confirms-a-write")
+	s := newFailoverStage(t)
+	b := s.latest()
+	apart := func(dc wire.DC) bool { return dc == dcA || dc == dcC }
+	crosses := func(f wire.Frame) bool { return apart(f.From.DC()) != apart(f.To.DC()) }
+	s.drops = crosses
+	s.put("two")
+	s.run(5 * time.Second)
+	home := s.leaders[dcB].dir.Binding(savedKey).Home
+	s.wantRunning("one")
+	s.drops = func(f wire.Frame) bool {
+		switch f.Body.(type) {
+		case *wire.Renew, *wire.Grant:
+			return false
+		}
+		return crosses(f)
+	}
+	s.run(2 * time.Second)
+	confirmed := false
+	s.leaders[dcA].home.Replicated.Standby.Await(b, func(copied bool) { confirmed = copied })
+	if s.run(3 * time.Second); confirmed {
+		t.Fatalf("not replicated: A confirms a write, and the actor has gone on without it in datacenter %d", home)
+	}
 }
