@@ -170,7 +170,7 @@ At `812aeadd`, for an hour, at a load average of 70 to 190. The real processes s
 | Part | Result |
 |---|---|
 | `check`, `shard`, `consensus` | Each ran whole, and passed. |
-| `store` | Stopped by hand after half an hour. **One seed failed,** and does so on later builds too: `TestAnyOldDisksAndLongAbsencesHideNoLoss/seed=1725`, in which any number of a datacenter's disks go back in time, ends with "term 21 commits beside a later one". The cause was not found. |
+| `store` | Stopped by hand after half an hour. **One seed failed:** `TestAnyOldDisksAndLongAbsencesHideNoLoss/seed=1725`, in which any number of a datacenter's disks go back in time, ended with "term 21 commits beside a later one". That was [a fault of its checker](bugs/ledger-takes-late-election-for-a-loss.md), which is mended. |
 | `sim` | Only [its mixed seeds](every-feature-mixed.md) ran. About one in 1,200 fails, so this part cannot yet pass. |
 | `TestAnHoursCut` | Every promise held over 2,450,633 operations. **It failed** because a node panicked, through [a scan that read past its buffer](bugs/scan-read-past-its-buffer.md). That is fixed, but the hour was not run again. |
 | The other 64 long tests of `e2e` | 30 ran, and passed, among them those of upgrades. The rest were not reached. |
