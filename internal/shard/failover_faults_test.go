@@ -291,6 +291,41 @@ func TestAHomeWithNoLeaseRestoresNothing(t *testing.T) {
 	}
 }
 
+func TestAHomeThatLosesItsLeaseDuringTheStopRestoresNothing(t *testing.T) {
+	s := newFailoverStage(t)
+	file, id := s.homeBackUp(), s.latest().Id
+	s.first.deaf = true
+	piece := &wire.Piece{Key: savedKey, Id: id, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("half")}}}
+	s.ask(dcA, &wire.Restore{Backup: file.header, Token: 1, Overwrite: true, Pieces: []*wire.Piece{piece}})
+	s.cut[dcA] = true
+	s.awaitEnding(5 * time.Second)
+	s.first.deaf = false
+	s.run(2 * time.Second)
+	home := s.leaders[dcA]
+	if value, _ := states.Open(home.t).Read(states.Of(home.dir.Binding(savedKey)), "u"); string(value) != "one" {
+		t.Fatalf("wrong state: the former home has %q", value)
+	}
+}
+
+func TestAHomeThatLosesItsLeaseTakesNoFurtherPage(t *testing.T) {
+	s := newFailoverStage(t)
+	file, id := s.homeBackUp(), s.latest().Id
+	takes := func(page uint32, key string) bool {
+		piece := &wire.Piece{Key: savedKey, Id: id, Page: page, Entries: []*wire.Entry{{Key: []byte(key), Value: []byte("half")}}}
+		s.ask(dcA, &wire.Restore{Backup: file.header, Token: 1, Overwrite: true, Pieces: []*wire.Piece{piece}})
+		home := s.leaders[dcA]
+		value, _ := states.Open(home.t).Read(states.Of(home.dir.Binding(savedKey)), key)
+		return string(value) == "half"
+	}
+	if !takes(0, "u1") {
+		t.Fatal("the first page should be written")
+	}
+	s.cut[dcA] = true
+	if s.awaitEnding(5 * time.Second); takes(1, "u2") {
+		t.Fatal("wrong state: the former home has the second page")
+	}
+}
+
 // Its move has given it an empty copy. The first adoption marks its binding, and that is no sign that the copy is what a loss left.
 func TestAnActorThatHasSavedNothingFailsOverTwiceAfterAMove(t *testing.T) {
 	t.Parallel()

@@ -5,5 +5,6 @@
 **Cause.** Only a restore's verdict waited for anything abroad. So nobody was told of a restore that did not count, but the state was erased, and a failover may need its former home's.
 
 **Fix.** Each page needs the failover lease, as a call does.
+A review found that too little: the first page waits for the actor to stop, and the lease may end meanwhile. So it is checked again after the stop.
 
-**Tests.** `TestAHomeWithNoLeaseRestoresNothing`, a mutant, and the seed.
+**Tests.** `TestAHomeWithNoLeaseRestoresNothing`, `TestAHomeThatLosesItsLeaseDuringTheStopRestoresNothing`, `TestAHomeThatLosesItsLeaseTakesNoFurtherPage`, two mutants, and the seed.

@@ -207,6 +207,10 @@ func (h *Home) afterWrites(c *change, fn func()) {
 // startFilling follows the stop, before which the actor may yet have started afresh.
 func (h *Home) startFilling(c *change) {
 	h.afterWrites(c, func() {
+		if !h.dir.Failover.Covers(c.Binding) { // the lease ended during the stop, and the first page would erase the state
+			h.finish(c, nil)
+			return
+		}
 		h.markIfOlder(c.Binding) // an actor that was running could not be marked
 		if refusal := c.restore.waiting.refusal(h, c.restore.offered); refusal != startAgain {
 			h.finish(c, func() { c.restore.answer(refusal) })
