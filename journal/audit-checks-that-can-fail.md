@@ -5,20 +5,28 @@ This continues [the audit of failover and large states](audit-failover-and-large
 
 ## The runs
 
-**36 lines were run, where the plan has 302,** and 18 of them had no recorded run before. That took 38 runs, with 1,783,416 requests and 1,194 faults.
-In Go 28 of 29 passed, and in TypeScript 3 of 9. Here is [each run, with its commit and seed](results/promises-checks-that-can-fail.txt).
+**56 lines were run, where the plan has 302,** and 19 of them had no recorded run before. That took 83 runs, with 3,966,777 requests and 2,407 faults.
+In Go 53 of 55 passed, and in TypeScript 16 of 28. Here is [each run, with its commit and seed](results/promises-checks-that-can-fail.txt).
 The records of some earlier runs were lost, and those are not counted.
 
-No run lost a write untold, forked an actor or gave a wrong answer. These broke promises of progress. Most had too few cores, but that is proven for none.
+**After the last fixes, at `9455d5aa`, 13 of 13 passed,** each on eight cores. At `e3a1017a`, just before those, 10 of 13 passed on four.
 
-| Failed | In | By |
-|---|---|---|
-| F6, E3 | `failover 1`, TypeScript | [See below.](#why-failover-1-fails-with-typescript) |
-| R3 | `lazy 2` and `lazysqlawaited 2`, TypeScript | After a power cut of all five datacenters, calls were slow or refused for longer than is allowed: 22 s in the second. `lazy 2` passed in Go. |
-| E4 | `lazysqlawaited 1`, TypeScript | Two handlers with a few small statements overran their 5 s. A host runs awaited statements one at a time, and these hosts began only a few such handlers a second. A local call's median was 236 ms before any fault. |
-| H5, R8 | `repeats 0`, TypeScript | H5 is [a known issue](bugs/two-kills-cost-a-quarantine.md). Four probes were also refused as `overloaded`, up to 12.8 s after the heal. The seed passed at `133e085a`, which lacks the flat receipts, among other changes. |
-| R9 | `rules 0`, TypeScript | One probe was refused as `overloaded`, 4 s after the load began. |
-| V4 | `retired 0`, Go | One lookup was refused as `overloaded` by the datacenter that was taking the actors. The linter shared the cores, and the load average was 236. |
+No run lost a write untold, forked an actor or gave a wrong answer. But none has the faults of [late-name-confirms-a-write](bugs/late-name-confirms-a-write.md), and none aims at [interrupted-recovery-erases-older-state](bugs/interrupted-recovery-erases-older-state.md), which are open.
+
+These runs broke promises of progress, all on four cores. Most of their seeds were then run on more, to learn whether that was the cause. Those were single runs at later commits, so they are evidence and not proof, and nothing was fixed.
+
+| Failed | In | By | The same seed |
+|---|---|---|---|
+| F6, E3; C1, T2 | `failover 1`, TypeScript, twice | [See below.](#why-failover-1-fails-with-typescript) | Passed on 7 and 13 cores |
+| R3 | `lazy 2`, `lazysqlawaited 2` and `cargo 1`, TypeScript | After a power cut of all five datacenters, calls were slow or refused for longer than is allowed: 22 s in the second. | The first two passed on 13, and the first also on 4. The third was not run again. |
+| E4 | `lazysqlawaited 1`, TypeScript, twice | Two handlers with a few small statements overran their 5 s. A host runs awaited statements one at a time. | Passed on 7 |
+| H5, R8 | `repeats 0`, TypeScript | H5 is [a known issue](bugs/two-kills-cost-a-quarantine.md). Four probes were also refused as `overloaded`, up to 12.8 s after the heal. | Passed on 4, with the flat receipts and without |
+| R9 | `rules 0`, TypeScript | One probe was refused as `overloaded`. | Passed on 7 |
+| C1 | `failovertasks 1`, TypeScript | Two probes were refused as `overloaded`. | Passed on 8 |
+| E3 | `destroyed 1`, TypeScript | 58 answers were late. The bridges' event loops lagged by up to 1.4 s, and one request took 11.4 s in the client itself. | Passed on 8 |
+| R8, W3 | `lazysql 1`, TypeScript | One probe was refused, and two sockets of the busiest actors closed with 1012, since those had not taken a message for too long. | Passed on 8 |
+| C5, R8, Y8 | `sized 2`, Go | Seven datacenters refused probes as `overloaded`, and the audit itself stalled once. | Passed on 13 |
+| V4 | `retired 0`, Go | One lookup was refused as `overloaded` by the datacenter that was taking the actors. The linter shared the cores. | Not run again |
 
 ## Why `failover 1` fails with TypeScript
 
@@ -83,7 +91,8 @@ Only the first verdict rests on runs. The others come from reading.
 | Hostile hosts with 120 shards (`f1cd77fa`, `91008cf1`) | It was tightened, failed, and was put back as it had been. The harder form is kept as a soak, and [its bug](bugs/many-shards-multiply-hosts-work.md) has an expected failure. |
 | A huge actor's move | Stricter, since no write had a bound. Its first write, which has taken up to 4.9 s, still has none. |
 | The store's ledger, for a leader that is elected late (`e21161e9`) | Stricter. It forgets its history in one case fewer. |
-| Fleets' sessions; SQL's stack overflow | Stricter |
+| The mutant `failover_lets_a_former_home_restore` | As strict. It names a new test, and the old one remains. |
+| Fleets' sessions; SQL's stack overflow; a release afresh after moves | Stricter |
 | The simulator's cache of records; ported mutants; a mutant's seeds that stop once it shows; default quotas; fixtures for calls with IDs; `machines_test.go` | As strict |
 
 ## Earlier second readings
