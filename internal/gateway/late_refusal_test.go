@@ -6,6 +6,21 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+func TestAHostsRefusalForALateCopyEndsADoubt(t *testing.T) {
+	s := newStage(t)
+	attempt := func() uint64 {
+		s.leaderAnswers(runs(x, host1, 1))
+		return takeSent[*wire.Request](s, host1).Seq
+	}
+	s.submit(call())
+	first := attempt()
+	s.wait(wire.HostTimeout)
+	for _, seq := range []uint64{first, attempt()} {
+		s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: seq, Id: x, Error: &wire.Error{Code: wire.CodeNotReplicated}}})
+	}
+	s.callerGets(outcome{code: wire.CodeNotReplicated})
+}
+
 // A call waits for a busy actor, and is repeated meanwhile. Then its host refuses it.
 func TestACallIsInDoubtUntilEachOfItsAttemptsHasBeenRefused(t *testing.T) {
 	begin := func(t *testing.T) (s *stage, refuse func(attempt int, maybe bool), repeat func()) {

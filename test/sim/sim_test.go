@@ -231,6 +231,7 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
 		927741661679305096,                       // a late reply crashed a gateway
+		5477011707827699311,                      // calls that had waited for a copy were refused as overloaded
 		5487094091015442464,                      // a datacenter was retired with a copy that it had taken after its last search
 		5571603821741658850,                      // a cut-off home restored an actor that had failed over
 		5494954495347435600, 5476940096837960180, // the check wanted a new copy for a replicated kind's read, with nowhere to put it

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestABusyActorRefusesTheCallsThatItCannotServeInTime(t *testing.T) {
@@ -46,7 +45,6 @@ func TestOneSlowHandlerIsNotOverload(t *testing.T) {
 }
 
 func TestAWaitForACopyIsNotOverload(t *testing.T) {
-	knownbug.Expect(t, "slow-copy-looks-like-overload")
 	said := replay([]string{"=", "kind replicated; wake; call a; call b; call c", "wait 8000", "copied; return", "wait 200", "return", "return"})
 	if log := strings.Join(said, "\n"); strings.Contains(log, wire.CodeOverloaded) {
 		t.Fatalf("three quick calls are no overload:\n%s", log)

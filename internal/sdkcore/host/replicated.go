@@ -52,7 +52,7 @@ func (s *Shard) askForCopy(a *actor) {
 func (s *Shard) awaitCopyOfState(a *actor, m *wire.State) {
 	w := a.work
 	if w.uncopied.page == nil {
-		w.askAt = 0
+		w.askAt, w.pace.copyAsked = 0, s.now
 	}
 	w.uncopied.page = m
 }

@@ -22,6 +22,10 @@ const MAX_HELD_BYTES = 8 << 20;
 
 export const TIMED_OUT = new Failure("timeout", "the call ran out of time on the actor's host");
 const TOO_MANY = new Failure("overloaded", "too many calls are waiting for this actor");
+const COPIED_LATE = new Failure(
+  "not_replicated",
+  "a second datacenter confirmed a copy of the actor's state too late for this call",
+);
 const KEY_REUSED = new Failure(
   "idempotency_key_reused",
   "this idempotency key was already used for a different request to this actor",
@@ -184,7 +188,7 @@ export class Calls {
     };
     this.queued.retain((call) => {
       if (!this.pace.tooLate(call, now)) return keep(call);
-      this.drop(call, TOO_MANY);
+      this.drop(call, this.pace.blamesCopy(now) ? COPIED_LATE : TOO_MANY);
       return false;
     });
     this.#held.retain(keep);
