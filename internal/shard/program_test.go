@@ -7,7 +7,6 @@ import (
 
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // manyKinds returns the methods of a large program.
@@ -184,56 +183,5 @@ func TestNewsOfOldHostsIsShortAndCoversEveryKindThatTheyRun(t *testing.T) {
 		if known(wire.KindOf(methods[0])) {
 			t.Errorf("an old host of %d kinds still counts once it has gone", c.kinds)
 		}
-	}
-}
-
-func TestALongCatalogIsSentAgainOnlyOnceItIsKnownToBeLost(t *testing.T) {
-	t.Parallel()
-	s, methods := newStage(t, 3), manyKinds()
-	copies, held := 0, true
-	s.drops = func(f wire.Frame) bool {
-		m, ok := f.Body.(*wire.Renew)
-		if !ok || f.From.DC() != dcA || f.To.DC() != dcB {
-			return false
-		}
-		if len(m.Methods) > 0 {
-			copies++
-		}
-		return held
-	}
-	s.leaders[dcA].dir.Announce(methods)
-	if s.run(3 * time.Second); copies != 1 {
-		t.Errorf("%d copies were sent while none was answered", copies)
-	}
-	knows := func() bool { return s.leaders[dcB].dir.NeedMethod(dcA, methods[0], "get") == nil }
-	held = false
-	if s.run(2 * time.Second); !knows() {
-		t.Error("a lost copy was not replaced")
-	}
-	s.lead(t, dcB, true)
-	if s.run(6 * time.Second); !knows() {
-		t.Error("a new leader was not sent one")
-	}
-}
-
-// Every shard has the same lists, and sends them on the connection that carries votes and calls.
-func TestOneHostsListsFromManyShardsDoNotFillALink(t *testing.T) {
-	knownbug.Expect(t, "many-shards-multiply-hosts-work")
-	const shards = 120
-	s, bytes := newStage(t, 3), 0
-	for _, l := range s.leaders {
-		many := *l.t.Cluster
-		many.Shards = shards
-		l.t.Cluster = &many
-	}
-	s.drops = func(f wire.Frame) bool {
-		if m, ok := f.Body.(*wire.Renew); ok && f.From.DC() == dcA && f.To.DC() == dcB {
-			bytes += m.SizeVT()
-		}
-		return false
-	}
-	s.say(&host{addr: wire.HostAddr(100)}, &wire.Heartbeat{Methods: manyKinds(), HostVersion: 1, KnowsTasks: true})
-	if s.run(time.Second); shards*bytes > wire.MaxFrame {
-		t.Errorf("a node that led every shard would send a peer %d MiB in a second", shards*bytes>>20)
 	}
 }

@@ -641,6 +641,12 @@ type Renew struct {
 	// A checksum of the whole of that, or 0 if it is empty; and of the home's, as the holder has it.
 	NewestSum uint64 `protobuf:"fixed64,101,opt,name=newest_sum,json=newestSum,proto3" json:"newest_sum,omitempty"`
 	HasNewest uint64 `protobuf:"fixed64,102,opt,name=has_newest,json=hasNewest,proto3" json:"has_newest,omitempty"`
+	// The checksum of methods, or of newest, if that is so long that it is sent only when asked for. From cluster version 2.
+	OffersMethods uint64 `protobuf:"fixed64,103,opt,name=offers_methods,json=offersMethods,proto3" json:"offers_methods,omitempty"`
+	OffersNewest  uint64 `protobuf:"fixed64,104,opt,name=offers_newest,json=offersNewest,proto3" json:"offers_newest,omitempty"`
+	// The holder asks for a list that the home has offered.
+	WantsMethods bool `protobuf:"varint,105,opt,name=wants_methods,json=wantsMethods,proto3" json:"wants_methods,omitempty"`
+	WantsNewest  bool `protobuf:"varint,106,opt,name=wants_newest,json=wantsNewest,proto3" json:"wants_newest,omitempty"`
 	// See Seat. The home may trim its change log up to here.
 	SurveySince uint64 `protobuf:"varint,20,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
 	// As in Losses.
@@ -780,6 +786,34 @@ func (x *Renew) GetHasNewest() uint64 {
 		return x.HasNewest
 	}
 	return 0
+}
+
+func (x *Renew) GetOffersMethods() uint64 {
+	if x != nil {
+		return x.OffersMethods
+	}
+	return 0
+}
+
+func (x *Renew) GetOffersNewest() uint64 {
+	if x != nil {
+		return x.OffersNewest
+	}
+	return 0
+}
+
+func (x *Renew) GetWantsMethods() bool {
+	if x != nil {
+		return x.WantsMethods
+	}
+	return false
+}
+
+func (x *Renew) GetWantsNewest() bool {
+	if x != nil {
+		return x.WantsNewest
+	}
+	return false
 }
 
 func (x *Renew) GetSurveySince() uint64 {
@@ -1599,7 +1633,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
-	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\xd1\x05\n" +
+	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\xe5\x06\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1618,7 +1652,11 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"newest_sum\x18e \x01(\x06R\tnewestSum\x12\x1d\n" +
 	"\n" +
-	"has_newest\x18f \x01(\x06R\thasNewest\x12!\n" +
+	"has_newest\x18f \x01(\x06R\thasNewest\x12%\n" +
+	"\x0eoffers_methods\x18g \x01(\x06R\roffersMethods\x12#\n" +
+	"\roffers_newest\x18h \x01(\x06R\foffersNewest\x12#\n" +
+	"\rwants_methods\x18i \x01(\bR\fwantsMethods\x12!\n" +
+	"\fwants_newest\x18j \x01(\bR\vwantsNewest\x12!\n" +
 	"\fsurvey_since\x18\x14 \x01(\x04R\vsurveySince\x12/\n" +
 	"\vlate_losses\x18- \x03(\v2\x0e.berth.v1.LossR\n" +
 	"lateLosses\x12\"\n" +

@@ -223,6 +223,10 @@ func (m *Renew) CloneVT() *Renew {
 	r.Beat = m.Beat
 	r.NewestSum = m.NewestSum
 	r.HasNewest = m.HasNewest
+	r.OffersMethods = m.OffersMethods
+	r.OffersNewest = m.OffersNewest
+	r.WantsMethods = m.WantsMethods
+	r.WantsNewest = m.WantsNewest
 	r.SurveySince = m.SurveySince
 	r.VotersKnown = m.VotersKnown
 	r.VotersPassed = m.VotersPassed
@@ -1119,6 +1123,46 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.WantsNewest {
+		i--
+		if m.WantsNewest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.WantsMethods {
+		i--
+		if m.WantsMethods {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.OffersNewest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OffersNewest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc1
+	}
+	if m.OffersMethods != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OffersMethods))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb9
 	}
 	if m.HasNewest != 0 {
 		i -= 8
@@ -2152,6 +2196,18 @@ func (m *Renew) SizeVT() (n int) {
 	}
 	if m.HasNewest != 0 {
 		n += 10
+	}
+	if m.OffersMethods != 0 {
+		n += 10
+	}
+	if m.OffersNewest != 0 {
+		n += 10
+	}
+	if m.WantsMethods {
+		n += 3
+	}
+	if m.WantsNewest {
+		n += 3
 	}
 	if m.Failover != nil {
 		l = m.Failover.SizeVT()
@@ -4243,6 +4299,66 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HasNewest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 103:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffersMethods", wireType)
+			}
+			m.OffersMethods = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OffersMethods = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 104:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffersNewest", wireType)
+			}
+			m.OffersNewest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OffersNewest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsMethods", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsMethods = bool(v != 0)
+		case 106:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsNewest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsNewest = bool(v != 0)
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Failover", wireType)

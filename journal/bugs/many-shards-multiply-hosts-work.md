@@ -27,8 +27,19 @@ These ran under the race detector, on three cores of a machine whose load averag
 
 The second change was not run without the first. In the run that failed, `berth status` found a round trip of 1,774 ms to one peer, and the other cut. So the default is four shards for each node.
 
-**Still open.** Each shard sends its first copy at once, 30 MB in all to each peer, on the connection that carries votes and calls. A long list of versions is still repeated until it is confirmed. And each shard answers each host's heartbeat, which is now the largest part of the profile.
-The lists should go once for each node. To spread the shards' copies over time was not tried, since a peer refuses a method for good until it has heard of it.
+**The last cause.** Each shard still sent its first copy at once, 26 MB in all to each peer, on the connection that carries votes and calls. A long list of versions was still repeated until it was confirmed.
 
-**Tests.** `TestOneHostsListsFromManyShardsDoNotFillALink` counts those bytes, and is expected to fail. `TestATenantsHostsCannotMakeADatacenterOfManyShardsSeemDown` is the test of the table, and runs in the soak. It is not marked, since it mostly passes.
-The fixes' tests are in `internal/shard/program_test.go`.
+Now a `Renew` offers only the checksum of a list over 16 KiB (`directory/lists.go`). A node's leaders share a cache of those (`lead/peerlists.go`). One asks for a list that it lacks, and one more each second if it does not come.
+For 120 shards and 1,000 kinds, a peer is sent 238 KiB in the first second, against 26,400 KiB if every shard asks. It also keeps one copy in memory, and not 120. Until `berth upgrade finish` each shard sends its own, since 0.1.0 would never ask.
+
+| Option | Verdict |
+|---|---|
+| **The receiver asks** | It costs a round trip. Meanwhile a method that is not known is refused as retryable, and not for good. If shards' lists differ, eight are fetched at a time. |
+| The sender sends once for each node | It does not know which node leads the peer's shard by the time that the list arrives. Not built. |
+| A connection leaves out what it has just carried | It cannot do so for a sealed frame, or for lists that differ. Not built. |
+
+**What is left** is a cost, and no stall. Each shard stores a program, and answers each host's heartbeat. The default stays at four shards for each node, since 120 [have not been shown to meet their target for CPU](../large-meshes.md#120-shards-by-default).
+
+**Tests.** `TestOneHostsListsFromManyShardsDoNotFillALink` counts the bytes. It used to run one shard and multiply by 120, which no sharing could pass. It now runs 120, allows 1 MiB in place of a whole frame, and checks that each has both lists.
+It is in `internal/shard/lists_test.go`, and the earlier fixes' tests are in `program_test.go`. `TestATenantsHostsCannotMakeADatacenterOfManyShardsSeemDown` is the test of the table, and runs in the soak.
+The simulator's lists are short. With `longListBytes` set to 0, 500 mixed seeds passed.

@@ -187,8 +187,7 @@ func TestATenantsHostsCannotMakeADatacenterSeemDown(t *testing.T) {
 	securityManyMethods(t, securityStart(t, 2048)) // a smaller node has no room for so many methods
 }
 
-// This shows the open bug many-shards-multiply-hosts-work, but only in some runs, with the race detector and few cores.
-// So it cannot be marked as expected to fail.
+// It can fail only with the race detector and few cores: see journal/bugs/many-shards-multiply-hosts-work.md.
 func TestATenantsHostsCannotMakeADatacenterOfManyShardsSeemDown(t *testing.T) {
 	soak(t)
 	securityManyMethods(t, securityStartWithShards(t, 2048, 120))

@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/cluster/health"
 	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type node struct {
 	mesh     *mesh.Mesh
 	gateways []*gateway.Gateway
 	leaders  []*leader
+	lists    *lead.PeerLists
 	joined   bool // its replicas have heard from both of their peers since it started
 
 	busyUntil time.Duration // see serve
@@ -38,7 +40,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 		return
 	}
 	addr := wire.NodeAddr(dc.index, index)
-	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil}
+	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil, lists: lead.NewPeerLists(lead.OneThread{})}
 	n.receive, n.hangUp, n.restart = n.serve, n.closeLinks, func() { w.startNode(dc, index) }
 	if w.plan.standby.used && old != nil {
 		n.learnsAt = w.now + w.spread(8*time.Second)

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
@@ -17,15 +16,13 @@ import (
 // The catalog lists what each datacenter's hosts have ever run, so that a mistyped name or method creates nothing.
 // A method leaves it only when no host has that method, and another of its namespace needs the room.
 
-// The whole catalog goes with a Renew when it has changed. It is bounded, or one namespace's hosts could make that too large
+// The whole catalog goes in one Renew (lists.go). It is bounded, or one namespace's hosts could make that too large
 // to send, and so end everybody's leases.
 const (
 	maxCatalogBytes = wire.MaxFrame / 2
 	methodOverhead  = 3 // in a Renew
 	// A namespace's part is bounded too, and to a fraction of what is still free, so that a latecomer finds room.
 	maxPartBytes, partOfFree = 256 << 10, 16
-	// Up to this size, to repeat the catalog with every Renew costs little, and mends a loss sooner.
-	longCatalogBytes = 16 << 10
 )
 
 // overflowMark is the entry that says that the catalog has had no room for some method of a namespace. It is stored and sent
@@ -49,31 +46,6 @@ func checksum(methods []string) uint64 {
 	}
 	sum := sha256.Sum256([]byte(strings.Join(methods, "\x00")))
 	return binary.BigEndian.Uint64(sum[:])
-}
-
-// newsFor returns the catalog, unless a peer has said that it has it, or a long one may still be on its way there.
-func (d *Directory) newsFor(p *peer) []string {
-	if p.hasMethods == d.methodsSum || p.inTransit.sum == d.methodsSum && d.catalogSize.total > longCatalogBytes {
-		return nil
-	}
-	p.inTransit = catalogInTransit{sum: d.methodsSum, sentAt: d.t.Now}
-	return d.methods
-}
-
-// catalogInTransit is a copy of the catalog that is not yet known to have arrived or been lost. If a hundred shards repeated
-// theirs with every Renew, a link that had once fallen behind would stay full of copies, and seem to be cut.
-type catalogInTransit struct {
-	sum    uint64 // 0 if there is none
-	sentAt time.Duration
-	passed bool // the peer has answered that Renew or a later one, so its own next one says whether the copy came
-}
-
-func (c *catalogInTransit) onGrant(askedAt time.Duration) { c.passed = c.passed || askedAt >= c.sentAt }
-
-func (c *catalogInTransit) onRenew(has uint64) {
-	if c.passed || has == c.sum {
-		*c = catalogInTransit{}
-	}
 }
 
 func has(sorted []string, method string) bool {
@@ -257,12 +229,12 @@ func (c *catalogSize) add(method string) {
 
 // NeedMethod returns an error unless a datacenter runs the key's actor name, and the method if one is given.
 func (d *Directory) NeedMethod(dc wire.DC, key, method string) *wire.Error {
-	methods := d.methods
+	methods, behind := d.methods, false
 	if p := d.peer(dc); p != nil {
 		if d.lost(p) {
 			return wire.Errorf(wire.CodeUnknownHome, "%s has been declared lost", d.name(dc))
 		}
-		methods = p.methods
+		behind, methods = p.methods.behind(), p.methods.get()
 	}
 	if len(methods) == 0 {
 		return wire.Errorf(wire.CodeNoHost, "no host is known in %s yet", d.name(dc))
@@ -273,6 +245,8 @@ func (d *Directory) NeedMethod(dc wire.DC, key, method string) *wire.Error {
 	switch {
 	case named && (method == "" || has(methods, prefix+method)):
 		return nil
+	case behind:
+		return wire.Errorf(wire.CodeNoHost, "no host in %s is known to run %s%s, but a newer list of its methods is on its way", d.name(dc), prefix, method)
 	case has(methods, overflowMark(wire.NamespaceOf(key))):
 		return wire.Errorf(wire.CodeNoHost, "no host in %s is known to run %s%s, but the namespace's list of methods there has been full", d.name(dc), prefix, method)
 	case named:
@@ -284,7 +258,7 @@ func (d *Directory) NeedMethod(dc wire.DC, key, method string) *wire.Error {
 // NeedHostVersion returns an error unless another datacenter has lately had a host for the key of that version or higher.
 func (d *Directory) NeedHostVersion(dc wire.DC, key string, version uint64) *wire.Error {
 	kind := wire.KindOf(key)
-	if version == 0 || slices.ContainsFunc(d.peer(dc).newest, func(n *wire.Newest) bool { return n.Kind == kind && n.HostVersion >= version }) {
+	if version == 0 || slices.ContainsFunc(d.peer(dc).newest.get(), func(n *wire.Newest) bool { return n.Kind == kind && n.HostVersion >= version }) {
 		return nil
 	}
 	d.t.Note("kept an actor from an older datacenter")
@@ -295,7 +269,7 @@ func (d *Directory) NeedHostVersion(dc wire.DC, key string, version uint64) *wir
 func (d *Directory) WithOldHost(kind string) (_ wire.DC, found bool) {
 	namespace := wire.NamespaceOf(kind)
 	for _, p := range d.peers {
-		if !d.lost(p) && slices.ContainsFunc(p.newest, func(n *wire.Newest) bool { return n.HasOldHost && (n.Kind == kind || n.Kind == namespace) }) {
+		if !d.lost(p) && slices.ContainsFunc(p.newest.get(), func(n *wire.Newest) bool { return n.HasOldHost && (n.Kind == kind || n.Kind == namespace) }) {
 			return p.dc, true
 		}
 	}

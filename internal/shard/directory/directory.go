@@ -17,7 +17,7 @@ type Directory struct {
 	Rejoined func(lostData bool)
 	// Newest says which versions of hosts there are here, for the other datacenters to know.
 	Newest func() []*wire.Newest
-	newest newestNews
+	newest ownList[*wire.Newest]
 	// HasHost reports whether a kind has one here.
 	HasHost func(kind string) bool
 	// LateLosses lists the losses that every datacenter must hear of, and HeardOfLosses is given another's list.

@@ -12,7 +12,7 @@
 //   - peer.go is what is known of each other datacenter.
 //   - feed.go spreads decisions, and catches up on those that were missed.
 //   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
-//   - catalog.go knows which actor names and methods each datacenter runs.
+//   - catalog.go knows which actor names and methods each datacenter runs, and lists.go tells the others.
 //   - rejoin.go and survey.go bring back a shard that may have lost data. changelog.go keeps that survey short, and
 //     quorum.go lets it end without every datacenter.
 //   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.

@@ -155,7 +155,7 @@ func (f *Failover) onRenew(from *peer, m *wire.Renew, answer *wire.Grant) {
 	t, l := f.d.t, f.of(from.dc)
 	f.noteCopied(from.dc, m)
 	f.hear(l, m.Failover)
-	l.watch.noteKinds(from.newest)
+	l.watch.noteKinds(from.newest.get())
 	f.noteHolders(from.dc, m.Failover, answer)
 	switch asked := m.Failover.GetLease(); {
 	case asked == l.number():

@@ -60,7 +60,7 @@ func (d *Directory) seatPeers() {
 	for i, datacenter := range d.t.Cluster.Datacenters {
 		d.consensus.Ranks = append(d.consensus.Ranks, datacenter.Rank)
 		if dc := wire.DC(i); dc != d.t.DC() && d.peer(dc) == nil {
-			d.peers = append(d.peers, newPeer(dc, d.t.Progress.Seats[dc]))
+			d.peers = append(d.peers, newPeer(dc, d.t.Progress.Seats[dc], d.t.PeerLists))
 		}
 	}
 }

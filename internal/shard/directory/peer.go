@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -26,12 +27,10 @@ type peer struct {
 	answeredAt time.Duration    // when it last answered a Survey
 
 	// What its last Renew said.
-	methods      []string // its catalog, sorted
-	methodsSum   uint64   // the checksum of that
-	hasMethods   uint64   // the checksum of this datacenter's catalog, as it has it
-	newest       []*wire.Newest
-	newestSum    uint64 // the checksum of that
-	hasNewest    uint64 // and of this datacenter's, as it has it
+	methods      heardList[string] // its catalog, sorted
+	newest       heardList[*wire.Newest]
+	sentMethods  sentList[string]
+	sentNewest   sentList[*wire.Newest]
 	majorityTrip time.Duration
 
 	votersKnown, votersPassed uint64 // the highest that its present life has said
@@ -39,8 +38,7 @@ type peer struct {
 	surveysSince uint64 // the position in our change log at which its next survey would start
 	echoed       bool   // it has told this leader the highest beat that it has heard
 
-	trip      shortestTrip
-	inTransit catalogInTransit
+	trip shortestTrip
 
 	savedMarks *wire.Grant // its record in lead.PeerMarks, once that has been read
 
@@ -52,8 +50,11 @@ type peer struct {
 	granted grants    // to it
 }
 
-func newPeer(dc wire.DC, seat *wire.Seat) *peer {
-	return &peer{dc: dc, seat: seat, heardAt: never, spokeAt: never, answeredAt: never}
+func newPeer(dc wire.DC, seat *wire.Seat, lists *lead.PeerLists) *peer {
+	return &peer{
+		dc: dc, seat: seat, heardAt: never, spokeAt: never, answeredAt: never,
+		methods: heardList[string]{cache: &lists.Methods, from: dc}, newest: heardList[*wire.Newest]{cache: &lists.Newest, from: dc},
+	}
 }
 
 func (p *peer) addr() wire.Addr { return wire.LeaderAddr(p.dc) }

@@ -49,7 +49,7 @@ func (d *Directory) HomeForEvacuee(key string, except quorum.Set) (wire.DC, *wir
 	kind := wire.KindOf(key)
 	among := d.t.Cluster.Those(d.t.StandbyOf(wire.NamespaceOf(key)).Within.Allows) &^ except
 	hosted := among & d.peersThat(func(p *peer) bool {
-		return d.hears(p) && !d.Closure.Closed(p.dc) && slices.ContainsFunc(p.newest, func(n *wire.Newest) bool { return n.Kind == kind })
+		return d.hears(p) && !d.Closure.Closed(p.dc) && slices.ContainsFunc(p.newest.get(), func(n *wire.Newest) bool { return n.Kind == kind })
 	})
 	if hosted == 0 && d.HasHost(kind) {
 		return 0, wire.Errorf(wire.CodeNoHost, "no other datacenter in reach that may take %s has a host for it", kind)
