@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // C has the last write, and the standby an older one. A comes back, no longer has the actor, and takes C's name back.
@@ -49,29 +49,111 @@ func TestAFormerHomeThatIsBackStandsInForItsStandby(t *testing.T) {
 	s.wantRunning("one")
 }
 
-// A and C are cut off together, so C takes the last write and cannot be named. The first that A then hears of the others is their Grants.
-func TestAHolderThatIsNamedAfterAFailoverCountsForNothing(t *testing.T) {
-	knownbug.Expect(t, "late-name-confirms-a-write")
-	s := newFailoverStage(t)
-	b := s.latest()
+// leavesAAndC reports whether a frame is between one of those two and any other.
+func leavesAAndC(f wire.Frame) bool {
 	apart := func(dc wire.DC) bool { return dc == dcA || dc == dcC }
-	crosses := func(f wire.Frame) bool { return apart(f.From.DC()) != apart(f.To.DC()) }
-	s.drops = crosses
-	s.put("two")
-	s.run(5 * time.Second)
-	home := s.leaders[dcB].dir.Binding(savedKey).Home
-	s.wantRunning("one")
-	s.drops = func(f wire.Frame) bool {
-		switch f.Body.(type) {
-		case *wire.Renew, *wire.Grant:
-			return false
-		}
-		return crosses(f)
+	return apart(f.From.DC()) != apart(f.To.DC())
+}
+
+func aboutLeases(f wire.Frame) bool {
+	switch f.Body.(type) {
+	case *wire.Renew, *wire.Grant:
+		return true
 	}
+	return false
+}
+
+func aboutTheEnding(f wire.Frame) bool {
+	switch m := f.Body.(type) {
+	case *wire.Consensus:
+		return m.Key == "/failover/0"
+	case *wire.Decided:
+		return m.Binding.Failover != nil
+	}
+	return false
+}
+
+// wantNoConfirmation requires that A, which has yet to hear of the adoption, does not confirm the state that it has.
+func (s *failoverStage) wantNoConfirmation() {
+	s.Helper()
 	s.run(2 * time.Second)
-	confirmed := false
+	b, confirmed := s.leaders[dcA].dir.Binding(savedKey), false
+	if b.Home != dcA {
+		s.Fatal("the story needs A to take the actor for its own")
+	}
 	s.leaders[dcA].home.Replicated.Standby.Await(b, func(copied bool) { confirmed = copied })
 	if s.run(3 * time.Second); confirmed {
-		t.Fatalf("not replicated: A confirms a write, and the actor has gone on without it in datacenter %d", home)
+		s.Fatalf("not replicated: A confirms a write, and the actor has gone on without it in datacenter %d", s.latest().Home)
+	}
+}
+
+// A and C are cut off together, so C takes the last write and cannot be named. The first that A then hears of the others is their Grants.
+func TestAHolderThatIsNamedAfterAFailoverCountsForNothing(t *testing.T) {
+	for name, passes := range map[string]func(wire.Frame) bool{
+		"with no lease":       aboutLeases,
+		"with the next lease": func(f wire.Frame) bool { return aboutLeases(f) || aboutTheEnding(f) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFailoverStage(t)
+			s.drops = leavesAAndC
+			s.put("two")
+			s.run(5 * time.Second)
+			s.wantRunning("one")
+			s.drops = func(f wire.Frame) bool { return leavesAAndC(f) && !passes(f) }
+			s.wantNoConfirmation()
+		})
+	}
+}
+
+// C saves its own name, ends the lease with B and D, and is cut off. E answers the search, and is the first of the others to hear A again.
+func TestWhoeverHasAnsweredASearchGrantsNoMoreThoughItHasMissedTheEnding(t *testing.T) {
+	s := newFailoverStage(t)
+	touchesA := func(f wire.Frame) bool { return f.From.DC() == dcA || f.To.DC() == dcA }
+	s.drops = func(f wire.Frame) bool { return touchesA(f) && leavesAAndC(f) }
+	s.put("two")
+	s.leaders[dcA].home.Replicated.Standby.Await(s.latest(), func(bool) {})
+	s.run(time.Second)
+	s.cut[dcA], s.drops = true, func(f wire.Frame) bool {
+		_, feed := f.Body.(*wire.Feed)
+		return f.To.DC() == dcE && (feed || aboutTheEnding(f))
+	}
+	s.awaitEnding(5 * time.Second)
+	s.cut[dcC] = true
+	s.run(4 * time.Second)
+	s.wantRunning("one")
+
+	hidden := s.drops
+	s.cut[dcA], s.cut[dcC], s.drops = false, false, func(f wire.Frame) bool {
+		_, deltas := f.Body.(*wire.Deltas)
+		_, ack := f.Body.(*wire.DeltasAck)
+		if touchesA(f) {
+			return !aboutLeases(f) && (leavesAAndC(f) || !deltas && !ack)
+		}
+		return leavesAAndC(f) || hidden(f)
+	}
+	if s.wantNoConfirmation(); s.leaders[dcE].dir.Failover.Endings() != 0 {
+		t.Fatal("the story needs E to miss the ending")
+	}
+}
+
+// A hears of an adoption while, by its own clock, it holds the lease. E has that actor's last write, and the standby all the rest.
+func TestAHomeWhoseClockHasStoodStillTakesNoNameBack(t *testing.T) {
+	s := newFailoverStage(t)
+	b, a := s.latest(), s.leaders[dcA].dir
+	s.withholdCopies()
+	s.put("two")
+	a.Failover.Name(b, dcE, func(bool) {})
+	s.run(time.Second)
+
+	adopted := directory.Successor(b)
+	adopted.Home, adopted.Generation = dcD, directory.GenerationFloor(b, 1)
+	adopted.Adoption = &wire.Adoption{Home: dcA, FirstLife: 1, FailoverLease: b.FailoverLease, Undeclared: true}
+	s.drops = func(f wire.Frame) bool { // so the others' Grants stand in for the time that has not passed
+		_, deltas := f.Body.(*wire.Deltas)
+		return f.From.DC() == dcA && !deltas && !aboutLeases(f)
+	}
+	a.Learn(adopted)
+	if s.run(8 * time.Second); !s.leaders[dcD].dir.Failover.HoldersFor(adopted.Adoption).Has(dcE) {
+		t.Fatal("its name is taken back too soon")
 	}
 }

@@ -320,7 +320,7 @@ func TestAHolderIsNeededOnlyUntilTheStandbyHasCaughtUp(t *testing.T) {
 	s := newFailoverStage(t)
 	resume := s.withholdCopies()
 	s.put("two")
-	s.leaders[dcA].dir.Failover.Name(dcE, func(bool) {})
+	s.leaders[dcA].dir.Failover.Name(s.latest(), dcE, func(bool) {})
 	if s.run(5 * time.Second); !s.leaders[dcC].dir.Failover.Holders(dcA).Has(dcE) {
 		t.Fatal("its name is taken back too soon")
 	}

@@ -37,7 +37,7 @@ func (s homesStandby) Await(b *wire.Binding, done func(copied bool)) {
 	s.Senders.Await(b, func(at standby.Copied, copied bool) {
 		// A failover may not ask a holder that has yet to be named. An actor that is being enrolled has no lease so far.
 		if copied && at.Revision != nil && (b.FailoverLease != 0 || s.l.home.Failover.Enrolling(b.Key)) {
-			s.l.dir.Failover.Name(at.Holder, done)
+			s.l.dir.Failover.Name(b, at.Holder, done)
 		} else {
 			done(copied)
 		}

@@ -513,6 +513,7 @@ type FormerHome struct {
 	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	FailoverLease uint64                 `protobuf:"varint,4,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	StateLost     bool                   `protobuf:"varint,5,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
+	Undeclared    bool                   `protobuf:"varint,6,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +579,13 @@ func (x *FormerHome) GetFailoverLease() uint64 {
 func (x *FormerHome) GetStateLost() bool {
 	if x != nil {
 		return x.StateLost
+	}
+	return false
+}
+
+func (x *FormerHome) GetUndeclared() bool {
+	if x != nil {
+		return x.Undeclared
 	}
 	return false
 }
@@ -880,7 +888,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
 	"undeclared\x18\b \x01(\bR\n" +
 	"undeclared\x12.\n" +
-	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"\xa3\x01\n" +
+	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"\xc3\x01\n" +
 	"\n" +
 	"FormerHome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
@@ -890,7 +898,10 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"generation\x12%\n" +
 	"\x0efailover_lease\x18\x04 \x01(\x04R\rfailoverLease\x12\x1d\n" +
 	"\n" +
-	"state_lost\x18\x05 \x01(\bR\tstateLost\"\x98\x01\n" +
+	"state_lost\x18\x05 \x01(\bR\tstateLost\x12\x1e\n" +
+	"\n" +
+	"undeclared\x18\x06 \x01(\bR\n" +
+	"undeclared\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

@@ -165,6 +165,7 @@ func (m *FormerHome) CloneVT() *FormerHome {
 	r.Generation = m.Generation
 	r.FailoverLease = m.FailoverLease
 	r.StateLost = m.StateLost
+	r.Undeclared = m.Undeclared
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -804,6 +805,16 @@ func (m *FormerHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Undeclared {
+		i--
+		if m.Undeclared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StateLost {
 		i--
 		if m.StateLost {
@@ -1237,6 +1248,9 @@ func (m *FormerHome) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverLease))
 	}
 	if m.StateLost {
+		n += 2
+	}
+	if m.Undeclared {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2923,6 +2937,26 @@ func (m *FormerHome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StateLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undeclared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Undeclared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1948,9 +1948,11 @@ type FailoverHome struct {
 	CopiedFromLease uint64 `protobuf:"varint,3,opt,name=copied_from_lease,json=copiedFromLease,proto3" json:"copied_from_lease,omitempty"`
 	CopiedFromLife  uint32 `protobuf:"varint,4,opt,name=copied_from_life,json=copiedFromLife,proto3" json:"copied_from_life,omitempty"`
 	// As in FailoverNews.
-	Holders       uint32 `protobuf:"varint,5,opt,name=holders,proto3" json:"holders,omitempty"`
-	HoldersSince  uint64 `protobuf:"varint,6,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
-	HoldersLease  uint64 `protobuf:"varint,7,opt,name=holders_lease,json=holdersLease,proto3" json:"holders_lease,omitempty"`
+	Holders      uint32 `protobuf:"varint,5,opt,name=holders,proto3" json:"holders,omitempty"`
+	HoldersSince uint64 `protobuf:"varint,6,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
+	HoldersLease uint64 `protobuf:"varint,7,opt,name=holders_lease,json=holdersLease,proto3" json:"holders_lease,omitempty"`
+	// The last of its leases from which an actor is known to have failed over. Word of that lease's end may come later.
+	LeftLease     uint64 `protobuf:"varint,8,opt,name=left_lease,json=leftLease,proto3" json:"left_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2030,6 +2032,13 @@ func (x *FailoverHome) GetHoldersSince() uint64 {
 func (x *FailoverHome) GetHoldersLease() uint64 {
 	if x != nil {
 		return x.HoldersLease
+	}
+	return 0
+}
+
+func (x *FailoverHome) GetLeftLease() uint64 {
+	if x != nil {
+		return x.LeftLease
 	}
 	return 0
 }
@@ -2271,7 +2280,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\tResidency\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03met\x18\x02 \x01(\bR\x03met\x12 \n" +
-	"\vdatacenters\x18\x03 \x01(\rR\vdatacenters\"\x90\x02\n" +
+	"\vdatacenters\x18\x03 \x01(\rR\vdatacenters\"\xaf\x02\n" +
 	"\fFailoverHome\x12.\n" +
 	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
 	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
@@ -2279,7 +2288,9 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x10copied_from_life\x18\x04 \x01(\rR\x0ecopiedFromLife\x12\x18\n" +
 	"\aholders\x18\x05 \x01(\rR\aholders\x12#\n" +
 	"\rholders_since\x18\x06 \x01(\x04R\fholdersSince\x12#\n" +
-	"\rholders_lease\x18\a \x01(\x04R\fholdersLease\":\n" +
+	"\rholders_lease\x18\a \x01(\x04R\fholdersLease\x12\x1d\n" +
+	"\n" +
+	"left_lease\x18\b \x01(\x04R\tleftLease\":\n" +
 	"\fLeasedActors\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05countB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"

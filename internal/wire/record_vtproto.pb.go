@@ -564,6 +564,7 @@ func (m *FailoverHome) CloneVT() *FailoverHome {
 	r.Holders = m.Holders
 	r.HoldersSince = m.HoldersSince
 	r.HoldersLease = m.HoldersLease
+	r.LeftLease = m.LeftLease
 	if rhs := m.Actors; rhs != nil {
 		tmpContainer := make([]*LeasedActors, len(rhs))
 		for k, v := range rhs {
@@ -2301,6 +2302,11 @@ func (m *FailoverHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftLease))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HoldersLease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersLease))
 		i--
@@ -3075,6 +3081,9 @@ func (m *FailoverHome) SizeVT() (n int) {
 	}
 	if m.HoldersLease != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersLease))
+	}
+	if m.LeftLease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftLease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7402,6 +7411,25 @@ func (m *FailoverHome) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldersLease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftLease", wireType)
+			}
+			m.LeftLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftLease |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -68,6 +68,9 @@ type failoverLease struct {
 
 func (l *failoverLease) number() uint64 { return l.ending.GetVersion() + 1 }
 
+// left reports whether an actor has failed over from the lease, which has therefore ended, though that decision has yet to come.
+func (l *failoverLease) left() bool { return l.saved.LeftLease >= l.number() }
+
 func newFailover(d *Directory) *Failover {
 	f := &Failover{d: d}
 	f.review.Fire = f.advance
@@ -117,7 +120,7 @@ func (f *Failover) mayVote(key string) bool {
 // grant returns for how long this shard promises to take no part in ending a lease.
 func (f *Failover) grant(l *failoverLease) time.Duration {
 	d := f.d
-	if !d.founded() || d.InFlight(l.key) || d.t.Now < l.withheldUntil {
+	if !d.founded() || d.InFlight(l.key) || l.left() || d.t.Now < l.withheldUntil {
 		return 0
 	}
 	length := d.t.Lease(FailoverLease)
@@ -171,10 +174,10 @@ func (f *Failover) onRenew(from *peer, m *wire.Renew, answer *wire.Grant) {
 // onGrant extends this home's lease as far as a majority backs it.
 func (f *Failover) onGrant(from *peer, m *wire.Grant) {
 	d := f.d
-	f.noteKnownHolders(from.dc, m)
 	if m.FailoverGranted == 0 || m.HolderTerm != d.t.NumberInLife() || m.FailoverGranted != f.of(d.t.DC()).number() {
 		return
 	}
+	f.noteKnownHolders(from.dc, m)
 	// One that is yet to be surveyed may have proposed the end without knowing of this life, whose generations the next home
 	// would then give out again.
 	if _, unsurveyed := d.Unsurveyed(); unsurveyed {
@@ -209,6 +212,20 @@ func (f *Failover) onEnded(b *wire.Binding) {
 		if b.Home == f.d.t.DC() {
 			other.backsUsUntil, f.heldUntil = 0, 0
 		}
+	}
+}
+
+// onAdopted is part of the batch that saves an adopted actor's binding, and so comes before any answer to a search for its state.
+// A home that was declared lost is left out, since its replacement goes on under the same lease.
+func (f *Failover) onAdopted(last *wire.Adoption) {
+	for _, a := range FormerHomes(last) {
+		if l := f.of(a.Home); a.Undeclared && a.FailoverLease > l.saved.LeftLease {
+			l.saved.LeftLease = a.FailoverLease
+			f.save(l)
+		}
+	}
+	if f.of(f.d.t.DC()).left() { // if its clock has stood still, it would speak for all of that lease's actors without this one
+		f.heldUntil = 0
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 // prevent it. So an actor that fails over counts a copy only in a datacenter that its home has *named* to a majority. Any majority can
 // then say who must be asked. The home takes a name back once its standbys have all that it ever counted on that datacenter for.
 // It cannot say that of the actors that have failed over, so the names that are left hold only from the lease that it then has.
+//
+// A name counts only from a datacenter that grants the lease with it, and none does once it has answered a search for one of that
+// lease's actors. So a name that counts was there before the search, whatever any clock says. See journal/bugs/late-name-confirms-a-write.md.
 
 // naming is this home's own part in that.
 type naming struct {
@@ -19,6 +22,7 @@ type naming struct {
 }
 
 type awaitedName struct {
+	actor  *wire.Binding
 	holder wire.DC
 	done   func(named bool)
 }
@@ -63,9 +67,9 @@ func (f *Failover) noteHolders(home wire.DC, m *wire.FailoverNews, answer *wire.
 	answer.FailoverHolders, answer.FailoverHoldersSince = l.saved.Holders, l.saved.HoldersSince
 }
 
-// noteKnownHolders takes that answer, unless its sender may yet hear that a name has been taken back.
+// noteKnownHolders takes that answer, unless its sender may have answered a search already, or may yet hear that a name has been taken back.
 func (f *Failover) noteKnownHolders(from wire.DC, m *wire.Grant) {
-	if m.FailoverHoldersSince < f.of(f.d.t.DC()).saved.HoldersSince {
+	if m.FailoverGrantedFor == 0 || m.FailoverHoldersSince < f.of(f.d.t.DC()).saved.HoldersSince {
 		return
 	}
 	for dc := range quorum.Set(m.FailoverHolders).All() {
@@ -97,17 +101,17 @@ func (f *Failover) HoldersFor(a *wire.Adoption) quorum.Set {
 }
 
 // Name calls done once a majority has saved that a datacenter holds this home's copies, which is usually at once, or with false
-// if that cannot be had soon.
-func (f *Failover) Name(holder wire.DC, done func(named bool)) {
+// if that cannot be had soon, or would come too late for an actor.
+func (f *Failover) Name(actor *wire.Binding, holder wire.DC, done func(named bool)) {
 	d, n := f.d, &f.naming
 	if !f.standbys().Has(holder) {
 		n.spareSince = 0
 	}
-	if named := f.named(holder); named || len(n.waiting) == maxAwaitingNames {
+	if named := f.named(actor, holder); named || f.Ended(actor) || len(n.waiting) == maxAwaitingNames {
 		done(named)
 		return
 	}
-	n.waiting = append(n.waiting, awaitedName{holder, done})
+	n.waiting = append(n.waiting, awaitedName{actor, holder, done})
 	if f.addHolders(d.t.DC(), quorum.Of(holder)) {
 		d.t.Note("named another holder for a failover")
 		d.t.SaveProgress()
@@ -115,9 +119,10 @@ func (f *Failover) Name(holder wire.DC, done func(named bool)) {
 	}
 }
 
-func (f *Failover) named(holder wire.DC) bool {
+// named is false for an actor whose lease has ended, since the name may have come with the next lease.
+func (f *Failover) named(actor *wire.Binding, holder wire.DC) bool {
 	here := f.d.t.DC()
-	return f.Holders(here).Has(holder) && f.d.consensus.Voters.Quorum(f.naming.knownTo[holder].With(here))
+	return !f.Ended(actor) && f.Holders(here).Has(holder) && f.d.consensus.Voters.Quorum(f.naming.knownTo[holder].With(here))
 }
 
 // answerNames ends the waits that are over, or hopeless.
@@ -125,7 +130,7 @@ func (f *Failover) answerNames() {
 	waiting := f.naming.waiting
 	f.naming.waiting = nil
 	for _, w := range waiting {
-		if named := f.named(w.holder); named || !f.asks() || f.d.NeedMajority() != nil {
+		if named := f.named(w.actor, w.holder); named || f.Ended(w.actor) || !f.asks() || f.d.NeedMajority() != nil {
 			w.done(named)
 			f.d.t.FlushIfFull()
 		} else {

@@ -24,6 +24,9 @@ func (f *Failover) onBinding(old, next *wire.Binding) {
 	if next.Failover != nil {
 		f.onEnded(next)
 	}
+	if next.Adoption.GetFailoverLease() != 0 {
+		f.onAdopted(next.Adoption)
+	}
 }
 
 func (f *Failover) count(b *wire.Binding, actors int64) {
@@ -105,7 +108,10 @@ const MaxEarlierAdoptions = 4
 
 // FormerHomes lists the home that an adoption replaced, and then those of the adoptions just before.
 func FormerHomes(a *wire.Adoption) []*wire.FormerHome {
-	return append([]*wire.FormerHome{{Home: a.Home, HomeLife: a.HomeLife, Generation: a.Generation, FailoverLease: a.FailoverLease, StateLost: a.StateLost}}, a.Earlier...)
+	last := &wire.FormerHome{
+		Home: a.Home, HomeLife: a.HomeLife, Generation: a.Generation, FailoverLease: a.FailoverLease, StateLost: a.StateLost, Undeclared: a.Undeclared,
+	}
+	return append([]*wire.FormerHome{last}, a.Earlier...)
 }
 
 // earlierAdoptions returns wire.Adoption.Earlier for an orphan.
