@@ -37,6 +37,7 @@ Such an actor has answered nothing that was not in a second datacenter, and a ho
 - **Chains.** A new home may fall silent before it has recovered the actor. So an adoption lists the ones before it, and each must be vouched for, by its holders or by its home.
 - **Named holders.** At first a search needed every other datacenter, since a home whose standby is silent copies to the next nearest. One datacenter that was switched off then turned failover off everywhere.
   Now a copy counts only once a majority has saved its holder's name, and a search needs a majority and the holders that those name. The home takes a name back when its standby has caught up, [but not for the actors of a lease that has ended](bugs/a-name-taken-back-hid-a-copy.md).
+  A name counts only if it came with a grant of the lease, and whoever has answered a search grants that no more. [That is why a write needs no clock](bugs/late-name-confirms-a-write.md#why-that-is-safe).
 
 Connections are copied for these actors, unlike others'. No hook for lost state tells the actor that they are gone, so its new home must run their close hooks.
 

@@ -79,18 +79,21 @@ type violation string
 
 func (w *world) failf(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
 
+// catch is deferred, and gives what has ended a run early.
+func (w *world) catch(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case unwitnessedLoss:
+		*err = errUnwitnessed
+	case violation:
+		*err = fmt.Errorf("at %v: %s", w.now, cause)
+	default:
+		*err = fmt.Errorf("at %v: panic: %v\n%s", w.now, cause, debug.Stack())
+	}
+}
+
 func (w *world) play() (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case unwitnessedLoss:
-			err = errUnwitnessed
-		case violation:
-			err = fmt.Errorf("at %v: %s", w.now, cause)
-		default:
-			err = fmt.Errorf("at %v: panic: %v\n%s", w.now, cause, debug.Stack())
-		}
-	}()
+	defer w.catch(&err)
 	w.found()
 	w.runFor(warmUp)
 
