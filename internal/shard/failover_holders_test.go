@@ -89,20 +89,25 @@ func (s *failoverStage) wantNoConfirmation() {
 
 // A and C are cut off together, so C takes the last write and cannot be named. The first that A then hears of the others is their Grants.
 func TestAHolderThatIsNamedAfterAFailoverCountsForNothing(t *testing.T) {
-	for name, passes := range map[string]func(wire.Frame) bool{
-		"with no lease":       aboutLeases,
-		"with the next lease": func(f wire.Frame) bool { return aboutLeases(f) || aboutTheEnding(f) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newFailoverStage(t)
-			s.drops = leavesAAndC
-			s.put("two")
-			s.run(5 * time.Second)
-			s.wantRunning("one")
-			s.drops = func(f wire.Frame) bool { return leavesAAndC(f) && !passes(f) }
-			s.wantNoConfirmation()
-		})
-	}
+	s := newFailoverStage(t)
+	s.drops = leavesAAndC
+	s.put("two")
+	s.run(5 * time.Second)
+	s.wantRunning("one")
+	s.drops = func(f wire.Frame) bool { return leavesAAndC(f) && !aboutLeases(f) }
+	s.wantNoConfirmation()
+}
+
+// Here A also hears of the ending, and is granted its next lease.
+func TestANameThatComesWithTheNextLeaseCountsForNothing(t *testing.T) {
+	s := newFailoverStage(t)
+	s.drops = leavesAAndC
+	s.put("two")
+	s.leaders[dcA].home.Replicated.Standby.Await(s.latest(), func(bool) {})
+	s.run(5 * time.Second)
+	s.wantRunning("one")
+	s.drops = func(f wire.Frame) bool { return leavesAAndC(f) && !aboutLeases(f) && !aboutTheEnding(f) }
+	s.wantNoConfirmation()
 }
 
 // C saves its own name, ends the lease with B and D, and is cut off. E answers the search, and is the first of the others to hear A again.
@@ -113,16 +118,19 @@ func TestWhoeverHasAnsweredASearchGrantsNoMoreThoughItHasMissedTheEnding(t *test
 	s.put("two")
 	s.leaders[dcA].home.Replicated.Standby.Await(s.latest(), func(bool) {})
 	s.run(time.Second)
-	s.cut[dcA], s.drops = true, func(f wire.Frame) bool {
+	hidden := func(f wire.Frame) bool {
 		_, feed := f.Body.(*wire.Feed)
 		return f.To.DC() == dcE && (feed || aboutTheEnding(f))
 	}
+	s.cut[dcA], s.drops = true, func(f wire.Frame) bool {
+		_, renew := f.Body.(*wire.Renew)
+		return hidden(f) || renew && f.To.DC() == dcE // or E would hear of the others' suspicions, and propose the end too
+	}
 	s.awaitEnding(5 * time.Second)
-	s.cut[dcC] = true
+	s.cut[dcC], s.drops = true, hidden
 	s.run(4 * time.Second)
 	s.wantRunning("one")
 
-	hidden := s.drops
 	s.cut[dcA], s.cut[dcC], s.drops = false, false, func(f wire.Frame) bool {
 		_, deltas := f.Body.(*wire.Deltas)
 		_, ack := f.Body.(*wire.DeltasAck)
@@ -131,7 +139,7 @@ func TestWhoeverHasAnsweredASearchGrantsNoMoreThoughItHasMissedTheEnding(t *test
 		}
 		return leavesAAndC(f) || hidden(f)
 	}
-	if s.wantNoConfirmation(); s.leaders[dcE].dir.Failover.Endings() != 0 {
+	if s.wantNoConfirmation(); s.leaders[dcE].dir.Failover.Endings() != 0 || s.leaders[dcE].dir.InFlight("/failover/0") {
 		t.Fatal("the story needs E to miss the ending")
 	}
 }
