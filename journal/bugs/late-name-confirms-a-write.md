@@ -30,9 +30,10 @@ No step reads a clock. A clock can only withhold a grant.
 - **A name is taken back** only once the standby, which stays named, has every actor that A knows to be its own. See the first sibling for the others.
 - **The voters change.** Quorums of the old set, or of the new, meet the joint ones. Nobody uses the new set alone before every datacenter has had a Renew that A sent under the joint one. That has all the names that the old set alone had saved.
 - **A declaration of loss** ends no lease, and the replacement goes on under the same number. So such an adoption leaves none. Whoever saves it ignores the lost life from then on, which is a stronger promise.
-- **Mixed versions.** No actor has a lease before `berth upgrade finish`, and 0.1.0 neither grants one nor answers a search. No frame between home and voter has changed.
+- **Mixed versions.** No actor has a lease before `berth upgrade finish`, and 0.1.0 neither grants one nor answers a search. The two new fields are in records that 0.1.0 never makes.
 
 **Cost.** No frame and no commit is added. The new field is in a record that each adoption writes anyway. A confirmation compares two more numbers. Nobody waits to hear of the lease's end.
+In 200 simulated clusters a write, and then the first answer after the home was cut off (2.9 to 4.1 s), took the same time to the microsecond before and after.
 
 ## Siblings
 
@@ -55,3 +56,13 @@ Reads, and a task's steps, still rest on clocks.
 - **Rules 2 and 3 alone.** The majority that ends a lease meets M too, but perhaps only in datacenters that the search spares. X can answer without having heard of the end.
 - **Freeze the names in the decision.** Its proposer would first have to read a majority that has stopped granting, which is another round trip.
 - **Count only the standby.** It changes too, and writes would stop while it is silent.
+
+## Tests
+
+`TestAFailoverLosesNoWriteThoughClocksStandStill`, in the simulator, stops a home's hosts, or all of its machines, with their clocks. It requires every write that a host has answered at the next home.
+Without the fix 59 of 250 seeds lost one. With it none of 1,000 did, in 2,388 failovers. Those runs have elections, restarts, noise and cut links, but no lost disks and no change of voters: with stopped clocks, those are only argued.
+
+Each of the three rules, and the sibling, has a test in `internal/shard/failover_holders_test.go` and a mutant. If a declaration also left the lease, two of `TestFailover`'s 120 seeds would hang.
+
+**Wrong turns.** Two of those tests at first passed under their mutants. In one the copy was never sent. In the other, the datacenter that was to miss the end had proposed it too, as nearly all do, which is why rule 1 is so seldom needed.
+The simulator's checks of leases read the host's clock, and so failed at every thaw. The new runs hold a home to its sessions' true length, and do not check what hosts run under a lease.
