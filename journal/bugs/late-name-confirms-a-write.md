@@ -60,7 +60,7 @@ Reads, and a task's steps, still rest on clocks.
 ## Tests
 
 `TestAFailoverLosesNoWriteThoughClocksStandStill`, in the simulator, stops a home's hosts, or all of its machines, with their clocks. It requires every write that a host has answered at the next home.
-Without the fix 59 of 250 seeds lost one. With it none of 1,000 did, in 2,388 failovers. Those runs have elections, restarts, noise and cut links, but no lost disks and no change of voters: with stopped clocks, those are only argued.
+Without the fix 59 of 250 seeds lost one. With it none of 1,000 did, in 2,186 failovers. Those runs have elections, restarts, noise, cut links, and one other datacenter on old or empty disks. With stopped clocks, a change of voters and a declaration of loss are only argued.
 
 Each of the three rules, and the sibling, has a test in `internal/shard/failover_holders_test.go` and a mutant. If a declaration also left the lease, two of `TestFailover`'s 120 seeds would hang.
 

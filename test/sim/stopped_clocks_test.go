@@ -65,7 +65,7 @@ func (h *ledgerHost) take(from *process, f wire.Frame) {
 
 func newLedger(w *world) *ledger {
 	w.plan = plan{
-		datacenters: pick(w, 3, 5, 5, 5, 5), nodes: pick(w, 1, 1, 3), hosts: 1 + w.IntN(2), shards: 1, keys: 1,
+		datacenters: pick(w, 3, 5, 5, 5, 5), nodes: pick(w, 1, 1, 3), hosts: 1 + w.IntN(2), shards: 1, keys: 1, restores: true,
 		commitTime: pick(w, time.Millisecond, 5*time.Millisecond), sleepAfter: time.Minute, callTimeout: wire.MaxTimeout,
 		standby: standbyPlan{used: true, kindsWait: true, timeout: pick(w, 0, 2*time.Second)},
 	}
@@ -165,8 +165,12 @@ func sleepThroughFailovers(w *world, rounds int) (failovers int, err error) {
 	l := newLedger(w)
 	w.runFor(warmUp)
 	l.requireAllAnswered()
-	for range rounds {
+	for round := range rounds {
 		before := l.home()
+		if round == rounds-1 { // only one datacenter may lose data
+			kind := pick(w, named("wipe", "roll back", "roll back")...)
+			w.after(w.upTo(8*time.Second), func() { kind.strike(w, pick(w, w.nodesOf(w.everyone()&^before.set())...)) })
+		}
 		l.sleepThroughAFailover()
 		if l.requireAllAnswered(); l.home() != before {
 			failovers++
