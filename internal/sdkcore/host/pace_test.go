@@ -46,7 +46,7 @@ func TestOneSlowHandlerIsNotOverload(t *testing.T) {
 
 func TestAWaitForACopyIsNotOverload(t *testing.T) {
 	said := replay([]string{"=", "kind replicated; wake; call a; call b; call c", "wait 8000", "copied; return", "wait 200", "return", "return"})
-	if log := strings.Join(said, "\n"); strings.Contains(log, wire.CodeOverloaded) {
+	if log := strings.Join(said, "\n"); strings.Contains(log, wire.CodeOverloaded) || strings.Count(log, "run edit") != 3 {
 		t.Fatalf("three quick calls are no overload:\n%s", log)
 	}
 }
