@@ -165,3 +165,35 @@ func TestAHomeWhoseClockHasStoodStillTakesNoNameBack(t *testing.T) {
 		t.Fatal("its name is taken back too soon")
 	}
 }
+
+// C has the last write, and the standby an older one. A is declared lost, and its replacement takes a name of its own back.
+func TestAReplacementTakesBackNoNameThatTheLostHomeGave(t *testing.T) {
+	s := newFailoverStage(t)
+	standby := s.standbyOf(dcA)
+	s.drops = func(f wire.Frame) bool { _, deltas := f.Body.(*wire.Deltas); return deltas && f.To.DC() == standby }
+	s.put("two")
+	confirmed := false
+	s.leaders[dcA].home.Replicated.Standby.Await(s.latest(), func(copied bool) { confirmed = copied })
+	s.run(2 * time.Second)
+
+	s.cut[dcC], s.drops = true, func(f wire.Frame) bool { _, found := f.Body.(*wire.FoundCopy); return found }
+	s.destroyDatacenter(dcA, prologue)
+	s.tryCall(dcD, savedKey)
+	s.cut[dcA], s.cut[dcC] = false, false
+	s.lead(t, dcA, true)
+	s.run(2 * prologue)
+	s.deployAll(true)
+	s.leaders[dcA].dir.Failover.Name(new(wire.Binding), dcE, func(bool) {})
+	if s.run(2 * prologue); !confirmed || s.endedLeases() > 0 || s.leaders[dcD].dir.Failover.Holders(dcA).Has(dcE) {
+		t.Fatalf("the story needs C's copy to count, no lease to end, and E's name to be taken back: %v, %d", confirmed, s.endedLeases())
+	}
+
+	s.cut[dcC] = true
+	s.run(4 * time.Second)
+	s.drops = nil
+	s.tryCall(s.latest().Home, savedKey)
+	s.run(3 * time.Second)
+	s.cut[dcC] = false
+	s.run(3 * time.Second)
+	s.wantRunning("two")
+}

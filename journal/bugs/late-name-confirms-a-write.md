@@ -29,7 +29,7 @@ No step reads a clock. A clock can only withhold a grant.
 - **A forgets.** It has a new life, and frames for the old one are dropped.
 - **A name is taken back** only once the standby, which stays named, has every actor that A knows to be its own. See the first sibling for the others.
 - **The voters change.** Quorums of the old set, or of the new, meet the joint ones. Nobody uses the new set alone before every datacenter has had a Renew that A sent under the joint one. That has all the names that the old set alone had saved.
-- **A declaration of loss** ends no lease, and the replacement goes on under the same number. So such an adoption leaves none. Whoever saves it ignores the lost life from then on, which is a stronger promise.
+- **A declaration of loss** ends no lease, and the replacement goes on under the same number. So such an adoption leaves none. Whoever saves it ignores the lost life from then on, which is a stronger promise. [Its names no longer spare anyone](a-replacement-hid-a-copy.md).
 - **Mixed versions.** No actor has a lease before `berth upgrade finish`, and 0.1.0 neither grants one nor answers a search. The two new fields are in records that 0.1.0 never makes.
 
 **Cost.** No frame and no commit is added. The new field is in a record that each adoption writes anyway. A confirmation compares two more numbers. Nobody waits to hear of the lease's end.
@@ -60,7 +60,8 @@ Reads, and a task's steps, still rest on clocks.
 ## Tests
 
 `TestAFailoverLosesNoWriteThoughClocksStandStill`, in the simulator, stops a home's hosts, or all of its machines, with their clocks. It requires every write that a host has answered at the next home.
-Without the fix 59 of 250 seeds lost one. With it none of 1,000 did, in 2,186 failovers. Those runs have elections, restarts, noise, cut links, and one other datacenter on old or empty disks. With stopped clocks, a change of voters and a declaration of loss are only argued.
+Without the fix 59 of 250 seeds lost one. With it none of 1,000 did, in 2,186 failovers. Those runs have elections, restarts, noise, cut links, and one other datacenter on old or empty disks.
+A second reader added a change of voters to each round: none of 900 seeds lost a write, in 1,632 failovers. In a run that was not kept, the stopped home was also declared lost, and none of 395 seeds did. One more was stopped by a check of lives, which knows only of homes that are truly lost.
 
 Each of the three rules, and the sibling, has a test in `internal/shard/failover_holders_test.go` and a mutant. If a declaration also left the lease, two of `TestFailover`'s 120 seeds would hang.
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
 	hosting "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
@@ -160,7 +161,24 @@ func (l *ledger) sleepThroughAFailover() {
 	w.runFor(wire.MaxTimeout)
 }
 
-func sleepThroughFailovers(w *world, rounds int) (failovers int, err error) {
+// changeVoters asks for some others until they vote. It begins about when the home is cut off, so the change may be at any step.
+func (l *ledger) changeVoters() {
+	w := l.w
+	var wanted quorum.Set
+	for _, dc := range w.Perm(len(w.datacenters))[:3+w.IntN(len(w.datacenters)-2)] {
+		wanted = wanted.With(wire.DC(dc))
+	}
+	if others := wanted &^ quorum.Of(l.home().index); others.Len() == 3 { // a cut of two of four voters allows no failover
+		wanted = others
+	}
+	w.after(w.upTo(2*time.Second), func() {
+		w.growth.wanted = wanted
+		w.askForGrowth()
+		w.whileTurmoil(time.Second, w.askForGrowth)
+	})
+}
+
+func sleepThroughFailovers(w *world, rounds int, meanwhile func(*ledger)) (failovers int, err error) {
 	defer w.catch(&err)
 	l := newLedger(w)
 	w.runFor(warmUp)
@@ -171,6 +189,7 @@ func sleepThroughFailovers(w *world, rounds int) (failovers int, err error) {
 			kind := pick(w, named("wipe", "roll back", "roll back")...)
 			w.after(w.upTo(8*time.Second), func() { kind.strike(w, pick(w, w.nodesOf(w.everyone()&^before.set())...)) })
 		}
+		meanwhile(l)
 		l.sleepThroughAFailover()
 		if l.requireAllAnswered(); l.home() != before {
 			failovers++
@@ -179,8 +198,14 @@ func sleepThroughFailovers(w *world, rounds int) (failovers int, err error) {
 	return failovers, nil
 }
 
-// With -seeds 1 it prints the trace.
-func TestAFailoverLosesNoWriteThoughClocksStandStill(t *testing.T) {
+func TestAFailoverLosesNoWriteThoughClocksStandStill(t *testing.T) { stopClocks(t, func(*ledger) {}) }
+
+func TestAFailoverLosesNoWriteThoughClocksStandStillAndTheVotersChange(t *testing.T) {
+	stopClocks(t, (*ledger).changeVoters)
+}
+
+// With -seeds 1 stopClocks prints the trace.
+func stopClocks(t *testing.T, meanwhile func(*ledger)) {
 	t.Parallel()
 	var trace io.Writer
 	if *count == 1 {
@@ -189,7 +214,7 @@ func TestAFailoverLosesNoWriteThoughClocksStandStill(t *testing.T) {
 	const roundsEach = 3
 	rounds, failovers := 0, 0
 	for seed := *first; seed < *first+cmp.Or(*count, seedsToRun(15)); seed++ {
-		n, err := sleepThroughFailovers(newWorld(seed, trace), roundsEach)
+		n, err := sleepThroughFailovers(newWorld(seed, trace), roundsEach, meanwhile)
 		if rounds, failovers = rounds+roundsEach, failovers+n; err != nil {
 			t.Errorf("with -first %d -seeds 1: %v", seed, err)
 		}

@@ -93,8 +93,11 @@ func (f *Failover) addHolders(home wire.DC, holders quorum.Set) (added bool) {
 func (f *Failover) Holders(home wire.DC) quorum.Set { return quorum.Set(f.of(home).saved.Holders) }
 
 // HoldersFor returns the datacenters that may hold a counted copy of an actor that has failed over, as far as is known here.
+//
+// Nobody keeps up the names of a home that has been declared lost. Its replacement may take them back under the same lease,
+// and the voters may change to datacenters that have never heard them.
 func (f *Failover) HoldersFor(a *wire.Adoption) quorum.Set {
-	if a.FailoverLease < f.of(a.Home).saved.HoldersLease {
+	if a.FailoverLease < f.of(a.Home).saved.HoldersLease || f.d.DeclaredSince(a) {
 		return f.d.t.Cluster.Everyone()
 	}
 	return f.Holders(a.Home)
