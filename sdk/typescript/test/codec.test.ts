@@ -48,6 +48,14 @@ function drawMessage(schema: DescMessage): Message {
   return create(schema, Object.fromEntries(values)) as Message;
 }
 
+/** The library has no property for a message that is unset, and the generated code has one that is undefined. */
+function withoutUnset(value: unknown): unknown {
+  if (Array.isArray(value)) return value.map(withoutUnset);
+  if (typeof value !== "object" || value === null || value instanceof Uint8Array) return value;
+  const set = Object.entries(value).filter(([, property]) => property !== undefined);
+  return Object.fromEntries(set.map(([name, property]) => [name, withoutUnset(property)]));
+}
+
 test("messages are encoded as the library would, read back, and stay whole while later ones are written", () => {
   const encoder = new Encoder();
   const sent = Array.from({ length: 1000 }, () => {
@@ -64,20 +72,25 @@ test("messages are encoded as the library would, read back, and stay whole while
   });
   for (const { schema, message, bytes } of sent) {
     deepEqual(bytes.subarray(BEFORE_BODY), Buffer.from(toBinary(schema, message)));
-    deepEqual([...new Decoder().frames(bytes)], [{ shard: 200, message }]);
+    deepEqual(withoutUnset([...new Decoder().frames(bytes)]), [{ shard: 200, message }]);
   }
 });
 
-test("the messages of sockets agree with the library too", () => {
-  for (let i = 0; i < 400; i++) {
-    const schema = pick<DescMessage>(wire.SocketEventSchema, wire.EphemeralSchema);
-    const [codec, message, out] = [codecs[schema.typeName as keyof typeof codecs], drawMessage(schema), new Writer()];
-    codec.write(out, message as never);
-    const bytes = out.take();
-    deepEqual(bytes, Buffer.from(toBinary(schema, message)));
-    deepEqual(codec.read(new Reader(bytes, 0, bytes.length)), message);
-  }
-});
+for (const [name, codec] of Object.entries(codecs)) {
+  test(`${name} agrees with the library, and has one shape whichever fields are set`, () => {
+    const schema = (wire as Record<string, unknown>)[`${name.split(".").at(-1)}Schema`] as DescMessage;
+    const shape = Object.keys(codec.read(new Reader(Buffer.alloc(0), 0, 0)));
+    for (let i = 0; i < 200; i++) {
+      const [message, out] = [drawMessage(schema), new Writer()];
+      codec.write(out, message as never);
+      const bytes = out.take();
+      deepEqual(bytes, Buffer.from(toBinary(schema, message)));
+      const read = codec.read(new Reader(bytes, 0, bytes.length));
+      deepEqual(withoutUnset(read), message);
+      deepEqual(Object.keys(read), shape);
+    }
+  });
+}
 
 // A Save is encoded after its handler has returned, so an exception there would end the whole host.
 test("what a program with no types gives for a text is encoded as the library would", () => {
@@ -93,7 +106,10 @@ const readReply = (hex: string) =>
   codecs["berth.v1.Reply"].read(new Reader(Buffer.from(`${hex}000000`, "hex"), 0, hex.length / 2));
 
 test("unknown fields are passed over", () => {
-  deepEqual(readReply("f87f8001f97f0000000000000000fa7f0100fd7f000000000807"), create(wire.ReplySchema, { seq: 7n }));
+  deepEqual(
+    withoutUnset(readReply("f87f8001f97f0000000000000000fa7f0100fd7f000000000807")),
+    create(wire.ReplySchema, { seq: 7n }),
+  );
 });
 
 test("a message that is cut short or malformed is refused", () => {

@@ -1,6 +1,7 @@
 // @ts-check
-// A plugin for buf. It writes straight-line code to make, encode and decode the messages that every call, or message on a socket, needs.
+// A plugin for buf. It writes straight-line code to make, encode and decode the messages that a busy host or client handles all the time.
 // The library walks a schema for each field, which took a quarter of a host's CPU time: see journal/typescript-codec.md.
+// Each message is made with all its properties, even those that are unset. V8 discards optimized code that meets an object of a new shape.
 
 import { buffer } from "node:stream/consumers";
 import { create, createFileRegistry, fromBinary, ScalarType, toBinary } from "@bufbuild/protobuf";
@@ -25,6 +26,15 @@ const MESSAGES = [
   "Page",
   "Output",
   "TaskRecord",
+  "Witness",
+  "Ring",
+  "Order",
+  "Load",
+  "Stopped",
+  "AwaitCopy",
+  "CopyConfirmed",
+  "Lease",
+  "Ping",
 ];
 const [VARINT, FIXED64, BYTES] = [0, 1, 2];
 
@@ -50,7 +60,7 @@ function codeOf(field) {
   const own = `m.${field.localName}`;
   const nested = field.message?.name;
   const scalar = field.enum ? ScalarType.UINT32 : field.scalar; // no enum of ours is negative
-  const [method, wireType, zero] = (nested ? ["", BYTES, ""] : scalar && SCALARS[scalar]) || [];
+  const [method, wireType, zero] = (nested ? ["", BYTES, "undefined"] : scalar && SCALARS[scalar]) || [];
   const list = field.fieldKind === "list";
   if (
     wireType === undefined ||
@@ -90,7 +100,7 @@ const read${name} = (r: Reader): ${name} => fromBinary(${name}Schema, r.rest());
 import type { ${name} } from "./${file.name}_pb.js";
 
 export function new${name}(): ${name} {
-  return { $typeName: "${typeName}", ${code.flatMap(({ field, zero }) => (zero ? `${field.localName}: ${zero}` : [])).join(", ")} };
+  return { $typeName: "${typeName}", ${code.map(({ field, zero }) => `${field.localName}: ${zero}`).join(", ")} };
 }
 
 function write${name}(w: Writer, m: ${name}): void {

@@ -188,8 +188,11 @@ export class Try {
    * A refusal also fails the try.
    */
   emit(data: Uint8Array, done: (refusal: Failure | undefined) => void): void {
+    const event = newOutputEvent();
+    event.step = this.step.spec.name;
+    event.data = data;
     if (this.calls.over) done(runOver());
-    else this.step.run.deliver(() => this.#queue({ ...newOutputEvent(), step: this.step.spec.name, data }, done));
+    else this.step.run.deliver(() => this.#queue(event, done));
   }
 
   /** Takes what the step's function returned. */
@@ -228,7 +231,7 @@ export class Try {
         task.emit(event);
         const retry = task.record.retries.find(({ step }) => step === event.step);
         if (retry) retry.discard++;
-        else task.record.retries.push(create(wire.OutputEventSchema, { step: event.step, discard: 1 }));
+        else task.record.retries.push(Object.assign(newOutputEvent(), { step: event.step, discard: 1 }));
       }
       done(this.#refusal);
     });

@@ -1,7 +1,7 @@
 // What a handler does with its actor's tasks.
 
 import { createHash } from "node:crypto";
-import { create } from "@bufbuild/protobuf";
+import { newOutputEvent, newTaskRecord } from "../wire/generated/codec.js";
 import * as wire from "../wire/messages.js";
 import { Failure } from "./host.js";
 import { demand } from "./keys.js";
@@ -75,7 +75,7 @@ export class TaskWrites {
     // If the start is lost with the home's last writes, and the call is repeated, its steps' calls must not take effect again.
     const key = sha256([actor.key, outerKey, name, this.#started.length, sha256(input)].join("\0")).slice(0, 32);
     const startedAt = BigInt(Math.floor(actor.shard.host.wall()));
-    const task = new ActorTask(tasksOf(actor), id, create(wire.TaskRecordSchema, { name, key, startedAt }));
+    const task = new ActorTask(tasksOf(actor), id, Object.assign(newTaskRecord(), { name, key, startedAt }));
     this.#started.push(task);
     this.#write(checkValue("a task's input", input), input.length + RECORD_BYTES, () => {
       task.all.add(task);
@@ -107,7 +107,7 @@ export class TaskWrites {
 
   emit(id: string, data: Uint8Array): boolean {
     const task = this.#unfinished(id);
-    const event = create(wire.OutputEventSchema, { data });
+    const event = Object.assign(newOutputEvent(), { data });
     if (task) this.#write(task.checkOutput(event, this.bytes), eventSize(event), () => task.emit(event));
     return task !== undefined;
   }

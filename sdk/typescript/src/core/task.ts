@@ -2,9 +2,10 @@
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Writer } from "../wire/fields.js";
-import { codecs, newEntry, newOutput } from "../wire/generated/codec.js";
+import { codecs, newError, newOutput } from "../wire/generated/codec.js";
 import * as wire from "../wire/messages.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
+import { entry } from "./entry.js";
 import { Failure, MAX_BODY, NO_REPLY, type Outcome, tooLarge } from "./host.js";
 import { ENTRY_CHARGE } from "./slots.js";
 import { callTask } from "./task-calls.js";
@@ -48,7 +49,7 @@ export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.m
 export const isFinal = ({ code }: Failure): boolean => code === "bad_request" || code === "too_large";
 /** Whether a failure is Berth's own, and will pass. Nothing is given up for such a one. */
 export const isPassing = ({ code }: Failure): boolean => ["disk_full", "overloaded", "timeout"].includes(code);
-export const toError = ({ code, detail }: Failure): wire.Error => create(wire.ErrorSchema, { code, detail });
+export const toError = ({ code, detail }: Failure): wire.Error => Object.assign(newError(), { code, detail });
 export const checkValue = (what: string, value: Uint8Array): Failure | undefined =>
   tooLarge(`the bytes of ${what}`, value.length, MAX_BODY - 1024);
 export const eventSize = ({ step, data }: wire.OutputEvent): number => step.length + data.length + EVENT_OVERHEAD;
@@ -351,12 +352,12 @@ export class ActorTask {
       this.#output = [];
       this.record.outputBytes += BigInt(bytes);
       actor.storage.stateBytes += bytes;
-      entries.push({ ...newEntry(), key, value });
+      entries.push(entry(key, value));
     }
     codecs["berth.v1.TaskRecord"].write(writer, this.record);
     const value = writer.take();
     this.#chargeRecord(value);
-    entries.push({ ...newEntry(), key: toArray((TASK + this.id) as Bytes), value });
+    entries.push(entry(toArray((TASK + this.id) as Bytes), value));
   }
 
   /** Deletes one value that it no longer needs, having ended, and reports whether there was one. */

@@ -7,11 +7,11 @@
 // This file loads and saves an actor's tasks. task.ts starts and ends one, task-step.ts runs its steps, and task-turn.ts has what
 // handlers do with them. See journal/tasks.md.
 
-import { create } from "@bufbuild/protobuf";
 import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { listAlarms } from "./alarms.js";
 import { type Bytes, fromArray } from "./bytes.js";
+import { entry } from "./entry.js";
 import { Failure } from "./host.js";
 import { Queue } from "./queue.js";
 import type { Shard } from "./shard.js";
@@ -141,6 +141,10 @@ export class Tasks {
     return this.open.some((task) => task.needsHost);
   }
 
+  get #anyEnded(): boolean {
+    return this.byId.size > this.open.length || this.open.some((task) => task.ended);
+  }
+
   add(task: ActorTask): void {
     this.byId.set(task.id, task);
     (task.record.closed ? this.#closed : this.open).push(task);
@@ -201,7 +205,7 @@ export class Tasks {
       next();
       progressed = true;
     }
-    if (this.actor.storage.hasRoomForTasks && this.serving) progressed = this.#sweep() || progressed;
+    if (this.#anyEnded && this.actor.storage.hasRoomForTasks && this.serving) progressed = this.#sweep() || progressed;
     return progressed || this.#swept > swept;
   }
 
@@ -255,7 +259,7 @@ export class Tasks {
     this.#savedDue = due;
     const [key, value] = [Buffer.from("d"), Buffer.alloc(8)];
     value.writeBigUInt64BE(due);
-    entries.push(create(wire.EntrySchema, due === NEVER ? { key, deleted: true } : { key, value }));
+    entries.push(entry(key, due === NEVER ? null : value));
   }
 
   #next(lookedAt: boolean): (() => void) | undefined {

@@ -52,7 +52,7 @@ interface Codec {
   read(from: Reader): Message;
 }
 
-/** A call's messages have generated code. The others go to the library. */
+/** The frequent messages have generated code. The others go to the library. */
 function codecOf(schema: DescMessage): Codec {
   return (
     (codecs as unknown as Record<string, Codec>)[schema.typeName] ?? {
