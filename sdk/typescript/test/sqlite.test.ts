@@ -1,7 +1,8 @@
 import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
 import { actor, type Context } from "@berth/sdk";
 import { type Database, type SqlArgument, type SqlResult, sqlite } from "@berth/sdk/sqlite";
 import { TestCluster } from "@berth/sdk/testing";
@@ -343,6 +344,52 @@ test("an awaited statement ends with its handler, even inside a function", async
   await ended;
   await s.expectAwaited(table, "select count(*) from t", "[[0]]");
 });
+
+test("handlers that end during small awaited statements cost no new threads", async (t) => {
+  const [s, terminate] = [subject(), t.mock.method(Worker.prototype, "terminate")];
+  await s.expect(table, "insert into t values (1)", "[]");
+  for (let i = 0; i < 10; i++) {
+    let ended: Promise<void> | undefined;
+    await s.handle(async (c) => {
+      ended = rejects(table.execAsync(c, `delete from t; ${FILL}`, 20_000, 1));
+      await setImmediate();
+    });
+    await ended;
+  }
+  await s.expectAwaited(table, "select v from t", "[[1]]");
+  ok(terminate.mock.callCount() < 3, "only one that a busy machine holds up may cost a thread");
+});
+
+for (const [what, timely] of [
+  ["header", 0],
+  ["page", 1],
+] as const) {
+  test(`an awaited statement whose ${what} is late holds up no other actor's`, async (t) => {
+    const [s, other] = [subject(), subject()];
+    await s.expect(table, FILL, "[]", 3, 1e6);
+    s.actor.crash();
+    const { send } = Home.prototype;
+    let reads = 0;
+    const withheld = new Promise<() => void>((withhold) =>
+      t.mock.method(Home.prototype, "send", function (this: Home, ...args: Parameters<Home["send"]>) {
+        const deliver = () => send.apply(this, args);
+        if (args[2].$typeName === "berth.v1.ReadPage" && reads++ === timely) withhold(deliver);
+        else deliver();
+      }),
+    );
+    const stalled = s.handle(async (c) => {
+      const first = table.execAsync(c, "insert into t select count(*) from t where instr(v, x'00')");
+      deepEqual((await table.execAsync(c, "select v from t where rowid > 3")).rows, [[3]]);
+      equal((await first).changes, 1);
+    });
+    const deliver = await withheld;
+    const served = other.expectAwaited(table, "select 1", "[[1]]").then(() => true);
+    const inTime = await Promise.race([served, setTimeout(10_000, false, { signal: t.signal })]);
+    deliver();
+    await stalled;
+    ok(inTime);
+  });
+}
 
 test("a statement that overflows the stack harms no other", async () => {
   const [s, other] = [subject(), subject()];

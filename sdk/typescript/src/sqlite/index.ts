@@ -5,7 +5,7 @@ import { ActorContext } from "../host/context.js";
 import { DatabaseFile } from "./file.js";
 import { NESTED_TOO_DEEPLY, overflowed } from "./overflow.js";
 import { Pool } from "./pool.js";
-import { StatementThread } from "./thread.js";
+import { StatementQueue } from "./queue.js";
 import { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
 
 export { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./values.js";
@@ -47,7 +47,7 @@ export interface Database {
 }
 
 const idle = new Pool();
-const thread = new StatementThread();
+const awaited = new StatementQueue();
 
 /** Declare one for all actors of a kind. Make the kind `lazy`, so that a wake reads only the pages that it needs. */
 export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}): Database {
@@ -68,7 +68,7 @@ export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}
       const { result, wrote } = connection.run({ file, migrations, sql, args, overdue });
       const converted = convert(result);
       if (wrote) file.save(BigInt(result.lastInsertRowId));
-      if (file.stamp !== stamp) thread.overtake(turn);
+      if (file.stamp !== stamp) awaited.overtake(turn);
       idle.put(c.id, file.stamp, connection);
       return converted;
     } catch (error) {
@@ -84,9 +84,9 @@ export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}
   return {
     exec: (c, sql, ...args) => run(c, sql, args, (result) => result),
     query: <Row>(c: SqlContext, sql: string, ...args: SqlArgument[]) => run(c, sql, args, toObjects) as Row[],
-    execAsync: (c, sql, ...args) => thread.run(ActorContext.turnOf(c), { migrations, sql, args }, (result) => result),
+    execAsync: (c, sql, ...args) => awaited.run(ActorContext.turnOf(c), { migrations, sql, args }, (result) => result),
     queryAsync: <Row>(c: SqlContext, sql: string, ...args: SqlArgument[]) =>
-      thread.run(ActorContext.turnOf(c), { migrations, sql, args }, toObjects) as Promise<Row[]>,
+      awaited.run(ActorContext.turnOf(c), { migrations, sql, args }, toObjects) as Promise<Row[]>,
     export: (c) => new DatabaseFile(ActorContext.turnOf(c)).export(),
   };
 }

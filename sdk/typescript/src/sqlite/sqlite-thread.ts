@@ -25,6 +25,7 @@ class RemoteFile extends PagedFile {
       Atomics.store(count, 0, 0);
       tell({ first: index, pages: scans ? run.length / PAGE_SIZE : 1 });
       while (Atomics.load(count, 0) === 0) Atomics.wait(count, 0, 0);
+      if (Atomics.load(count, 0) < 0) throw new Error("the statement was given up");
       [this.#first, this.#end] = [index, index + Atomics.load(count, 0)];
     }
     const at = (index - this.#first) * PAGE_SIZE;
@@ -50,3 +51,4 @@ parentPort?.on("message", ({ state, ...statement }: Order) => {
   }
   connection.close();
 });
+parentPort?.postMessage("ready");

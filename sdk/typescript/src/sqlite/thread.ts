@@ -1,21 +1,29 @@
 // A synchronous statement stops its host while it waits for pages, so it can read only so much. One that is awaited runs in
 // another thread, which sleeps while this one fetches each run of pages. See journal/sql-that-is-awaited.md.
 
-import { on } from "node:events";
+import { on, once } from "node:events";
 import { Worker } from "node:worker_threads";
 import { asHost } from "../core/origin.js";
-import { MAX_WRITTEN_VALUES, type Turn } from "../core/turn.js";
-import { CHANGED, DatabaseFile } from "./file.js";
+import { MAX_WRITTEN_VALUES } from "../core/turn.js";
+import type { DatabaseFile } from "./file.js";
 import { type FileState, PAGE_SIZE } from "./paged.js";
 import { type SqlArgument, SqlError, type SqlResult } from "./values.js";
 
 const RUN_PAGES = 64;
 /** The thread's memory never shrinks, so it ends once it has been idle for this long. */
 const IDLE_LIFE = 10_000;
+/**
+ * A statement whose handler has ended has this long to finish before the thread is ended. In a long queue each is near its deadline
+ * when it begins. If each then cost a new thread, which takes about as long to start, none would ever finish.
+ */
+const GRACE = 250;
+/** How often a statement that waits for a page sees whether to give up. */
+const LOOK_EVERY = 10;
+const GIVEN_UP = -1;
 
 /** What the thread is started with. */
 export interface Shared {
-  /** How many pages there are in `run`, or 0 while the thread waits for them. */
+  /** How many pages there are in `run`, or 0 while the thread waits for them. Less than that fails its statement. */
   readonly count: Int32Array;
   readonly run: Uint8Array;
   readonly maxWritten: number;
@@ -36,62 +44,68 @@ export type Report =
   /** After `fatal` the thread's heap is of no more use. */
   | { readonly message: string; readonly code?: string; readonly fatal?: boolean };
 
-/** Runs a process's awaited statements, one at a time. */
+export interface Attempt {
+  readonly file: DatabaseFile;
+  readonly statement: Statement;
+  /** Its handler's. */
+  readonly signal: AbortSignal;
+  /** Is asked now and then while a page is awaited, with the milliseconds before that wait and in it. */
+  readonly makesWay: (ran: number, waited: number) => boolean;
+}
+
+type Outcome =
+  | Extract<Report, { state: FileState }>
+  /** It was given up after so many milliseconds, for a page that is late or cannot be read. It has changed nothing. */
+  | { readonly held: number; readonly page: Promise<unknown> };
+
+/** Runs one statement at a time. Its caller must wait for each to settle. */
 export class StatementThread {
-  #running: { readonly worker: Worker; readonly shared: Shared } | undefined;
-  #last: Promise<unknown> = Promise.resolve();
+  #running: ReturnType<typeof start> | undefined;
   #idle: NodeJS.Timeout | undefined;
-  /** How often each turn has changed its database synchronously, since it first came here. */
-  readonly #changes = new WeakMap<Turn, number>();
 
-  /** Fails the turn's statements that have yet to begin, which would otherwise run after one that it made later. */
-  overtake(turn: Turn): void {
-    const changes = this.#changes.get(turn);
-    if (changes !== undefined) this.#changes.set(turn, changes + 1);
-  }
-
-  /** Saves nothing unless `convert` takes the result. */
-  async run<T>(turn: Turn, given: Statement, convert: (result: SqlResult) => T): Promise<T> {
-    const statement = { ...given, args: structuredClone(given.args) }; // the caller may reuse a buffer before its turn comes
-    const changes = this.#changes.get(turn) ?? 0;
-    this.#changes.set(turn, changes);
-    const done = this.#last.then(async () => {
-      const file = await DatabaseFile.open(turn);
-      if (this.#changes.get(turn) !== changes) throw new Error(CHANGED);
-      const { state, result } = await file.passing(() => this.#serve(turn, file, statement));
-      const converted = result && convert(result);
-      file.state = state;
-      file.save(BigInt(result?.lastInsertRowId ?? 0)); // which throws if there is no result
-      return converted as T;
-    });
-    this.#last = done.then(
-      () => {},
-      () => {},
-    );
-    return done;
-  }
-
-  async #serve(turn: Turn, file: DatabaseFile, statement: Statement) {
+  async run(attempt: Attempt): Promise<Outcome> {
+    const { file, statement, signal } = attempt;
+    signal.throwIfAborted();
     this.#running ??= asHost(start);
-    const { worker, shared } = this.#running;
+    const { worker, shared, ready } = this.#running;
+    const overdue = new AbortController();
+    let grace: NodeJS.Timeout | undefined;
+    const beginGrace = () => {
+      grace = asHost(() => setTimeout(() => overdue.abort(signal.reason), GRACE));
+    };
     let reusable = false;
     clearTimeout(this.#idle);
     worker.ref();
     try {
+      await ready;
+      reusable = signal.aborted;
+      signal.throwIfAborted();
+      signal.addEventListener("abort", beginGrace);
+      const began = performance.now();
+      let late: Promise<unknown> | undefined;
       worker.postMessage({ ...statement, state: file.state } satisfies Order);
-      for await (const [report] of on(worker, "message", { signal: turn.signal }) as AsyncIterable<[Report]>) {
+      for await (const [report] of on(worker, "message", { signal: overdue.signal }) as AsyncIterable<[Report]>) {
         if ("first" in report) {
-          const count = await file.readRun(report.first, shared.run.subarray(0, report.pages * PAGE_SIZE));
+          // Not straight into shared memory, where pages that came late would be taken for the next statement's.
+          const run = Buffer.allocUnsafe(report.pages * PAGE_SIZE);
+          const read = file.readRun(report.first, run);
+          const count = await unlessGivenUp(read, attempt, began);
+          if (count === GIVEN_UP) late = read;
+          else shared.run.set(run.subarray(0, count * PAGE_SIZE));
           Atomics.store(shared.count, 0, count);
           Atomics.notify(shared.count, 0);
           continue;
         }
         reusable = !("fatal" in report);
+        signal.throwIfAborted();
+        if (late) return { held: performance.now() - began, page: late };
         if ("state" in report) return report;
         throw report.code ? new SqlError(report.message, report.code) : new Error(report.message);
       }
       throw new Error("SQLite's thread has ended");
     } finally {
+      signal.removeEventListener("abort", beginGrace);
+      clearTimeout(grace);
       worker.unref();
       if (reusable) this.#idle = asHost(() => setTimeout(() => this.#end(), IDLE_LIFE).unref());
       else this.#end(); // which interrupts even one long call of a function
@@ -102,6 +116,17 @@ export class StatementThread {
     void this.#running?.worker.terminate();
     this.#running = undefined;
   }
+}
+
+function unlessGivenUp(read: Promise<number>, { signal, makesWay }: Attempt, began: number): Promise<number> {
+  const askedAt = performance.now();
+  let timer: NodeJS.Timeout;
+  return new Promise<number>((resolve) => {
+    read.then(resolve, () => resolve(GIVEN_UP));
+    timer = setInterval(() => {
+      if (signal.aborted || makesWay(askedAt - began, performance.now() - askedAt)) resolve(GIVEN_UP);
+    }, LOOK_EVERY);
+  }).finally(() => clearInterval(timer));
 }
 
 function start() {
@@ -117,5 +142,5 @@ function start() {
     env: {},
   });
   worker.on("error", () => {}); // the statement that is running hears of it, and none may be by then
-  return { worker, shared };
+  return { worker, shared, ready: once(worker, "message") };
 }
