@@ -112,3 +112,20 @@ test("a redirect is neither followed nor taken for a refusal", async (t) => {
   await new Client({ url, fetch }).actor<typeof probe>("probe", "k", { id: "a" }).call.echo(new Uint8Array());
   deepEqual(paths, [paths[0], paths[0]]);
 });
+
+test("requests that wait for a dead node share its dials, and are served once it is back", bounded, async (t) => {
+  let [now, dials, back] = [0, 0, false];
+  t.mock.method(performance, "now", () => now);
+  const fetch = async () => {
+    dials++;
+    if (back) return Response.json({ id: "a", home: "us-east" });
+    throw new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
+  };
+  const client = new Client({ url: "http://node", fetch });
+  const found = Array.from({ length: 100 }, (_, i) => client.actor("probe", `k${i}`).getOrCreate());
+  await sleep(100);
+  const whileDown = dials;
+  [now, back] = [100, true];
+  deepEqual(new Set((await Promise.all(found)).map(({ id }) => id)), new Set("a"));
+  equal(whileDown, 100);
+});

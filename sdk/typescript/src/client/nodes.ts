@@ -1,6 +1,7 @@
 import { BerthError } from "../errors.js";
 import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
+import { DownNodes } from "./down.js";
 import { type Answer, type Exchange, type Http, needWhole, overFetch, overNode } from "./http.js";
 import type { NodeList } from "./node-list.js";
 
@@ -50,6 +51,7 @@ export class Nodes {
   readonly #list: NodeList;
   readonly #forStreams: Http;
   readonly #http: Http;
+  readonly #down = new DownNodes();
   #current: string;
   /** The learned URLs among which that was chosen. */
   #chosenFrom: readonly string[] = [];
@@ -124,6 +126,11 @@ export class Nodes {
   /** A silent node is not hung up on: if the call was only slow, its reply would be lost. */
   async #hedge<T>(attempt: Attempt, read: (response: Answer) => Promise<T>): Promise<T> {
     const { url } = this;
+    const down = this.#down.errorOf(url);
+    if (down) {
+      this.leave(url);
+      throw unanswered(url, attempt, down, false);
+    }
     const flights: Flight[] = [{}];
     const first = this.#request(url, attempt, read, flights[0] as Flight);
     if (this.#list.all.length === 1 || attempt.streams || attempt.left <= PATIENCE) return first;
@@ -193,6 +200,7 @@ export class Nodes {
         };
       });
       const response = await Promise.race([answer, ended]);
+      this.#down.answered(url);
       if (response.headers.get("Berth-Node-Slow")) this.leave(url);
       if (response.ok) {
         flight.unsaved = response.headers.get("Berth-Unsaved") !== null;
@@ -207,6 +215,7 @@ export class Nodes {
       throw Object.assign(refusal, { actorId: response.headers.get("Berth-Actor-Id") ?? undefined });
     } catch (error) {
       if (flight.ended === "overtaken") throw error;
+      if (neverConnected(error)) this.#down.failed(url, error);
       const failure = error instanceof BerthError ? error : unanswered(url, attempt, error, flight.ended !== undefined);
       const unavailable = failure.code === "unavailable" && !failure.fence; // a fence is not the node's doing
       if (unavailable || (failure !== error && failure.code !== "aborted")) this.leave(url);
