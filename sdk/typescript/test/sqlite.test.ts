@@ -26,6 +26,7 @@ function subject() {
   const kind = actor({ name: "db", lazy: true, onStateLost() {}, methods: { run: async (c) => void (await next(c)) } });
   const cluster = new TestCluster([kind], { log });
   return {
+    cluster,
     key: "k",
     get actor() {
       return cluster.actor(kind, this.key);
@@ -390,6 +391,23 @@ for (const [what, timely] of [
     ok(inTime);
   });
 }
+
+test("a wait for another actor's statement does not count against a deadline", async () => {
+  const [s, hog] = [subject(), subject()];
+  let waiter: Promise<unknown> | undefined;
+  await hog.handle(async (c) => {
+    void rejects(
+      table.execAsync(c, "with recursive n(i) as (select 1 union all select i from n) select count(*) from n"),
+    );
+    await setImmediate();
+    waiter = s.expectAwaited(table, "select 1", "[[1]]").catch((error) => error.code);
+    for (let second = 0; second < 6; second++) {
+      await setTimeout(150);
+      await s.cluster.advance(1000);
+    }
+  });
+  equal(await waiter, undefined);
+});
 
 test("a statement that overflows the stack harms no other", async () => {
   const [s, other] = [subject(), subject()];

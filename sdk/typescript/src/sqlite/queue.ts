@@ -1,5 +1,6 @@
 // The order in which a process's awaited statements get its one thread. See journal/sql-that-is-awaited.md.
 
+import { MAX_TIMEOUT, TICK_EVERY } from "../core/host.js";
 import type { Turn } from "../core/turn.js";
 import { CHANGED, DatabaseFile } from "./file.js";
 import { type Statement, StatementThread } from "./thread.js";
@@ -59,17 +60,36 @@ export class StatementQueue {
    * A statement whose page is late makes way for those behind it, and starts again once that has come. One shard's dead leader would
    * otherwise fail the handlers of every other. It first waits as long as it has had the thread, so a long scan seldom starts again.
    */
-  async #complete({ signal }: Turn, file: DatabaseFile, statement: Statement, overtaken: () => boolean) {
+  async #complete(turn: Turn, file: DatabaseFile, statement: Statement, overtaken: () => boolean) {
     for (let held = 0; ; ) {
-      const outcome = await this.#forThread.hold(async () => {
+      const endWait = excuseWait(turn);
+      const makesWay = (ran: number, waited: number) =>
+        this.#forThread.waiting > 0 && waited >= LEAST_PATIENCE + held + ran;
+      const attempt = async () => {
         if (overtaken()) throw new Error(CHANGED);
-        const makesWay = (ran: number, waited: number) =>
-          this.#forThread.waiting > 0 && waited >= LEAST_PATIENCE + held + ran;
-        return file.passing(() => this.#thread.run({ file, statement, signal, makesWay }));
-      });
+        return file.passing(() =>
+          this.#thread.run({ file, statement, signal: turn.signal, begins: endWait, makesWay }),
+        );
+      };
+      const outcome = await this.#forThread.hold(attempt).finally(endWait);
       if ("state" in outcome) return outcome;
       held += outcome.held;
       await file.passing(() => outcome.page);
     }
   }
+}
+
+/**
+ * Gives a handler back the time for which it waits for the thread, until the result is called. Other actors' statements would otherwise
+ * give its caller a final error. That is bounded, or many endless statements of alarms would each have the thread for a whole deadline.
+ */
+function excuseWait(turn: Turn): () => void {
+  const { host } = turn.actor.shard;
+  let since = host.now();
+  const timer = setInterval(() => {
+    const now = host.now();
+    if (!turn.over) turn.extend(Math.min(now - since, Math.max(MAX_TIMEOUT - turn.extended, 0)));
+    since = now;
+  }, TICK_EVERY);
+  return () => clearInterval(timer);
 }

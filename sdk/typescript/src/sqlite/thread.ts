@@ -14,7 +14,7 @@ const RUN_PAGES = 64;
 const IDLE_LIFE = 10_000;
 /**
  * A statement whose handler has ended has this long to finish before the thread is ended. In a long queue each is near its deadline
- * when it begins. If each then cost a new thread, which takes about as long to start, none would ever finish.
+ * when it begins. If each then cost a new thread, which takes about as long to start, few would finish.
  */
 const GRACE = 250;
 /** How often a statement that waits for a page sees whether to give up. */
@@ -49,6 +49,8 @@ export interface Attempt {
   readonly statement: Statement;
   /** Its handler's. */
   readonly signal: AbortSignal;
+  /** Hears that the thread is ready for it. */
+  readonly begins: () => void;
   /** Is asked now and then while a page is awaited, with the milliseconds before that wait and in it. */
   readonly makesWay: (ran: number, waited: number) => boolean;
 }
@@ -81,6 +83,7 @@ export class StatementThread {
       reusable = signal.aborted;
       signal.throwIfAborted();
       signal.addEventListener("abort", beginGrace);
+      attempt.begins();
       const began = performance.now();
       let late: Promise<unknown> | undefined;
       worker.postMessage({ ...statement, state: file.state } satisfies Order);
