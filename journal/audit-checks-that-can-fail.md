@@ -13,7 +13,7 @@ The records of some earlier runs were lost, and those are not counted.
 
 No run lost a write untold, forked an actor or gave a wrong answer. But none has the faults of [late-name-confirms-a-write](bugs/late-name-confirms-a-write.md), and none aims at [interrupted-recovery-erases-older-state](bugs/interrupted-recovery-erases-older-state.md), which are open.
 
-These runs broke promises of progress, all on four cores. Most of their seeds were then run on more, to learn whether that was the cause. Those were single runs at later commits, so they are evidence and not proof, and nothing was fixed.
+These runs broke promises of progress, all on four cores. Most of their seeds were then run on more, to learn whether that was the cause. Those were single runs at later commits, so they are evidence and not proof, and nothing was fixed. [A later profile](typescript-on-four-cores.md) found two bugs.
 
 | Failed | In | By | The same seed |
 |---|---|---|---|

@@ -21,6 +21,6 @@ The pages that the statement has written come back in one message, and join the 
 
 - The thread keeps no connection. A statement that is worth awaiting does not notice 0.3 ms, and there is no second cache to keep right.
 - The handler may run a synchronous statement meanwhile. The stamp in the header is checked with each run of pages and before the save, and the awaited one then fails.
-- A handler's end terminates the thread, which stops even [one long call of a function](bugs/slow-sql-function-runs-on.md).
+- If a statement outlasts its handler by 250 ms, the thread is terminated, which stops even [one long call of a function](bugs/slow-sql-function-runs-on.md).
 - One thread bounds the memory. Its price is that one actor's long statement delays another's.
-  When the audit awaited every small statement under faults, on four starved cores, no answer was wrong, but a host finished only 1 to 5 such handlers a second, and two overran their 5 s. We did not profile that.
+  When the audit awaited every small statement under faults, on four starved cores, no answer was wrong, but a host finished only 1 to 5 such handlers a second, and two overran their 5 s. That was [a bug](bugs/awaited-statements-fail-each-other.md).
