@@ -98,6 +98,10 @@ type Setup struct {
 	DurationS float64 `json:"duration_s"`
 	// DigestionS is how much of that was a wait for flushes and compactions to end.
 	DigestionS float64 `json:"digestion_s"`
+	// MovedBack counts the actors that had failed over. Each of the Failovers needs one of the Stalls for its cause.
+	MovedBack int        `json:"moved_back,omitempty"`
+	Failovers []Failover `json:"failovers,omitempty"`
+	Stalls    []Stall    `json:"stalls,omitempty"`
 }
 
 // Usage is what the processes of one role used in the timed phases.
@@ -135,6 +139,9 @@ func (f *Facts) Add(other Facts) {
 	f.Setup.States += other.Setup.States
 	f.Setup.Awake += other.Setup.Awake
 	f.Setup.Retries += other.Setup.Retries
+	f.Setup.MovedBack += other.Setup.MovedBack
+	f.Setup.Failovers = slices.Concat(f.Setup.Failovers, other.Setup.Failovers)
+	f.Setup.Stalls = slices.Concat(f.Setup.Stalls, other.Setup.Stalls)
 	f.Setup.DurationS = max(f.Setup.DurationS, other.Setup.DurationS)
 	f.Setup.DigestionS = max(f.Setup.DigestionS, other.Setup.DigestionS)
 	f.TimeoutsByNode = maps.Clone(f.TimeoutsByNode)

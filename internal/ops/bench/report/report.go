@@ -159,5 +159,5 @@ func (r *Report) Err() error {
 	case r.FaultErrors > 0:
 		return fmt.Errorf("%d faults were not applied or undone as the workload asks", r.FaultErrors)
 	}
-	return nil
+	return r.needlessFailover()
 }
