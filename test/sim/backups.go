@@ -82,6 +82,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			acknowledged[id] = max(acknowledged[id], op.Count)
 		}
 	}
+	beganAt := w.now
 	return func(header *wire.BackupHeader, bundles []*wire.Bundle) {
 		omitted := map[string]bool{}
 		for _, bundle := range bundles {
@@ -100,7 +101,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			}
 			stayed := b.Version == w.latest[k.name].Version
 			// The file says that it lacks the actor. That takes a move, or a fault that has cost its home the failover lease.
-			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && len(w.faults) > 0) {
+			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && dc.groups[k.shard].mayLackLease(b.FailoverLease, beganAt)) {
 				continue
 			}
 			b := w.latest[k.name]

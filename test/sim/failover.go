@@ -244,7 +244,7 @@ func (g *group) requireFailoverLease(h *host, id string, generation uint64) {
 }
 
 // requireFailover comes once faults have stopped, and all state is copied.
-func (w *world) requireFailover(alive []*datacenter) {
+func (w *world) requireFailover(alive []*datacenter, limit time.Duration) {
 	if !w.failovers.used || w.failovers.switched || w.residency.used {
 		return
 	}
@@ -271,7 +271,7 @@ func (w *world) requireFailover(alive []*datacenter) {
 
 	began, outage := w.now, w.inflict(w.silence(home, w.IntN(4)))
 	w.require(func(e errands) { e.do(pick(w, others...), k, wire.Op_CALL) })
-	if now := w.latest[k.name]; w.now-began > promisedFailover || now.Id != b.Id || now.Home == b.Home {
+	if now := w.latest[k.name]; w.now-began > limit || now.Id != b.Id || now.Home == b.Home {
 		w.failf("slow failover: %v after %s fell silent, the key is bound to {%v}", w.now-began, home.name, now)
 	}
 	w.note("sim: a failover was in time")

@@ -17,6 +17,10 @@ func TestFailover(t *testing.T) {
 // aboutFailover tells the notes that TestFailover must reach.
 var aboutFailover = regexp.MustCompile(`failover|failed over`).MatchString
 
+func TestBackupsOfActorsThatFailOver(t *testing.T) {
+	cover(t, seedsToRun(40), inTurn(allFailOver|restoreSeeds, 0, 0, longSeeds), nil)
+}
+
 func TestFailoverWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(15), mixed(allFailOver), nil) }
 
 // Their states are larger, and so take many round trips to copy through a small queue.

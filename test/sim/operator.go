@@ -30,6 +30,7 @@ type operator struct {
 	restored map[string]bool // by ID
 	// lossTimes has those that shards have dated their losses at, in Unix milliseconds.
 	lossTimes map[int64]bool
+	rejoins
 
 	// These are true times, which no wall clock can put out of order.
 	ended    []time.Duration          // when each of the files was finished
@@ -83,6 +84,7 @@ func (w *world) hireOperator() {
 	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}, taken: map[uint64]bool{}}
 	w.operator.lossTimes, w.operator.restores = map[int64]bool{}, map[uint64]time.Duration{}
 	w.operator.written, w.operator.erased = map[string]time.Duration{}, map[string]time.Duration{}
+	w.operator.rejoins = rejoins{map[*group]time.Duration{}, map[*group]time.Duration{}}
 	p := &w.plan
 	p.faults = append(p.faults[:min(2, len(p.faults))], named(pick(w, "wipe", "lose"), pick(w, "wipe", "lose", "roll back", "depose"))...)
 	p.length, p.keys, p.bigState, p.hostsWitness = p.length+8*time.Second, p.keys+2, w.oneIn(3), false
@@ -93,6 +95,7 @@ func (w *world) operate() {
 	if w.operator == nil || !w.turmoil {
 		return
 	}
+	w.noteRejoins()
 	switch dc, files := pick(w, w.datacenters...), w.operator.files; {
 	case w.admin.busy >= 6:
 	case w.oneIn(8):
@@ -157,17 +160,29 @@ func (w *world) backUp(dc *datacenter) {
 		return
 	}
 	w.operator.taken[taken] = true
+	inspect := w.expectBackup(dc)
+	w.takeBackup(dc, taken, func(file []byte, actors int) {
+		if actors > 0 {
+			w.operator.files, w.operator.ended = append(w.operator.files, file), append(w.operator.ended, w.now)
+		}
+		if file != nil {
+			inspect(w.readFile(file))
+		}
+	})
+}
+
+// takeBackup gives no file after three failed questions, or if it began amid faults and those have stopped.
+func (w *world) takeBackup(dc *datacenter, taken uint64, done func(file []byte, actors int)) {
 	var file bytes.Buffer
-	taker, inspect := backup.NewTaker(&file, taken, backup.Options{Round: aRound}), w.expectBackup(dc)
+	taker, turmoil := backup.NewTaker(&file, taken, backup.Options{Round: aRound}), w.turmoil
 	var step func(m *wire.Backup, tries int)
 	step = func(m *wire.Backup, tries int) {
 		switch {
-		case m == nil && taker.Actors > 0:
-			w.operator.files, w.operator.ended = append(w.operator.files, file.Bytes()), append(w.operator.ended, w.now)
-			fallthrough
 		case m == nil:
-			inspect(w.readFile(file.Bytes()))
-		case tries > 0 && w.turmoil:
+			done(file.Bytes(), taker.Actors)
+		case tries == 0 || w.turmoil != turmoil:
+			done(nil, 0)
+		default:
 			askLeader(w, dc, m.Datacenter, m.Shard, m, &m.Seq, func(answer *wire.BackedUp) {
 				if answer == nil || answer.Error != nil {
 					step(m.CloneVT(), tries-1)
@@ -235,6 +250,12 @@ func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done fun
 		}
 	}
 	next()
+}
+
+// restoreWhole allows two questions for each bundle of a large file: one finds its actors' home, and one goes there.
+func (w *world) restoreWhole(dc *datacenter, file []byte, done func(ok bool)) {
+	_, bundles := w.readFile(file)
+	w.restoreFile(dc, file, max(30, 2*len(bundles)), done)
 }
 
 // hold takes one shard after another, and stops at the first that fails.
@@ -346,13 +367,13 @@ func (w *world) dismissOperator(alive []*datacenter) {
 	for i, file := range slices.Backward(w.operator.files) {
 		if w.hasHalfReplacedActor(file) {
 			w.require(func(e errands) {
-				e.run(fmt.Sprint("restore ", i, " again"), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
+				e.run(fmt.Sprint("restore ", i, " again"), func(report func(bool)) { w.restoreWhole(pick(w, alive...), file, report) })
 			})
 		}
 	}
 	for i, file := range slices.Backward(w.operator.files[max(0, len(w.operator.files)-3):]) {
 		w.require(func(e errands) {
-			e.run(fmt.Sprint("restore ", i), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
+			e.run(fmt.Sprint("restore ", i), func(report func(bool)) { w.restoreWhole(pick(w, alive...), file, report) })
 		})
 		w.inspectRestored(file)
 	}

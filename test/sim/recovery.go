@@ -229,7 +229,9 @@ func (w *world) healAll() {
 	}
 	w.requireResidency(alive)
 	w.awaitCopies(alive)
-	w.requireFailover(alive)
+	w.outgrowTinyQueue(alive)
+	w.requireFailover(alive, promisedFailover)
+	w.requireFailoverBackups(alive)
 	// A request that was given up on may yet create an actor, so it can take more than one round.
 	for w.anyActor() {
 		w.require(func(e errands) {

@@ -243,11 +243,7 @@ func (w *world) requireReplicated(alive []*datacenter) {
 		w.history.AddFault(check.Fault{Kind: check.NoStandby, Start: off, End: check.Forever})
 		return
 	}
-	atOnce := len(w.keys)
-	if queue := w.plan.standby.queueBytes; queue > 0 && queue < leastRealQueue { // it sends each counter in pages, two or three in a round trip
-		atOnce = 32
-	}
-	for keys := range slices.Chunk(w.keys, atOnce) {
+	for keys := range slices.Chunk(w.keys, w.copiedAtOnce()) {
 		w.requireReplicatedCalls(keys, alive)
 	}
 }

@@ -35,10 +35,14 @@ func (w *world) kindMayWait(k *key) bool {
 	}
 	data := w.datacenters[b.Home].groups[k.shard].data
 	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
-		seat := data.seat(dc.index)
-		unheard := seat.GetUnsurveyed() != nil && seat.GetLife() >= data.firstLife(dc.index)
-		return w.outcasts&dc.set() != 0 && (dc.index == b.Home || unheard)
+		return w.outcasts&dc.set() != 0 && (dc.index == b.Home || data.rejoinedWithout(dc))
 	})
+}
+
+// rejoinedWithout reports whether a shard has yet to hear from a datacenter since its rejoin.
+func (d *disk) rejoinedWithout(dc *datacenter) bool {
+	seat := d.seat(dc.index)
+	return seat.GetUnsurveyed() != nil && seat.GetLife() >= d.firstLife(dc.index)
 }
 
 // endCutsForKinds ends the cuts of a drill before it requires service of a replicated kind, which needs a standby and,

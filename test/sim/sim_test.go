@@ -230,6 +230,9 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		5495167389286396388,                                                                                 // the check took two tasks, one before a loss and one after, for one
+		166088515642142822,                                                                                  // the operator gave up on a large restore that was going well
+		918736695807552883, 900861934274811782, 5517474933025708880, 865272941906946201, 396318005161194581, // a queue that no node has was timed
 		927741661679305096,                       // a late reply crashed a gateway
 		5487094091015442464,                      // a datacenter was retired with a copy that it had taken after its last search
 		5571603821741658850,                      // a cut-off home restored an actor that had failed over
