@@ -16,10 +16,11 @@ func TestMutantsAreCaught(t *testing.T) { forEach(t, requireCaught) }
 func requireCaught(t *testing.T, m *mutant, overlay string) {
 	t.Helper()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(m.test), "/", "$/^") + "$"
-	// Most of a mutant's time is its build, and a quarter of that was the compiler's collector. The test keeps the usual one.
+	// Most of a mutant's time is its build, and a quarter of that was the compiler's collector. Each core has a mutant of its own,
+	// so more threads in a build would only take turns. The test keeps the usual settings.
 	cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=10m",
-		"-exec", "env -u GOGC", "-run", pattern, m.pkg)
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOGC=400", "BERTH_MUTANT_SAYS="+m.says)
+		"-exec", "env -u GOGC -u GOMAXPROCS", "-run", pattern, m.pkg)
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOGC=400", "GOMAXPROCS=2", "BERTH_MUTANT_SAYS="+m.says)
 	out, err := cmd.CombinedOutput()
 	switch {
 	case err == nil:
