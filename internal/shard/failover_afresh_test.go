@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -37,5 +38,93 @@ func TestAReleaseAfreshWakesAnActorThatLostStateInAFailover(t *testing.T) {
 				t.Fatal("not told: nothing wakes it")
 			}
 		})
+	}
+}
+
+// failOverUnrecovered has the actor leave its home for a datacenter that has no copy, and hears of none. That home then comes back.
+func (s *failoverStage) failOverUnrecovered(holders ...wire.DC) {
+	s.Helper()
+	home := s.latest().Home
+	s.cut[home], s.drops = true, func(f wire.Frame) bool { _, found := f.Body.(*wire.FoundCopy); return found }
+	adopter := s.anyBut(holders...)
+	dir := s.leaders[adopter].dir
+	for giveUp := s.now + 5*time.Second; s.now < giveUp && !dir.Orphan(s.latest()); {
+		s.run(tick)
+	}
+	dir.Resolve(&directory.Query{Key: savedKey, Need: directory.Current, AdoptHere: true, Done: func(directory.Result) {}, Expires: s.now})
+	if s.run(time.Second); s.latest().Home != adopter {
+		s.Fatalf("the story needs a failover to a datacenter with no copy: %v", s.latest())
+	}
+	s.cut[home] = false
+	s.run(3 * time.Second)
+}
+
+// failOverTwiceUnrecovered leaves the actor in a third home, and its state only in A. Its second home has lost nothing.
+func (s *failoverStage) failOverTwiceUnrecovered() {
+	standby := s.standbyOf(dcA)
+	s.failOverUnrecovered(standby)
+	s.failOverUnrecovered(standby)
+	s.lead(s.T, standby, true)
+	s.run(2 * prologue)
+}
+
+func TestASecondFailoverDoesNotHideTheFirstHomesLoss(t *testing.T) {
+	for name, loseA := range map[string]func(*failoverStage){
+		"it comes back empty": func(s *failoverStage) { s.wipe() },
+		"it is declared lost": func(s *failoverStage) { s.lose(dcA, s.latest().Home) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, told := newFailoverStage(t), false
+			s.onRing = func(_ *host, m *wire.Ring) { told = told || m.TellsOfLoss }
+			s.failOverTwiceUnrecovered()
+			loseA(s)
+			s.run(4 * prologue)
+			s.drops = nil
+			if s.run(10 * time.Second); told {
+				t.Fatal("woken before any release, so its hook may shut its backup out")
+			}
+			s.releaseAfresh()
+			if s.run(10 * time.Second); !told {
+				t.Fatal("not told: nothing wakes it")
+			}
+		})
+	}
+}
+
+func TestAnActorThatFailedOverTwiceIsHeldOnceItsFirstHomeIsLost(t *testing.T) {
+	s := newFailoverStage(t)
+	s.failOverTwiceUnrecovered()
+	s.lose(dcA, s.latest().Home)
+	s.run(4 * prologue)
+	s.drops = nil
+	s.run(10 * time.Second)
+	if answer := s.tryCall(s.latest().Home, savedKey); answer.Error.GetCode() != wire.CodeHeld {
+		t.Fatalf("not held: its hook may shut its backup out: %v", answer)
+	}
+}
+
+func TestAnEarlierReleaseDoesNotCoverTheLossInALaterFailover(t *testing.T) {
+	s, told := newFailoverStage(t), false
+	s.cut[dcA] = true
+	s.run(6 * time.Second)
+	second := s.latest().Home
+	s.declareLost(second, dcA)
+	s.releaseAfresh()
+	s.run(10 * time.Second)
+
+	s.onRing = func(_ *host, m *wire.Ring) { told = told || m.TellsOfLoss }
+	standby := s.standbyOf(second)
+	s.failOverUnrecovered(standby)
+	for _, dc := range []wire.DC{standby, second} {
+		s.lead(t, dc, true)
+		s.run(2 * prologue)
+	}
+	s.drops = nil
+	if s.run(10 * time.Second); told {
+		t.Fatal("woken before any release, so its hook may shut its backup out")
+	}
+	s.releaseAfresh()
+	if s.run(10 * time.Second); !told {
+		t.Fatal("not told: nothing wakes it")
 	}
 }

@@ -61,6 +61,7 @@ type failoverLease struct {
 
 	grantedUntil  time.Duration // by this shard
 	withheldUntil time.Duration // it grants no more, so as to be free to vote
+	proposesBy    time.Duration // the same for a proposal of its own, but only while it suspects the home
 	backsUsUntil  time.Duration // that datacenter's grant of this home's lease
 
 	watch leaseWatch
@@ -120,7 +121,7 @@ func (f *Failover) mayVote(key string) bool {
 // grant returns for how long this shard promises to take no part in ending a lease.
 func (f *Failover) grant(l *failoverLease) time.Duration {
 	d := f.d
-	if !d.founded() || d.InFlight(l.key) || l.left() || d.t.Now < l.withheldUntil {
+	if !d.founded() || d.InFlight(l.key) || l.left() || d.t.Now < max(l.withheldUntil, l.proposesBy) {
 		return 0
 	}
 	length := d.t.Lease(FailoverLease)
@@ -203,7 +204,7 @@ func (f *Failover) onGrant(from *peer, m *wire.Grant) {
 // onEnded is part of the batch that saves the end of a lease.
 func (f *Failover) onEnded(b *wire.Binding) {
 	l := f.of(b.Home)
-	l.ending, l.withheldUntil, l.watch.heldAt = b.CloneVT(), 0, f.d.t.Now
+	l.ending, l.withheldUntil, l.proposesBy, l.watch.heldAt = b.CloneVT(), 0, 0, f.d.t.Now
 	f.suspects &^= quorum.Of(b.Home)
 	f.countAsEnded(l)
 	for _, p := range f.d.peers {

@@ -115,6 +115,8 @@ func (f *Failover) reviewSuspects() {
 		if d.t.Now >= at && f.mayEnd(p.dc) {
 			f.suspects, at = f.suspects.With(p.dc), l.grantedUntil
 			f.proposeEnd(p)
+		} else {
+			l.proposesBy = 0 // or a home that is well again would lose its lease to a proposal that is never made
 		}
 		if d.t.Now < at && at < next {
 			next = at
@@ -133,7 +135,11 @@ func (f *Failover) proposeEnd(home *peer) {
 		w := &f.of(p.dc).watch
 		return p != home && d.hears(p) && (!w.suspects.Has(home.dc) || d.t.Now-w.renewedAt > suspicionLasts)
 	})
-	if dissenters != 0 || d.InFlight(l.key) || !f.mayVote(l.key) || !d.consensus.Voters.All().Has(d.t.DC()) {
+	if dissenters != 0 || d.InFlight(l.key) || !d.consensus.Voters.All().Has(d.t.DC()) {
+		return
+	}
+	if d.t.Now < l.grantedUntil {
+		l.proposesBy = l.grantedUntil + FailoverLease
 		return
 	}
 	d.t.Note("proposed the end of a failover lease")

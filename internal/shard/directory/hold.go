@@ -54,9 +54,13 @@ func (h Holds) Orphan(b *wire.Binding) bool {
 // Otherwise a release that names the last would not start the actor afresh, for a loss that was dealt with long ago.
 func (h Holds) Losses(b *wire.Binding) []uint32 {
 	known := b.LostLives
-	// The recovery of an actor that has failed over may have waited for its former home, until that was declared lost.
-	if a := Adoption(b); a.GetUndeclared() && int(a.Home) < len(h.firstLife) && a.HomeLife < h.firstLife[a.Home] {
-		known = wire.WithLife(known, a.Home, h.firstLife[a.Home])
+	// The recovery of an actor that has failed over may have waited for a former home, until that was declared lost.
+	if last := Adoption(b); last != nil {
+		for _, a := range FormerHomes(last) {
+			if a.Undeclared && int(a.Home) < len(h.firstLife) && a.HomeLife < h.firstLife[a.Home] {
+				known = wire.WithLife(known, a.Home, h.firstLife[a.Home])
+			}
+		}
 	}
 	earlier := known
 	if h.Decided.Releases(earlier) {

@@ -64,15 +64,30 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 	}
 	lives := wire.MergeLives(holds.Losses(b), livesOfLosses(h.losses, b))
 	lives = wire.MergeLives(lives, livesOfStays(b))
-	// One that has failed over lacks writes only if its former home has lost them too, which its binding does not say.
-	if a := lastFailover(b); len(lives) == 0 && a != nil {
-		life := a.FirstLife
-		if !h.dir.DeclaredSince(a) { // it may have been rejoining from that loss at the time
-			life = min(life, max(h.t.Life(a.Home), a.HomeLife+1))
-		}
-		lives = wire.WithLife(nil, a.Home, life)
+	// One that has failed over lacks writes only if a former home has lost them too, which its binding does not say.
+	if a := lastFailover(b); a != nil {
+		lives = wire.MergeLives(lives, h.lossBehind(a))
 	}
 	return len(lives) > 0 && holds.Decided.StartsAfresh(lives)
+}
+
+// lossBehind names the loss of the latest of a failover's former homes that can have had one, or is nil.
+// A home that is still in the same life has lost nothing, so the actor left it before recovering from the one before.
+func (h *Home) lossBehind(a *wire.Adoption) []uint32 {
+	if h.dir.DeclaredSince(a) {
+		return wire.WithLife(nil, a.Home, a.FirstLife)
+	}
+	for i, former := range directory.FormerHomes(a) {
+		met := h.t.Life(former.Home)
+		life := max(met, former.HomeLife+1)
+		if i == 0 { // it may have been rejoining from that loss at the time
+			life = min(life, a.FirstLife)
+		}
+		if lives := wire.WithLife(nil, former.Home, life); met > former.HomeLife || h.dir.Holds().Decided.Releases(lives) {
+			return lives
+		}
+	}
+	return nil
 }
 
 // lastFailover returns the adoption by which an actor left a home that nobody had declared lost, or nil.
