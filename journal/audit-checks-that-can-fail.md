@@ -86,7 +86,7 @@ Only the first verdict rests on runs. The others come from reading.
 | A backed-up actor with only staged writes | Right, since those were never saved. It first excused an actor with no entries too. |
 | A replicated kind's read after its standby's loss | Narrow, but **a real limit:** the read says `replicated` while one datacenter has the state. The reference now says so, and the earlier promise for that state is still checked. |
 | Survivors in the benchmark's report (`cf10a599`) | Right. An actor that a settled answer shows to have been made anew in the lost datacenter now counts against the recovery time. A destroyed key whose create from there went unanswered counts in neither figure, as a new key already did. So survivors' figures from before and after it do not compare. |
-| The benchmark's setup moves back actors that failed over (`5155c8ea`) | The checker is unchanged, and its premise is now true. But **a failover in setup is now only a note,** even if nothing justified it. It had failed the run, though as P2 and P3, which it does not break. One in the timed part still does. |
+| The benchmark's setup moves back actors that failed over (`5155c8ea`) | The checker is unchanged, and its premise is now true. But **a failover in setup is now only a note,** even if nothing justified it. It had failed the run, though as P2 and P3, which it does not break. One in the timed part still does. [One with no stall now fails the run again.](settling-the-last-seeds.md) |
 | Two bursts of creates (`ce7f4561`) | As strict. They aim at their datacenter's sweep, which has moved. |
 | Hostile hosts with 120 shards (`f1cd77fa`, `91008cf1`) | It was tightened, failed, and was put back as it had been. The harder form is kept as a soak, and [its bug](bugs/many-shards-multiply-hosts-work.md) has an expected failure. |
 | A huge actor's move | Stricter, since no write had a bound. Its first write, which has taken up to 4.9 s, still has none. |
@@ -104,7 +104,7 @@ These are of changes between `8d7fff77` and `26588f8b`. A verdict that names no 
 | E10 leaves out inspections | Right. The reference defines no start for one, and the API gives it no timeout. X5 still requires a fresh answer. |
 | I2 allows an empty start | Right. The actor must still be told first, and I1 fails it if the source had an acknowledged write. |
 | T2 and `behindARecovery` | Right, and narrow. It needs a relay of that actor, unanswered until a second before the ring, whose target was then told of a loss. |
-| The simulator lets a backup omit an actor that fails over | **Too wide.** Any earlier fault excuses it, for any reason and for good. It cannot hide lost data, since the file says what it lacks, but it could hide an actor that is never backed up again. The simulator's rule stands, and the audit now requires a whole backup of every datacenter after its last outage (B14). |
+| The simulator lets a backup omit an actor that fails over | **Too wide.** Any earlier fault excuses it, for any reason and for good. It cannot hide lost data, since the file says what it lacks, but it could hide an actor that is never backed up again. The simulator's rule [has since been narrowed](settling-the-last-seeds.md), and the audit now requires a whole backup of every datacenter after its last outage (B14). |
 | `excuses.go` covers evacuations | **Too wide, and narrowed.** It excused a create that named the datacenter, which must get another home. It now excuses only a move, and the simulator's evacuations and retirements pass. Its other change is stricter. |
 | `restored-actor-unusable` | Stricter: such an actor's alarms and sockets were not judged, and now are. The exception needs an operator's command, and is documented. |
 | `ledger.skip()` | It skips no test. It clears the log of the first call, so that only the second's refusal counts. |

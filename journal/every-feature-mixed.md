@@ -53,10 +53,4 @@ These led to four more. Each has a test that needs no seed.
 
 The first two were also run on past the check that fails, and passed every other.
 
-In the rest, the simulator seems to ask for more than Berth promises. Its checks are unchanged, and there is no test but the seed.
-
-| Seeds | What fails | What is known |
-|---|---|---|
-| 5517474933025708880, 918736695807552883, 865272941906946201, 900861934274811782, 396318005161194581 | A failover takes 11.25 to 12.75 s, or replicated calls do not succeed in time. | All have lazy keys and a standby's queue of at most 4 KiB, so a copy takes seconds. A node's is at least 64 KiB. The second and fourth still fail, and pass with the default queue. |
-| 903552508947434354, 166088515642142822 | A restore does not finish. | The simulator's operator starts again after 30 questions, which is too few for a surge's 200 lazy actors. Both pass if it goes on. |
-| 5495167389286396388 | A task's call takes effect twice. | The home was wiped a second after the task began, and the call that started it ran again. So there were two tasks, with two idempotency keys. The kind does not wait for its copy. |
+In the rest, [the simulator asked for more than Berth promises](settling-the-last-seeds.md).

@@ -17,3 +17,24 @@ In one run each, on a busy machine, they took 107 s of processor time in place o
 
 **What did not work.** `nice` was meant to let seeds use idle cores without harming others' clusters. It does nothing between terminals when the kernel gives each its own scheduling group. Only `taskset` kept them apart.
 Go's build cache also grew by about 20 GB an hour under eight checkouts.
+
+## Twenty minutes are still out of reach
+
+The last recorded stages took 7, 54, 289 and 1,106 s before the mutants. These figures are from five cores of a busy machine, and the whole was not timed again.
+
+| Part | What it costs | What scheduling can do |
+|---|---|---|
+| `e2e` | Its clusters' lifetimes, divided by four | Every test outside a soak already runs in parallel. Only more clusters at once would help, and each would then get less CPU. |
+| Mutants | About 10 s of CPU each with a cold cache, nine tenths of it in the compiler and the linker: five minutes on 32 cores | They could run beside `e2e`. But `nice` does not hold back what their builds write to the disk on which nodes sync. |
+| `sim` | 42 minutes of CPU | It is already hidden behind `e2e`. |
+| `shard` | 3 minutes of CPU | Too little to matter. |
+| `store` and `audit`, under the race detector | Over 17 minutes of CPU, and 165 s of real time | They already start first. |
+
+By those figures it would take seven or eight clusters at once, in place of four. Whether tests then fail by chance can be learned only from several whole runs on 32 idle cores.
+
+| Tried for the mutants | CPU | |
+|---|---|---|
+| Fewer threads for each build, since there is one build to a core | One mutant of `shard` took 15.9 s with 32 threads, about 14 with 5, and 12.6 with 1. Single runs. | Kept, at 2 |
+| That, and renaming the package's other tests to `_` in the overlay | 25 mutants took 222 and 235 s, against 247 and 268. | Dropped: too little for 50 lines |
+| No debug information, or no collector | No gain | |
+| No optimization of the package under test | About a tenth less | Dropped: it would slow the simulators |

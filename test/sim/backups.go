@@ -101,7 +101,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			}
 			stayed := b.Version == w.latest[k.name].Version
 			// The file says that it lacks the actor. That takes a move, or a fault that has cost its home the failover lease.
-			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && dc.groups[k.shard].mayLackLease(b.FailoverLease, beganAt)) {
+			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && dc.groups[k.shard].mayLackLease(b, beganAt)) {
 				continue
 			}
 			b := w.latest[k.name]

@@ -65,7 +65,8 @@ func (w *world) handle(c *hosting.Call, op *operation, writes bool, execution in
 	w.noteFound(c.Request.Id, execution, r)
 	r.execution = uint32(execution)
 	// With no hook to tell the actor, the operator's acceptance is the report of the loss.
-	r.lost = r.lost || !w.plan.restores && w.admin.accepted[acceptance{c.Request.Id, c.Request.Generation}] || w.startedAfresh(c.Request, stored)
+	r.lost = r.lost || !w.plan.restores && w.admin.accepted[acceptance{c.Request.Id, c.Request.Generation}] ||
+		w.startedAfresh(c.Request, stored) || w.failedOverAsAccepted(c.Request, stored)
 	for _, key := range ballastKeys {
 		if _, has := c.Get(key); has != r.big {
 			w.failf("torn state: %s has only part of what one call wrote", c.Request.Id)

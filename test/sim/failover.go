@@ -38,6 +38,7 @@ type failovers struct {
 	needed  map[generationName]uint64 // the lease in each generation's binding
 
 	unleased map[generationName]bool // by the generation in the binding
+	adopted  map[string]uint64       // by ID: the generation in the binding of its latest failover
 }
 
 type failoverGrant struct {
@@ -57,7 +58,7 @@ func (w *world) planFailover() {
 		return
 	}
 	w.failovers = failovers{used: true, switched: w.oneIn(5), granted: map[*group][]failoverGrant{}, needed: map[generationName]uint64{}}
-	w.failovers.unleased = map[generationName]bool{}
+	w.failovers.unleased, w.failovers.adopted = map[generationName]bool{}, map[string]uint64{}
 	w.failovers.optionOff = w.failovers.switched && w.oneIn(2)
 	if !p.hostsWitness && !p.realStore && w.surge == nil && !w.oneIn(4) { // a failover takes one long fault, and calm elsewhere
 		p.faults = append(p.faults, slices.Repeat([]faultKind{{name: "silence a home", strike: (*world).silenceHome, cuts: true}}, len(p.faults))...)
@@ -112,9 +113,11 @@ func (w *world) troubleFailover() {
 	})
 }
 
+func (g *group) leaseKey() string { return fmt.Sprint("/failover/", g.dc.index) }
+
 // endedLeases returns the number of a home's last failover lease whose end has been decided.
 func (g *group) endedLeases() (number uint64) {
-	for key := fmt.Sprint("/failover/", g.dc.index); g.w.decided[version{g.shard, key, number + 1}] != nil; {
+	for key := g.leaseKey(); g.w.decided[version{g.shard, key, number + 1}] != nil; {
 		number++
 	}
 	return number
@@ -224,6 +227,9 @@ func (g *group) inspectFailoverLeases() {
 func (w *world) inspectFailover(shard wire.Shard, b *wire.Binding) {
 	if w.failovers.used && b.Live() && b.FailoverLease == 0 {
 		w.failovers.unleased[generationName{b.Id, b.Generation}] = true
+	}
+	if b.Adoption.GetFailoverLease() != 0 {
+		w.failovers.adopted[b.Id] = b.Generation
 	}
 	if b.Failover == nil {
 		return

@@ -12,7 +12,7 @@ import (
 
 // A home's backup omits an actor that fails over while that home lacks its lease. This file requires that:
 //
-//   - It does so only if that lease has ended, or a fault or a rejoin has just kept the home from a majority.
+//   - It does so only if that lease has ended or is being ended, or if a fault or a rejoin has just kept the home from a majority.
 //   - Once faults stop, each home's backup has every such actor, whatever failovers and losses it has been through.
 
 // leaseRegained is the time from a fault's end until a home has a leader, links and its failover lease again.
@@ -36,12 +36,16 @@ func (w *world) noteRejoins() {
 	}
 }
 
-// mayLackLease reports whether a home has had a reason to be without a failover lease, at some moment since a time.
-func (g *group) mayLackLease(number uint64, since time.Duration) bool {
+// mayLackLease reports whether a home has had a reason to be without a binding's failover lease, at some moment since a time.
+func (g *group) mayLackLease(b *wire.Binding, since time.Duration) bool {
 	g.w.noteRejoins()
 	since = max(0, since-leaseRegained)
+	ending := slices.ContainsFunc(g.w.datacenters, func(dc *datacenter) bool { return dc.groups[g.shard].data.inFlight(g.leaseKey()) })
+	if ending || b.FailoverLease <= g.endedLeases() {
+		return true
+	}
 	missing := g.mayHaveMissed(since)
-	return number <= g.endedLeases() || missing.Has(g.dc.index) || g.w.operator.partialAt[g] > since ||
+	return missing.Has(g.dc.index) || g.w.operator.partialAt[g] > since ||
 		!g.w.ofAllVoters(func(voters quorum.Set) bool { return 2*(voters&missing).Len() < voters.Len() })
 }
 

@@ -41,16 +41,17 @@ type operator struct {
 
 // admin is what every run needs of an operator, since a loss holds actors until somebody releases them.
 type admin struct {
-	lastSeq  uint64
-	awaiting map[uint64]func(wire.Message)
-	busy     int
-	holding  bool          // a datacenter has lost everything
-	heldFrom time.Duration // no shard held before this
-	released bool          // for good
-	asked    bool          // for a release
-	accepted map[acceptance]bool
-	adopted  map[string]bool   // by ID: a declaration of loss has accepted the state that it was recovered with
-	wentOnIn map[string]uint64 // by ID: the last generation that took up older state, or none, with no hook
+	lastSeq    uint64
+	awaiting   map[uint64]func(wire.Message)
+	busy       int
+	holding    bool          // a datacenter has lost everything
+	heldFrom   time.Duration // no shard held before this
+	released   bool          // for good
+	asked      bool          // for a release
+	accepted   map[acceptance]bool
+	adopted    map[string]bool   // by ID: a declaration of loss has accepted the state that it was recovered with
+	wentOnIn   map[string]uint64 // by ID: the last generation that took up older state, or none, with no hook
+	wentOnWith map[string]string // by ID: the counter in that state
 
 	askedAfresh bool              // for a release that starts actors afresh
 	allAfresh   bool              // every actor of every loss has been told
@@ -69,13 +70,26 @@ func (w *world) noteAccepted(m *wire.State) {
 	}
 	if w.admin.accepted == nil {
 		w.admin.accepted, w.admin.wentOnIn = map[acceptance]bool{}, map[string]uint64{}
-		w.admin.emptiedIn = map[string]uint64{}
+		w.admin.emptiedIn, w.admin.wentOnWith = map[string]uint64{}, map[string]string{}
 	}
 	w.inspectAccepted(m)
 	w.admin.accepted[acceptance{m.Id, m.Generation}] = true
 	if !w.plan.restores && slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.OlderKey }) {
 		w.admin.wentOnIn[m.Id] = max(w.admin.wentOnIn[m.Id], m.Generation)
+		b := w.latest[m.Key]
+		data := w.datacenters[b.Home].groups[wire.ShardOf(m.Key, w.cluster.Shards)].data
+		if stored, found := data.handlersValue(string(lead.States)+statePrefix(b), counterKey); found && b.Id == m.Id {
+			w.admin.wentOnWith[m.Id] = string(stored)
+		}
 	}
+}
+
+// failedOverAsAccepted reports whether a call finds the very count that an operator accepted, before the actor failed over.
+// The home's note of the acceptance is not copied, and the next home needs none once the state's mark is gone.
+func (w *world) failedOverAsAccepted(m *wire.Request, stored []byte) bool {
+	accepted, known := w.admin.wentOnWith[m.Id]
+	adopted := w.failovers.adopted[m.Id]
+	return known && accepted == string(stored) && w.admin.wentOnIn[m.Id] < adopted && adopted < m.Generation
 }
 
 func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
