@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,7 +60,6 @@ type workers struct {
 	sleptAt  map[string]time.Duration
 	ids      map[string]bool   // of every worker that has run a handler, or been asked after a task
 	actors   map[string]string // the ID of each task's
-	losses   map[string]int    // by ID: how often a worker has been told of lost state, or had been when it started a task
 	readers  []*taskReader
 	numbers  int // for tries and events
 }
@@ -70,7 +70,7 @@ func (w *world) hireWorkers() {
 	}
 	w.workers = &workers{
 		outcomes: map[string]string{}, stepKeys: map[string]string{}, takenBy: map[string]string{}, sleptAt: map[string]time.Duration{},
-		ids: map[string]bool{}, actors: map[string]string{}, losses: map[string]int{},
+		ids: map[string]bool{}, actors: map[string]string{},
 	}
 	for i := range 1 + w.IntN(3) {
 		w.workers.keys = append(w.workers.keys, fmt.Sprint(workerKind, "/w", i))
@@ -158,16 +158,13 @@ func (h *host) runWorker(c *hosting.Call, shard *hosting.Shard) {
 	var reply []byte
 	switch {
 	case c.Hook:
-		if c.Request.Method == hosting.HookRestore && !w.plan.standby.kindsWait {
-			w.workers.losses[c.Request.Id]++
-		}
 		c.Put(counterKey, result{count: uint32(w.Uint64())}.encode())
 	case c.Transaction() != nil:
 		reply = c.Transaction().Handler.(func(*hosting.Call) []byte)(c)
 	case words[0] == "start":
 		reply = []byte(wire.NewID(w.Uint64))
-		w.workers.actors[string(reply)], w.workers.losses[string(reply)] = c.Request.Id, w.workers.losses[c.Request.Id]
-		w.noteOnce(c, "job/"+strings.Join(words[1:], "/"))
+		w.workers.actors[string(reply)] = c.Request.Id
+		w.noteOnce(c, "job/"+words[1])
 		c.Put("started/"+string(reply), []byte{1})
 		w.restock(c)
 		shard.StartTask(c, string(reply), "work", []byte(words[1]))
@@ -225,7 +222,8 @@ func (r *taskRun) proceed() {
 		return
 	}
 	name := fmt.Sprint(r.ID, "/", i)
-	step := &hosting.Step{Name: name, Done: func(value []byte, err *wire.Error) { r.done(name, r.job.steps[i], string(value), err) }}
+	// Berth is not given the task's ID. If a loss has the task started again, its steps must have the same keys, and its child only one start.
+	step := &hosting.Step{Name: path.Base(name), Done: func(value []byte, err *wire.Error) { r.done(name, r.job.steps[i], string(value), err) }}
 	switch r.job.steps[i] {
 	case talks:
 		step.Run = r.tries(name, func(try *hosting.Try) {
@@ -300,16 +298,10 @@ func (r *taskRun) talk(try *hosting.Try, said string, words int) {
 	}
 }
 
-// delegate starts the job's child. A loss can take a task together with the receipt of the call that started it, unless its kind
-// waits for a copy. A repeat of that call then starts a second task, after the hook for lost state, and that has a child of its own.
 func (r *taskRun) delegate(try *hosting.Try) {
 	child := r.job.child
-	body := fmt.Append(nil, "start ", child.number)
-	if losses := r.w.workers.losses[r.ID]; losses > 0 {
-		body = fmt.Append(body, " ", losses)
-	}
 	answered := r.w.want(child.key, r.dc)
-	r.shard.CallFromStep(r.clock(), try, child.key, method, body, func(reply *wire.Reply) {
+	r.shard.CallFromStep(r.clock(), try, child.key, method, fmt.Append(nil, "start ", child.number), func(reply *wire.Reply) {
 		answered(reply)
 		r.after(wakeTime, func() {
 			if reply.Error != nil {
@@ -323,7 +315,7 @@ func (r *taskRun) delegate(try *hosting.Try) {
 
 func (r *taskRun) done(step string, kind stepKind, value string, err *wire.Error) {
 	w, all, outcome := r.w, r.w.workers, value+err.GetCode()
-	r.requireSaved(wire.TaskValueKey(r.ID, wire.TaskStepPrefix+step))
+	r.requireSaved(wire.TaskValueKey(r.ID, wire.TaskStepPrefix+path.Base(step)))
 	first, again := all.outcomes[step]
 	switch {
 	case again && first != outcome && r.remembers():
