@@ -150,3 +150,18 @@ func TestAnotherShardAsksForAListThatDoesNotCome(t *testing.T) {
 		t.Error("the others waited for it")
 	}
 }
+
+// Some tenant's hosts keep announcing methods, so the shards that have had their turn want another at once.
+func TestCatalogsThatKeepChangingLeaveNoShardWithoutATurn(t *testing.T) {
+	t.Parallel()
+	all, methods := newManyShards(t, 24), manyKinds()
+	for round := range 40 {
+		for i, s := range all.stages {
+			s.leaders[dcA].dir.Announce(append([]string{fmt.Sprintf("other/own%d/m%d", i, round)}, methods...))
+		}
+		all.run(500 * time.Millisecond)
+	}
+	if n := all.knowing(methods[0]); n != len(all.stages) {
+		t.Errorf("starved: only %d shards have any catalog", n)
+	}
+}

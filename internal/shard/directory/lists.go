@@ -113,6 +113,7 @@ type heardList[T any] struct {
 	sum     uint64
 	offered uint64 // by its last Renew, or 0
 	asking  bool   // this shard does so for its node
+	askedAt time.Duration
 }
 
 // behind reports whether the peer has offered a list that has yet to reach this node. It takes up one that has.
@@ -149,6 +150,8 @@ func (h *heardList[T]) onOffer(now time.Duration, sum uint64) bool {
 	if h.asking || !h.behind() {
 		return false
 	}
-	h.asking = h.cache.MayAsk(now, h.from, sum)
+	if h.asking = h.cache.MayAsk(now, h.askedAt, h.from, sum); h.asking {
+		h.askedAt = now
+	}
 	return h.asking
 }

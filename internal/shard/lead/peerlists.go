@@ -45,7 +45,12 @@ func NewPeerLists(mu Locker) *PeerLists {
 type ListCache[T any] struct {
 	mu     Locker
 	byPeer map[wire.DC][]*cachedList[T] // oldest first
+	next   map[wire.DC]turn
 }
+
+// turn is kept for the shard that has gone longest without one, of those that were refused. Otherwise the shards whose Renews
+// come first would take every turn, for as long as their lists kept changing.
+type turn struct{ lastAt, keptUntil time.Duration }
 
 type cachedList[T any] struct {
 	sum   uint64
@@ -54,7 +59,7 @@ type cachedList[T any] struct {
 }
 
 func newListCache[T any](mu Locker) ListCache[T] {
-	return ListCache[T]{mu, map[wire.DC][]*cachedList[T]{}}
+	return ListCache[T]{mu, map[wire.DC][]*cachedList[T]{}, map[wire.DC]turn{}}
 }
 
 func (c *ListCache[T]) find(from wire.DC, sum uint64) *cachedList[T] {
@@ -85,16 +90,21 @@ func (c *ListCache[T]) Put(from wire.DC, sum uint64, list []T) {
 	}
 }
 
-// MayAsk reports whether it is the caller's turn to ask for a list.
-func (c *ListCache[T]) MayAsk(now time.Duration, from wire.DC, sum uint64) bool {
+// MayAsk reports whether it is the caller's turn to ask for a list, given when it had its last.
+func (c *ListCache[T]) MayAsk(now, lastAt time.Duration, from wire.DC, sum uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.find(from, sum)
 	if l == nil {
+		if next := c.next[from]; now < next.keptUntil && next.lastAt < lastAt {
+			return false
+		}
+		delete(c.next, from)
 		all := c.byPeer[from]
 		if len(all) == listsPerPeer {
 			i := slices.IndexFunc(all, func(l *cachedList[T]) bool { return l.list != nil || now >= l.dueAt })
 			if i < 0 {
+				c.next[from] = turn{lastAt, now + listPatience}
 				return false
 			}
 			all = slices.Delete(all, i, i+1)
