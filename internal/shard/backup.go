@@ -132,7 +132,9 @@ func (l *Leader) restore(m *wire.Restore, p *wire.Piece, done func(*wire.Verdict
 		default:
 			l.home.Restore(home.Restore{
 				Piece: p, Binding: b, Token: m.Token, Taken: m.Backup.Taken, Overwrite: m.Overwrite,
-				Done: func(kind wire.Verdict_Kind) { done(&wire.Verdict{Kind: kind}) },
+				Done: func(kind wire.Verdict_Kind) {
+					done(&wire.Verdict{Kind: kind, SwappedPages: l.home.SwappedPages(p.Key)})
+				},
 			})
 		}
 	}

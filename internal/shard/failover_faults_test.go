@@ -314,7 +314,7 @@ func TestAHomeThatLosesItsLeaseTakesNoFurtherPage(t *testing.T) {
 		piece := &wire.Piece{Key: savedKey, Id: id, Page: page, Entries: []*wire.Entry{{Key: []byte(key), Value: []byte("half")}}}
 		s.ask(dcA, &wire.Restore{Backup: file.header, Token: 1, Overwrite: true, Pieces: []*wire.Piece{piece}})
 		home := s.leaders[dcA]
-		value, _ := states.Open(home.t).Read(states.Of(home.dir.Binding(savedKey)), key)
+		value, _ := states.Open(home.t).Read(states.StagedFor(home.dir.Binding(savedKey)), key)
 		return string(value) == "half"
 	}
 	if !takes(0, "u1") {

@@ -35,21 +35,42 @@ func (s *backupStage) evacuateStandby() wire.DC {
 }
 
 func TestAnInterruptedRestoreLeavesTheHomeItsRecoveredState(t *testing.T) {
-	knownbug.Expect(t, "interrupted-restore-leaves-one-copy")
 	s, _ := newHalfRestoredStage(t)
 	s.wantPages(1, halfRestoredPages)
 }
 
 func TestAnEvacuationTakesTheCopyOfAHalfRestoredActor(t *testing.T) {
-	knownbug.Expect(t, "half-a-state-pins-its-copy")
 	s, _ := newHalfRestoredStage(t)
 	if holder := s.evacuateStandby(); s.leaders[holder].holder.HasCopy(savedKey) {
 		t.Fatal("not evacuated: the former standby keeps its copy")
 	}
 }
 
+// newHalfFilledStage has an actor that lost all of its state, and whose standby has an empty copy. Its restore then stopped midway.
+func newHalfFilledStage(t *testing.T) (*backupStage, homeBackup) {
+	s := newCopiedStage(t, 0)
+	s.write(s.call(dcA), 2, halfRestoredPages)
+	file := s.homeBackUp()
+	s.setStandby(false)
+	s.run(time.Minute)
+	s.wipe()
+	s.setStandby(true)
+	s.run(receiptsExpire)
+	s.homeRestore(file, 1, 3)
+	s.run(receiptsExpire)
+	return s, file
+}
+
+func TestAnEvacuationTakesTheEmptyCopyOfAHalfRestoredActor(t *testing.T) {
+	knownbug.Expect(t, "half-a-state-pins-its-copy")
+	s, _ := newHalfFilledStage(t)
+	if holder := s.evacuateStandby(); s.leaders[holder].holder.HasCopy(savedKey) {
+		t.Fatal("not evacuated: the former standby keeps its copy")
+	}
+}
+
 func TestARepeatedRestoreEndsTheHoldAndFreesAnEvacuatedStandby(t *testing.T) {
-	s, newer := newHalfRestoredStage(t)
+	s, newer := newHalfFilledStage(t)
 	if err := s.tryCall(dcA, savedKey).Error; err.GetCode() != wire.CodeHeld {
 		t.Fatalf("not held: the error is %v", err)
 	}

@@ -30,7 +30,9 @@ func (l *Leader) importPiece(m *wire.Restore, p *wire.Piece, done func(*wire.Ver
 			page := &wire.Piece{Key: p.Key, Id: b.Id, Page: p.Page, Last: p.Last, Entries: p.Entries, HostVersion: p.HostVersion}
 			l.home.Restore(home.Restore{
 				Piece: page, Binding: b, Token: m.Token, Taken: m.Backup.Taken, Import: true,
-				Done: func(kind wire.Verdict_Kind) { done(&wire.Verdict{Kind: kind}) },
+				Done: func(kind wire.Verdict_Kind) {
+					done(&wire.Verdict{Kind: kind, SwappedPages: l.home.SwappedPages(p.Key)})
+				},
 			})
 		}
 	}

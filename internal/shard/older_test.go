@@ -256,6 +256,10 @@ func TestOnlyANewerBackupReplacesOlderState(t *testing.T) {
 		t.Fatal("not held")
 	}
 	s.hold(false)
+	s.restore(3, savedPages-1)
+	s.run(wire.MaxTimeout)
+	s.wantPages(1, savedPages)
+	s.clusterVersion = wire.Version1 // which writes in place
 	s.restore(1, savedPages-1)
 	if s.run(wire.MaxTimeout); s.call(0) != nil {
 		t.Fatal("erased: an actor starts afresh, since a restore over its older state was interrupted")

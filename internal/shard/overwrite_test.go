@@ -24,8 +24,22 @@ func (s *backupStage) overwrite(file homeBackup, token uint64, questions int) (v
 	return verdict
 }
 
+// inBothVersions runs a story in a cluster that writes every restore in place, and in one that keeps older state until the last page.
+func inBothVersions(t *testing.T, story func(t *testing.T, s *backupStage, keeps bool)) {
+	for _, version := range []uint32{wire.Version1, wire.Version2} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			s := newBackupStage(t)
+			s.clusterVersion = version
+			story(t, s, version >= wire.Version2)
+		})
+	}
+}
+
 func TestAnIntactActorIsOverwrittenWhollyAndOnce(t *testing.T) {
-	s := newBackupStage(t)
+	inBothVersions(t, testAnIntactActorIsOverwrittenWhollyAndOnce)
+}
+
+func testAnIntactActorIsOverwrittenWhollyAndOnce(t *testing.T, s *backupStage, keeps bool) {
 	s.onRing = func(*host, *wire.Ring) {}
 	s.run(time.Second)
 	file := s.homeBackUp() // has 1s
@@ -35,7 +49,10 @@ func TestAnIntactActorIsOverwrittenWhollyAndOnce(t *testing.T) {
 	}
 
 	s.overwrite(file, 2, savedPages-1)
-	if s.run(wire.MaxTimeout); s.homeFill() != 0 {
+	if s.run(wire.MaxTimeout); keeps {
+		s.wantPages(2, savedPages)
+	}
+	if fill := s.homeFill(); keeps && fill != 2 || !keeps && fill != 0 {
 		t.Fatal("the actor runs on a restore that was interrupted")
 	}
 	if got := s.overwrite(file, 3, 2*savedPages); got != wire.Verdict_RESTORED || s.homeFill() != 1 {
@@ -60,7 +77,10 @@ func (s *backupStage) overwriteAnywhere(file homeBackup, token uint64) (verdict 
 }
 
 func TestAnOverwriteOutlastsChangesOfLeaderAndMoves(t *testing.T) {
-	s := newBackupStage(t)
+	inBothVersions(t, testAnOverwriteOutlastsChangesOfLeaderAndMoves)
+}
+
+func testAnOverwriteOutlastsChangesOfLeaderAndMoves(t *testing.T, s *backupStage, keeps bool) {
 	s.onRing = func(*host, *wire.Ring) {}
 	s.run(time.Second)
 	file := s.homeBackUp() // has 1s
@@ -70,7 +90,10 @@ func TestAnOverwriteOutlastsChangesOfLeaderAndMoves(t *testing.T) {
 	s.changeLeader(0)
 	s.run(prologue + wire.MaxTimeout)
 	s.change(wire.Op_MOVE)
-	if s.call(s.leaders[0].dir.Binding(savedKey).Home) != nil {
+	if keeps {
+		s.wantPages(2, savedPages)
+	}
+	if runs := s.call(s.leaders[0].dir.Binding(savedKey).Home) != nil; runs != keeps {
 		t.Fatal("the actor runs on a restore that was interrupted")
 	}
 	if got := s.overwriteAnywhere(file, 2); got != wire.Verdict_RESTORED {

@@ -12,7 +12,6 @@ import (
 	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 const (
@@ -475,7 +474,6 @@ func TestTheNextLeaderFinishesARecovery(t *testing.T) {
 }
 
 func TestARecoveryWhoseHolderIsLostLeavesTheOlderState(t *testing.T) {
-	knownbug.Expect(t, "interrupted-recovery-erases-older-state")
 	const pages = 20
 	s := newCopiedStage(t, pages)
 	old, holder := s.copyDisk(0), s.standbyOf(0)

@@ -43,8 +43,7 @@ func TestAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T) {
 
 func testAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T, format fileFormat) {
 	for name, interrupted := range map[string]bool{"the newest file first": false, "the newest file interrupted": true} {
-		t.Run(name, func(t *testing.T) {
-			s := newBackupStage(t)
+		story := func(t *testing.T, s *backupStage, _ bool) {
 			s.onRing = func(*host, *wire.Ring) {}
 			s.run(time.Second)
 			oldest := s.homeBackUp() // has 1s
@@ -75,7 +74,8 @@ func testAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T, format fileFor
 				t.Fatalf("the actor wakes with write %d, though its disks had write 2 and a backup has write 3: the oldest file got %v, and the newest then %v",
 					fill, second, again)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { inBothVersions(t, story) })
 	}
 }
 

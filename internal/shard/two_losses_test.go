@@ -171,11 +171,18 @@ func TestARecoveryThatIsInterruptedNeverRunsPartOfACopy(t *testing.T) {
 				c.fault(s, holder)
 				s.drops = nil
 				s.run(receiptsExpire)
-				if err := s.tryCall(home, savedKey).Error; c.held && err.GetCode() != wire.CodeHeld || !c.held && err != nil {
+				held, with := c.held, byte(2)
+				if held && loss == "old disks" { // it has its older state still
+					held, with = false, 1
+				}
+				if err := s.tryCall(home, savedKey).Error; held && err.GetCode() != wire.CodeHeld || !held && err != nil {
 					t.Fatalf("wrong hold: the error is %v", err)
 				}
-				if !c.held {
-					s.wantPages(2, pages)
+				if !held {
+					s.wantPages(with, pages)
+				}
+				if with == 1 {
+					s.wantMarkBetween(1, old.taken)
 				}
 			})
 		}

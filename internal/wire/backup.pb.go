@@ -1286,8 +1286,10 @@ type Verdict struct {
 	Kind  Verdict_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=berth.v1.Verdict_Kind" json:"kind,omitempty"`
 	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// With ELSEWHERE: what the binding says.
-	Home          string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Home    string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// With no kind: the home is copying a whole state into place, and has done so many pages. While that rises it is worth asking again.
+	SwappedPages  uint64 `protobuf:"varint,5,opt,name=swapped_pages,json=swappedPages,proto3" json:"swapped_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1348,13 @@ func (x *Verdict) GetHome() string {
 func (x *Verdict) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Verdict) GetSwappedPages() uint64 {
+	if x != nil {
+		return x.SwappedPages
 	}
 	return 0
 }
@@ -1790,12 +1799,13 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12-\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\x12\x19\n" +
 	"\acluster\x18\xd2\x01 \x01(\tR\acluster\x12\x17\n" +
-	"\x06shards\x18\xd3\x01 \x01(\rR\x06shards\"\xb8\x02\n" +
+	"\x06shards\x18\xd3\x01 \x01(\rR\x06shards\"\xdd\x02\n" +
 	"\aVerdict\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.berth.v1.Verdict.KindR\x04kind\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xab\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
+	"\rswapped_pages\x18\x05 \x01(\x04R\fswappedPages\"\xab\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\r\n" +

@@ -409,6 +409,7 @@ func (m *Verdict) CloneVT() *Verdict {
 	r.Error = m.Error.CloneVT()
 	r.Home = m.Home
 	r.Version = m.Version
+	r.SwappedPages = m.SwappedPages
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1637,6 +1638,11 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SwappedPages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwappedPages))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -2499,6 +2505,9 @@ func (m *Verdict) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.SwappedPages != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwappedPages))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5728,6 +5737,25 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwappedPages", wireType)
+			}
+			m.SwappedPages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwappedPages |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -893,6 +893,96 @@ func (x *Loss) GetSecondCopyOf() string {
 	return ""
 }
 
+// Swap notes incoming state that is staged beside the state which it is to replace.
+type Swap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These name the staged copy.
+	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Copy uint64 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	// It is whole, and the state that it replaces has been erased.
+	Committed bool `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The last that the actor can have had at that time.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The first key that is yet to be copied into place, or nothing once all have been.
+	Next []byte `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	// How many pages have been.
+	Pages         uint64 `protobuf:"varint,6,opt,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swap) Reset() {
+	*x = Swap{}
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swap) ProtoMessage() {}
+
+func (x *Swap) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swap.ProtoReflect.Descriptor instead.
+func (*Swap) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Swap) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Swap) GetCopy() uint64 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
+func (x *Swap) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+func (x *Swap) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Swap) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Swap) GetPages() uint64 {
+	if x != nil {
+		return x.Pages
+	}
+	return 0
+}
+
 // Remains notes the state of a key's last destroyed actor, which is yet to be erased.
 type Remains struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -914,7 +1004,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1016,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1029,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Remains) GetId() string {
@@ -1055,7 +1145,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1157,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1170,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetTail() uint64 {
@@ -1306,7 +1396,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1408,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1421,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stream) GetNumber() uint64 {
@@ -1404,7 +1494,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1506,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1519,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Watermark) GetNamespace() string {
@@ -1492,7 +1582,7 @@ type SkippedBeats struct {
 
 func (x *SkippedBeats) Reset() {
 	*x = SkippedBeats{}
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1594,7 @@ func (x *SkippedBeats) String() string {
 func (*SkippedBeats) ProtoMessage() {}
 
 func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1607,7 @@ func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedBeats.ProtoReflect.Descriptor instead.
 func (*SkippedBeats) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SkippedBeats) GetFrom() uint64 {
@@ -1544,7 +1634,7 @@ type Skips struct {
 
 func (x *Skips) Reset() {
 	*x = Skips{}
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1646,7 @@ func (x *Skips) String() string {
 func (*Skips) ProtoMessage() {}
 
 func (x *Skips) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1659,7 @@ func (x *Skips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skips.ProtoReflect.Descriptor instead.
 func (*Skips) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Skips) GetSkipped() []*SkippedBeats {
@@ -1592,7 +1682,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1694,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1707,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rejoin) GetEpoch() uint64 {
@@ -1670,7 +1760,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[16]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1772,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[16]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1785,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -1780,7 +1870,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[17]
+	mi := &file_berth_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1882,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[17]
+	mi := &file_berth_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1895,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -1839,7 +1929,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[18]
+	mi := &file_berth_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1941,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[18]
+	mi := &file_berth_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1954,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -1888,7 +1978,7 @@ type Residency struct {
 
 func (x *Residency) Reset() {
 	*x = Residency{}
-	mi := &file_berth_v1_record_proto_msgTypes[19]
+	mi := &file_berth_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1990,7 @@ func (x *Residency) String() string {
 func (*Residency) ProtoMessage() {}
 
 func (x *Residency) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[19]
+	mi := &file_berth_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2003,7 @@ func (x *Residency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residency.ProtoReflect.Descriptor instead.
 func (*Residency) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Residency) GetVersion() uint64 {
@@ -1957,7 +2047,7 @@ type FailoverHome struct {
 
 func (x *FailoverHome) Reset() {
 	*x = FailoverHome{}
-	mi := &file_berth_v1_record_proto_msgTypes[20]
+	mi := &file_berth_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2059,7 @@ func (x *FailoverHome) String() string {
 func (*FailoverHome) ProtoMessage() {}
 
 func (x *FailoverHome) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[20]
+	mi := &file_berth_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2072,7 @@ func (x *FailoverHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverHome.ProtoReflect.Descriptor instead.
 func (*FailoverHome) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FailoverHome) GetActors() []*LeasedActors {
@@ -2044,7 +2134,7 @@ type LeasedActors struct {
 
 func (x *LeasedActors) Reset() {
 	*x = LeasedActors{}
-	mi := &file_berth_v1_record_proto_msgTypes[21]
+	mi := &file_berth_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2146,7 @@ func (x *LeasedActors) String() string {
 func (*LeasedActors) ProtoMessage() {}
 
 func (x *LeasedActors) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[21]
+	mi := &file_berth_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2159,7 @@ func (x *LeasedActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedActors.ProtoReflect.Descriptor instead.
 func (*LeasedActors) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeasedActors) GetLease() uint64 {
@@ -2179,7 +2269,16 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
 	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
 	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\x12%\n" +
-	"\x0esecond_copy_of\x18\xa0\x01 \x01(\tR\fsecondCopyOf\"\xc1\x01\n" +
+	"\x0esecond_copy_of\x18\xa0\x01 \x01(\tR\fsecondCopyOf\"\x92\x01\n" +
+	"\x04Swap\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1c\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\fR\x04next\x12\x14\n" +
+	"\x05pages\x18\x06 \x01(\x04R\x05pages\"\xc1\x01\n" +
 	"\aRemains\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1e\n" +
@@ -2296,7 +2395,7 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),       // 0: berth.v1.Record
 	(*Placement)(nil),    // 1: berth.v1.Placement
@@ -2307,34 +2406,35 @@ var file_berth_v1_record_proto_goTypes = []any{
 	(*CopyOrigin)(nil),   // 6: berth.v1.CopyOrigin
 	(*Losses)(nil),       // 7: berth.v1.Losses
 	(*Loss)(nil),         // 8: berth.v1.Loss
-	(*Remains)(nil),      // 9: berth.v1.Remains
-	(*Progress)(nil),     // 10: berth.v1.Progress
-	(*Stream)(nil),       // 11: berth.v1.Stream
-	(*Watermark)(nil),    // 12: berth.v1.Watermark
-	(*SkippedBeats)(nil), // 13: berth.v1.SkippedBeats
-	(*Skips)(nil),        // 14: berth.v1.Skips
-	(*Rejoin)(nil),       // 15: berth.v1.Rejoin
-	(*Seat)(nil),         // 16: berth.v1.Seat
-	(*Unsurveyed)(nil),   // 17: berth.v1.Unsurveyed
-	(*History)(nil),      // 18: berth.v1.History
-	(*Residency)(nil),    // 19: berth.v1.Residency
-	(*FailoverHome)(nil), // 20: berth.v1.FailoverHome
-	(*LeasedActors)(nil), // 21: berth.v1.LeasedActors
-	(*Binding)(nil),      // 22: berth.v1.Binding
-	(*Stay)(nil),         // 23: berth.v1.Stay
+	(*Swap)(nil),         // 9: berth.v1.Swap
+	(*Remains)(nil),      // 10: berth.v1.Remains
+	(*Progress)(nil),     // 11: berth.v1.Progress
+	(*Stream)(nil),       // 12: berth.v1.Stream
+	(*Watermark)(nil),    // 13: berth.v1.Watermark
+	(*SkippedBeats)(nil), // 14: berth.v1.SkippedBeats
+	(*Skips)(nil),        // 15: berth.v1.Skips
+	(*Rejoin)(nil),       // 16: berth.v1.Rejoin
+	(*Seat)(nil),         // 17: berth.v1.Seat
+	(*Unsurveyed)(nil),   // 18: berth.v1.Unsurveyed
+	(*History)(nil),      // 19: berth.v1.History
+	(*Residency)(nil),    // 20: berth.v1.Residency
+	(*FailoverHome)(nil), // 21: berth.v1.FailoverHome
+	(*LeasedActors)(nil), // 22: berth.v1.LeasedActors
+	(*Binding)(nil),      // 23: berth.v1.Binding
+	(*Stay)(nil),         // 24: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	22, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	23, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	6,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	23, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	24, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
 	8,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
 	8,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
-	16, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	15, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
-	11, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
-	13, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
-	17, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	21, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
+	17, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	16, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
+	12, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
+	14, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
+	18, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	22, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -2354,7 +2454,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,11 @@ func (d *disk) revision(b *wire.Binding) *wire.Revision {
 	return states.ParseNumber(last).Revision(b)
 }
 
+// swapping reports whether a key's state is whole where it was staged, and is being copied into place.
+func (d *disk) swapping(key string) bool {
+	return recordOf[wire.Swap](d, lead.Swaps, key).GetCommitted()
+}
+
 func (d *disk) copyRecord(key string) *wire.CopyRecord {
 	return recordOf[wire.CopyRecord](d, lead.Copies, key)
 }
@@ -110,6 +115,11 @@ func (g *group) inspectCopies(b kv.Batch) {
 		var arrival wire.Arrival
 		lead.Decode(e.value, &arrival)
 		named[states.Copy{ID: arrival.Id, Number: arrival.Generation}] = true
+	}
+	for _, e := range g.data.table(lead.Swaps) {
+		if b := g.data.binding(e.key[1:]); b.Live() && b.Home == g.dc.index {
+			named[states.StagedFor(b)] = true
+		}
 	}
 	for _, e := range g.data.table(lead.Remains) {
 		var remains wire.Remains
@@ -275,10 +285,9 @@ func (g *group) uncopied(earlier *disk) string {
 		if !b.Live() || w.deleted(key) || b.Home != g.dc.index || b.Version != w.latest[key].Version || b.HomeLife < g.data.firstLife(b.Home) || earlier.revision(b) == nil {
 			continue
 		}
-		replaced := g.data.partial(statePrefix(b)) // by the first pages of a restore, so that the home no longer has a state to send
 		for _, dc := range w.datacenters {
 			switch r := dc.groups[g.shard].data.copyRecord(key); {
-			case dc == standby && !replaced && (!r.HasState() || r.Revision.Compare(earlier.revision(b)) < 0):
+			case dc == standby && (!r.HasState() || r.Revision.Compare(earlier.revision(b)) < 0):
 				return fmt.Sprintf("%s has {%v} of %s, and its standby %s has {%v}", g.dc.name, earlier.revision(b), key, dc.name, r)
 			case dc != standby && dc.loss == nil && r.HasState():
 				return fmt.Sprintf("%s keeps a spare copy of %s: {%v}", dc.name, key, r)

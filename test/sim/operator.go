@@ -10,7 +10,6 @@ import (
 
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/ops/check"
-	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -313,23 +312,6 @@ func (dc *datacenter) empty() bool {
 	return slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.seat(dc.index).GetBeat() == 0 })
 }
 
-// hasHalfReplacedActor reports whether a restore has erased the older state of one of a file's actors, and was then interrupted.
-// No release ends that actor's hold: the restore must be run again.
-func (w *world) hasHalfReplacedActor(file []byte) bool {
-	_, bundles := w.readFile(file)
-	for _, bundle := range bundles {
-		for _, a := range bundle.Actors {
-			var note wire.Restoration
-			b := w.latest[a.Key]
-			w.datacenters[b.Home].groups[bundle.Shard].data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
-			if b.Live() && b.Id == a.Id && note.Replacing {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // dismissOperator requires that a restore can finish, and that the hold can be ended.
 func (w *world) dismissOperator(alive []*datacenter) {
 	if w.operator == nil {
@@ -343,13 +325,6 @@ func (w *world) dismissOperator(alive []*datacenter) {
 		return ""
 	})
 	w.runFor(wire.MaxFrameAge)
-	for i, file := range slices.Backward(w.operator.files) {
-		if w.hasHalfReplacedActor(file) {
-			w.require(func(e errands) {
-				e.run(fmt.Sprint("restore ", i, " again"), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
-			})
-		}
-	}
 	for i, file := range slices.Backward(w.operator.files[max(0, len(w.operator.files)-3):]) {
 		w.require(func(e errands) {
 			e.run(fmt.Sprint("restore ", i), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })

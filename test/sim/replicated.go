@@ -169,10 +169,7 @@ func (w *world) inspectPromise(p *promise) {
 			p.unwitnessed = true
 		}
 	}
-	b := w.latest[p.op.key.name]
-	restoring := w.operator != nil && w.datacenters[b.Home].groups[p.op.key.shard].data.partial(statePrefix(b))
 	switch {
-	case restoring && len(holders) > 0: // the home has only some pages of a backup for now, and the file has the rest
 	case p.unwitnessed && (setAside || len(holders) > 0):
 	case w.hasNoLag(p, holders):
 		p.since = w.now
@@ -211,6 +208,8 @@ func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
 	for _, b := range []*wire.Binding{g.data.binding(p.op.key.name), g.w.latest[p.op.key.name]} {
 		if b.GetId() == p.id && b.Home == g.dc.index && g.data.revision(b) != nil {
 			current = current || hasCopy(states.Of(b))
+		} else if b.GetId() == p.id && g.data.swapping(p.op.key.name) {
+			current = current || hasCopy(states.StagedFor(b))
 		}
 	}
 	record := g.data.copyRecord(p.op.key.name)

@@ -36,6 +36,7 @@ type offered struct {
 	furthest int    // that has ever been asked for
 	home     string // "" for the datacenter that is restoring
 	version  uint64
+	swapped  uint64      // as in the last verdict that had any
 	obstacle *wire.Error // the last error that it was given
 }
 
@@ -141,6 +142,9 @@ func (o *Offer) Take(verdicts []*wire.Verdict) (progress bool) {
 			progress, v.Home = true, a.home
 			o.done(a.Key, v)
 		default: // its home may be lost by now, so look for it again
+			if v.SwappedPages != 0 {
+				progress, a.swapped = progress || v.SwappedPages != a.swapped, v.SwappedPages
+			}
 			a.page, a.home, a.obstacle = 0, "", cmp.Or(v.Error, a.obstacle)
 			o.waiting, o.stalled = append(o.waiting, a), append(o.stalled, a)
 		}

@@ -31,9 +31,11 @@ func (h *Home) listingOf(b *wire.Binding) listing {
 	return ""
 }
 
+func isDue(e *wire.Entry) bool { return string(e.Key) == wire.DueKey }
+
 // saveAlarm brings the index into line with a Save, and reports whether that says when the actor is due.
 func (h *Home) saveAlarm(b *wire.Binding, entries []*wire.Entry) bool {
-	i := slices.IndexFunc(entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey })
+	i := slices.IndexFunc(entries, isDue)
 	if i < 0 {
 		return false
 	}

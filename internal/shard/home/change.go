@@ -254,7 +254,7 @@ func (h *Home) timeInStage(c *change) time.Duration { return h.t.Now - (c.giveUp
 
 // nudge repeats what a stage is waiting for, or rolls the change back if the stage has taken too long.
 func (h *Home) nudge(c *change) {
-	if h.t.Now >= c.giveUp && !h.awaitsHook(c) {
+	if h.t.Now >= c.giveUp && !h.awaitsHook(c) && !h.swaps.committed(c.Binding.Key) {
 		h.t.Note("rolled back a change")
 		h.dir.Unmark(c.Binding.Key)
 		h.finish(c, func() {
@@ -407,6 +407,9 @@ func (h *Home) finish(c *change, answer func()) {
 	delete(h.changes, c.Binding.Key)
 	h.t.Timers.Stop(&c.resend)
 	h.endCopy(c)
+	if c.restore != nil {
+		c.restore.swap.abandon()
+	}
 	if p := c.copy.precopy; p != nil {
 		p.watch.Close()
 		c.copy.precopy = nil

@@ -30,7 +30,7 @@ type Home struct {
 	Tails *Tails
 
 	// Keep is offered the state of an actor that has left, and reports whether it has taken it over. See standby.Holder.Keep.
-	Keep func(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool
+	Keep func(old, next *wire.Binding, state states.Whole, lastGeneration, hostVersion uint64) bool
 
 	t      *lead.Term
 	dir    *directory.Directory
@@ -52,6 +52,7 @@ type Home struct {
 	showing   limiter.Shares // see maxShowing
 	arrivals  map[string]*wire.Arrival
 	remains   map[string]*remains
+	swaps     swaps
 	copier    copier
 	loader    loader
 	pages     *pageReads
@@ -156,6 +157,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	if dir.ServingAsHome() {
 		h.loadSessions()
 	}
+	h.swaps.open(h)
 	h.loadLosses()
 	h.Recovery = recovery.Open(t, dir, recovered{h})
 	h.skips = dir.UnreportedSkips(h.losses.Losses)
@@ -206,7 +208,7 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 
 // Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness or a change.
 func (h *Home) Pending() int {
-	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings)
+	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.swaps.byKey) + len(h.remains) + len(h.ringer.rings)
 	n += h.outboxes.Pending() + h.Recovery.Pending() + h.Replicated.pending() + len(h.Tails.byName) + len(h.working.byKey)
 	for _, s := range h.sessions {
 		n += len(s.witness.waiting)
@@ -461,14 +463,16 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.unlistAlarm(old)
 		h.forgetSuspect(old.Key)
 		h.forgetLateMarks(old)
+		h.swaps.offerToKeep(old, next, last)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt, last.size)
-		} else if !h.Keep(old, next, last.generation, last.hostVersion) {
+		} else if !h.Keep(old, next, h.states.Own(old), last.generation, last.hostVersion) {
 			h.states.Erase(states.Of(old))
 		}
 		h.states.ForgetLast(old.Id)
 	}
 	if !stays {
+		h.swaps.depart(next.Key)
 		h.outboxes.Depart(next)
 	}
 	if !stays && h.lacksCopy(next) {

@@ -18,7 +18,7 @@ func (h *Home) mayOverwrite(r *Restore) bool {
 	return note.Token != r.Token || note.Partial
 }
 
-// beginOverwrite belongs in the batch that erases the actor's state.
+// beginOverwrite comes before the actor's state is erased.
 func (h *Home) beginOverwrite(b *wire.Binding, in *incoming) {
 	h.t.Note("overwrote an actor's state on an operator's word")
 	in.partial.Replacing, in.partial.WrittenUntil, in.partial.Revision = true, in.offered.time, in.offered.revision

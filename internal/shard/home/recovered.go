@@ -56,18 +56,17 @@ func (r recovered) Keep(b *wire.Binding, copied, newerMayBeLost bool) {
 	h.states.Renumber(b, last.generation)
 }
 
-func (r recovered) Replace(b *wire.Binding, with recovery.Copy) recovery.Writer {
+func (r recovered) Swapping(key string) bool { return r.h.swaps.committed(key) }
+
+func (r recovered) Replace(b *wire.Binding, with recovery.Copy, onePage bool, done func()) recovery.Writer {
 	h, own := r.h, states.Of(b)
-	// If the copy's holder is lost before the last page, an actor that had older state must not go on with none.
-	was, partial := h.states.Note(own), &wire.Restoration{Partial: true}
-	if blank := h.states.Blank(own); !blank || was.Partial {
-		partial.Replacing = was.Replacing || !blank && !was.Afresh
-		h.outboxes.Erase(b) // it may have forgotten messages that its clients have seen
-		h.unlistAlarm(b)
-		h.states.EraseRestorable(own) // with no new number, which would end the wait for recovery
+	w := &copyWriter{h: h, binding: b, copy: with, partial: &wire.Restoration{Partial: true}, done: done, asOf: max(1, with.CompleteUntil)}
+	was, blank := h.states.Note(own), h.states.Blank(own)
+	w.partial.Replacing = was.Replacing || !blank && !was.Afresh
+	if w.swap = h.swaps.begin(b, onePage); w.swap == nil && (!blank || was.Partial) {
+		h.eraseReplaced(b)
 	}
-	w := &copyWriter{h: h, binding: b, copy: with, partial: partial, asOf: max(1, with.CompleteUntil)}
-	return w.write
+	return w
 }
 
 // copyWriter writes one copy in place of an actor's state.
@@ -76,16 +75,20 @@ type copyWriter struct {
 	binding *wire.Binding
 	copy    recovery.Copy
 	partial *wire.Restoration // the note until the last page
+	swap    *swap             // nil if the pages are written in place
+	done    func()
 
-	asOf uint64 // the copy may be marked as older still
-	size wire.Size
+	asOf uint64    // the copy may be marked as older still
+	size wire.Size // of what is in place
 	due  []*wire.Entry
 
 	parties  []string // that have connections
 	hasState bool     // beside the parts of a journal that was never committed
 }
 
-func (w *copyWriter) write(entries []*wire.Entry, last bool) {
+func (w *copyWriter) Abandon() { w.swap.abandon() }
+
+func (w *copyWriter) Write(entries []*wire.Entry, last bool) {
 	h, b := w.h, w.binding
 	w.hasState = w.hasState || slices.ContainsFunc(entries, func(e *wire.Entry) bool { return !wire.IsJournalPart(e) })
 	if w.copy.Complete && last && !w.hasState {
@@ -95,16 +98,18 @@ func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 	if !w.copy.Complete { // the hook for lost state stands for their close hooks
 		entries = slices.DeleteFunc(slices.Clone(entries), func(e *wire.Entry) bool { return e.Key[0] == wire.ConnectionPrefix })
 	}
-	h.states.Write(states.Of(b), entries...)
-	h.auditor.allow(b.Key, weigh(entries))
-	h.auditor.recounts.forget(b.Key)
-	w.size = w.size.Plus(wire.SizeOf(entries))
+	if w.swap != nil {
+		w.swap.stage(entries...)
+	} else {
+		h.states.Write(states.Of(b), entries...)
+		h.auditor.allow(b.Key, weigh(entries))
+		h.auditor.recounts.forget(b.Key)
+		w.size = w.size.Plus(wire.SizeOf(entries))
+	}
 	for i, e := range entries {
 		switch key := string(e.Key); {
 		case key[0] == wire.ConnectionPrefix:
-			if party := wire.PartyOf(key[1:]); len(w.parties) == 0 || w.parties[len(w.parties)-1] != party {
-				w.parties = append(w.parties, party)
-			}
+			w.parties = withPartyOf(w.parties, key[1:])
 		case key == wire.DueKey:
 			w.due = slices.Clone(entries[i : i+1])
 		case key == wire.OlderKey && len(e.Value) == timeLength:
@@ -114,10 +119,18 @@ func (w *copyWriter) write(entries []*wire.Entry, last bool) {
 	}
 	if last {
 		w.finish()
-	} else {
+	} else if w.swap == nil {
 		h.states.PutNote(states.Of(b), w.partial)
 		h.resizeAsleep(b.Key, w.size)
 	}
+}
+
+// withPartyOf adds the party of a connection to those of the connections that sort before it.
+func withPartyOf(parties []string, connection string) []string {
+	if party := wire.PartyOf(connection); len(parties) == 0 || parties[len(parties)-1] != party {
+		return append(parties, party)
+	}
+	return parties
 }
 
 func (w *copyWriter) finish() {
@@ -129,17 +142,24 @@ func (w *copyWriter) finish() {
 	}
 	if w.copy.Complete { // no hook is told, and no backup may replace it
 		note.AsOf, note.Accepted, note.ChangedAt, note.ChangedIn = 0, false, wire.Millis(h.t.Wall()), w.copy.Revision
+	} else if w.swap != nil {
+		w.swap.stage(olderMark(w.asOf))
 	} else {
 		h.states.Put(own, wire.OlderKey, []byte(lead.Number(w.asOf)))
+	}
+	// The placement says that the state needs no mark, which would have the date of the disks that were lost.
+	_, last := h.placement(b)
+	h.charge(b.Key, last.size, w.size)
+	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: max(last.hostVersion, w.copy.Traits.GetHostVersion())}, w.size)
+	if w.swap != nil {
+		w.swap.commit(b, w.partial, note, w.done)
+		return
 	}
 	h.states.PutNote(own, note)
 	h.saveAlarm(b, w.due)
 	if len(w.parties) > 0 {
 		h.outboxes.Abandon(b, w.parties)
 	}
-	// The placement says that the state needs no mark, which would have the date of the disks that were lost.
-	_, last := h.placement(b)
-	h.charge(b.Key, last.size, w.size)
-	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: max(last.hostVersion, w.copy.Traits.GetHostVersion())}, w.size)
 	h.states.Renumber(b, last.generation)
+	w.done()
 }

@@ -13,9 +13,11 @@ import (
 // the actor has changed it. A restore is a change: the actor is stopped and its callers are held, and only once all that it saved
 // is durable is it found to be restorable.
 //
-// Pages are written in place, under a note that calls them partial until the last. Partial state counts as none,
-// and whoever next needs the actor erases it. So a restore that fails, too, is rolled back by forgetting it.
-// The exception is one that has erased older state. That actor is held until a restore has finished.
+// An actor that has state keeps it until the last page has come: see swap.go. For any other the pages are written in place, under
+// a note that calls them partial until the last. Partial state counts as none, and whoever next needs the actor erases it.
+// So a restore that fails, too, is rolled back by forgetting it.
+//
+// Before wire.Version2 all pages are written in place. If they have erased older state, the actor is held until a restore has finished.
 
 // Restore offers a home one page of the state of one of its live actors.
 type Restore struct {
@@ -56,6 +58,7 @@ type incoming struct {
 	pages   uint32    // how many have been written
 	size    wire.Size // of those
 	due     []*wire.Entry
+	swap    *swap // nil if the pages are written in place
 
 	asOf    uint64            // of the backup's state: see wire.Restoration
 	offered dated             // likewise
@@ -240,12 +243,26 @@ func (h *Home) fill(c *change) {
 		if r.Overwrite {
 			h.beginOverwrite(b, in)
 		}
+		if in.swap = h.swaps.begin(b, r.Last); in.swap != nil {
+			break
+		}
 		if !h.states.Blank(states.Of(b)) {
 			h.outboxes.Erase(b) // it may have been serving, and have sockets
 		}
 		h.eraseForRestore(b)
 	}
 	in.pages++
+	entries := r.Entries
+	if r.Page == 0 { // after the others, which may have a later mark
+		entries = append(slices.Clip(entries), olderMark(in.asOf))
+	}
+	if in.swap != nil {
+		if in.swap.stage(entries...); !r.Last {
+			h.enter(c, filling)
+			in.answer(wire.Verdict_MORE)
+			return
+		}
+	}
 	_, last := h.placement(b)
 	h.states.Renumber(b, last.generation)
 	note := in.partial
@@ -262,15 +279,20 @@ func (h *Home) fill(c *change) {
 			note.LostLives = wire.MergeLives(livesOfLosses(h.losses, b), livesOfStays(b))
 		}
 	}
-	h.states.PutNote(states.Of(b), note)
-	h.states.Write(states.Of(b), r.Entries...)
-	if r.Page == 0 { // after the entries, which may have a later mark
-		h.states.Write(states.Of(b), &wire.Entry{Key: []byte(wire.OlderKey), Value: []byte(lead.Number(in.asOf))})
+	if r.Last && last.hostVersion < r.HostVersion {
+		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)
 	}
+	if in.swap != nil {
+		h.enter(c, committing)
+		in.swap.commit(b, in.partial, note, func() { h.endRestore(c) })
+		return
+	}
+	h.states.PutNote(states.Of(b), note)
+	h.states.Write(states.Of(b), entries...)
 	h.auditor.allow(b.Key, weigh(r.Entries))
 	in.size = in.size.Plus(wire.SizeOf(r.Entries))
 	h.resizeAsleep(b.Key, in.size)
-	if i := slices.IndexFunc(r.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey }); i >= 0 {
+	if i := slices.IndexFunc(r.Entries, isDue); i >= 0 {
 		in.due = r.Entries[i : i+1]
 	}
 	if !r.Last {
@@ -278,14 +300,23 @@ func (h *Home) fill(c *change) {
 		in.answer(wire.Verdict_MORE)
 		return
 	}
-	h.t.Note("restored an actor")
 	h.saveAlarm(b, in.due)
-	if last.hostVersion < r.HostVersion {
-		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, in.size)
+	h.endRestore(c)
+}
+
+// endRestore comes once the whole state is in place.
+func (h *Home) endRestore(c *change) {
+	h.t.Note("restored an actor")
+	if h.changes[c.Binding.Key] != c { // a new version of the key has ended it during its swap
+		return
 	}
 	h.afterWrites(c, func() {
-		h.Failover.onceCopied(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
+		h.Failover.onceCopied(c, func() { h.finish(c, func() { c.restore.answer(wire.Verdict_RESTORED) }) })
 	})
+}
+
+func olderMark(asOf uint64) *wire.Entry {
+	return &wire.Entry{Key: []byte(wire.OlderKey), Value: []byte(lead.Number(asOf))}
 }
 
 // erasePartial must come before anything reads an actor's state to run it or to move it. It reports whether it erased any.

@@ -42,7 +42,7 @@ func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
 		lead.Decode(value, &r)
 		if b := r.Binding; b.Live() && b.Home == s.dc {
 			b.Key = string(key)
-			err = s.read(b, s.revision(b), nil, add)
+			err = s.readOwn(b, add)
 		} else if b.Live() {
 			b.Key = string(key)
 			err = s.readArrival(b, add)
@@ -50,6 +50,15 @@ func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
 		return err == nil
 	})
 	return err
+}
+
+// readOwn reads the state of one of the datacenter's actors. In the middle of a swap, only the staged one is whole.
+func (s *Salvage) readOwn(b *wire.Binding, add func(*wire.Bundle) error) error {
+	var swap wire.Swap
+	if s.h.t.Stored(lead.Swaps, b.Key, &swap); swap.Committed && s.h.states.Stored(states.StagedFor(b), wire.RestorationKey, new(wire.Restoration)) {
+		return s.read(states.StagedFor(b).Under(b), s.h.states.StoredLast(b.Id).Next(swap.Generation).Revision(b), nil, add)
+	}
+	return s.read(b, s.revision(b), nil, add)
 }
 
 // SetAside returns a function like Each for the copies of other homes' actors that the datacenter had set aside: the first for

@@ -65,6 +65,10 @@ func (r *Recoverer) mustAnswer(b *wire.Binding) uint32 {
 // obstacle says what keeps an actor's recovery from going on, or returns nil.
 func (r *Recoverer) obstacle(b *wire.Binding) *wire.Error {
 	switch {
+	case r.home.Swapping(b.Key) && r.noRoom():
+		return r.t.DiskSpace().Refusal()
+	case r.home.Swapping(b.Key):
+		return wire.Errorf(wire.CodeUnavailable, "the actor's state has been recovered or restored, and is being put in place")
 	case !r.dir.Serving():
 		return wire.Errorf(wire.CodeUnavailable, "the actor's state cannot be recovered until its home has rejoined the other datacenters")
 	case !r.t.StandbyOf(wire.NamespaceOf(b.Key)).Known:
@@ -176,7 +180,7 @@ func (s *search) consider(from wire.DC, found *wire.Found, now time.Duration, lo
 // choose follows the last answer. It may end the batch.
 func (r *Recoverer) choose(j *job) {
 	b, s := j.binding, &j.search
-	if r.dir.InFlight(b.Key) || !r.Awaits(b) { // it may be about to leave. The job is nudged
+	if r.dir.InFlight(b.Key) || !r.mayReplace(b) { // it may be about to leave. The job is nudged
 		return
 	}
 	r.sweep.found(b.Key, r.t.Now)
@@ -206,8 +210,8 @@ func (r *Recoverer) choose(j *job) {
 	case s.best == nil && own == nil && (complete || source.Generation == 0 && !s.released && s.seeded > 0 && b.Import == nil):
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
 		r.t.Note("recovered an actor that had no state")
-		r.home.Replace(b, Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete})(nil, true)
-		r.commit(j)
+		empty := Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete}
+		r.home.Replace(b, empty, true, func() { r.commit(j) }).Write(nil, true)
 	case s.best == nil || s.best.Record.Revision.Compare(own) <= 0:
 		r.keep(j, s.best != nil, doubted)
 	case r.t.Now < usableAt:

@@ -25,6 +25,12 @@ type fetch struct {
 	write    Writer // nil before the first page
 }
 
+func (f *fetch) abandon() {
+	if f.write != nil {
+		f.write.Abandon()
+	}
+}
+
 // noRoom holds every fetch. A lost datacenter may have had more state than fits here, and a disk that it filled would stop
 // this datacenter's own actors too.
 func (r *Recoverer) noRoom() bool { return r.t.DiskSpace().RefusesGrowth() }
@@ -58,7 +64,7 @@ func (r *Recoverer) onPage(m *wire.FetchedCopy) {
 		return
 	}
 	f := &j.fetch
-	if m.Gone || !r.Awaits(j.binding) {
+	if m.Gone || !r.mayReplace(j.binding) {
 		r.drop(j)
 		return
 	}
@@ -87,13 +93,17 @@ func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 			r.keep(j, false, true)
 			return
 		}
-		f.write = r.home.Replace(j.binding, f.copy)
+		f.write = r.home.Replace(j.binding, f.copy, last, func() {
+			if r.jobs[j.binding.Key] == j {
+				r.commit(j)
+			}
+		})
 	}
-	f.write(entries, last)
 	if last {
 		r.t.Note("recovered an actor from a copy")
-		r.commit(j)
+		j.stage = swapping
 	}
+	f.write.Write(entries, last)
 }
 
 // showsLoss reports whether a copy with no entries may be of an actor that had lost its state, and was held for a restore.

@@ -50,8 +50,10 @@ type Home interface {
 	Revision(b *wire.Binding) *wire.Revision
 	// Keep ends a recovery with the state that the actor has, if any. Copied says that another datacenter has that too, or older.
 	Keep(b *wire.Binding, copied, newerMayBeLost bool)
-	// Replace erases the actor's state, and returns the writer of the state that takes its place.
-	Replace(b *wire.Binding, with Copy) Writer
+	// Replace returns the writer of a state that is to take the place of the actor's own. It calls done once that is in place.
+	Replace(b *wire.Binding, with Copy, onePage bool, done func()) Writer
+	// Swapping reports whether a whole state, from a copy or a backup, is still being put in place. The home sees to that by itself.
+	Swapping(key string) bool
 }
 
 // Copy describes the state that a recovery has chosen.
@@ -68,8 +70,12 @@ type Copy struct {
 	NewerMayBeLost bool
 }
 
-// Writer takes a state's pages in order. The state counts as none until the last, which ends the recovery.
-type Writer func(entries []*wire.Entry, last bool)
+// Writer takes a state's pages in order. The actor keeps whatever it has until the last.
+type Writer interface {
+	Write(entries []*wire.Entry, last bool)
+	// Abandon says that no more pages will come. It does nothing after the last.
+	Abandon()
+}
 
 // Recoverer recovers the actors of one shard that are homed here.
 type Recoverer struct {
@@ -97,6 +103,7 @@ const (
 	asking   stage = iota
 	expiring       // see search.usableAt
 	fetching
+	swapping // it keeps its place among the fetches, which could otherwise run ahead of the swaps without bound
 	committing
 )
 
@@ -141,8 +148,11 @@ func (r *Recoverer) Awaits(b *wire.Binding) bool {
 	if j := r.jobs[b.Key]; j != nil && j.stage == committing { // the store does not show its entries yet
 		return true
 	}
-	return r.unrecovered(b) && !r.home.Changing(b.Key)
+	return r.home.Swapping(b.Key) || r.unrecovered(b) && !r.home.Changing(b.Key)
 }
+
+// mayReplace reports whether a recovery may decide on an actor's state now.
+func (r *Recoverer) mayReplace(b *wire.Binding) bool { return r.Awaits(b) && !r.home.Swapping(b.Key) }
 
 // Withholds is Awaits for the sender. If its watermark passed an actor whose change then failed, that would show the actor to
 // have saved nothing, and it would start empty.
@@ -212,7 +222,7 @@ func (r *Recoverer) Hold(b *wire.Binding, retry func(), expires time.Duration) b
 // demand makes an actor's recovery urgent, or says why it cannot end soon.
 func (r *Recoverer) demand(b *wire.Binding) (*job, *wire.Error) {
 	j := r.jobs[b.Key]
-	if j == nil || j.stage == asking {
+	if j == nil || j.stage == asking || j.stage == swapping {
 		if err := r.obstacle(b); err != nil {
 			return nil, err
 		}
@@ -298,6 +308,8 @@ func (r *Recoverer) pump() {
 // nudge repeats what a job is waiting for.
 func (r *Recoverer) nudge(j *job) {
 	switch {
+	case j.stage == swapping:
+		r.progress(j)
 	case !r.Awaits(j.binding) || j.stage != expiring && r.t.Now >= j.giveUp:
 		r.drop(j)
 	case j.stage == fetching:
@@ -338,6 +350,7 @@ func (r *Recoverer) drop(j *job) {
 func (r *Recoverer) end(j *job) {
 	r.leaveLine(j)
 	r.t.Timers.Stop(&j.timer)
+	j.fetch.abandon()
 	delete(r.jobs, j.binding.Key)
 	r.ended(j.binding.Key)
 	r.release(j)
@@ -360,6 +373,7 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 	if j != nil {
 		r.leaveLine(j)
 		r.t.Timers.Stop(&j.timer)
+		j.fetch.abandon()
 		delete(r.jobs, next.Key)
 	}
 	delete(r.sweep.adopting, next.Key)

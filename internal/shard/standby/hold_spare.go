@@ -25,7 +25,7 @@ const (
 // erases it. If the actor has moved to this home's own standby, no other copy is outside its new home.
 //
 // It is given the last generation that the actor had here, and the highest version of any host that ran it.
-func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool {
+func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneration, hostVersion uint64) bool {
 	setting := h.t.StandbyOf(wire.NamespaceOf(old.Key))
 	mayBeOn := setting.On || !setting.Known && len(h.t.Progress.Streams) > 0
 	if !mayBeOn && old.FailoverLease != 0 { // or having no copy would later show that it had saved nothing
@@ -34,7 +34,7 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	if !mayBeOn || !next.Live() || next.Id != old.Id {
 		return false
 	}
-	own, last := states.Of(old), h.states.Last(old.Id)
+	own, last := state.Copy, state.Number
 	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
 	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration && directory.Adoption(next) == nil
 	// An empty copy, with the lowest revision of all, shows that an actor had saved nothing. Otherwise it would be held for a restore.
@@ -55,9 +55,9 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	h.records.retire(r, revision, recoveredFrom(h.states, old, last))
 	h.records.dropTransfer(r)
 	if sawMove {
-		h.states.EraseSettledUncopied(old)
+		h.states.EraseSettledUncopied(own.Under(old))
 	} else {
-		h.states.EraseUncopied(old)
+		h.states.EraseUncopied(own.Under(old))
 	}
 	due, has := h.states.Read(own, wire.DueKey)
 	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)

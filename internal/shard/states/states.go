@@ -28,6 +28,30 @@ const PrefixLength = wire.IDLength + 8
 // Of returns the copy that a binding's home runs from.
 func Of(b *wire.Binding) Copy { return Copy{b.Id, b.Generation} }
 
+// firstStaged is above every generation, and every number that a holder gives a copy.
+const firstStaged = 3 << 62
+
+// StagedFor returns the copy in which incoming state waits until it is whole. Each stay has its own, since a holder may keep it.
+func StagedFor(b *wire.Binding) Copy { return Copy{b.Id, firstStaged + b.Generation} }
+
+// Under returns a binding like b, of which Of returns c.
+func (c Copy) Under(b *wire.Binding) *wire.Binding {
+	if Of(b) != c {
+		b = b.CloneVT()
+		b.Generation = c.Number
+	}
+	return b
+}
+
+// Whole says where an actor's state is, and what its number is.
+type Whole struct {
+	Copy   Copy
+	Number SaveNumber
+}
+
+// Own returns the state that a binding's home runs from.
+func (s *Table) Own(b *wire.Binding) Whole { return Whole{Of(b), s.Last(b.Id)} }
+
 func (c Copy) prefix() string { return c.ID + lead.Number(c.Number) }
 
 func (c Copy) end() string { return Copy{c.ID, c.Number + 1}.prefix() }
