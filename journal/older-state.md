@@ -38,7 +38,7 @@ A loss therefore has two times: the state is complete up to one, and has nothing
 ## A restore over older state
 
 Its pages are written in place, so the first one erases the older state. Had the restore then been interrupted, the actor would have started afresh with neither. Writing the pages beside the old state would need a new version of the binding for each actor.
-Instead such an actor is held until a restore has finished.
+Instead such an actor was held until a restore had finished. [It now keeps its older state](swapping-states.md).
 
 The example `counter` starts afresh after a rollback, but should keep a count that an operator has restored. So `BackupTime` stays, and answers only after a restore. `StateAsOf` answers in both cases.
 

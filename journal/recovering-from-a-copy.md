@@ -27,7 +27,7 @@ The adoption names the binding that it replaced. A node of the last release copi
 - **A copy waits until 30 s after its last Save,** since it lacks the receipts whose keys Berth chose. The holder measures that on its own monotonic age. Meanwhile a job holds only the key, and asks again afterwards. [That was narrowed later.](waiting-for-receipts.md)
 - **With no copy, an actor starts empty** only if it never moved, and some holder has a watermark for the present version of its namespace's setting. Otherwise its first write would shut its backup out, so it is held.
   An actor that is held has a number and no entries, and is copied as that. So a copy with no entries may mean "never wrote" or "lost everything", and the number and the binding tell which.
-- **Pages are written in place,** under the restore's note for partial state. Writing them beside the old state would need the placement to name a copy. If the holder is lost between two pages, the older state is gone too, and the actor is held for a restore.
+- **Pages are written in place,** under the restore's note for partial state. If the holder was lost between two pages, any older state was gone too. So where there is some, [they are now staged beside it](swapping-states.md).
 
 ## What the first design got wrong
 

@@ -275,13 +275,7 @@ func TestAHomeKeepsTheStagedStateOfAnActorThatFailsOverInItsSwap(t *testing.T) {
 	file := s.homeBackUp()
 	s.write(f.first, 1, swapPages)
 	s.run(copyTime)
-	s.offer = backup.NewOffer(file.header, 1, file.bundle, func(_ string, v *wire.Verdict) { s.verdict = v.Kind })
-	s.offer.Overwrite = true
-	for s.operate(); !s.halfWay(true); s.run(tick) {
-		if s.now > time.Minute {
-			t.Fatal("erased: the pages are not staged")
-		}
-	}
+	s.overwriteHalfWay(file)
 	s.stopGrowth()
 	s.operator, s.cut[dcA] = false, true
 	s.run(receiptsExpire)
@@ -331,4 +325,60 @@ func TestARestoreSeesTheProgressOfALongSwap(t *testing.T) {
 		t.Fatalf("wrong verdict: %v", verdict)
 	}
 	s.wantPages(1, swapPages)
+}
+
+// overwriteHalfWay returns once half of a file's pages are in place.
+func (s *swapStage) overwriteHalfWay(file homeBackup) {
+	s.offer = backup.NewOffer(file.header, 1, file.bundle, func(_ string, v *wire.Verdict) { s.verdict = v.Kind })
+	s.offer.Overwrite = true
+	for s.operate(); !s.halfWay(true); s.run(tick) {
+		if s.now > time.Minute {
+			s.Fatal("erased: the pages are not staged")
+		}
+	}
+}
+
+// The actor slept with a host reserved for it, which the next leader takes for one that may be running it.
+func TestAReservationWakesNoActorInItsSwap(t *testing.T) {
+	s := &swapStage{backupStage: newCopiedStage(t, swapPages)}
+	h := s.call(dcA)
+	s.write(h, 2, swapPages)
+	file := s.homeBackUp()
+	s.write(h, 3, swapPages)
+	s.sleep(h)
+	s.overwriteHalfWay(file)
+	s.electOn(dcA, s.diskOf(dcA))
+	s.stopGrowth()
+	s.run(prologue)
+	for range 3 {
+		if answer := s.tryCall(dcA, savedKey); answer.Host != 0 {
+			t.Fatal("torn state: it is run")
+		}
+	}
+	s.leaders[dcA].t.Space = nil
+	s.wantOnly(2)
+}
+
+func TestASwapFitsADiskThatHoldsItsStateOnlyOnce(t *testing.T) {
+	const pages, room = 100, 170
+	s := &swapStage{backupStage: newCopiedStage(t, 0)}
+	var deletes []*wire.Entry
+	for i := range pages {
+		key := fmt.Append(nil, "u", i)
+		s.saveEntries(&wire.Entry{Key: key, Value: make([]byte, wire.PageBytes)})
+		deletes = append(deletes, &wire.Entry{Key: key, Deleted: true})
+	}
+	file := s.homeBackUp()
+	s.saveEntries(deletes...)
+	s.overwriteHalfWay(file)
+	others := len(s.disk(dcA)) - s.pagesIn(dcA)
+	s.homeEvery(tick, func() {
+		if s.leaders[dcA].t.Space = nil; len(s.disk(dcA))-others >= room {
+			s.stopGrowth()
+		}
+	})
+	if s.run(prologue); s.verdict != wire.Verdict_RESTORED {
+		t.Fatalf("no progress: the disk has %d pages", s.pagesIn(dcA))
+	}
+	s.wantPages(0, pages)
 }

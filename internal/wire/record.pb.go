@@ -906,7 +906,9 @@ type Swap struct {
 	// The first key that is yet to be copied into place, or nothing once all have been.
 	Next []byte `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
 	// How many pages have been.
-	Pages         uint64 `protobuf:"varint,6,opt,name=pages,proto3" json:"pages,omitempty"`
+	Pages uint64 `protobuf:"varint,6,opt,name=pages,proto3" json:"pages,omitempty"`
+	// So many of those have been erased from the staged copy, for lack of disk space.
+	TrimmedPages  uint64 `protobuf:"varint,7,opt,name=trimmed_pages,json=trimmedPages,proto3" json:"trimmed_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *Swap) GetNext() []byte {
 func (x *Swap) GetPages() uint64 {
 	if x != nil {
 		return x.Pages
+	}
+	return 0
+}
+
+func (x *Swap) GetTrimmedPages() uint64 {
+	if x != nil {
+		return x.TrimmedPages
 	}
 	return 0
 }
@@ -2269,7 +2278,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
 	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
 	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\x12%\n" +
-	"\x0esecond_copy_of\x18\xa0\x01 \x01(\tR\fsecondCopyOf\"\x92\x01\n" +
+	"\x0esecond_copy_of\x18\xa0\x01 \x01(\tR\fsecondCopyOf\"\xb7\x01\n" +
 	"\x04Swap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1c\n" +
@@ -2278,7 +2287,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x14\n" +
-	"\x05pages\x18\x06 \x01(\x04R\x05pages\"\xc1\x01\n" +
+	"\x05pages\x18\x06 \x01(\x04R\x05pages\x12#\n" +
+	"\rtrimmed_pages\x18\a \x01(\x04R\ftrimmedPages\"\xc1\x01\n" +
 	"\aRemains\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1e\n" +

@@ -278,6 +278,7 @@ func (m *Swap) CloneVT() *Swap {
 	r.Committed = m.Committed
 	r.Generation = m.Generation
 	r.Pages = m.Pages
+	r.TrimmedPages = m.TrimmedPages
 	if rhs := m.Next; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1437,6 +1438,11 @@ func (m *Swap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrimmedPages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedPages))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Pages != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pages))
@@ -2820,6 +2826,9 @@ func (m *Swap) SizeVT() (n int) {
 	}
 	if m.Pages != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pages))
+	}
+	if m.TrimmedPages != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedPages))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5370,6 +5379,25 @@ func (m *Swap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Pages |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedPages", wireType)
+			}
+			m.TrimmedPages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimmedPages |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

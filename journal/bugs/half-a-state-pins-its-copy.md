@@ -6,6 +6,7 @@
 
 **Cause.** A home releases a former standby's copy only once the present standby has the actor's state, and half of a state is never sent. That is safe, since the copy may be the only whole one. But nothing passes that copy on, so it stays until an operator finishes the job.
 
-**A fix** would have the home keep a whole state through a restore, as for [the write that is left with one copy](interrupted-restore-leaves-one-copy.md).
+**What is left.** An actor that has state now [keeps it through a restore](../swapping-states.md), and so pins nothing. One that has none, as in an import, still gets its pages in place, and pins its empty copy.
+Staging those too would end the bug, but would write every large restore twice.
 
-**Tests.** `TestAnEvacuationTakesTheCopyOfAHalfRestoredActor`, and for the way out, `TestARepeatedRestoreEndsTheHoldAndFreesAnEvacuatedStandby`.
+**Tests.** `TestAnEvacuationTakesTheEmptyCopyOfAHalfRestoredActor`, and for the way out, `TestARepeatedRestoreEndsTheHoldAndFreesAnEvacuatedStandby`.

@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/ops/check"
 	hosting "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -274,7 +275,10 @@ func (w *world) inspectRestoration(g *group, prefix string) {
 		if !g.data.partial(prefix) && slices.ContainsFunc(g.data.state(prefix), own) {
 			w.failf("restored over newer state: %s", id)
 		}
-		w.operator.restored[id] = true
+		last, _ := g.data.Get(states.LastKey(id))
+		if given := states.ParseNumber(last).Revision(b); !w.operator.hasRestored(id) || given.Compare(w.operator.restored[id]) < 0 {
+			w.operator.restored[id] = given
+		}
 		return
 	}
 	w.failf("restored in the wrong place: %s is no live actor of %s", id, g.dc.name)
@@ -359,7 +363,7 @@ func (w *world) echo(c *hosting.Call, found []byte, r result, writes bool) {
 	if echoed, _ := c.Get(echoKey); parseResult(echoed).count != parseResult(found).count {
 		w.failf("torn state: %s has only part of a backup", c.Request.Id)
 	}
-	if w.operator.restored[c.Request.Id] && !r.lost {
+	if w.operator.hasRestored(c.Request.Id) && !r.lost {
 		w.failf("not told: %s serves restored state", c.Request.Id)
 	}
 	if writes {

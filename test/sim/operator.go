@@ -26,7 +26,7 @@ type operator struct {
 	taken map[uint64]bool
 
 	counts   map[backedUp]uint32
-	restored map[string]bool // by ID
+	restored map[string]*wire.Revision // by ID: the lowest that a restore has given it
 	// lossTimes has those that shards have dated their losses at, in Unix milliseconds.
 	lossTimes map[int64]bool
 
@@ -76,10 +76,17 @@ func (w *world) noteAccepted(m *wire.State) {
 	}
 }
 
-func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
+func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] != nil }
+
+// forgetRestoresAfter hears that an actor goes on from a complete copy. If that is from before every restore, it has nothing of any.
+func (o *operator) forgetRestoresAfter(id string, taken *wire.Revision) {
+	if o.hasRestored(id) && taken.Compare(o.restored[id]) < 0 {
+		delete(o.restored, id)
+	}
+}
 
 func (w *world) hireOperator() {
-	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}, taken: map[uint64]bool{}}
+	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]*wire.Revision{}, taken: map[uint64]bool{}}
 	w.operator.lossTimes, w.operator.restores = map[int64]bool{}, map[uint64]time.Duration{}
 	w.operator.written, w.operator.erased = map[string]time.Duration{}, map[string]time.Duration{}
 	p := &w.plan

@@ -90,8 +90,9 @@ func (t *term) inspectWithheld(body wire.Message) {
 
 // unrecoveredActor is one just before a commit that may end its recovery.
 type unrecoveredActor struct {
-	binding *wire.Binding
-	own     *wire.Revision
+	binding  *wire.Binding
+	own      *wire.Revision
+	swapping bool
 }
 
 // beforeCommit lists the actors whose recovery a batch may end.
@@ -101,7 +102,7 @@ func (g *group) beforeCommit(batch kv.Batch) (actors []unrecoveredActor) {
 	}
 	for _, e := range g.data.table(lead.Bindings) {
 		if b := g.own(e.key[1:]); b != nil && g.data.unrecovered(b) {
-			actors = append(actors, unrecoveredActor{b, g.data.revision(b)})
+			actors = append(actors, unrecoveredActor{b, g.data.revision(b), g.data.swapping(b.Key)})
 		}
 	}
 	return actors
@@ -112,7 +113,17 @@ func (g *group) inspectRecoveries(actors []unrecoveredActor) {
 	for _, a := range actors {
 		if b := a.binding; g.own(b.Key).GetVersion() == b.Version && !g.data.unrecovered(b) && !g.replacedByFailover(b) && !g.w.deleted(b.Key) {
 			g.inspectRecovery(b, a.own)
+		} else if a.swapping {
+			g.inspectEarlierRecovery(b)
 		}
+	}
+}
+
+// inspectEarlierRecovery is for a swap that a later loss has overtaken. Its end leaves the actor unrecovered, with the time of its copy.
+func (g *group) inspectEarlierRecovery(b *wire.Binding) {
+	note := recordOf[wire.Restoration](g.data, lead.States, statePrefix(b)+wire.RestorationKey)
+	if mark, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey)); marked && note.GetNewestCopy() {
+		g.w.inspectRecoveredTime(b, note.Revision, g.data.contents(states.Of(b)), lead.ParseNumber(mark))
 	}
 }
 
@@ -166,6 +177,7 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 		g.inspectReceipts(b, taken, state)
 		if !marked && b.Adoption.GetFailoverLease() != 0 {
 			w.note("sim: a failover took a complete copy")
+			w.operator.forgetRestoresAfter(b.Id, taken)
 			w.requireWritesUntil(b, taken, state, w.now)
 			return
 		}

@@ -234,7 +234,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		5487094091015442464,                      // a datacenter was retired with a copy that it had taken after its last search
 		5571603821741658850,                      // a cut-off home restored an actor that had failed over
 		5494954495347435600, 5476940096837960180, // the check wanted a new copy for a replicated kind's read, with nowhere to put it
-		865308200293474035,                       // it took a write that was only staged for state
+		865308200293474035,                      // it took a write that was only staged for state
+		5503979458586915081, 878219695619000074, // the first page of a recovery or a restore erased the state
 		5661957254906024608,                      // an actor with half of a state passed for one that had saved nothing
 		2757329495629844884, 5621126821889084308, // the number of half an import was sent to the standby
 		2621113266807413532,                    // the check took a Save under a hold for a wake

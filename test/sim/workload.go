@@ -269,7 +269,7 @@ func (w *world) record(op *operation, reply *wire.Reply) {
 		op.HostVersion = w.hostVersion(reply.Host)
 		if result.lost {
 			op.Flags |= check.Lost
-		} else if w.operator != nil && w.operator.restored[reply.Id] && w.executions[result.execution].Generation != reply.Generation {
+		} else if w.operator.hasRestored(reply.Id) && w.executions[result.execution].Generation != reply.Generation {
 			op.HostVersion = lastHostVersion // a restored receipt does not say that the state was lost, and so its version
 		}
 	}

@@ -55,7 +55,10 @@ func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
 // readOwn reads the state of one of the datacenter's actors. In the middle of a swap, only the staged one is whole.
 func (s *Salvage) readOwn(b *wire.Binding, add func(*wire.Bundle) error) error {
 	var swap wire.Swap
-	if s.h.t.Stored(lead.Swaps, b.Key, &swap); swap.Committed && s.h.states.Stored(states.StagedFor(b), wire.RestorationKey, new(wire.Restoration)) {
+	if s.h.t.Stored(lead.Swaps, b.Key, &swap); swap.TrimmedPages > 0 {
+		return add(s.omission(b.Key, "the disk filled while a recovery or a restore was putting its state in place"))
+	}
+	if swap.Committed && s.h.states.Stored(states.StagedFor(b), wire.RestorationKey, new(wire.Restoration)) {
 		return s.read(states.StagedFor(b).Under(b), s.h.states.StoredLast(b.Id).Next(swap.Generation).Revision(b), nil, add)
 	}
 	return s.read(b, s.revision(b), nil, add)

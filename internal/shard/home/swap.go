@@ -17,13 +17,17 @@ import (
 //  2. The batch with the last page commits the swap, and erases the old state. From then on any leader copies the staged
 //     entries into place, with no need of their source. The actor awaits recovery meanwhile, so nothing else touches it.
 //
-// The staged state stays whole to the end. It is what a home keeps of an actor that leaves, and what a salvage reads.
+// The staged state stays whole to the end, unless the disk fills. It is what a home keeps of an actor that leaves, and what a salvage reads.
 // See journal/swapping-states.md.
 
 const (
 	// A step copies a page for each of so many turns. The next follows its commit after swapPause, so Saves get their share of the disk.
 	swapPages = 4
 	swapPause = 4 * time.Millisecond
+	// Fewer pages than this free too little space to be worth the wholeness of a staged state.
+	trimPages = 64
+
+	afterNote = wire.RestorationKey + "\x00"
 )
 
 // swaps is a shard's. Those that are staging are bounded by its restores and its fetches.
@@ -124,12 +128,13 @@ func (s *swap) erase() {
 // commit follows the last page. The actor has the partial note until the swap is over, and then the final one.
 func (s *swap) commit(b *wire.Binding, partial, final *wire.Restoration, done func()) {
 	h := s.all.h
+	h.t.Note("committed a staged state")
 	s.stage(&wire.Entry{Key: []byte(wire.RestorationKey), Value: wire.Marshal(final)})
 	h.eraseReplaced(b)
 	h.states.PutNote(states.Of(b), partial)
 	h.resizeAsleep(b.Key, wire.Size{})
 	_, last := h.placement(b)
-	s.record.Committed, s.record.Generation, s.record.Next, s.done = true, last.generation, []byte(wire.RestorationKey+"\x00"), done
+	s.record.Committed, s.record.Generation, s.record.Next, s.done = true, last.generation, []byte(afterNote), done
 	s.save()
 	h.t.Then(func() { s.all.queue(s) })
 }
@@ -151,7 +156,13 @@ func (all *swaps) queue(s *swap) {
 
 func (all *swaps) step() {
 	t := all.h.t
-	if !all.h.dir.ServingAsHome() || t.DiskSpace().RefusesGrowth() {
+	full := t.DiskSpace().RefusesGrowth()
+	if full {
+		for _, s := range all.turns {
+			s.trim()
+		}
+	}
+	if full || !all.h.dir.ServingAsHome() {
 		t.Timers.Set(&all.timer, t.Now+resendEvery)
 		return
 	}
@@ -185,6 +196,15 @@ func (s *swap) copyPage() {
 	s.grow(wire.SizeOf(entries))
 	s.record.Next, s.record.Pages = next, s.record.Pages+1
 	s.save()
+}
+
+// trim erases the staged entries that are in place. Otherwise a state that fits the disk only once would keep it full for good.
+func (s *swap) trim() {
+	if r := s.record; s.current() && r.Pages >= r.TrimmedPages+trimPages {
+		s.all.h.states.EraseRange(s.staged(), afterNote, string(r.Next))
+		r.TrimmedPages = r.Pages
+		s.save()
+	}
 }
 
 // grow charges the actor for entries that are now in place.
@@ -227,7 +247,7 @@ func (s *swap) finish() {
 // offerToKeep gives the holder the staged state of an actor that has left this home, if that is whole.
 func (all *swaps) offerToKeep(old, next *wire.Binding, last past) {
 	h, s := all.h, all.byKey[old.Key]
-	if !all.committed(old.Key) || s.cleared {
+	if !all.committed(old.Key) || s.cleared || s.record.TrimmedPages > 0 {
 		return
 	}
 	whole := states.Whole{Copy: s.staged(), Number: h.states.Last(old.Id).Next(s.record.Generation)}
