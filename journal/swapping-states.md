@@ -30,7 +30,7 @@ A step copies four pages, and the next waits for its commit.
 
 - **The disks may go back to the middle of a swap.** So all that dates the state is fixed at the commit: its note, its placement and its generation. If the end took the present generation, the state would pass for recovered from the later loss too.
 - **The restore gives up after 30 s without progress,** and a large swap takes longer. A verdict therefore says how many pages are in place. That is a field and not a new kind, which the command of 0.1.0 would take for a failure.
-- **The first version kept the staged state whole whatever happened.** A state that fits the disk only once would then have filled it for good, and its actor could not be destroyed meanwhile. Now a full disk has the copied pages erased. After that a failover keeps no copy, and a salvage names the actor as left out.
+- **The first version kept the staged state whole whatever happened.** A state that fits the disk only once would then have filled it for good, and its actor could not be destroyed meanwhile. Now a full disk has the copied pages erased. After that a failover keeps only the revision, and a salvage names the actor as left out. [Full disks had three more bugs](bugs/swaps-on-a-full-disk.md).
 - **An interrupted restore no longer holds an actor that had state.** It is as if the restore had not begun. So if its loss has been released, a write can shut the backup out before the command is run again.
 - **A node of 0.1.0 would not finish a swap,** so until `berth upgrade finish` a restore writes in place. There are no recoveries before then.
 

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 	// Fewer pages than this free too little space to be worth the wholeness of a staged state.
 	trimPages = 64
 
-	afterNote = wire.RestorationKey + "\x00"
+	afterNote, afterEntries = wire.RestorationKey + "\x00", "\xff"
 )
 
 // swaps is a shard's. Those that are staging are bounded by its restores and its fetches.
@@ -201,7 +202,7 @@ func (s *swap) copyPage() {
 // trim erases the staged entries that are in place. Otherwise a state that fits the disk only once would keep it full for good.
 func (s *swap) trim() {
 	if r := s.record; s.current() && r.Pages >= r.TrimmedPages+trimPages {
-		s.all.h.states.EraseRange(s.staged(), afterNote, string(r.Next))
+		s.all.h.states.EraseRange(s.staged(), afterNote, cmp.Or(string(r.Next), afterEntries))
 		r.TrimmedPages = r.Pages
 		s.save()
 	}
@@ -244,13 +245,13 @@ func (s *swap) finish() {
 	})
 }
 
-// offerToKeep gives the holder the staged state of an actor that has left this home, if that is whole.
+// offerToKeep gives the holder the staged state of an actor that has left this home.
 func (all *swaps) offerToKeep(old, next *wire.Binding, last past) {
 	h, s := all.h, all.byKey[old.Key]
-	if !all.committed(old.Key) || s.cleared || s.record.TrimmedPages > 0 {
+	if !all.committed(old.Key) || s.cleared {
 		return
 	}
-	whole := states.Whole{Copy: s.staged(), Number: h.states.Last(old.Id).Next(s.record.Generation)}
+	whole := states.Whole{Copy: s.staged(), Number: h.states.Last(old.Id).Next(s.record.Generation), Gone: s.record.TrimmedPages > 0}
 	if s.cleared = h.Keep(old, next, whole, last.generation, last.hostVersion); s.cleared {
 		h.t.Delete(lead.Swaps, s.key)
 	}

@@ -223,7 +223,7 @@ func (r *Recoverer) choose(j *job) {
 		r.release(j)
 	default:
 		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
-		j.fetch = fetch{holder: s.holder, copy: Copy{
+		j.fetch = fetch{holder: s.holder, beside: own != nil, copy: Copy{
 			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: adopted, Complete: complete,
 			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted,
 		}}
@@ -234,7 +234,7 @@ func (r *Recoverer) choose(j *job) {
 			break
 		}
 		j.giveUp = 0
-		if r.enter(j, fetching, &r.fetching); r.noRoom() {
+		if r.enter(j, fetching, &r.fetching); r.needRoom(&j.fetch) != nil {
 			r.release(j) // they are told why
 		}
 	}

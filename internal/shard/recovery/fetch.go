@@ -23,6 +23,7 @@ type fetch struct {
 	from     []byte // where the next page starts
 	expected int    // bytes of the pages that have been asked for, and have not come
 	write    Writer // nil before the first page
+	beside   bool   // the actor has a state of its own, which it keeps meanwhile
 }
 
 func (f *fetch) abandon() {
@@ -35,6 +36,18 @@ func (f *fetch) abandon() {
 // this datacenter's own actors too.
 func (r *Recoverer) noRoom() bool { return r.t.DiskSpace().RefusesGrowth() }
 
+// needRoom returns an error if a fetch must wait for disk space. One that is staged does not begin until all of it fits.
+// It would fill the disk, be given up and erased, and fill it again.
+func (r *Recoverer) needRoom(f *fetch) *wire.Error {
+	switch space, size := r.t.DiskSpace(), f.copy.Traits.GetStateBytes(); {
+	case space.RefusesGrowth():
+		return space.Refusal()
+	case space != nil && f.beside && f.write == nil && space.GrowRoom < size:
+		return wire.Errorf(wire.CodeDiskFull, "the disk of %s needs %d MiB more, to recover the actor's state beside its older one", space.Node, (size-space.GrowRoom)>>20+1)
+	}
+	return nil
+}
+
 func (r *Recoverer) askForPages(j *job) {
 	f := &j.fetch
 	if j.giveUp == 0 {
@@ -42,7 +55,7 @@ func (r *Recoverer) askForPages(j *job) {
 		r.progress(j)
 	}
 	r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
-	if r.noRoom() {
+	if r.needRoom(f) != nil {
 		return
 	}
 	pages := min(standby.MaxFetchPages, max(1, fetchWindow/r.fetching.active))

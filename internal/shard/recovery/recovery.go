@@ -238,8 +238,8 @@ func (r *Recoverer) demand(b *wire.Binding) (*job, *wire.Error) {
 			j.line.urgent = append(j.line.urgent, j)
 		}
 	}
-	if j.stage == fetching && r.noRoom() {
-		return nil, r.t.DiskSpace().Refusal()
+	if err := r.needRoom(&j.fetch); err != nil && j.stage == fetching {
+		return nil, err
 	}
 	if j.stage == expiring {
 		return nil, wire.Errorf(wire.CodeUnavailable, "the actor's state is recovered in %v, once no call that it has saved can be repeated",
@@ -323,7 +323,7 @@ func (r *Recoverer) nudge(j *job) {
 	if r.jobs[j.binding.Key] != j {
 		return
 	}
-	if r.obstacle(j.binding) != nil || j.stage == fetching && r.noRoom() {
+	if r.obstacle(j.binding) != nil || j.stage == fetching && r.needRoom(&j.fetch) != nil {
 		r.release(j) // they are told why
 	}
 	before := len(j.held)

@@ -51,9 +51,14 @@ func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneratio
 	if order := r.Revision.Compare(revision); order > 0 || order == 0 && !r.Released {
 		return false
 	}
-	h.t.Note("kept a copy of an actor that had left")
 	h.records.retire(r, revision, recoveredFrom(h.states, old, last))
 	h.records.dropTransfer(r)
+	if state.Gone { // with no record, this home would vouch to a failover that the actor had saved nothing
+		r.Revision, r.Beat, r.Released, r.Traits = revision, h.t.OwnBeat(), true, nil
+		h.records.put(old.Key, r)
+		return false
+	}
+	h.t.Note("kept a copy of an actor that had left")
 	if sawMove {
 		h.states.EraseSettledUncopied(own.Under(old))
 	} else {

@@ -47,10 +47,11 @@ func (c Copy) Under(b *wire.Binding) *wire.Binding {
 type Whole struct {
 	Copy   Copy
 	Number SaveNumber
+	Gone   bool // some of it has been erased, so only the number is of use
 }
 
 // Own returns the state that a binding's home runs from.
-func (s *Table) Own(b *wire.Binding) Whole { return Whole{Of(b), s.Last(b.Id)} }
+func (s *Table) Own(b *wire.Binding) Whole { return Whole{Copy: Of(b), Number: s.Last(b.Id)} }
 
 func (c Copy) prefix() string { return c.ID + lead.Number(c.Number) }
 
