@@ -277,13 +277,13 @@ func TestAFailoverWaitsForItsFormerHomeToFinishARejoin(t *testing.T) {
 	s.wantRunning("one")
 }
 
-// A restore's first page erases the state, for which the next home may yet have to ask.
+// A restore's last page erases the state, for which the next home may yet have to ask.
 func TestAHomeWithNoLeaseRestoresNothing(t *testing.T) {
 	s := newFailoverStage(t)
 	file, id := s.homeBackUp(), s.latest().Id
 	s.cut[dcA] = true
 	s.awaitEnding(5 * time.Second)
-	piece := &wire.Piece{Key: savedKey, Id: id, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("half")}}}
+	piece := &wire.Piece{Key: savedKey, Id: id, Last: true, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("other")}}}
 	s.ask(dcA, &wire.Restore{Backup: file.header, Token: 1, Overwrite: true, Pieces: []*wire.Piece{piece}})
 	home := s.leaders[dcA]
 	if value, _ := states.Open(home.t).Read(states.Of(home.dir.Binding(savedKey)), "u"); string(value) != "one" {
@@ -295,7 +295,7 @@ func TestAHomeThatLosesItsLeaseDuringTheStopRestoresNothing(t *testing.T) {
 	s := newFailoverStage(t)
 	file, id := s.homeBackUp(), s.latest().Id
 	s.first.deaf = true
-	piece := &wire.Piece{Key: savedKey, Id: id, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("half")}}}
+	piece := &wire.Piece{Key: savedKey, Id: id, Last: true, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("other")}}}
 	s.ask(dcA, &wire.Restore{Backup: file.header, Token: 1, Overwrite: true, Pieces: []*wire.Piece{piece}})
 	s.cut[dcA] = true
 	s.awaitEnding(5 * time.Second)

@@ -210,7 +210,7 @@ func (h *Home) afterWrites(c *change, fn func()) {
 // startFilling follows the stop, before which the actor may yet have started afresh.
 func (h *Home) startFilling(c *change) {
 	h.afterWrites(c, func() {
-		if !h.dir.Failover.Covers(c.Binding) { // the lease ended during the stop, and the first page would erase the state
+		if !h.dir.Failover.Covers(c.Binding) { // the lease ended during the stop, and a page could erase the state
 			h.finish(c, nil)
 			return
 		}
