@@ -41,6 +41,10 @@ func (l *Leader) Stats() *Stats {
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
+	if !settings.Known() && l.t.SavedStandby != nil {
+		// After a power cut the node may hear nothing until a datacenter is declared lost, and the operator decides that by these times.
+		settings = l.t.SavedStandby()
+	}
 	if len(settings.EverListed()) == 0 {
 		byList[0] = settings.On()
 	} else {
@@ -62,16 +66,20 @@ func (l *Leader) Stats() *Stats {
 	return stats
 }
 
-// copiedUntil says what a declaration that a silent datacenter is lost would keep of its actors' state in some namespaces.
+// copiedUntil says what a declaration that a datacenter is lost would keep of its actors' state in some namespaces.
+// It covers those that count as heard too, as one does for seconds after it has died, or after this leader began.
 func (l *Leader) copiedUntil(settings *wire.StandbySettings, namespaces []string) []uint64 {
 	times := make([]uint64, len(l.t.Cluster.Datacenters))
 	for dc := range wire.DC(len(times)) {
-		if dc == l.t.DC() || l.dir.Hears(dc) || len(namespaces) == 0 {
+		if dc == l.t.DC() || len(namespaces) == 0 {
 			continue
 		}
 		times[dc] = math.MaxUint64
 		for _, namespace := range namespaces {
 			times[dc] = min(times[dc], l.holder.CompleteUntil(dc, l.t.Life(dc), namespace, settings.Of(namespace).Version))
+			if times[dc] == 0 {
+				break
+			}
 		}
 	}
 	return times

@@ -180,3 +180,29 @@ func TestAHomeTakesItsStateBackAndAnUnseededOneIsHeld(t *testing.T) {
 	w.each(w.Start, nodes...)
 	w.wantRecovered(usEast, time.Time{}, writers...)
 }
+
+// The survivors of a power cut cannot finish rejoining until the datacenter that stays dark is declared lost.
+// They must say how far its state is copied both before that, when the operator decides, and straight after.
+func TestCopiesAreReportedAfterAPowerCutEverywhere(t *testing.T) {
+	w := startWith(t, dev.Options{NodesPerDC: 1, Standby: new(false)})
+	if out, err := w.berth("", "namespace", "set", "default", "--standby", "on"); err != nil { // so the founding setting is wrong
+		t.Fatal(err, out)
+	}
+	writers, stop := w.startWriters(usEast, "local", "local", 8)
+	time.Sleep(5 * time.Second) // for every shard's first watermark
+	stop()
+	w.each(w.Kill, w.processes("", "")...)
+	cutAt := time.Now()
+	for _, dc := range everywhere[1:] {
+		w.each(w.Start, w.processes("", dc)...)
+	}
+	w.until("the operator is told what a declaration would keep", func() bool {
+		asked, _ := w.berth("no\n", "dc", "declare-lost", usEast)
+		return strings.Contains(asked, "is copied up to")
+	})
+	copiedUntil := w.declareLost(usEast)
+	if copiedUntil.IsZero() || copiedUntil.After(cutAt) {
+		t.Fatalf("the copies are said to be complete up to %v, and the power was cut at %v", copiedUntil, cutAt)
+	}
+	w.wantRecovered(euWest, copiedUntil, writers...)
+}

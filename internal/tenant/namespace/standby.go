@@ -1,6 +1,11 @@
 package namespace
 
-import "berth.dev/berth/internal/wire"
+import (
+	"maps"
+	"slices"
+
+	"berth.dev/berth/internal/wire"
+)
 
 // StandbyByDefault says whether a new namespace's state is copied to a second datacenter unless an operator chooses otherwise.
 // That includes those that a new cluster is founded with.
@@ -22,6 +27,20 @@ func (s *Set) StandbySettings() *wire.StandbySettings {
 	}
 	return s.standby.Load()
 }
+
+// NoteSaved takes the records that the datacenter's shard has while it does not serve. They may be out of date, so the Set does not learn them.
+func (s *Set) NoteSaved(records []*wire.Namespace) {
+	byName := maps.Clone(*s.records.Load())
+	for _, r := range records {
+		if r.Version > byName[r.Name].GetVersion() {
+			byName[r.Name] = r
+		}
+	}
+	s.saved.Store(wire.NewStandbySettings(slices.Collect(maps.Values(byName))...))
+}
+
+// SavedStandbySettings returns the settings as of NoteSaved, or nil.
+func (s *Set) SavedStandbySettings() *wire.StandbySettings { return s.saved.Load() }
 
 // refreshStandby keeps the old settings if they still hold, since leaders compare their addresses.
 func (s *Set) refreshStandby() {
