@@ -24,7 +24,11 @@ func (l *Leader) onDefine(from wire.Addr, m *wire.Define) {
 // a freeze would answer at its thaw, and hide a revocation that its successor has confirmed.
 func (l *Leader) onCensus(from wire.Addr, m *wire.Census) {
 	if err := l.unavailable(); err != nil {
-		l.t.SendNow(from, &wire.Namespaces{Seq: m.Seq, Error: err, Namespaces: l.dir.Census(m).Namespaces}) // for lead.Config.SavedStandby
+		refusal := &wire.Namespaces{Seq: m.Seq, Error: err}
+		if m.WantsSaved {
+			refusal.Namespaces = l.dir.Census(m).Namespaces
+		}
+		l.t.SendNow(from, refusal)
 		return
 	}
 	answer := l.dir.Census(m)

@@ -8,7 +8,7 @@ So there was no list, and the report was zero. The watermarks were on disk all a
 
 A holder also reported zero for any datacenter that counted as heard. One does for 2.5 s after it has died, and for as long after a new leader or a rejoin.
 
-**Fix.** When shard 0 refuses a census, it adds the records that it has saved. The node keeps them apart, and its leaders use them only for this report. A holder now reports on every datacenter, and the status picks out the silent ones as it did before.
+**Fix.** When shard 0 refuses a census, it adds the records that it has saved, if the node asks for them. The node keeps them apart, and its leaders use them only for this report. A holder now reports on every datacenter, and the status picks out the silent ones as it did before.
 
 | Other option | Why not |
 |---|---|

@@ -147,7 +147,12 @@ type answer interface {
 }
 
 // ask repeats a question until it gets an answer other than "unavailable", or ctx ends. Then it returns the last refusal, if any.
-func ask[A answer](ctx context.Context, a *Admin, to wire.Addr, shard wire.Shard, question func(seq uint64) wire.Message) (last A) {
+func ask[A answer](ctx context.Context, a *Admin, to wire.Addr, shard wire.Shard, question func(seq uint64) wire.Message) A {
+	return askNoting(ctx, a, to, shard, question, func(A) {})
+}
+
+// askNoting is ask, and shows each refusal that it goes on after.
+func askNoting[A answer](ctx context.Context, a *Admin, to wire.Addr, shard wire.Shard, question func(seq uint64) wire.Message, refused func(A)) (last A) {
 	seq, answers := a.lastSeq.Add(1), make(chan wire.Message, 1)
 	a.asked.Store(seq, answers)
 	defer a.asked.Delete(seq)
@@ -170,6 +175,7 @@ func ask[A answer](ctx context.Context, a *Admin, to wire.Addr, shard wire.Shard
 			if refusal, ok := m.(interface{ GetError() *wire.Error }); !ok || refusal.GetError().GetCode() != wire.CodeUnavailable {
 				return last
 			}
+			refused(last)
 			again.Reset(backoff)
 		}
 	}
