@@ -19,6 +19,11 @@ func (g *Gateway) onFailover(home wire.DC) {
 // awaitAdoption has a request ask again for an orphan that the shard has no room to adopt yet. Meanwhile it is no part of the load,
 // or such requests would soon hold every place under the limit, and calls to the survivors' own actors would be refused.
 func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
+	// It would still count in its client's window, which such calls would soon fill. The client repeats it, and waits outside that.
+	if r.FailsOver && (r.Throttled || g.now < r.tenant.queue.shedUntil) {
+		g.fail(r, m.Error)
+		return
+	}
 	r.to, r.lastErr = 0, m.Error
 	g.leaveWay(r)
 	g.waitFor(r, wire.LeaderAddr(m.Binding.Home))

@@ -40,6 +40,7 @@ func (l *Leader) reportBacklog(now time.Duration) time.Duration {
 	b := &l.backlog
 	wait := max(b.asks.Read(now), b.saves.Read(now), l.t.Backlog(), l.home.CommitWait())
 	l.t.Pace.Observe(now, wait)
+	l.t.Queueing = l.queueing(now)
 	if wait < minBacklog {
 		return math.MaxInt64
 	}
@@ -50,4 +51,14 @@ func (l *Leader) reportBacklog(now time.Duration) time.Duration {
 		}
 	}
 	return b.reportAt
+}
+
+// queueing is for lead.Term.Queueing. While there are cores to spare, a slow commit of a small batch shows only a slow disk.
+// Less work would not shorten that, and one such disk in the world would hold up all of its shard's recoveries.
+func (l *Leader) queueing(now time.Duration) time.Duration {
+	commit := l.home.CommitWait()
+	if !l.t.CoresAreShort() {
+		commit = min(commit, l.t.Backlog())
+	}
+	return l.backlog.saves.Read(now) + commit
 }

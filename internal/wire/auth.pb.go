@@ -196,7 +196,9 @@ type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	// That of the last Namespaces that the asker had.
-	Sum           uint64 `protobuf:"varint,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sum uint64 `protobuf:"varint,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// A shard that does not serve is to add to its refusal the records that it has saved.
+	WantsSaved    bool `protobuf:"varint,3,opt,name=wants_saved,json=wantsSaved,proto3" json:"wants_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *Census) GetSum() uint64 {
 		return x.Sum
 	}
 	return 0
+}
+
+func (x *Census) GetWantsSaved() bool {
+	if x != nil {
+		return x.WantsSaved
+	}
+	return false
 }
 
 // Canvass asks another node for the namespaces that it has in memory, unless it knows of the same suspensions and revocations.
@@ -590,10 +599,12 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\aDefined\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
-	"\abinding\x18\x03 \x01(\v2\x11.berth.v1.BindingR\abinding\",\n" +
+	"\abinding\x18\x03 \x01(\v2\x11.berth.v1.BindingR\abinding\"M\n" +
 	"\x06Census\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x04R\x03sum\"-\n" +
+	"\x03sum\x18\x02 \x01(\x04R\x03sum\x12\x1f\n" +
+	"\vwants_saved\x18\x03 \x01(\bR\n" +
+	"wantsSaved\"-\n" +
 	"\aCanvass\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xb7\x02\n" +

@@ -81,6 +81,7 @@ func (m *Census) CloneVT() *Census {
 	r := new(Census)
 	r.Seq = m.Seq
 	r.Sum = m.Sum
+	r.WantsSaved = m.WantsSaved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -380,6 +381,16 @@ func (m *Census) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WantsSaved {
+		i--
+		if m.WantsSaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Sum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sum))
@@ -747,6 +758,9 @@ func (m *Census) SizeVT() (n int) {
 	}
 	if m.Sum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sum))
+	}
+	if m.WantsSaved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1278,6 +1292,26 @@ func (m *Census) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsSaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsSaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

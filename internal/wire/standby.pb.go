@@ -1362,9 +1362,11 @@ func (x *CopyQuery) GetHas() *Revision {
 
 // FoundCopy answers some of a FindCopy's queries. One that is left out may be answered in another frame, or must be repeated.
 type FoundCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Found         []*Found               `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Found []*Found               `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	// How long the sender's own actors' writes wait because it has too much to do.
+	QueueingUs    uint32 `protobuf:"varint,3,opt,name=queueing_us,json=queueingUs,proto3" json:"queueing_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1413,13 @@ func (x *FoundCopy) GetFound() []*Found {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *FoundCopy) GetQueueingUs() uint32 {
+	if x != nil {
+		return x.QueueingUs
+	}
+	return 0
 }
 
 type Found struct {
@@ -2193,10 +2202,12 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\thome_life\x18\x03 \x01(\rR\bhomeLife\x12\x18\n" +
 	"\aarrival\x18\x04 \x01(\x04R\aarrival\x12\x18\n" +
 	"\asetting\x18\x05 \x01(\x04R\asetting\x12$\n" +
-	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
+	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"i\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
-	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\x9a\x04\n" +
+	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\x12\x1f\n" +
+	"\vqueueing_us\x18\x03 \x01(\rR\n" +
+	"queueingUs\"\x9a\x04\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +

@@ -408,6 +408,7 @@ func (m *FoundCopy) CloneVT() *FoundCopy {
 	}
 	r := new(FoundCopy)
 	r.Nonce = m.Nonce
+	r.QueueingUs = m.QueueingUs
 	if rhs := m.Found; rhs != nil {
 		tmpContainer := make([]*Found, len(rhs))
 		for k, v := range rhs {
@@ -1817,6 +1818,11 @@ func (m *FoundCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueueingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Found) > 0 {
 		for iNdEx := len(m.Found) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Found[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2922,6 +2928,9 @@ func (m *FoundCopy) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.QueueingUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueingUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6142,6 +6151,25 @@ func (m *FoundCopy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueingUs", wireType)
+			}
+			m.QueueingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueingUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -179,6 +179,8 @@ func (r *Recoverer) choose(j *job) {
 	if r.dir.InFlight(b.Key) || !r.Awaits(b) { // it may be about to leave. The job is nudged
 		return
 	}
+	r.noteQueueing(r.t.Queueing)
+	r.headroom.grow(r.t.Now, r.underWay())
 	r.sweep.found(b.Key, r.t.Now)
 	r.called.found(b.Key, r.t.Now)
 	r.called.ended(b.Key) // or large states would keep small ones waiting. Fetching has a limit of its own

@@ -3,6 +3,8 @@ package recovery
 import (
 	"maps"
 	"time"
+
+	"berth.dev/berth/internal/wire"
 )
 
 // Just after a loss nearly every call to the lost home's actors needs an adoption and a recovery, which cost as much as twenty calls.
@@ -12,11 +14,33 @@ const calledWindow, calledQueueing = 128, 200 * time.Millisecond
 
 // MayAdopt implements directory.AdoptionLimit.
 func (r *Recoverer) MayAdopt(key string) bool {
-	if _, begun := r.called.begun[key]; !begun && r.called.full() {
+	limit := int(r.headroom.limit)
+	if r.dir.Failover.Home.FailsOver(wire.KindOf(key)) {
+		limit += failoverPlaces
+	}
+	if _, begun := r.called.begun[key]; !begun && (r.called.full() || r.underWay() >= limit) {
 		return false
 	}
 	r.called.begun[key] = work{r.t.Now, true}
 	return true
+}
+
+func (r *Recoverer) Dbg() string {
+	return fmt.Sprint(int(r.headroom.limit), len(r.called.begun), len(r.sweep.begun))
+func (r *Recoverer) underWay() int { return len(r.called.begun) + len(r.sweep.begun) }
+
+func (r *Recoverer) noHeadroom() bool { return r.underWay() >= int(r.headroom.limit) }
+
+func (r *Recoverer) noteQueueing(queueing time.Duration) {
+	r.headroom.observe(r.t.Now, queueing, r.underWay())
+}
+
+// watchLoad runs at each tick, so that it is known before a loss whether this leader has room.
+func (r *Recoverer) watchLoad() {
+	r.noteQueueing(r.t.Queueing)
+	if r.t.CoresAreShort() {
+		r.headroom.shortUntil = r.t.Now + waryFor
+	}
 }
 
 // expireCalled frees the places of adoptions that have hung, and of recoveries that wait for a datacenter.

@@ -88,6 +88,7 @@ type Recoverer struct {
 	pumping  timer.Timer
 	sweep    sweep
 	called   window // the orphans that callers have had adopted, until they are found
+	headroom headroom
 	exposure exposure
 }
 
@@ -128,6 +129,7 @@ type request struct {
 func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
 	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}, called: newWindow(calledWindow, calledQueueing)}
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
+	r.headroom.expectFlood(t.Now)
 	r.pumping.Fire = r.pump
 	r.sweep.open(r)
 	return r
@@ -384,6 +386,7 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 func (r *Recoverer) Receive(from wire.DC, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.FoundCopy:
+		r.noteQueueing(time.Duration(m.QueueingUs) * time.Microsecond)
 		for _, found := range m.Found {
 			if m.Nonce == r.nonce {
 				r.onFound(from, found)

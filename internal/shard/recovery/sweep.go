@@ -111,6 +111,7 @@ type sweep struct {
 	window
 	adopting map[string]time.Duration // those in it that have yet to be adopted
 	reads    int                      // in this step
+	tookAt   time.Duration            // when it last began on an actor
 }
 
 func (s *sweep) open(r *Recoverer) {
@@ -129,11 +130,13 @@ func (s *sweep) watch() {
 	if !r.dir.Serving() || !now.settings.Known() {
 		return
 	}
+	r.watchLoad()
 	if now != s.cause {
 		s.ownLoss = now.lossLife != 0 && (now.lossLife != s.cause.lossLife || s.cause.sum() != s.saved)
 		first := !s.cause.settings.Known()
 		s.cause = now
 		r.called.size = min(r.called.size, calledWindow) // the trickle after a failover has grown it, and says nothing of a flood
+		r.headroom.expectFlood(r.t.Now)
 		if sum := now.sum(); sum != 0 && sum != s.saved {
 			s.phase, s.again, s.pause, s.restTo = resting, true, 0, 0
 			s.inherited = s.inherited || first && now.declarations > 0
@@ -209,7 +212,7 @@ func (s *sweep) step() {
 	s.reads = 0
 	switch {
 	case t.Congested() || s.full() || len(s.r.jobs) > maxJobs/2: // the other half is for callers
-	case s.r.called.full() && s.phase != dueOrphans:
+	case s.yields():
 	case s.phase == allBindings:
 		touched = s.readBindings()
 	case s.phase != resting:
@@ -233,7 +236,19 @@ func (s *sweep) mayGoOn() bool {
 	if s.phase != dueOrphans {
 		most = s.r.t.Pace.Shrink(most)
 	}
-	return !s.full() && s.reads < most
+	return !s.full() && !s.yields() && s.reads < most
+}
+
+// yields reports whether the sweep leaves the room that there is to callers. An alarm is as urgent as a call.
+func (s *sweep) yields() bool {
+	r := s.r
+	switch {
+	case s.phase == dueOrphans:
+		return r.noHeadroom() && len(s.begun) >= int(r.headroom.limit)/2
+	case r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
+		return true
+	}
+	return r.called.full() || r.noHeadroom()
 }
 
 // expireAdoptions gives up on those that have not been decided, since the directory may drop a query without a word.
@@ -350,13 +365,13 @@ func (s *sweep) take(key string) {
 	switch {
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
-		s.begun[b.Key], s.adopting[b.Key] = work{r.t.Now, true}, r.t.Now
+		s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{r.t.Now, true}, r.t.Now, r.t.Now
 		r.dir.Resolve(&directory.Query{
 			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,
 			Done: func(directory.Result) { s.failAdoption(b.Key) }, // OnBinding has come first if it succeeded
 		})
 	case r.dir.Owns(b) && r.Awaits(b):
-		s.begun[b.Key] = work{r.t.Now, false}
+		s.begun[b.Key], s.tookAt = work{r.t.Now, false}, r.t.Now
 		r.begin(b)
 	case r.dir.Owns(b) && r.home.Changing(b.Key) && r.unrecovered(b):
 		s.missed() // the change may fail
