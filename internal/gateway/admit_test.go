@@ -172,6 +172,14 @@ func TestCallsThatWaitForAnAdoptionKeepNoOtherOut(t *testing.T) {
 	}
 }
 
+func TestAThrottledClientWaitsForAnAdoptionOutsideItsWindow(t *testing.T) {
+	s, m := newStage(t), call()
+	m.FailsOver, m.Throttled = true, true
+	s.submit(m)
+	s.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
+	s.callerGets(outcome{code: wire.CodeUnavailable})
+}
+
 func TestAnswersThatWereGivenUpOnShowAQueueToo(t *testing.T) {
 	c := newCrowd(t)
 	for actor := range crowdSize {

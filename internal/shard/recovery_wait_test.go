@@ -160,24 +160,7 @@ func TestCallersAdoptOrphansOnlyAsFastAsTheHolderKeepsUp(t *testing.T) {
 			caller := s.anyBut(0, s.standbyOf(0))
 			s.destroyDatacenter(0, prologue)
 			s.run(receiptsExpire)
-			// callAll makes one attempt at each orphan, and returns for how many that begins an adoption.
-			callAll := func() (adopted int) {
-				l := s.leaders[caller]
-				for i := range orphans {
-					key := fmt.Sprint(kind, "a", i)
-					for _, survivor := range s.leaders[1:] {
-						survivor.dir.Learn(&wire.Binding{Key: key, Version: 1, Id: fmt.Sprintf("%020d", i)})
-					}
-					if l.dir.Orphan(l.dir.Binding(key)) {
-						l.Receive(s.now, wire.Frame{From: wire.NodeAddr(caller, gatewayNode), Body: &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: key}})
-					}
-					if l.dir.InFlight(key) {
-						adopted++
-					}
-				}
-				s.run(2 * time.Second)
-				return adopted
-			}
+			callAll := func() int { return s.callOrphans(caller, orphans) }
 			if first := callAll(); first != 128 {
 				t.Fatalf("%d were adopted at once", first)
 			}

@@ -25,8 +25,6 @@ func (r *Recoverer) MayAdopt(key string) bool {
 	return true
 }
 
-func (r *Recoverer) Dbg() string {
-	return fmt.Sprint(int(r.headroom.limit), len(r.called.begun), len(r.sweep.begun))
 func (r *Recoverer) underWay() int { return len(r.called.begun) + len(r.sweep.begun) }
 
 func (r *Recoverer) noHeadroom() bool { return r.underWay() >= int(r.headroom.limit) }
