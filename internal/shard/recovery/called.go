@@ -18,7 +18,9 @@ func (r *Recoverer) MayAdopt(key string) bool {
 	if r.dir.Failover.Home.FailsOver(wire.KindOf(key)) {
 		limit += failoverPlaces
 	}
-	if _, begun := r.called.begun[key]; !begun && (r.called.full() || r.underWay() >= limit) {
+	// Half is always for callers. The sweep keeps its places while it fetches, which may take minutes.
+	crowded := r.underWay() >= limit && len(r.called.begun) >= limit/2
+	if _, begun := r.called.begun[key]; !begun && (r.called.full() || crowded) {
 		return false
 	}
 	r.called.begun[key] = work{r.t.Now, true}

@@ -112,6 +112,7 @@ type sweep struct {
 	adopting map[string]time.Duration // those in it that have yet to be adopted
 	reads    int                      // in this step
 	tookAt   time.Duration            // when it last began on an actor
+	yielded  time.Duration            // since it last looked for alarms that are due
 }
 
 func (s *sweep) open(r *Recoverer) {
@@ -213,6 +214,7 @@ func (s *sweep) step() {
 	switch {
 	case t.Congested() || s.full() || len(s.r.jobs) > maxJobs/2: // the other half is for callers
 	case s.yields():
+		s.noteYield()
 	case s.phase == allBindings:
 		touched = s.readBindings()
 	case s.phase != resting:
@@ -237,6 +239,16 @@ func (s *sweep) mayGoOn() bool {
 		most = s.r.t.Pace.Shrink(most)
 	}
 	return !s.full() && !s.yields() && s.reads < most
+}
+
+// noteYield takes a pass that keeps waiting back to its start. It may last for hours, and alarms fall due meanwhile.
+func (s *sweep) noteYield() {
+	if s.phase == dueOrphans || s.phase == resting || s.phase == allBindings {
+		return
+	}
+	if s.yielded += s.r.t.Pace.Stretch(sweepStep); s.yielded >= dueWithin/2 {
+		s.phase, s.next, s.keys, s.yielded = dueOrphans, "", nil, 0
+	}
 }
 
 // yields reports whether the sweep leaves the room that there is to callers. An alarm is as urgent as a call.
