@@ -44,7 +44,9 @@ func TestAnOrphansAlarmRingsThoughTheSweepWaitsForRoom(t *testing.T) {
 	due := lead.Number(s.wall() + uint64(dueIn.Milliseconds()))
 	s.create(kind+"z", []*wire.Entry{{Key: []byte(wire.DueKey), Value: []byte(due)}})
 	rung := false
-	s.onRing = func(_ *host, m *wire.Ring) { rung = rung || m.Key == kind+"z" && s.leaders[dcB].dir.Binding(m.Key).Home != 0 }
+	s.onRing = func(_ *host, m *wire.Ring) {
+		rung = rung || m.Key == kind+"z" && s.leaders[dcB].dir.Binding(m.Key).Home != 0
+	}
 	s.run(copyTime)
 	s.queueSaves(s.standbyOf(0), new(25*time.Millisecond))
 	s.destroyDatacenter(0, prologue)
