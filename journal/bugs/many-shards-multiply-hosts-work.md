@@ -38,13 +38,9 @@ For 120 shards and 1,000 kinds, a peer is sent 238 KiB in the first second, agai
 | The sender sends once for each node | It does not know which node leads the peer's shard by the time that the list arrives. Not built. |
 | A connection leaves out what it has just carried | It cannot do so for a sealed frame, or for lists that differ. Not built. |
 
-<<<<<<< HEAD
-**What is left** is a cost. Each shard stores a program, and answers each host's heartbeat. The default stays at four shards for each node, since 120 [have not been shown to meet their target for CPU](../large-meshes.md#120-shards-by-default).
-=======
 A second reader found that the same eight shards took every turn while their lists kept changing: after 20 s, 16 of 24 had no catalog at all. The next turn is now kept for the shard that has gone longest without one.
 
-**What is left** is a cost, and no stall. Each shard stores a program, and answers each host's heartbeat. The default stays at four shards for each node, since 120 [have not been shown to meet their target for CPU](../large-meshes.md#120-shards-by-default).
->>>>>>> origin/next
+**What is left** is a cost. Each shard stores a program, and answers each host's heartbeat. The default stays at four shards for each node, since 120 [have not been shown to meet their target for CPU](../large-meshes.md#120-shards-by-default).
 
 **Tests.** `TestOneHostsListsFromManyShardsDoNotFillALink` counts the bytes. It used to run one shard and multiply by 120, which no sharing could pass. It now runs 120, allows 1 MiB in place of a whole frame, and checks that each has both lists.
 It is in `internal/shard/lists_test.go`, and the earlier fixes' tests are in `program_test.go`. `TestATenantsHostsCannotMakeADatacenterOfManyShardsSeemDown` is the test of the table, and runs in the soak.
