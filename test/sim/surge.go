@@ -28,6 +28,8 @@ type surge struct {
 	slow bool // the first datacenter's nodes take serviceTime
 	// lazyWork is the time that they have spent on pages and journals, which only a lazy kind's calls need.
 	lazyWork time.Duration
+	// callCost, if set, is the time that they spend on the average call, with its pages and journal.
+	callCost time.Duration
 }
 
 func (w *world) planSurge() {
@@ -94,8 +96,8 @@ func (w *world) offerCalls(times float64, length time.Duration, done func(*opera
 	next()
 }
 
-// runSurge requires that the datacenter keeps answering, lets nothing time out, and is soon back to normal.
-func (w *world) runSurge() {
+// prepareSurge wakes the surge's actors, and makes the nodes slow.
+func (w *world) prepareSurge() {
 	for range surgeKeys {
 		w.surge.keys = append(w.surge.keys, w.newKey())
 	}
@@ -104,8 +106,12 @@ func (w *world) runSurge() {
 			e.do(w.datacenters[0], k, wire.Op_CALL)
 		}
 	})
-
 	w.surge.slow = true
+}
+
+// runSurge requires that the datacenter keeps answering, lets nothing time out, and is soon back to normal.
+func (w *world) runSurge() {
+	w.prepareSurge()
 	start, answered := w.now, 0
 	w.offerCalls(pick(w, 2.0, 4.0, 10.0), surgeLength, func(op *operation) {
 		switch {
@@ -120,14 +126,24 @@ func (w *world) runSurge() {
 	w.surge.lazyWork = 0
 	w.runFor(surgeLength - surgeOnset)
 	answered += w.alarms.runs - rung // each costs a Save, as a call does
-	answered += min(answered, int(w.surge.lazyWork/serviceTime))
-	// Two calls in three write, and each has other frames too, so a call takes about serviceTime.
-	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried*4/5 {
+	callCost := w.surge.callCost
+	if callCost == 0 {
+		// Two calls in three write, and each has other frames too, so a call takes about serviceTime.
+		callCost = serviceTime
+		answered += min(answered, int(w.surge.lazyWork/serviceTime))
+	}
+	if carried := int((surgeLength - surgeOnset) / callCost); answered < carried*4/5 {
 		w.failf("in a surge, %d calls and alarms were served of the %d that a node can carry", answered, carried)
 	}
 
-	w.offerCalls(0.3, surgeRecovery+2*time.Second, func(op *operation) {
-		if op.Sent >= start+surgeLength+surgeRecovery && (op.Failed() || op.Answered-op.Sent > time.Second/2) {
+	w.runLightLoad(callCost)
+}
+
+// runLightLoad offers 0.3 of what the node can carry, and requires that it is soon served promptly.
+func (w *world) runLightLoad(callCost time.Duration) {
+	start := w.now
+	w.offerCalls(0.3*(float64(serviceTime)/float64(callCost)), surgeRecovery+2*time.Second, func(op *operation) {
+		if op.Sent >= start+surgeRecovery && (op.Failed() || op.Answered-op.Sent > time.Second/2) {
 			w.failf("after a surge, operation %d ended as %v after %v", op.Number, op.Code, op.Answered-op.Sent)
 		}
 	})

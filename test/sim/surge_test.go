@@ -28,19 +28,37 @@ func TestASurgeWithAlarmsKeepsItsThroughputOnTheRealStore(t *testing.T) {
 	}
 }
 
-// Here a write takes about as many Saves as one of 4 to 20 MiB really does.
-func TestASurgeOfWritesThatEachTakeManySavesTimesNothingOut(t *testing.T) {
-	knownbug.Expect(t, "large-writes-outlast-a-surge")
+// withManySaves runs worlds in which a write takes about as many Saves as one of 4 to 20 MiB really does.
+func withManySaves(t *testing.T, run func(*world) violation) {
 	for _, seed := range []uint64{2251937252638723, 299770988638909322, 156429855747901792} {
 		w := newWorld(seed, nil)
 		w.lazy.journalPart = 1 << 10
-		if problem := firstSurge(w); problem != "" {
+		w.surge.callCost = 4 * serviceTime // measured: 29 to 35 ms
+		if problem := run(w); problem != "" {
 			t.Fatalf("seed %d: %s", seed, problem)
 		}
 	}
 }
 
-func firstSurge(w *world) (problem violation) {
+func TestASurgeOfWritesThatEachTakeManySavesTimesNothingOut(t *testing.T) {
+	knownbug.Expect(t, "large-writes-outlast-a-surge")
+	withManySaves(t, firstSurge)
+}
+
+// If this failed, the test above would blame the surge for a load that is too much by itself.
+func TestALightLoadOfWritesThatEachTakeManySavesIsServed(t *testing.T) {
+	t.Parallel()
+	withManySaves(t, func(w *world) violation {
+		return afterWarmUp(w, func() {
+			w.prepareSurge()
+			w.runLightLoad(w.surge.callCost)
+		})
+	})
+}
+
+func firstSurge(w *world) violation { return afterWarmUp(w, w.runSurge) }
+
+func afterWarmUp(w *world, run func()) (problem violation) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			problem = cause.(violation)
@@ -48,6 +66,6 @@ func firstSurge(w *world) (problem violation) {
 	}()
 	w.found()
 	w.runFor(warmUp)
-	w.runSurge()
+	run()
 	return ""
 }

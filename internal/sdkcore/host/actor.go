@@ -96,7 +96,8 @@ type work struct {
 
 	savingBytes int
 	savingStep  stepKind
-	staged      uint64 // the acknowledged Saves that have only staged a part, and do not count until their commit
+	phaseBegan  time.Duration // when its journal began with steps of that kind
+	staged      uint64        // the acknowledged Saves that have only staged a part, and do not count until their commit
 	bulky       question
 	inLine      bool // for its turn to ask that
 

@@ -42,6 +42,22 @@ func (q question) timeout() time.Duration {
 	return resendEvery * time.Duration(1+min(q.bytes/wire.PageBytes, 3))
 }
 
+// favorOldestJournal has a journal whose turn has come change places with the one that has been staging, or applying, for longest.
+// If journals shared the turns evenly they would all end together, and perhaps all too late. Other questions keep their places.
+func (b *bulk) favorOldestJournal() {
+	isJournal := func(a *actor) bool { return a.work != nil && a.work.inLine && a.work.savingStep != noStep }
+	if !isJournal(b.waiting[0]) {
+		return
+	}
+	oldest := 0
+	for i, a := range b.waiting {
+		if isJournal(a) && a.work.phaseBegan < b.waiting[oldest].work.phaseBegan {
+			oldest = i
+		}
+	}
+	b.waiting[0], b.waiting[oldest] = b.waiting[oldest], b.waiting[0]
+}
+
 // lineUp replaces an actor's bulky question, and asks those whose turn has come.
 func (s *Shard) lineUp(a *actor, q question) {
 	w := a.work
@@ -55,6 +71,7 @@ func (s *Shard) lineUp(a *actor, q question) {
 		s.bulk.waiting = append(s.bulk.waiting, a)
 	}
 	for len(s.bulk.waiting) > 0 && s.bulk.asked < bulkWindow {
+		s.bulk.favorOldestJournal()
 		next := s.bulk.waiting[0]
 		s.bulk.waiting[0], s.bulk.waiting = nil, s.bulk.waiting[1:]
 		if w := next.work; w != nil && w.inLine {

@@ -76,6 +76,28 @@ func TestBulkyQuestionsTakeTurnsAndSmallOnesPass(t *testing.T) {
 	}
 }
 
+func TestJournalsGiveTheirTurnsToTheOldest(t *testing.T) {
+	c := newCrowd(t)
+	c.hear(c.leader, &wire.Lease{Term: c.term, Session: c.session, Duration: 1, ClusterVersion: wire.Version2})
+	part := strings.Repeat("v", partBytes)
+	for _, id := range []string{"a", "b", "c"} {
+		c.load(id, "", "")
+		c.finish("", "x="+part, "y="+part, "z="+part)
+		c.pass(time.Millisecond)
+	}
+	c.load("-", "", "")
+	c.finish("", "x="+part) // it needs no journal
+	saved := map[string]uint64{}
+	for i := 0; i < len(c.asked); i++ {
+		id := c.asked[i]
+		saved[id]++
+		c.pass(time.Millisecond)
+		c.hear(c.leader, &wire.Saved{Term: c.term, Id: id, Generation: c.generation, Seq: saved[id]})
+	}
+	// Each has three parts to stage, a small commit that waits for no turn, and three parts to apply. The plain Save stays fourth.
+	c.wantAsked(strings.Split("aaa-abbbcbccacaabbbccc", "")...)
+}
+
 func TestAnUnansweredSaveIsRepeatedLessAndLessOften(t *testing.T) {
 	c := newCrowd(t)
 	c.load("a", "", "")

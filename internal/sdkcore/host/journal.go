@@ -202,6 +202,9 @@ func (s *Shard) flushJournal(a *actor) bool {
 			Key: a.key, Id: a.id, Generation: a.generation, Seq: a.acknowledged() + 1, LastSave: a.lastSave,
 			Entries: step.entries, StateBytes: step.size, ReceiptBytes: w.declaredReceipts,
 		}
+		if step.kind != w.savingStep {
+			w.phaseBegan = s.now
+		}
 		w.savingBytes, w.savingStep, w.askAt = w.saving.SizeVT(), step.kind, 0
 	}
 	return true

@@ -32,6 +32,8 @@ export interface Step {
   readonly stages?: boolean;
   /** That it declares for the actor. */
   readonly size: number;
+  /** Shared by the steps that stage one journal, or that apply it. It begins when the first is made a Save. */
+  readonly phase: { began?: number };
 }
 
 export const partKey = (part: Write[]): Bytes => (JOURNAL + (part.at(-1) as Write)[0].slice(1)) as Bytes;
@@ -95,9 +97,10 @@ export class Journal {
       this.parts.at(-1)?.push(write);
       bytes += write[0].length - 1 + (write[1]?.length ?? 0);
     }
+    const phase = {};
     for (const part of this.parts) {
       staged += sizeOf(part);
-      this.steps.push({ writes: part, stages: true, size: staged });
+      this.steps.push({ writes: part, stages: true, size: staged, phase });
     }
   }
 
@@ -136,7 +139,7 @@ export class Journal {
       return { writes, size: this.#loadedSize };
     }
     const stale = this.parts.splice(0).map((part): Write => [partKey(part), null]);
-    if (stale.length > 0) this.steps.push({ writes: stale, size: others });
+    if (stale.length > 0) this.steps.push({ writes: stale, size: others, phase: {} });
     return { writes: [], size: others };
   }
 
@@ -154,10 +157,11 @@ export class Journal {
    * That is too much, but only the sum of what a lazy actor's writes replace is known.
    */
   #queueApplying(size: number, final: number): void {
+    const phase = {};
     for (const part of this.parts) {
       const writes: Write[] = [...part, [partKey(part), null]];
-      if (part === this.parts.at(-1)) this.steps.push({ writes: [...writes, [JOURNAL, null]], size: final });
-      else this.steps.push({ writes, size });
+      if (part === this.parts.at(-1)) this.steps.push({ writes: [...writes, [JOURNAL, null]], size: final, phase });
+      else this.steps.push({ writes, size, phase });
     }
     this.parts = [];
   }

@@ -42,12 +42,14 @@ export class Question {
     return this.#askedIn === shard.term && this.#askedAfter === shard.reconnections;
   }
 
-  /** Takes the size of the question, or of its answer. */
-  isDue(size: number | "page"): boolean {
+  /** Takes the size of the question, or of its answer. For the time, see `Ticket`. */
+  isDue(size: number | "page", phaseBegan?: number): boolean {
     const { shard } = this.#actor;
     const bytes = size === "page" ? PAGE_BYTES : size;
     if (bytes >= MIN_BULK)
-      this.#ticket ??= shard.bulk.join(bytes, () => asHost(() => queueMicrotask(() => this.#actor.advance())));
+      this.#ticket ??= shard.bulk.join(bytes, phaseBegan, () =>
+        asHost(() => queueMicrotask(() => this.#actor.advance())),
+      );
     if (!shard.leader || this.#ticket?.state === "waiting") return false;
     if (!this.#sentOnThisConnection) return true;
     // While the leader still answers Saves that were sent before it, the question is most likely in its queue.
