@@ -105,7 +105,7 @@ func (g *group) inspectCopies(b kv.Batch) {
 	for _, e := range g.data.table(lead.Bindings) {
 		if b := g.data.binding(e.key[1:]); b.Live() && b.Home == g.dc.index {
 			named[states.Of(b)] = true
-			g.noteRevision(b)
+			g.noteRevision(b, g.data.revision(b), states.Of(b))
 		}
 	}
 	for _, e := range g.data.table(lead.Copies) {
@@ -119,6 +119,10 @@ func (g *group) inspectCopies(b kv.Batch) {
 	for _, e := range g.data.table(lead.Swaps) {
 		if b := g.data.binding(e.key[1:]); b.Live() && b.Home == g.dc.index {
 			named[states.StagedFor(b)] = true
+			if swap := recordOf[wire.Swap](g.data, lead.Swaps, e.key[1:]); swap.Committed { // it must end as that, in place or as a copy
+				last, _ := g.data.Get(states.LastKey(b.Id))
+				g.noteRevision(b, states.ParseNumber(last).Next(swap.Generation).Revision(b), states.StagedFor(b))
+			}
 		}
 	}
 	for _, e := range g.data.table(lead.Remains) {
@@ -150,12 +154,11 @@ func changesCopies(b kv.Batch) (changes bool) {
 }
 
 // noteRevision remembers the state that a home has committed.
-func (g *group) noteRevision(b *wire.Binding) {
-	revision := g.data.revision(b)
+func (g *group) noteRevision(b *wire.Binding, revision *wire.Revision, c states.Copy) {
 	if revision == nil {
 		return
 	}
-	state := slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.CopiedFor(b, []byte(e.key)) })
+	state := slices.DeleteFunc(g.data.contents(c), func(e entry) bool { return !states.CopiedFor(b, []byte(e.key)) })
 	state = g.w.comparable(b.Id, revision, state)
 	at := revisedAt(b.Id, revision)
 	if earlier, known := g.w.revisions[at]; !known {
