@@ -60,6 +60,14 @@ Each takes 32 bytes more, and no more allocations. A whole call costs over 100 �
 Two TypeScript hosts ran side by side on the same three cores, and got the same calls to a counter, half of them writes. One was `ec9f26a7`, and the other was from just before that and `79069225`, which added tasks, instances, ephemeral and large messages, and schedules.
 In five runs of about 60,000 calls at about 100 µs each, the newer took 0.8, 0.9, −1.4, 0.6 and 1.2% more CPU. The limit is 2%.
 
+In Go, two clusters of `berth dev` shared four cores: one of a commit, and one of its parent. They took turns at batches of 32 calls to counters, half of them writes.
+Each pair had six runs of about 33,000 calls, which cost the home's node and host about 160 µs each. These are the means and ranges of the change in CPU time.
+
+| | Node and host | The host alone |
+|---|---|---|
+| Tasks, `c2c34ff1` | 0.3% (−0.7 to 2.4) | −0.2% (−3.0 to 3.5) |
+| Instances, messages and schedules, `79069225` | −0.2% (−1.9 to 0.5) | 0.9% (−1.9 to 3.3) |
+
 ## An attempt to break them
 
 The two cores were compared line by line, and agree. The rest was done on real processes, with the TypeScript host and client, one node in each of three datacenters, and one shard, on three cores of a busy machine. Each case ran once.

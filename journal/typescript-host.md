@@ -52,7 +52,7 @@ A host on a quiet machine takes 82 µs a write, and [the target](rivals-side-by-
 With [1,000 agents](task-output.md#a-thousand-agents), a cancel's p99 was up to 15 ms over a call's, though their medians were 1 ms apart.
 
 **The cause is V8's deoptimization.** In that benchmark no task ends for 15 s, so a host's hot code is compiled for tasks that never do. Its first cancel makes V8 discard much of that code, and compile some 40 functions.
-All ten hosts do so within one second, on a machine that has 22 of 32 cores busy. Most of the slowest cancels fell in the first 1.3 s of the 3, when the hosts' main threads waited for a core for up to 31% of the time, against 9% before. No collection of over 6 ms fell there.
+All ten hosts do so within one second, on a machine that has 22 of 32 cores busy. Most of the slowest cancels fell in the first 1.3 s of the 3, when the hosts' main threads waited for a core for up to 31% of the time, against 9% before. The four hosts that we read had no collection of over 6 ms there.
 
 **The changes,** in `783ff9a3`, were not timed apart.
 
