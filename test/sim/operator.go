@@ -27,9 +27,10 @@ type operator struct {
 	taken map[uint64]bool
 
 	counts   map[backedUp]uint32
-	restored map[string]bool // by ID
+	restored map[string]*wire.Revision // by ID: the lowest that a restore has given it
 	// lossTimes has those that shards have dated their losses at, in Unix milliseconds.
 	lossTimes map[int64]bool
+	rejoins
 
 	// These are true times, which no wall clock can put out of order.
 	ended    []time.Duration          // when each of the files was finished
@@ -40,16 +41,17 @@ type operator struct {
 
 // admin is what every run needs of an operator, since a loss holds actors until somebody releases them.
 type admin struct {
-	lastSeq  uint64
-	awaiting map[uint64]func(wire.Message)
-	busy     int
-	holding  bool          // a datacenter has lost everything
-	heldFrom time.Duration // no shard held before this
-	released bool          // for good
-	asked    bool          // for a release
-	accepted map[acceptance]bool
-	adopted  map[string]bool   // by ID: a declaration of loss has accepted the state that it was recovered with
-	wentOnIn map[string]uint64 // by ID: the last generation that took up older state, or none, with no hook
+	lastSeq    uint64
+	awaiting   map[uint64]func(wire.Message)
+	busy       int
+	holding    bool          // a datacenter has lost everything
+	heldFrom   time.Duration // no shard held before this
+	released   bool          // for good
+	asked      bool          // for a release
+	accepted   map[acceptance]bool
+	adopted    map[string]bool   // by ID: a declaration of loss has accepted the state that it was recovered with
+	wentOnIn   map[string]uint64 // by ID: the last generation that took up older state, or none, with no hook
+	wentOnWith map[string]string // by ID: the counter in that state
 
 	askedAfresh bool              // for a release that starts actors afresh
 	allAfresh   bool              // every actor of every loss has been told
@@ -68,21 +70,42 @@ func (w *world) noteAccepted(m *wire.State) {
 	}
 	if w.admin.accepted == nil {
 		w.admin.accepted, w.admin.wentOnIn = map[acceptance]bool{}, map[string]uint64{}
-		w.admin.emptiedIn = map[string]uint64{}
+		w.admin.emptiedIn, w.admin.wentOnWith = map[string]uint64{}, map[string]string{}
 	}
 	w.inspectAccepted(m)
 	w.admin.accepted[acceptance{m.Id, m.Generation}] = true
 	if !w.plan.restores && slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.OlderKey }) {
 		w.admin.wentOnIn[m.Id] = max(w.admin.wentOnIn[m.Id], m.Generation)
+		b := w.latest[m.Key]
+		data := w.datacenters[b.Home].groups[wire.ShardOf(m.Key, w.cluster.Shards)].data
+		if stored, found := data.handlersValue(string(lead.States)+statePrefix(b), counterKey); found && b.Id == m.Id {
+			w.admin.wentOnWith[m.Id] = string(stored)
+		}
 	}
 }
 
-func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
+// failedOverAsAccepted reports whether a call finds the very count that an operator accepted, before the actor failed over.
+// The home's note of the acceptance is not copied, and the next home needs none once the state's mark is gone.
+func (w *world) failedOverAsAccepted(m *wire.Request, stored []byte) bool {
+	accepted, known := w.admin.wentOnWith[m.Id]
+	adopted := w.failovers.adopted[m.Id]
+	return known && accepted == string(stored) && w.admin.wentOnIn[m.Id] < adopted && adopted < m.Generation
+}
+
+func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] != nil }
+
+// forgetRestoresAfter hears that an actor goes on from a complete copy. If that is from before every restore, it has nothing of any.
+func (o *operator) forgetRestoresAfter(id string, taken *wire.Revision) {
+	if o.hasRestored(id) && taken.Compare(o.restored[id]) < 0 {
+		delete(o.restored, id)
+	}
+}
 
 func (w *world) hireOperator() {
-	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}, taken: map[uint64]bool{}}
+	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]*wire.Revision{}, taken: map[uint64]bool{}}
 	w.operator.lossTimes, w.operator.restores = map[int64]bool{}, map[uint64]time.Duration{}
 	w.operator.written, w.operator.erased = map[string]time.Duration{}, map[string]time.Duration{}
+	w.operator.rejoins = rejoins{map[*group]time.Duration{}, map[*group]time.Duration{}}
 	p := &w.plan
 	p.faults = append(p.faults[:min(2, len(p.faults))], named(pick(w, "wipe", "lose"), pick(w, "wipe", "lose", "roll back", "depose"))...)
 	p.length, p.keys, p.bigState, p.hostsWitness = p.length+8*time.Second, p.keys+2, w.oneIn(3), false
@@ -93,6 +116,7 @@ func (w *world) operate() {
 	if w.operator == nil || !w.turmoil {
 		return
 	}
+	w.noteRejoins()
 	switch dc, files := pick(w, w.datacenters...), w.operator.files; {
 	case w.admin.busy >= 6:
 	case w.oneIn(8):
@@ -157,17 +181,29 @@ func (w *world) backUp(dc *datacenter) {
 		return
 	}
 	w.operator.taken[taken] = true
+	inspect := w.expectBackup(dc)
+	w.takeBackup(dc, taken, func(file []byte, actors int) {
+		if actors > 0 {
+			w.operator.files, w.operator.ended = append(w.operator.files, file), append(w.operator.ended, w.now)
+		}
+		if file != nil {
+			inspect(w.readFile(file))
+		}
+	})
+}
+
+// takeBackup gives no file after three failed questions, or if it began amid faults and those have stopped.
+func (w *world) takeBackup(dc *datacenter, taken uint64, done func(file []byte, actors int)) {
 	var file bytes.Buffer
-	taker, inspect := backup.NewTaker(&file, taken, backup.Options{Round: aRound}), w.expectBackup(dc)
+	taker, turmoil := backup.NewTaker(&file, taken, backup.Options{Round: aRound}), w.turmoil
 	var step func(m *wire.Backup, tries int)
 	step = func(m *wire.Backup, tries int) {
 		switch {
-		case m == nil && taker.Actors > 0:
-			w.operator.files, w.operator.ended = append(w.operator.files, file.Bytes()), append(w.operator.ended, w.now)
-			fallthrough
 		case m == nil:
-			inspect(w.readFile(file.Bytes()))
-		case tries > 0 && w.turmoil:
+			done(file.Bytes(), taker.Actors)
+		case tries == 0 || w.turmoil != turmoil:
+			done(nil, 0)
+		default:
 			askLeader(w, dc, m.Datacenter, m.Shard, m, &m.Seq, func(answer *wire.BackedUp) {
 				if answer == nil || answer.Error != nil {
 					step(m.CloneVT(), tries-1)
@@ -235,6 +271,12 @@ func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done fun
 		}
 	}
 	next()
+}
+
+// restoreWhole allows two questions for each bundle of a large file: one finds its actors' home, and one goes there.
+func (w *world) restoreWhole(dc *datacenter, file []byte, done func(ok bool)) {
+	_, bundles := w.readFile(file)
+	w.restoreFile(dc, file, max(30, 2*len(bundles)), done)
 }
 
 // hold takes one shard after another, and stops at the first that fails.
@@ -313,23 +355,6 @@ func (dc *datacenter) empty() bool {
 	return slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.seat(dc.index).GetBeat() == 0 })
 }
 
-// hasHalfReplacedActor reports whether a restore has erased the older state of one of a file's actors, and was then interrupted.
-// No release ends that actor's hold: the restore must be run again.
-func (w *world) hasHalfReplacedActor(file []byte) bool {
-	_, bundles := w.readFile(file)
-	for _, bundle := range bundles {
-		for _, a := range bundle.Actors {
-			var note wire.Restoration
-			b := w.latest[a.Key]
-			w.datacenters[b.Home].groups[bundle.Shard].data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
-			if b.Live() && b.Id == a.Id && note.Replacing {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // dismissOperator requires that a restore can finish, and that the hold can be ended.
 func (w *world) dismissOperator(alive []*datacenter) {
 	if w.operator == nil {
@@ -343,16 +368,9 @@ func (w *world) dismissOperator(alive []*datacenter) {
 		return ""
 	})
 	w.runFor(wire.MaxFrameAge)
-	for i, file := range slices.Backward(w.operator.files) {
-		if w.hasHalfReplacedActor(file) {
-			w.require(func(e errands) {
-				e.run(fmt.Sprint("restore ", i, " again"), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
-			})
-		}
-	}
 	for i, file := range slices.Backward(w.operator.files[max(0, len(w.operator.files)-3):]) {
 		w.require(func(e errands) {
-			e.run(fmt.Sprint("restore ", i), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
+			e.run(fmt.Sprint("restore ", i), func(report func(bool)) { w.restoreWhole(pick(w, alive...), file, report) })
 		})
 		w.inspectRestored(file)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -221,7 +222,8 @@ func (r *taskRun) proceed() {
 		return
 	}
 	name := fmt.Sprint(r.ID, "/", i)
-	step := &hosting.Step{Name: name, Done: func(value []byte, err *wire.Error) { r.done(name, r.job.steps[i], string(value), err) }}
+	// Berth is not given the task's ID. If a loss has the task started again, its steps must have the same keys, and its child only one start.
+	step := &hosting.Step{Name: path.Base(name), Done: func(value []byte, err *wire.Error) { r.done(name, r.job.steps[i], string(value), err) }}
 	switch r.job.steps[i] {
 	case talks:
 		step.Run = r.tries(name, func(try *hosting.Try) {
@@ -313,7 +315,7 @@ func (r *taskRun) delegate(try *hosting.Try) {
 
 func (r *taskRun) done(step string, kind stepKind, value string, err *wire.Error) {
 	w, all, outcome := r.w, r.w.workers, value+err.GetCode()
-	r.requireSaved(wire.TaskValueKey(r.ID, wire.TaskStepPrefix+step))
+	r.requireSaved(wire.TaskValueKey(r.ID, wire.TaskStepPrefix+path.Base(step)))
 	first, again := all.outcomes[step]
 	switch {
 	case again && first != outcome && r.remembers():
