@@ -63,9 +63,20 @@ At scale 0.35 the p99 overhead was 25.4, 22.5 and 24.4 ms. It had been 36.5, 26.
 At 0.25 it was 24.2, 25.1 and 21.1, no better than at 0.35, and worse than 0.1.0's 18.7, 24.0 and 16.1. We have not found why. The loops probably batch too little there for these changes to apply, and that is the next thing to try.
 With 12 cores stolen, scale 0.4 fell 10 s behind, and 3.4 million operations failed. No answer was wrong.
 
-**The loop's changes probably cost something in an HTTP surge on one core.** Four runs of `docs/measure.sh surge-http` had eight cores each of one quiet machine.
+**The loop's changes seemed to cost something in an HTTP surge on one core.** Four runs of `docs/measure.sh surge-http` had eight cores each of one quiet machine.
 They answered 1,690 and 1,620 calls a second before (`fa690d7e`), and 1,583 and 1,499 after (`20c27d6c`), both without huge pages. One pair on a busy machine gave 2,890 and 2,569.
 Both builds dipped to 700 a second and took 5 s to refuse at p99, so the generator may have been short of cores too. We have not found which change is the cause. TypeScript was not timed.
+
+**Later runs did not confirm that.** 0.1.0 and a later build ran alternately on 32 cores that did nothing else. Each run had several clusters on cores of their own, and offered each 7,620 operations a second in a shortened `surge-http`.
+These are the means of a run's clusters, in answers a second.
+
+| Each run | 0.1.0 | Later build |
+|---|---|---|
+| Three surges of 30 s, one with a frozen node; `baf5059f` | 1,782; 3,096; 3,132 | 2,652; 3,030; 2,768 |
+| Four of 25 s, ended before their answers were checked; `facc27f9` | 1,562; 3,144; 3,602; 3,949; 3,086 | 3,194; 3,358; 3,302; 4,017; 2,942 |
+
+The first run on each fresh machine was far slower, and was 0.1.0's. Without those two pairs the later build answered 0.88 to 1.07 times as many, and 0.97 on average, give or take 0.07 at 95% confidence. So a loss of a few percent is not ruled out.
+Clusters of one build in one run differed by up to two thirds, so the earlier runs were too few to show 6 to 11%. In both builds the worst second was usually under 1,000, and refusals took about 5 s at p99. That swing is the larger loss.
 
 ## What lost
 

@@ -94,6 +94,7 @@ type Recoverer struct {
 	pumping  timer.Timer
 	sweep    sweep
 	called   window // the orphans that callers have had adopted, until they are found
+	headroom headroom
 	exposure exposure
 }
 
@@ -135,6 +136,7 @@ type request struct {
 func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
 	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}, called: newWindow(calledWindow, calledQueueing)}
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
+	r.headroom.expectFlood(t.Now)
 	r.pumping.Fire = r.pump
 	r.sweep.open(r)
 	return r
@@ -238,8 +240,8 @@ func (r *Recoverer) demand(b *wire.Binding) (*job, *wire.Error) {
 			j.line.urgent = append(j.line.urgent, j)
 		}
 	}
-	if j.stage == fetching && r.noRoom() {
-		return nil, r.t.DiskSpace().Refusal()
+	if err := r.needRoom(&j.fetch); err != nil && j.stage == fetching {
+		return nil, err
 	}
 	if j.stage == expiring {
 		return nil, wire.Errorf(wire.CodeUnavailable, "the actor's state is recovered in %v, once no call that it has saved can be repeated",
@@ -323,7 +325,7 @@ func (r *Recoverer) nudge(j *job) {
 	if r.jobs[j.binding.Key] != j {
 		return
 	}
-	if r.obstacle(j.binding) != nil || j.stage == fetching && r.noRoom() {
+	if r.obstacle(j.binding) != nil || j.stage == fetching && r.needRoom(&j.fetch) != nil {
 		r.release(j) // they are told why
 	}
 	before := len(j.held)
@@ -398,6 +400,7 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 func (r *Recoverer) Receive(from wire.DC, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.FoundCopy:
+		r.noteQueueing(time.Duration(m.QueueingUs) * time.Microsecond)
 		for _, found := range m.Found {
 			if m.Nonce == r.nonce {
 				r.onFound(from, found)
