@@ -47,7 +47,7 @@ func TestCallersAdoptFewOrphansWhileAnotherSurvivorsWritesQueue(t *testing.T) {
 		t.Fatalf("%d were adopted at once while the holder had no room", adopted)
 	}
 	wait = 0
-	for range 7 {
+	for range 10 {
 		s.callOrphans(caller, 1000)
 	}
 	if adopted := s.callOrphans(caller, 1000); adopted < 100 {
