@@ -69,7 +69,7 @@ That left a fifth question for the same 35 machines: do paced adoptions spare th
 - Those confirm the inference above. Three shards of us-east failed over during setup, which the nodes now logged, and setup moved 742 actors back.
 - All 16 shards failed over within 4 s of the loss, by the logs of all four survivors.
 - After the declaration about 44,000 operations failed each second until the end, most of them refused for shards that were behind with their writes. In the first run the failures had ended after 16 s.
-  `declare-lost` itself timed out once. We cannot tell whether the machines or the pacing made that difference.
+  `declare-lost` itself timed out once. We cannot tell whether the machines or the pacing made that difference. [One machine later showed](recovering-with-no-room.md) the same refusals.
 
 So **recovery within 10 s has not been shown at full size, and survivors that are near their capacity refuse calls during one.**
 
@@ -109,4 +109,4 @@ That load has no `replicated` calls. So 200 callers then counted on a counter ea
 | Every machine came back | 37,263; none | 8,387; none |
 | All but us-east came back, and it was declared lost | 37,085; 916, the oldest from 0.27 s before the end | 10,022; none |
 
-No counter was too high. One thing was wrong: `declare-lost` said that no complete copy was in reach, though all 200 actors then came back from us-west. We did not find out why. The standby had restarted since it last heard from that home.
+No counter was too high. One thing was wrong: `declare-lost` said that no complete copy was in reach, though all 200 actors then came back from us-west. Its nodes had restarted, and [had no list of namespaces](bugs/power-cut-hid-the-copies.md).

@@ -26,7 +26,7 @@ A call that finds no room is told so, and its gateway asks again within 0.4 s, l
 | And beginning each loss small, as built | 289 | 9 |
 | No window | 1,039 | 4 |
 
-The two runs with no window differ twelvefold, so these suggest a gain and do not prove one. **Refusals were not eliminated.** At [a quarter of the load](../recovering-quickly.md#a-quarter-of-the-load-with-the-callers-window) on 32 cores there are none, as there were none before.
+The two runs with no window differ twelvefold, so these suggest a gain and do not prove one. **Refusals were not eliminated** until [later](../recovering-with-no-room.md). At [a quarter of the load](../recovering-quickly.md#a-quarter-of-the-load-with-the-callers-window) on 32 cores there are none, as there were none before.
 
 **What it costs.** Under overload the orphans' calls wait longer. `TestHowLongRecoveryTakes` recovers 100,000 actors in 9.2, 9.1 and 9.0 s, against 9.1, 8.9 and 8.7 with no window, in alternate runs on 32 quiet cores. The slowest call takes 0.7 s either way. A leader adopts between about 70 and 2,500 called actors a second. If the survivors have no room for more, calls to the rest wait, and fail as `unavailable` at their deadline.
 
