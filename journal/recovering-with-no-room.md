@@ -55,3 +55,18 @@ What still fails is nearly all calls to orphans that wait past their deadline, f
 The small beginning is the likely cause. While cores are to spare and no Save queues, the limit stays above the windows and changes nothing. That was not timed on a quiet machine.
 
 **Tests.** `headroom_test.go` in `internal/shard`, `TestAThrottledClientWaitsForAnAdoptionOutsideItsWindow`, and the mutant `adoptions_ignore_a_busy_holder`.
+
+## Idle keys
+
+With 10 million idle keys, a declaration should at most double the survivors' p99. That was [last missed](bugs/declaration-stalls-survivors.md), at 166 ms, before the searches were [paced](recovering-quickly.md#pacing-by-the-longest-waits).
+`experiments/idle` ran three times with **3 million**, on the same seven cores, with the folders in memory. Each survivor took 500 local writes a second, for 15 s before the loss and 15 s from the declaration and release. None failed, and the slowest took 32 ms.
+
+| p99 before; declared, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| eu-central, which lost its standby | 3.2; 4.1 | 3.3; 4.4 | 2.3; **5.4** |
+| ap-northeast | 3.5; 2.5 | 3.6; 2.8 | 2.1; **4.4** |
+| us-east | 3.3; 2.7 | 3.3; 3.0 | 2.7; 4.3 |
+| us-west | 3.4; 3.1 | 3.6; 3.2 | 3.0; 4.4 |
+
+So the third run misses twice, narrowly. Nothing was changed for this: with a million keys, `1f54605a` had 3.3 and 4.7 ms in eu-central. There, seeding a new standby took 27% of the node's time. In us-east the search after a release took 8%.
+Both work in steps of a fixed size, so more keys should make them last longer and hurt no more. Ten million were not run.
