@@ -19,11 +19,12 @@ One trace also showed a new home sending an awaited state a second time, from it
 
 ## A backup that omits an actor that fails over
 
-Any earlier fault had excused that, for good. `test/sim/failover_backups.go` now asks for a reason during the backup, or in the 2 s before it: a fault or a rejoin of the home, or of so many voters or links that it had no majority. A lease that has ended, or whose end is being voted on, is one too.
+Any earlier fault had excused that, for good. `test/sim/failover_backups.go` now asks for a reason during the backup, or in the 2 s before it: a fault or a rejoin of the home, or of so many voters or links that it had no majority. A lease that has ended, or whose end was voted on within two leases' time, is one too.
 At the end of every seed with failovers, each home's backup must have all such actors.
 
 The first form knew only of faults, and failed 2 of 500 seeds: a shard that is rejoining grants no lease, and one that has rejoined without some datacenter takes none.
-The second failed 4 of 2,000. In three the end was being voted on, and the fourth was [a bug](bugs/ended-suspicion-cost-a-lease.md). Two mutants, `backup_omits_what_has_failed_over` and `backup_needs_every_datacenter_for_a_lease`, show that each half can fail.
+The second failed 4 of 2,000. In three the end was being voted on, and the fourth was [a bug](bugs/ended-suspicion-cost-a-lease.md). The third, which looked for a vote on some disk, failed 1 of 7,000, whose proposer had been lost.
+Two mutants, `backup_omits_what_has_failed_over` and `backup_needs_every_datacenter_for_a_lease`, show that each half can fail.
 
 ## A failover during the benchmark's setup
 

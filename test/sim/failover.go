@@ -37,8 +37,9 @@ type failovers struct {
 	granted map[*group][]failoverGrant
 	needed  map[generationName]uint64 // the lease in each generation's binding
 
-	unleased map[generationName]bool // by the generation in the binding
-	adopted  map[string]uint64       // by ID: the generation in the binding of its latest failover
+	unleased map[generationName]bool   // by the generation in the binding
+	adopted  map[string]uint64         // by ID: the generation in the binding of its latest failover
+	votedAt  map[version]time.Duration // when the last frame of its consensus was sent
 }
 
 type failoverGrant struct {
@@ -59,6 +60,7 @@ func (w *world) planFailover() {
 	}
 	w.failovers = failovers{used: true, switched: w.oneIn(5), granted: map[*group][]failoverGrant{}, needed: map[generationName]uint64{}}
 	w.failovers.unleased, w.failovers.adopted = map[generationName]bool{}, map[string]uint64{}
+	w.failovers.votedAt = map[version]time.Duration{}
 	w.failovers.optionOff = w.failovers.switched && w.oneIn(2)
 	if !p.hostsWitness && !p.realStore && w.surge == nil && !w.oneIn(4) { // a failover takes one long fault, and calm elsewhere
 		p.faults = append(p.faults, slices.Repeat([]faultKind{{name: "silence a home", strike: (*world).silenceHome, cuts: true}}, len(p.faults))...)
@@ -207,6 +209,8 @@ func (g *group) inspectFailoverFrame(f wire.Frame) {
 			all.granted[g] = append(slices.DeleteFunc(all.granted[g], func(l failoverGrant) bool { return !l.holds() }), grant)
 			g.inspectFailoverLeases()
 		}
+	case *wire.Consensus:
+		all.votedAt[version{g.shard, m.Key, m.Version}] = g.w.now
 	case *wire.State:
 		if _, known := all.needed[generationName{m.Id, m.Generation}]; !known {
 			all.needed[generationName{m.Id, m.Generation}] = max(m.FailoverLease, g.data.binding(m.Key).GetFailoverLease())
@@ -228,7 +232,7 @@ func (w *world) inspectFailover(shard wire.Shard, b *wire.Binding) {
 	if w.failovers.used && b.Live() && b.FailoverLease == 0 {
 		w.failovers.unleased[generationName{b.Id, b.Generation}] = true
 	}
-	if b.Adoption.GetFailoverLease() != 0 {
+	if w.failovers.used && b.Adoption.GetFailoverLease() != 0 {
 		w.failovers.adopted[b.Id] = b.Generation
 	}
 	if b.Failover == nil {

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -40,8 +41,9 @@ func (w *world) noteRejoins() {
 func (g *group) mayLackLease(b *wire.Binding, since time.Duration) bool {
 	g.w.noteRejoins()
 	since = max(0, since-leaseRegained)
-	ending := slices.ContainsFunc(g.w.datacenters, func(dc *datacenter) bool { return dc.groups[g.shard].data.inFlight(g.leaseKey()) })
-	if ending || b.FailoverLease <= g.endedLeases() {
+	// Whoever is asked to end a lease lets its grant run out, and then waits as long again for the proposer, who may be gone.
+	votedAt, voted := g.w.failovers.votedAt[version{g.shard, g.leaseKey(), b.FailoverLease}]
+	if voted && votedAt+2*directory.FailoverLease > since || b.FailoverLease <= g.endedLeases() {
 		return true
 	}
 	missing := g.mayHaveMissed(since)
