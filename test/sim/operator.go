@@ -27,7 +27,7 @@ type operator struct {
 	taken map[uint64]bool
 
 	counts   map[backedUp]uint32
-	restored map[string]bool // by ID
+	restored map[string]*wire.Revision // by ID: the lowest that a restore has given it
 	// lossTimes has those that shards have dated their losses at, in Unix milliseconds.
 	lossTimes map[int64]bool
 	rejoins
@@ -92,10 +92,17 @@ func (w *world) failedOverAsAccepted(m *wire.Request, stored []byte) bool {
 	return known && accepted == string(stored) && w.admin.wentOnIn[m.Id] < adopted && adopted < m.Generation
 }
 
-func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
+func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] != nil }
+
+// forgetRestoresAfter hears that an actor goes on from a complete copy. If that is from before every restore, it has nothing of any.
+func (o *operator) forgetRestoresAfter(id string, taken *wire.Revision) {
+	if o.hasRestored(id) && taken.Compare(o.restored[id]) < 0 {
+		delete(o.restored, id)
+	}
+}
 
 func (w *world) hireOperator() {
-	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}, taken: map[uint64]bool{}}
+	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]*wire.Revision{}, taken: map[uint64]bool{}}
 	w.operator.lossTimes, w.operator.restores = map[int64]bool{}, map[uint64]time.Duration{}
 	w.operator.written, w.operator.erased = map[string]time.Duration{}, map[string]time.Duration{}
 	w.operator.rejoins = rejoins{map[*group]time.Duration{}, map[*group]time.Duration{}}
@@ -348,23 +355,6 @@ func (dc *datacenter) empty() bool {
 	return slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.seat(dc.index).GetBeat() == 0 })
 }
 
-// hasHalfReplacedActor reports whether a restore has erased the older state of one of a file's actors, and was then interrupted.
-// No release ends that actor's hold: the restore must be run again.
-func (w *world) hasHalfReplacedActor(file []byte) bool {
-	_, bundles := w.readFile(file)
-	for _, bundle := range bundles {
-		for _, a := range bundle.Actors {
-			var note wire.Restoration
-			b := w.latest[a.Key]
-			w.datacenters[b.Home].groups[bundle.Shard].data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
-			if b.Live() && b.Id == a.Id && note.Replacing {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // dismissOperator requires that a restore can finish, and that the hold can be ended.
 func (w *world) dismissOperator(alive []*datacenter) {
 	if w.operator == nil {
@@ -378,13 +368,6 @@ func (w *world) dismissOperator(alive []*datacenter) {
 		return ""
 	})
 	w.runFor(wire.MaxFrameAge)
-	for i, file := range slices.Backward(w.operator.files) {
-		if w.hasHalfReplacedActor(file) {
-			w.require(func(e errands) {
-				e.run(fmt.Sprint("restore ", i, " again"), func(report func(bool)) { w.restoreWhole(pick(w, alive...), file, report) })
-			})
-		}
-	}
 	for i, file := range slices.Backward(w.operator.files[max(0, len(w.operator.files)-3):]) {
 		w.require(func(e errands) {
 			e.run(fmt.Sprint("restore ", i), func(report func(bool)) { w.restoreWhole(pick(w, alive...), file, report) })

@@ -233,14 +233,16 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		3338595075096953621,                                                                                 // a release missed an actor that had failed over twice
 		900737552019883135,                                                                                  // a suspicion that had ended cost a home its failover lease
 		864708755000920461,                                                                                  // the check forgot, at a failover, that an operator had accepted a state
-		5495167389286396388,                                                                                 // the check took two tasks, one before a loss and one after, for one
+		5495167389286396388,                                                                                 // a task that was started again gave its steps other names
 		166088515642142822,                                                                                  // the operator gave up on a large restore that was going well
 		918736695807552883, 900861934274811782, 5517474933025708880, 865272941906946201, 396318005161194581, // a queue that no node has was timed
 		927741661679305096,                       // a late reply crashed a gateway
+		5477011707827699311,                      // calls that had waited for a copy were refused as overloaded
 		5487094091015442464,                      // a datacenter was retired with a copy that it had taken after its last search
 		5571603821741658850,                      // a cut-off home restored an actor that had failed over
 		5494954495347435600, 5476940096837960180, // the check wanted a new copy for a replicated kind's read, with nowhere to put it
-		865308200293474035,                       // it took a write that was only staged for state
+		865308200293474035,                      // it took a write that was only staged for state
+		5503979458586915081, 878219695619000074, // the first page of a recovery or a restore erased the state
 		5661957254906024608,                      // an actor with half of a state passed for one that had saved nothing
 		2757329495629844884, 5621126821889084308, // the number of half an import was sent to the standby
 		2621113266807413532,                    // the check took a Save under a hold for a wake

@@ -65,6 +65,10 @@ func (r *Recoverer) mustAnswer(b *wire.Binding) uint32 {
 // obstacle says what keeps an actor's recovery from going on, or returns nil.
 func (r *Recoverer) obstacle(b *wire.Binding) *wire.Error {
 	switch {
+	case r.home.Swapping(b.Key) && r.noRoom():
+		return r.t.DiskSpace().Refusal()
+	case r.home.Swapping(b.Key):
+		return wire.Errorf(wire.CodeUnavailable, "the actor's state has been recovered or restored, and is being put in place")
 	case !r.dir.Serving():
 		return wire.Errorf(wire.CodeUnavailable, "the actor's state cannot be recovered until its home has rejoined the other datacenters")
 	case !r.t.StandbyOf(wire.NamespaceOf(b.Key)).Known:
@@ -176,9 +180,11 @@ func (s *search) consider(from wire.DC, found *wire.Found, now time.Duration, lo
 // choose follows the last answer. It may end the batch.
 func (r *Recoverer) choose(j *job) {
 	b, s := j.binding, &j.search
-	if r.dir.InFlight(b.Key) || !r.Awaits(b) { // it may be about to leave. The job is nudged
+	if r.dir.InFlight(b.Key) || !r.mayReplace(b) { // it may be about to leave. The job is nudged
 		return
 	}
+	r.noteQueueing(r.t.Queueing)
+	r.headroom.grow(r.t.Now, r.underWay())
 	r.sweep.found(b.Key, r.t.Now)
 	r.called.found(b.Key, r.t.Now)
 	r.called.ended(b.Key) // or large states would keep small ones waiting. Fetching has a limit of its own
@@ -206,8 +212,8 @@ func (r *Recoverer) choose(j *job) {
 	case s.best == nil && own == nil && (complete || source.Generation == 0 && !s.released && s.seeded > 0 && b.Import == nil):
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
 		r.t.Note("recovered an actor that had no state")
-		r.home.Replace(b, Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete})(nil, true)
-		r.commit(j)
+		empty := Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete}
+		r.home.Replace(b, empty, true, func() { r.commit(j) }).Write(nil, true)
 	case s.best == nil || s.best.Record.Revision.Compare(own) <= 0:
 		r.keep(j, s.best != nil, doubted)
 	case r.t.Now < usableAt:
@@ -219,7 +225,7 @@ func (r *Recoverer) choose(j *job) {
 		r.release(j)
 	default:
 		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
-		j.fetch = fetch{holder: s.holder, copy: Copy{
+		j.fetch = fetch{holder: s.holder, beside: own != nil, copy: Copy{
 			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: adopted, Complete: complete,
 			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted,
 		}}
@@ -230,7 +236,7 @@ func (r *Recoverer) choose(j *job) {
 			break
 		}
 		j.giveUp = 0
-		if r.enter(j, fetching, &r.fetching); r.noRoom() {
+		if r.enter(j, fetching, &r.fetching); r.needRoom(&j.fetch) != nil {
 			r.release(j) // they are told why
 		}
 	}

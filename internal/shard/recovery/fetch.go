@@ -23,11 +23,30 @@ type fetch struct {
 	from     []byte // where the next page starts
 	expected int    // bytes of the pages that have been asked for, and have not come
 	write    Writer // nil before the first page
+	beside   bool   // the actor has a state of its own, which it keeps meanwhile
+}
+
+func (f *fetch) abandon() {
+	if f.write != nil {
+		f.write.Abandon()
+	}
 }
 
 // noRoom holds every fetch. A lost datacenter may have had more state than fits here, and a disk that it filled would stop
 // this datacenter's own actors too.
 func (r *Recoverer) noRoom() bool { return r.t.DiskSpace().RefusesGrowth() }
+
+// needRoom returns an error if a fetch must wait for disk space. One that is staged does not begin until all of it fits.
+// It would fill the disk, be given up and erased, and fill it again.
+func (r *Recoverer) needRoom(f *fetch) *wire.Error {
+	switch space, size := r.t.DiskSpace(), f.copy.Traits.GetStateBytes(); {
+	case space.RefusesGrowth():
+		return space.Refusal()
+	case space != nil && f.beside && f.write == nil && space.GrowRoom < size:
+		return wire.Errorf(wire.CodeDiskFull, "the disk of %s needs %d MiB more, to recover the actor's state beside its older one", space.Node, (size-space.GrowRoom)>>20+1)
+	}
+	return nil
+}
 
 func (r *Recoverer) askForPages(j *job) {
 	f := &j.fetch
@@ -36,7 +55,7 @@ func (r *Recoverer) askForPages(j *job) {
 		r.progress(j)
 	}
 	r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
-	if r.noRoom() {
+	if r.needRoom(f) != nil {
 		return
 	}
 	pages := min(standby.MaxFetchPages, max(1, fetchWindow/r.fetching.active))
@@ -58,7 +77,7 @@ func (r *Recoverer) onPage(m *wire.FetchedCopy) {
 		return
 	}
 	f := &j.fetch
-	if m.Gone || !r.Awaits(j.binding) {
+	if m.Gone || !r.mayReplace(j.binding) {
 		r.drop(j)
 		return
 	}
@@ -87,13 +106,17 @@ func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 			r.keep(j, false, true)
 			return
 		}
-		f.write = r.home.Replace(j.binding, f.copy)
+		f.write = r.home.Replace(j.binding, f.copy, last, func() {
+			if r.jobs[j.binding.Key] == j {
+				r.commit(j)
+			}
+		})
 	}
-	f.write(entries, last)
 	if last {
 		r.t.Note("recovered an actor from a copy")
-		r.commit(j)
+		j.stage = swapping
 	}
+	f.write.Write(entries, last)
 }
 
 // showsLoss reports whether a copy with no entries may be of an actor that had lost its state, and was held for a restore.
