@@ -39,6 +39,7 @@ type failovers struct {
 
 	unleased map[generationName]bool   // by the generation in the binding
 	adopted  map[string]uint64         // by ID: the generation in the binding of its latest failover
+	named    map[version][]quorum.Set  // by the end of a lease: the holders that each datacenter then knew its home to have named
 	votedAt  map[version]time.Duration // when the last frame of its consensus was sent
 }
 
@@ -60,7 +61,7 @@ func (w *world) planFailover() {
 	}
 	w.failovers = failovers{used: true, switched: w.oneIn(5), granted: map[*group][]failoverGrant{}, needed: map[generationName]uint64{}}
 	w.failovers.unleased, w.failovers.adopted = map[generationName]bool{}, map[string]uint64{}
-	w.failovers.votedAt = map[version]time.Duration{}
+	w.failovers.votedAt, w.failovers.named = map[version]time.Duration{}, map[version][]quorum.Set{}
 	w.failovers.optionOff = w.failovers.switched && w.oneIn(2)
 	if !p.hostsWitness && !p.realStore && w.surge == nil && !w.oneIn(4) { // a failover takes one long fault, and calm elsewhere
 		p.faults = append(p.faults, slices.Repeat([]faultKind{{name: "silence a home", strike: (*world).silenceHome, cuts: true}}, len(p.faults))...)
@@ -177,15 +178,29 @@ func (g *group) noteKeptState(r *wire.CopyRecord, held contents) {
 }
 
 // failoverSpares reports whether a recovery that has just ended need not have asked a datacenter: the former home of an actor that has
-// failed over, or, if its state was taken for complete, one which that home has never named as a holder.
+// failed over, or, if its state was taken for complete, one which that home has not named as a holder in time.
 func (g *group) failoverSpares(b *wire.Binding, dc *datacenter) bool {
 	if b.Adoption.GetFailoverLease() == 0 {
 		return false
 	}
-	var home wire.FailoverHome
-	g.data.record(lead.Progress, fmt.Sprint("/failover/", b.Adoption.Home), &home)
+	former := g.w.datacenters[b.Adoption.Home].groups[g.shard]
 	_, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
-	return dc.index == b.Adoption.Home || !marked && !quorum.Set(home.Holders).Has(dc.index)
+	return dc.index == b.Adoption.Home || !marked && (!g.holdersOf(former).Has(dc.index) || g.namedTooLate(former, b.Adoption.FailoverLease, dc))
+}
+
+func (g *group) holdersOf(home *group) quorum.Set {
+	return quorum.Set(recordOf[wire.FailoverHome](g.data, lead.Progress, home.leaseKey()).GetHolders())
+}
+
+// namedTooLate reports whether neither this shard nor a majority knew of a holder when a lease ended. No copy there has confirmed a write under it.
+func (g *group) namedTooLate(home *group, lease uint64, holder *datacenter) bool {
+	knew := quorum.Of(home.dc.index)
+	for dc, holders := range g.w.failovers.named[version{g.shard, home.leaseKey(), lease}] {
+		if holders.Has(holder.index) {
+			knew = knew.With(wire.DC(dc))
+		}
+	}
+	return g.w.failovers.used && !knew.Has(g.dc.index) && !g.voters().Quorum(knew)
 }
 
 // failoverMayLackCopies reports whether an actor's former home is yet to be declared lost, and another datacenter has had to rejoin
@@ -242,7 +257,14 @@ func (w *world) inspectFailover(shard wire.Shard, b *wire.Binding) {
 	if len(w.faults) == 0 && w.surge == nil && len(w.datacenters[b.Home].losses) == 0 {
 		w.failf("needless failover: {%v} is decided, though nothing has failed", b)
 	}
-	w.datacenters[b.Home].groups[shard].inspectFailoverLeases()
+	home := w.datacenters[b.Home].groups[shard]
+	if home.inspectFailoverLeases(); !w.failovers.used {
+		return
+	}
+	ending := version{shard, b.Key, b.Version}
+	for _, dc := range w.datacenters {
+		w.failovers.named[ending] = append(w.failovers.named[ending], dc.groups[shard].holdersOf(home))
+	}
 }
 
 // requireFailoverLease takes a generation that runs a handler, or releases a result.

@@ -13,7 +13,7 @@ import (
 
 // A home's backup omits an actor that fails over while that home lacks its lease. This file requires that:
 //
-//   - It does so only if that lease has ended or is being ended, or if a fault or a rejoin has just kept the home from a majority.
+//   - It does so only if that lease has ended, is being ended or has just begun, or if a fault or a rejoin has just kept the home from a majority.
 //   - Once faults stop, each home's backup has every such actor, whatever failovers and losses it has been through.
 
 // leaseRegained is the time from a fault's end until a home has a leader, links and its failover lease again.
@@ -43,7 +43,8 @@ func (g *group) mayLackLease(b *wire.Binding, since time.Duration) bool {
 	since = max(0, since-leaseRegained)
 	// Whoever is asked to end a lease lets its grant run out, and then waits as long again for the proposer, who may be gone.
 	votedAt, voted := g.w.failovers.votedAt[version{g.shard, g.leaseKey(), b.FailoverLease}]
-	if voted && votedAt+2*directory.FailoverLease > since || b.FailoverLease <= g.endedLeases() {
+	justBegun := g.w.failovers.votedAt[version{g.shard, g.leaseKey(), b.FailoverLease - 1}] > since
+	if voted && votedAt+2*directory.FailoverLease > since || justBegun || b.FailoverLease <= g.endedLeases() {
 		return true
 	}
 	missing := g.mayHaveMissed(since)

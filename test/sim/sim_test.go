@@ -233,6 +233,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		3338595075096953621,                                                                                 // a release missed an actor that had failed over twice
 		900737552019883135,                                                                                  // a suspicion that had ended cost a home its failover lease
 		864708755000920461,                                                                                  // the check forgot, at a failover, that an operator had accepted a state
+		5496151897869853133,                                                                                 // it wanted the copy of a holder that was named only after the failover
 		5495167389286396388,                                                                                 // a task that was started again gave its steps other names
 		166088515642142822,                                                                                  // the operator gave up on a large restore that was going well
 		918736695807552883, 900861934274811782, 5517474933025708880, 865272941906946201, 396318005161194581, // a queue that no node has was timed
