@@ -38,6 +38,9 @@ type ledgerHost struct {
 
 func (h *ledgerHost) Run(c *hosting.Call) {
 	stored, _ := c.Get(counterKey)
+	if slices.Contains(strings.Fields(string(stored)), string(c.Request.Body)) {
+		h.w.failf("took effect twice: call %s", c.Request.Body)
+	}
 	state := string(stored) + " " + string(c.Request.Body)
 	c.Put(counterKey, []byte(state))
 	h.ledger.lastRun = strings.Fields(state)
