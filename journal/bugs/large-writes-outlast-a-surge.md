@@ -18,7 +18,7 @@ On real processes, 48 calls at once each wrote 16 MiB, over HTTP, to one shard o
 
 | Refused once the others need | Go host | TypeScript host |
 |---|---|---|
-| Never, as now | 48, 0, 0 | 0, 0, 48 |
+| Never | 48, 0, 0 | 0, 0, 48 |
 | 1.25 s | 3, 45, 0 | 3, 45, 0 |
 | All the time that the call has left | 12, 36, 0; 10, 38, 0 | 9, 39, 0; 9, 39, 0 |
 
@@ -26,9 +26,22 @@ So the collapse is real, and needs no surge of requests. The rule prevents it, b
 Nor was it enough in the simulator. With 1.25 s, 3 of 9 seeds still had a call time out or end in doubt, against 7 without it. A limit by each Save's round trip refused even the calls that set up those seeds.
 A call that is refused after its handler has run also needs a fence, or its repeat stays in doubt.
 
-**A fix** would have journals wait their turn, oldest first, and refuse only a call that has spent half of its time so. A host would have to keep a finished handler's writes unapplied meanwhile. That has not been tried.
+**Half of a fix.** Journals now [end oldest first](large-writes-all-end-together.md), so a host serves as much of a burst as it has time for. The rest time out, and their journals go on.
+So under lasting overload the line grows until every call is late. The other half would refuse a call that has spent half of its time in that line.
+A host would have to keep a finished handler's writes unapplied meanwhile. That has not been tried.
 
-**Test.** `TestASurgeOfWritesThatEachTakeManySavesTimesNothingOut`. The mixed seeds keep this mixture, so about one in 1,500 of them fails.
+**Test.** `TestASurgeOfWritesThatEachTakeManySavesTimesNothingOut`. Its parts are too small to be bulky, so they take no turns, and the half above does nothing for it.
 
-No admission control can pass all of that test. With parts of 1 KiB the average call takes the node 35 ms, and not the 8 that the test assumes. So its "light" load after the surge is 1.25 to 1.43 times what the node can carry.
-Offered that load with no surge before it, each of the three seeds had 47 to 155 of about 260 calls fail or take over half a second. A fix needs a test whose rates follow that cost. The timeouts are Berth's fault at any rate.
+Its first form was wrong. With parts of 1 KiB the average call takes the node 29 to 35 ms, and not the 8 that it assumed. So its "light" load after the surge kept the node 99% busy or more:
+offered for 15 s with no surge before it, 215 to 359 of about 500 calls failed or took over half a second. It also asked for at least 300 calls and alarms in a time that holds about 187 calls.
+
+It now reckons with 32 ms, and gives no credit for pages and journals. Its seeds, its surge and its limits are the same. `TestALightLoadOfWritesThatEachTakeManySavesIsServed` shows that the light load passes by itself.
+After the surge all three seeds still fail, so the bug is real:
+
+| Seed | Timed out, or refused in doubt | Served, of 187 | Slow or failed, 5 s after the surge |
+|---|---|---|---|
+| 2251937252638723 | 163 | 175 | 2 |
+| 299770988638909322 | 191 | 24 | 5 |
+| 156429855747901792 | 18 | 126 | 7 |
+
+The mixed seeds keep this mixture, and still reckon with 8 ms, so about one in 1,500 of them fails.
