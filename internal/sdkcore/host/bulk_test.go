@@ -88,7 +88,7 @@ func TestJournalsGiveTheirTurnsToTheOldest(t *testing.T) {
 	c.load("-", "", "")
 	c.finish("", "x="+part) // it needs no journal
 	saved := map[string]uint64{}
-	for i := 0; i < len(c.asked); i++ {
+	for i := range 3*7 + 1 { // every Save
 		id := c.asked[i]
 		saved[id]++
 		c.pass(time.Millisecond)
