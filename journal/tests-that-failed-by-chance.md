@@ -112,3 +112,23 @@ A model that wrote none of these changes asked of each whether the old test was 
 | `ec1ee6c2`: the checker's conditions | A datacenter that was yet to be added counted as down. | Stricter: it takes excuses away, and adds none. |
 | `1f929195`: the pipe's window, and the plan's requests | Two ported tests had each stopped checking something. | Stricter. The TypeScript one was read, and not run. |
 | `b211b87d`: `experiments/quorums` | It gave the consensus no voters. | Only its setup changes. All five vote, and the expected latencies are the same. |
+
+## A task's extra retry on a starved machine
+
+`TestConformance/tasks/go` failed once with a retry event too many. Its log was not kept, so the failure was made again: six copies of the story in each language, amid the whole suite,
+on four cores that a compiler shared, with Go hosts that printed each lease and each stall of their own. Two Go copies failed in that way, and no TypeScript one. Four copies with no compiler beside them had all passed.
+
+| Go copy | Its second host served after | The last leases | The step was aborted, after the lease's end | Term | Result |
+|---|---|---|---|---|---|
+| b | 17.5 s | 0.12 s, answered after 2.2 s; then 0 s | 3.22 s | 4, then 7 | An extra retry |
+| c | 11.8 s | Four of 0 s | 3.45 s | 6 | Passed: the host had no lease again before the kill |
+| d | 17.7 s | Three of 0 s | 3.60 s | 4, then 8 | An extra retry |
+| The other three | 11 to 15 s | Lapsed for up to 2.8 s | Never | | Passed |
+
+**Cause.** The starved shard could not commit, so its leader could grant no lease. A host interrupts its tasks 3.15 s after its lease has ended (`sdkcore/host/tasklife.go: leaseGone`), since they may be running elsewhere.
+When leases came back the step ran again on the same host, with one retry event, and the kill then caused another. Both events are right, and the story allows only one.
+The Go story is the exposed one because its step stays open while Node.js starts amid every other story's hosts. The TypeScript story's second host served within about a second.
+
+**A wrong guess** was that one lapsed lease is enough. A host that was frozen for 2.5 s once the second host served passed in both languages. One frozen for 4 s before that failed as above, in Go.
+
+Neither Berth nor the test was changed, so it will fail again where a shard cannot commit for over 4 s. That the first failure had this cause is inferred from its symptoms.
