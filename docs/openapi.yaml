@@ -1105,7 +1105,8 @@ components:
             properties:
               name: {type: string}
               due: {type: string, format: date-time}
-              failures: {type: integer, description: How often its hook has failed. Its host's log says why.}
+              failures: {type: integer, description: How often its hook has failed.}
+              error: {type: string, description: "About the first 100 bytes of its last error. Its host's log has the rest. A host of 0.1.0 records none."}
         tasks:
           description: Its unfinished tasks, and then the latest 20 others. Only on the first page.
           type: array

@@ -132,3 +132,4 @@ The Go story is the exposed one because its step stays open while Node.js starts
 **A wrong guess** was that one lapsed lease is enough. A host that was frozen for 2.5 s once the second host served passed in both languages. One frozen for 4 s before that failed as above, in Go.
 
 Neither Berth nor the test was changed, so it will fail again where a shard cannot commit for over 4 s. That the first failure had this cause is inferred from its symptoms.
+In both of those runs `task-ends/go` and `wait/go` failed too, in the first on a shard's timeout and a handler's, and `streams/go` failed in one. With only six stories on the same cores, `tasks` and `task-ends` passed.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"strings"
 	"time"
 )
 
@@ -14,4 +15,13 @@ func Millis(t time.Time) uint64 {
 		return math.MaxInt64
 	}
 	return uint64(t.UnixMilli())
+}
+
+// SetError keeps as much of a failure's text as counts towards no quota. The alarm's other fields must have been set.
+func (a *Alarm) SetError(text string) {
+	// A TypeScript host of 0.1.0 keeps the text while its count of failures grows longer.
+	const tagAndLength, longerCount = 2, 4
+	a.Error = ""
+	room := max(alarmFields+len(a.Payload)-a.SizeVT()-tagAndLength-longerCount, 0)
+	a.Error = strings.ToValidUTF8(text[:min(len(text), room)], "")
 }

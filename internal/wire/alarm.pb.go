@@ -35,7 +35,9 @@ type Alarm struct {
 	// How often its hook has failed.
 	Failures uint32 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
 	// Tells this setting from every other of the actor: its generation, a dot, and a number that the generation uses once.
-	Token         string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	// Why its hook last failed, cut so that the alarm has at most 124 bytes beside its payload.
+	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *Alarm) GetFailures() uint32 {
 func (x *Alarm) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *Alarm) GetError() string {
+	if x != nil {
+		return x.Error
 	}
 	return ""
 }
@@ -198,13 +207,14 @@ var File_berth_v1_alarm_proto protoreflect.FileDescriptor
 
 const file_berth_v1_alarm_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/alarm.proto\x12\bberth.v1\"u\n" +
+	"\x14berth/v1/alarm.proto\x12\bberth.v1\"\x8b\x01\n" +
 	"\x05Alarm\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x04R\x03due\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1a\n" +
 	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\tR\x05token\"\xa9\x01\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\x12\x14\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\"\xa9\x01\n" +
 	"\x04Ring\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

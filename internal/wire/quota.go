@@ -79,7 +79,7 @@ type Size struct {
 // EntryCharge is added to the size of each entry, so that empty ones are not free.
 const EntryCharge = 16
 
-// alarmFields is more than an honest alarm has beside its payload.
+// alarmFields is the most that an honest alarm has beside its payload. A home of release 0.1.0 distrusts a host that saves more.
 const alarmFields = 128
 
 // Add counts an entry of an actor's state.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -136,6 +137,25 @@ func tellAlarms(s *story) {
 	s.host(s.next, s.dc).await("rang orphan")
 	s.call("k", "get", "", `{"count":0,"log":"flaky FLAKY 1;orphan ORPHAN 0;"}`)
 	s.call("k", "alarms", "", `"later;"`)
+}
+
+// An operator sees an actor's sockets and alarms, and the start of an alarm's last error as harmless text.
+func tellShown(s *story) {
+	s.visit("ada", 1)
+	s.visit("bob", 2)
+	s.call("k", "remind", `{"name": "later", "ms": 3600000}`, "")
+	s.call("k", "remind", `{"name": "broken", "ms": 0}`, "")
+	var shown string
+	failed := regexp.MustCompile(`\nbroken +\S+ +[1-9]`)
+	s.until("the alarm has failed", func() bool {
+		shown, _ = s.berth("", "actor", "get", s.kind, "k") // a refusal shows no alarm
+		return failed.MatchString(shown)
+	})
+	for _, line := range []string{`Sockets +2`, `later +\S+Z +0`, `broken +\S+Z +\d+ +"no\\x1b\[2J mail €{20,35}"`} {
+		if !regexp.MustCompile(`(?m)^` + line + `$`).MatchString(shown) {
+			s.Errorf("no line is %s in:\n%s", line, shown)
+		}
+	}
 }
 
 func tellSockets(s *story) {

@@ -17,8 +17,13 @@ function task({ id, name, status, waiting, waits_until, error }) {
   return line(`${name} ${id}`, waiting ? waits : status, error && `Last error: ${error}`);
 }
 
-const alarm = ({ name, due, failures }) =>
-  line(name, `due at ${at(due)}`, failures > 0 && `It has failed ${count(failures, "time")}: see its host's log.`);
+const alarm = ({ name, due, failures, error }) =>
+  line(
+    name,
+    `due at ${at(due)}`,
+    failures > 0 && `It has failed ${count(failures, "time")}: see its host's log.`,
+    error && `Last error: ${error}`,
+  );
 
 export const activity = ({ tasks = [], alarms = [], sockets = 0 }) => [
   tasks.length > 0 && h("h3", "Tasks"),

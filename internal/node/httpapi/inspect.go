@@ -35,6 +35,7 @@ type Alarm struct {
 	Name     string    `json:"name"`
 	Due      time.Time `json:"due"`
 	Failures uint32    `json:"failures"`
+	Error    string    `json:"error,omitempty"`
 }
 
 // Task is one that is unfinished, or among the latest to have ended.
@@ -116,7 +117,7 @@ func (h *handler) serveInspect(w http.ResponseWriter, r *http.Request, t target)
 	page.Sockets = found.Sockets
 	for _, e := range found.Alarms {
 		if saved := new(wire.Alarm); saved.UnmarshalVT(e.Value) == nil {
-			page.Alarms = append(page.Alarms, Alarm{string(e.Key), timeOf(saved.Due), saved.Failures})
+			page.Alarms = append(page.Alarms, Alarm{string(e.Key), timeOf(saved.Due), saved.Failures, saved.Error})
 		}
 	}
 	for _, task := range found.Tasks {

@@ -138,10 +138,10 @@ func (s *Session) printInspection(a *httpapi.Inspection, first bool) error {
 		t.add("Sockets", a.Sockets)
 	}
 	if len(a.Alarms) > 0 {
-		t = append(t, nil, []string{"ALARM", "DUE", "FAILURES"})
+		t = append(t, nil, []string{"ALARM", "DUE", "FAILURES", "LAST ERROR"})
 	}
 	for _, alarm := range a.Alarms {
-		t.add(alarm.Name, alarm.Due.Format(time.RFC3339), alarm.Failures)
+		t.add(alarm.Name, alarm.Due.Format(time.RFC3339), alarm.Failures, alarm.Error)
 	}
 	if len(a.Tasks) > 0 {
 		t = append(t, nil, []string{"TASK", "NAME", "STARTED", "STATUS", "LAST ERROR"})

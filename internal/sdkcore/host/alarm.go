@@ -191,13 +191,14 @@ func (s *Shard) pickAlarm(c *Call) bool {
 }
 
 // putOff is what a call that has failed saves, if it was to run an alarm.
-func (s *Shard) putOff(c *Call) {
+func (s *Shard) putOff(c *Call, err *wire.Error) {
 	if c.alarms == nil || c.alarms.alarm == nil {
 		return
 	}
 	name, old := c.Ringing()
 	wait := min(firstBackOff<<min(old.Failures, 20), longestBackOff)
 	later := &wire.Alarm{Due: wire.Millis(s.cfg.Wall().Add(wait)), At: old.At, Payload: old.Payload, Token: old.Token, Failures: old.Failures + 1}
+	later.SetError(err.Detail)
 	s.commitAlarms(c.actor, alarms{name: later})
 	if later.Failures >= keptFailing {
 		s.noteFailing(c.actor.key, true)

@@ -65,16 +65,20 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 	case err == nil || w.queued.head == nil:
 	case err.Code == wire.CodeTimeout && w.queued.head != w.ring: // a repeat may have given the call more time
 	case hook == HookRestore: // the next call tries the hook again
-		s.putOff(w.queued.head)
 		code := wire.CodeStateLost
 		if err.Code == wire.CodeDiskFull { // which passes
 			code = err.Code
 		}
-		s.hold(w.queued.pop(), nil, wire.Errorf(code, "the actor's home lost its state, and its hook failed: %s", err.Detail))
+		s.failForHook(w.queued.pop(), wire.Errorf(code, "the actor's home lost its state, and its hook failed: %s", err.Detail))
 	default:
-		s.putOff(w.queued.head)
-		s.hold(w.queued.pop(), nil, wire.Errorf(err.Code, "the actor's hook for waking failed: %s", err.Detail))
+		s.failForHook(w.queued.pop(), wire.Errorf(err.Code, "the actor's hook for waking failed: %s", err.Detail))
 	}
+}
+
+// failForHook ends the call that a failed hook ran for.
+func (s *Shard) failForHook(c *Call, err *wire.Error) {
+	s.putOff(c, err)
+	s.hold(c, nil, err)
 }
 
 // prepareDestroy stops a generation by way of its hook. One that is loading is stopped once it has loaded.

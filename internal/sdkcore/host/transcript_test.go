@@ -242,7 +242,7 @@ func (p *player) handle(w []string) {
 	case "late":
 		p.shard.LoseSend(p.now, p.call, transcriptParty+w[1])
 	case "fail":
-		p.shard.Finish(p.now, p.call, nil, wire.Errorf(wire.CodeActorError, "no"))
+		p.shard.Finish(p.now, p.call, nil, wire.Errorf(wire.CodeActorError, "%s", cmp.Or(w[1], "no")))
 	default:
 		if !p.playPages(w) && !p.playTask(w) {
 			panic("a transcript has the unknown step " + w[0])
@@ -322,6 +322,8 @@ func showEntries(entries []*wire.Entry) string {
 			text = "-" + text
 		} else if e.Key[0] == prefixUser {
 			text += "=" + showBytes(e.Value)
+		} else if alarm := new(wire.Alarm); e.Key[0] == wire.AlarmPrefix && alarm.UnmarshalVT(e.Value) == nil && alarm.Error != "" {
+			text += "(" + alarm.Error + ")"
 		}
 		shown = append(shown, text)
 	}

@@ -107,7 +107,9 @@ func inspectAlarms(table *states.Table, b *wire.Binding) (alarms []*wire.Entry) 
 	room, due := wire.PageBytes, map[*wire.Entry]uint64{}
 	table.Scan(states.Of(b), string(wire.AlarmPrefix), nil, func(name, value []byte) bool {
 		if saved := new(wire.Alarm); saved.UnmarshalVT(value) == nil {
-			e := &wire.Entry{Key: bytes.Clone(name), Value: wire.Marshal(&wire.Alarm{Due: saved.Due, Failures: saved.Failures})}
+			shown := &wire.Alarm{Due: saved.Due, Failures: saved.Failures}
+			shown.SetError(saved.Error) // a host can save any text
+			e := &wire.Entry{Key: bytes.Clone(name), Value: wire.Marshal(shown)}
 			alarms, due[e] = append(alarms, e), saved.Due
 		}
 		room -= len(name) + len(value) + wire.EntryCharge

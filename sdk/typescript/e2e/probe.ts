@@ -227,6 +227,7 @@ const probe = actor({
   ...(name.endsWith("-bare") ? {} : { onStateLost }),
   async onAlarm(c, { name, payload, failures }) {
     if (name === "flush") return flush(c, failures);
+    if (name === "broken") throw new Error(`no\x1b[2J mail ${"€".repeat(200)}`);
     exitIf(name === "crash");
     note(c, `${name} ${payload} ${failures}`);
     if (name === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));

@@ -4,7 +4,7 @@ import { equal, ok } from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { setAlarm } from "../src/core/alarms.js";
 import { type Bytes, fromArray, toArray } from "../src/core/bytes.js";
 import { Failure, type Hook, type Host, type Kind, NO_REPLY, type Outcome, TICK_EVERY } from "../src/core/host.js";
@@ -221,7 +221,7 @@ class Player implements Host {
       case "return":
         return this.#finish(Buffer.from(a));
       case "fail":
-        return this.#finish(new Failure("actor_error", "no"));
+        return this.#finish(new Failure("actor_error", a || "no"));
       default: {
         const stage: Parameters<TaskPlayer["play"]>[0] = {
           kind: this.#kind,
@@ -296,6 +296,8 @@ function showEntry({ key, value, deleted }: wire.Entry): string {
   const prefix = fromArray(key).slice(0, 1);
   const text = "ucl".includes(prefix) ? `${prefix}/${fromArray(key).slice(1)}` : prefix;
   if (deleted) return `-${text}`;
+  const error = prefix === "l" && fromBinary(wire.AlarmSchema, value).error;
+  if (error) return `${text}(${error})`;
   return prefix === "u" ? `${text}=${showBytes(value)}` : text;
 }
 

@@ -157,6 +157,23 @@ test("a listing is paged, and state is only text", async (t) => {
   await fact(page, "Home", "eu-west");
 });
 
+test("an actor's alarms and sockets are listed, and an error is only text", async (t) => {
+  await fetch(counter("busy"), { method: "PUT" });
+  const page = await open(browser, t, `${node.url}/console/#/actors?namespace=default&name=counter&key=busy`);
+  await signIn(page, manifest().token);
+  const due = "2100-06-01T00:00:00Z";
+  const alarms = [
+    { name: "mail", due, failures: 3, error: "<b>down</b>" },
+    { name: "tea", due, failures: 0 },
+  ];
+  await rewrite(page, "**/v1/admin/namespaces/**", (text) =>
+    JSON.stringify({ ...JSON.parse(text), alarms, sockets: 2 }),
+  );
+  await see(page, ".entry", /^maildue at .*2100.*failed 3 times.*Last error: <b>down<\/b>$/);
+  await see(page, ".entry", /^teadue at (?!.*(failed|error)).*2100/);
+  await see(page, "h3", "2 sockets");
+});
+
 test("the list follows changes made elsewhere, and keeps its length", async (t) => {
   await Promise.all(Array.from({ length: 60 }, (_, i) => fetch(counter(`row-${100 + i}`), { method: "PUT" })));
   const page = await open(browser, t, `${address}/#/actors`);

@@ -18,6 +18,8 @@ const EARLIEST_KEY = Buffer.from("d");
 const MAX_ALARMS = 1024;
 const MAX_NAME = 256;
 const MAX_PAYLOAD = 16 << 10;
+/** What an alarm may have beside its payload, in bytes. A home counts any more, and so would find the actor's size understated. */
+const MAX_FIELDS = 128;
 const FIRST_RETRY = 1000;
 const LONGEST_RETRY = 600_000;
 
@@ -35,6 +37,15 @@ const decode = (key: Bytes, value: Bytes): NamedAlarm => ({
   saved: fromBinary(AlarmSchema, toArray(value)),
 });
 const encode = (alarm: Alarm) => fromArray(toBinary(AlarmSchema, alarm));
+
+/** Keeps as much of a failure's text as counts towards no quota. */
+function withError(alarm: Alarm, text: string): Alarm {
+  // A host of 0.1.0 keeps the text while its count of failures grows longer.
+  const [tagAndLength, longerCount] = [2, 4];
+  const used = encode({ ...alarm, error: "" }).length - alarm.payload.length + tagAndLength + longerCount;
+  const cut = Buffer.alloc(Math.max(MAX_FIELDS - used, 0));
+  return { ...alarm, error: cut.toString("utf8", 0, cut.write(text)) }; // write keeps characters whole
+}
 
 export function getAlarm(entries: Entries, name: string): NamedAlarm | undefined {
   const value = entries.get(keyOf(name));
@@ -90,10 +101,10 @@ export function alarmTask(entries: Entries, ring: Ring, host: Host): Task | unde
     conclude: ({ actor }, succeeded) => {
       if (succeeded && saved.failures >= KEPT_FAILING) actor.shard.tasks.noteFailing(actor.key, false);
     },
-    recover: (turn) => {
+    recover: (turn, { detail }) => {
       if (saved.failures + 1 >= KEPT_FAILING) turn.actor.shard.tasks.noteFailing(turn.actor.key, true);
       const due = BigInt(Math.floor(host.wall()) + Math.min(FIRST_RETRY * 2 ** saved.failures, LONGEST_RETRY));
-      turn.write(key, encode({ ...saved, due, failures: saved.failures + 1 }));
+      turn.write(key, encode(withError({ ...saved, due, failures: saved.failures + 1 }, detail)));
       return NO_REPLY;
     },
   };

@@ -34,7 +34,6 @@ const UNACCEPTED =
   "; an older one is kept, but it has no hook for lost state to accept that, and no operator has run `berth restore release`";
 const NOT_AFRESH =
   "; it has no hook for lost state, and no operator has run `berth restore release DATACENTER --afresh`";
-const NOT_WOKEN = new Failure("actor_error", "the actor's hook for waking failed");
 
 /** Runs an actor's handlers and hooks, one at a time. */
 export class Runner {
@@ -374,8 +373,10 @@ export class Runner {
           )
         : new Failure(code, `the actor's hook for waking failed: ${detail}`);
     const alarm = call.ring && !call.ring.tellsOfLoss && alarmTask(storage.entries, call.ring, shard.host);
-    if (alarm) this.#settle(new Turn(this.#actor, alarm, call, Number.POSITIVE_INFINITY), NOT_WOKEN);
-    else calls.hold(call, failure);
+    if (alarm) {
+      const atFault = new Failure("actor_error", failure.detail); // a timeout would not put it off
+      this.#settle(new Turn(this.#actor, alarm, call, Number.POSITIVE_INFINITY), atFault);
+    } else calls.hold(call, failure);
   }
 
   /** Gives up on a handler, with a failure that needs no lease. */
