@@ -25,11 +25,12 @@ var notes = actor.Spec[int]{
 			ctx.Put("text", []byte("hello"))
 			ctx.Put("\xff", []byte{0xff})
 			ctx.SetAlarm("tomorrow", ctx.Now().Add(24*time.Hour), nil)
+			ctx.SetAlarm("now", ctx.Now(), nil)
 			return []byte("not JSON"), nil
 		},
 		"fail": func(*actor.Context, *int, []byte) ([]byte, error) { return nil, errors.New("no") },
 	},
-	OnAlarm:   func(*actor.Context, *int, actor.Alarm) error { return nil },
+	OnAlarm:   func(*actor.Context, *int, actor.Alarm) error { return errors.New("no mail") },
 	OnConnect: func(*actor.Context, *int, actor.Conn, actor.ConnectRequest) error { return nil },
 }
 
@@ -156,6 +157,9 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	a.expect(200, node, "POST "+ticker+"/call/start", `{"ticks": 2, "every_ms": 3600000}`)
 	w.until("the task waits", func() bool {
 		return strings.Contains(string(a.expect(200, node, "GET "+inspection+"ticker/k", "")), "waits_until")
+	})
+	w.until("an alarm has failed", func() bool {
+		return strings.Contains(string(a.expect(200, node, "GET "+inspection+"notes/k", "")), `"error":"no mail"`)
 	})
 
 	// A first try that comes after its repeat has only read.
