@@ -45,4 +45,4 @@ They ran on `1f54605a`, and on each later state of these changes.
 | `TestMixedFeatures` | 3,752 | None |
 | `TestBackupsOfActorsThatFailOver` | 11,500 | The nine above, and 864708755000938482, an interrupted restore, which passes now that incoming state is staged |
 
-The surges are 890625481025180332, 889461063851727382, 921076455556537082 and 35819001758757254. All have lazy keys, and fail as in [large writes outlast a surge](bugs/large-writes-outlast-a-surge.md). Their traces were not read.
+The surges are 890625481025180332, 889461063851727382, 921076455556537082 and 35819001758757254. All have lazy keys, and fail as in [large writes outlast a surge](bugs/large-writes-outlast-a-surge.md). Only the last one's trace was read.

@@ -13,6 +13,10 @@
 **Cause,** from the trace of seed 156429855747901792. A large write is a chain of Saves, and each waits its turn in the node's queue. A gateway admits calls until that queue is long, which suits a call that crosses it once.
 One call crossed it six times in 3.6 s, had more to go, and ran out of time. The second half of each chain also follows the answer, where no gateway can refuse it, so the queue outlasts the surge.
 
+Seed 35819001758757254, with parts of 3 KiB, shows a further effect. In the surge's first 0.4 s the leader got 238 Saves, or 1.9 s of work. Heartbeats waited behind them for longer than a lease of 1.2 s, before any lease had been lengthened.
+So healthy hosts were found silent, and 48 generations were revoked. A call that had run on one was repeated on another host, whose pages each took about 2 s to come, and it ended as `overloaded` and in doubt.
+That surge passes if each write is one Save, and fails with parts of 1 or 3 KiB, with or without alarms.
+
 **Tried, and not kept:** a host refuses a call whose handler needs a journal while other actors' journals will take too long. It goes by the Saves that they owe, times the recent gap between answers. `experiments/journalqueue` has it for both SDKs.
 On real processes, 48 calls at once each wrote 16 MiB, over HTTP, to one shard of three nodes. All shared five cores of a busy machine. Each cell is one run: served, refused, and failed otherwise.
 

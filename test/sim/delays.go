@@ -97,9 +97,10 @@ func (w *world) watchRecoveries() {
 
 // metRecovery reports whether an operation, which has just failed, was refused or held up by its actor's recovery.
 // That the recovery ends in time is for await to require.
-func (op *operation) metRecovery() bool {
+func (w *world) metRecovery(op *operation) bool {
 	timedOut := op.Code == check.Timeout || op.Code == check.NotReplicated && op.Answered-op.Sent >= op.timeout*9/10 // as a held reply says it
-	return (op.Code == check.Unavailable || timedOut) && op.key.recoveringAt >= op.Sent
+	// A refusal at home takes under a millisecond, so watchRecoveries seldom looks while it is under way.
+	return (op.Code == check.Unavailable || timedOut) && (op.key.recoveringAt >= op.Sent || w.awaitsRecovery(op.key.name) != nil)
 }
 
 // replacesByRecovery reports whether the state under a prefix awaits recovery, so that inspectRecovery judges what takes its place.

@@ -66,11 +66,16 @@ func (w *world) run() Outcome {
 	} else if err == nil {
 		w.history.Run.Lists = w.residency.lists
 		if result := check.Check(w.history); !result.OK() {
-			err = errors.New(result.String())
+			err = historyError{result}
 		}
 	}
 	return Outcome{Err: err, Digest: w.digest, Notes: w.notes, Ops: len(w.ops)}
 }
+
+// historyError is the checker's verdict on a run that kept every invariant to its end.
+type historyError struct{ check.Result }
+
+func (e historyError) Error() string { return e.String() }
 
 var errUnwitnessed = errors.New("a loss had no witness")
 

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -16,6 +18,7 @@ func strikeSwaps(w *world) {
 	p.faults, p.faultGap, p.length, p.opGap = named("roll back"), 3*time.Second, 15*time.Second, 100*time.Millisecond
 	p.bigState, p.bigSurvey, p.hostsWitness, p.standby.queueBytes, p.keys = true, false, false, 0, 2
 	p.ops = []wire.Op{wire.Op_CALL}
+	p.impatient = false // as in every plan with cuts: P5 is judged on callers who wait
 	phases := map[*group]int{}
 	w.every(time.Millisecond, func() {
 		for _, dc := range w.datacenters {
@@ -41,16 +44,46 @@ func TestSwaps(t *testing.T) {
 		restoreSeeds | allFailOver, allFailOver | alarmSeeds | SocketSeeds, standbySeeds | replicatedKindSeeds | lazySeeds,
 	}
 	for n := *first; n < *first+cmp.Or(*count, 24); n++ {
-		seed := kinds[n%uint64(len(kinds))] + n
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(seed, nil)
-			strikeSwaps(w)
-			outcome := w.run()
-			if outcome.Err != nil {
-				t.Error(outcome.Err)
-			}
-			t.Logf("%d staged, %d swapped", outcome.Notes["staged a state beside another"], outcome.Notes["swapped a staged state into place"])
-		})
+		trySwaps(t, kinds[n%uint64(len(kinds))]+n)
 	}
+}
+
+// In the first a caller gave up behind a slow handler during a cut, and in the second one lost its connection.
+func TestSwapsThatOnceFailed(t *testing.T) {
+	trySwaps(t, 864708720641930994)
+	trySwaps(t, 18692698433365)
+}
+
+// trySwaps holds a seed to every promise with callers who wait. If it has drawn callers who do not, it is run with those too.
+// They fail calls by their own doing, so that run says nothing about P5, and must pass all else.
+func trySwaps(t *testing.T, seed uint64) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		w := newWorld(seed, nil)
+		impatient := w.plan.impatient
+		strikeSwaps(w)
+		outcome := w.run()
+		if outcome.Err != nil {
+			t.Error(outcome.Err)
+		}
+		t.Logf("%d staged, %d swapped", outcome.Notes["staged a state beside another"], outcome.Notes["swapped a staged state into place"])
+		if !impatient {
+			return
+		}
+		w = newWorld(seed, nil)
+		strikeSwaps(w)
+		w.plan.impatient = true
+		if err := w.run().Err; err != nil && !breaksOnlyP5(err) {
+			t.Errorf("with impatient callers: %v", err)
+		}
+	})
+}
+
+func breaksOnlyP5(err error) bool {
+	var verdict historyError
+	if !errors.As(err, &verdict) {
+		return false
+	}
+	verdict.Violations -= verdict.ByPromise[check.P5]
+	return verdict.OK()
 }

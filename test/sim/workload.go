@@ -232,7 +232,7 @@ func (w *world) record(op *operation, reply *wire.Reply) {
 	if w.inspectRefusal(op, reply.Error); op.quarantined && reply.Error.Retryable() && code != check.StaleActor {
 		op.Code = check.Quarantined
 	}
-	if op.metRecovery() {
+	if w.metRecovery(op) {
 		op.Code = check.Recovering
 		if b := w.latest[op.key.name]; w.receiptsExpire[b.GetId()] > op.Sent || w.receiptsExpire[reply.Id] > op.Sent {
 			op.Flags |= check.MetReceiptWait
