@@ -230,6 +230,7 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		5478347643611960715,                    // a destroy that had been rolled back went on, and crashed its leader
 		450377554930594027, 306244779963661483, // the check missed a recovery that refused a call at once
 		3338595075096953621,                                                                                 // a release missed an actor that had failed over twice
 		900737552019883135,                                                                                  // a suspicion that had ended cost a home its failover lease

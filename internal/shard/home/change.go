@@ -150,7 +150,8 @@ func (h *Home) Change(request Change) {
 	}
 	h.enter(c, marking)
 	h.dir.Mark(key, func() {
-		if !beginPrecopy(h, c) {
+		// A mark outlives a change that is rolled back while another version, such as a failover, is in flight.
+		if h.changes[key] == c && !beginPrecopy(h, c) {
 			h.stop(c)
 		}
 	})

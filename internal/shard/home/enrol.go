@@ -94,7 +94,11 @@ func (e *enroller) begin(b *wire.Binding, ended func()) *wire.Error {
 	c := &change{Change: request, togglesLease: true}
 	h.begin(c)
 	h.enter(c, marking)
-	h.dir.Mark(b.Key, func() { h.stop(c) })
+	h.dir.Mark(b.Key, func() {
+		if h.changes[b.Key] == c { // or else it was rolled back
+			h.stop(c)
+		}
+	})
 	return nil
 }
 
