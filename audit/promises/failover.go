@@ -206,6 +206,45 @@ func (r *run) failTogether(current *atomic.Pointer[flock], o []string) {
 	r.heal("one after another", "F6", nil)
 }
 
+// failoverPair cuts a home off together with a datacenter that is not its standby. It can then copy writes to a place that a failover need not ask.
+func failoverPair(r *run, d T) {
+	how := r.variant("both at once", "the home freezes until the heal", "the standby is cut off first")
+	var current *atomic.Pointer[flock]
+	r.more = func() { current = r.tend() }
+	home := r.begin(1)[0]
+	standby, all := r.nearest(home), append(nodesOf(home), hostsOf(home)...)
+	for end := now() + d; now() < end; time.Sleep(r.between(2*sec, 4*sec)) {
+		others := except(home, standby)
+		pair := []string{home, others[r.rng.IntN(len(others))]}
+		r.phase(Phase{Name: fmt.Sprint("cut ", pair, ": ", how)}, 0, nil)
+		f := r.gather(home)
+		current.Store(f)
+		time.Sleep(2 * sec)
+		mend := func() {}
+		if how == "the standby is cut off first" {
+			mend = r.cut(pair[:1], []string{standby}, false)
+			time.Sleep(r.between(sec, 4*sec))
+		}
+		companion, start := r.noteOutage(pair[1]), now()
+		heal := r.strike(home, r.menu(append(pair, except(pair...)...))[1], false)
+		if how == "the home freezes until the heal" { // with answers that wait for a copy
+			frozen := [][]string{hostsOf(home), all}[r.rng.IntN(2)]
+			time.Sleep(r.between(sec/2, 3*sec))
+			r.do("pause", frozen...)
+			mend = func() { r.do("resume", frozen...) }
+		}
+		time.Sleep(start + r.between(4*sec, 9*sec) - now())
+		gone := groupBy(r.execs(), func(e *Exec) (string, bool) {
+			return e.Key, e.At > start && e.DC != home && strings.HasPrefix(e.Key, "o/mover-"+f.name+"-")
+		})
+		fmt.Println(len(gone), "of", movers, "actors had failed over after", (now() - start).Round(ms), "without", pair)
+		heal()
+		mend()
+		companion.To = now()
+	}
+	r.heal("a pair", "F6", nil)
+}
+
 // upgradeFailover deploys the kind that fails over while nodes are old, and keeps an old host in each datacenter to the end.
 func upgradeFailover(r *run, _ T) {
 	o := r.begin(1)

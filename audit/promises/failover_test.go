@@ -46,6 +46,12 @@ func TestDoctoredFailoversEvacuationsAndImportsFail(t *testing.T) {
 		{"F1", "unserved after 10 s", func(r *Record) { r.Attempts[3].Outcome = "no" }},
 		{"F1", "an early call waits too long", func(r *Record) { r.Attempts[2].Done = 21 * sec }},
 		{"Y10", "a write is lost", func(r *Record) { r.Execs[2].Head = "p" }},
+		{"Y10", "the old home answers a write at the heal", func(r *Record) {
+			run(r, 11*sec, "add", "x", 1)
+			late := *r.Attempts[1]
+			late.Op, late.Sent, late.Done, late.Reply = 9, 11*sec, 30*sec, r.Execs[len(r.Execs)-1]
+			late.Reply.Op, r.Attempts = late.Op, append(r.Attempts, &late)
+		}},
 		{"F2", "it is told of a loss", func(r *Record) { run(r, 60*sec, "told", "y", 2) }},
 		{"F3", "the old home reads on", func(r *Record) { run(r, 13500*ms, "get", "x", 1) }},
 		{"X3", "the old copy runs after the heal", func(r *Record) { run(r, 31*sec, "get", "x", 1) }},

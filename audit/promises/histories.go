@@ -98,9 +98,13 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 	for _, h := range histories {
 		h.grow()
 		h.generations()
-		h.losses()
-		h.copies()
-		h.told()
+		if all := v.overwritesOf(h.id); len(all) > 0 {
+			h.overwrites(all)
+		} else {
+			h.losses()
+			h.copies()
+			h.told()
+		}
 		h.walk()
 		h.wanders()
 		h.schedule()

@@ -87,7 +87,7 @@ func (v *verdict) progress() {
 		}
 	}
 	if v.Problems != nil || v.Quiet != 0 {
-		told := slices.ContainsFunc(v.Execs, func(e *Exec) bool { return e.What == "told" })
+		told := slices.ContainsFunc(v.Execs, func(e *Exec) bool { return e.What == "told" && len(v.overwritesOf(e.ID)) == 0 })
 		if told && !v.Declared && !slices.ContainsFunc(v.Problems, func(p string) bool { return strings.Contains(p, "lost") }) {
 			v.fail("D7", fmt.Sprintf("actors were told of a loss, but the status has only %q", v.Problems))
 		}

@@ -170,6 +170,7 @@ type Record struct {
 	Lost        map[string]T // when a datacenter first lost more than one disk
 	Losses      []*Loss      // if a scenario bounds what they may cost
 	Imports     []*Import
+	Overwrites  []*Overwrite
 	Outages     []*Outage
 	Evacuations []*Evacuation
 	Copied      bool     // the standby was on when disks were lost

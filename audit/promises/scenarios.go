@@ -52,6 +52,7 @@ var scenarios = map[string]scenario{
 	"tasks": {tasks, 35 * sec}, "upgradetasks": {upgradeTasks, 25 * sec},
 	"failover": {failover, 35 * sec}, "failovertasks": {failoverTasks, 35 * sec}, "upgradefailover": {upgradeFailover, sec},
 	"lazy": {lazy, 30 * sec}, "bulk": {bulk, 30 * sec}, "lazysql": {lazy, 30 * sec}, "lazybulk": {bulk, 30 * sec},
+	"overwritten": {overwritten, 35 * sec}, "lazyoverwritten": {overwritten, 35 * sec}, "halfrecovered": {halfRecovered, sec}, "failoverpair": {failoverPair, 40 * sec},
 	"lazysqlawaited": {lazy, 30 * sec}, "upgradenamed": {upgradeNamed, 12 * sec},
 	"lazytasks": {tasks, 35 * sec}, "upgradelazy": {upgradeLazy, 12 * sec}, "evacuated": {evacuated, sec}, "retired": {retired, sec}, "erased": {erased, sec}, "imported": {imported, 25 * sec},
 	"upgradelive": {upgradeLive, 25 * sec}, "live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
