@@ -129,7 +129,8 @@ func halfRecovered(r *run, _ T) {
 	writeAll := func(values func(int) int) []*Attempt {
 		acks := make([]*Attempt, 6)
 		each(upTo(len(acks)), func(i int) {
-			acks[i] = r.insist("R8", 2*patience, Attempt{Order: Order{Bulk: values(i)}, Kind: "add", Class: "large", Key: fmt.Sprint("a/half-shelf-", i), DC: dc})
+			acks[i] = r.insist("R8", 2*patience, Attempt{Order: Order{Bulk: values(i)}, Kind: "add", Class: "large", Key: fmt.Sprint("a/half-shelf-", i), DC: dc,
+				Keyed: true}) // so none waits for receipts, and their recoveries begin together
 		})
 		return acks
 	}
@@ -138,7 +139,6 @@ func halfRecovered(r *run, _ T) {
 	r.together(nodesOf(dc)...)
 	r.do("resume", nodesOf(dc)...)
 	writeAll(func(i int) int { return 16 + 36*i })
-	writeAll(func(int) int { return 0 }) // so that their waits for receipts end together
 	time.Sleep(2 * copyLag)
 	r.awaitNoLag(catchUpTime, dc)
 
@@ -160,5 +160,6 @@ func halfRecovered(r *run, _ T) {
 	r.requireWrites("Y19", "its home's older disks had it", dc, older)
 	told := groupBy(r.execs(), func(e *Exec) (string, bool) { return e.Parent, e.What == "told" })
 	fmt.Println(len(slices.DeleteFunc(older, func(a *Attempt) bool { return told[a.Reply.Head] == nil })), "large actors went on from their older states")
+	r.recovered(&Loss{At: r.rec.Lost[standby]}, standby, dc)
 	r.replaceAll(standby)
 }
