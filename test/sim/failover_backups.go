@@ -6,13 +6,14 @@ import (
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
 // A home's backup omits an actor that fails over while that home lacks its lease. This file requires that:
 //
-//   - It does so only if that lease has ended or is being ended, or if a fault or a rejoin has just kept the home from a majority.
+//   - It does so only if that lease has ended, is being ended or has just begun, or if a fault or a rejoin has just kept the home from a majority.
 //   - Once faults stop, each home's backup has every such actor, whatever failovers and losses it has been through.
 
 // leaseRegained is the time from a fault's end until a home has a leader, links and its failover lease again.
@@ -40,8 +41,10 @@ func (w *world) noteRejoins() {
 func (g *group) mayLackLease(b *wire.Binding, since time.Duration) bool {
 	g.w.noteRejoins()
 	since = max(0, since-leaseRegained)
-	ending := slices.ContainsFunc(g.w.datacenters, func(dc *datacenter) bool { return dc.groups[g.shard].data.inFlight(g.leaseKey()) })
-	if ending || b.FailoverLease <= g.endedLeases() {
+	// Whoever is asked to end a lease lets its grant run out, and then waits as long again for the proposer, who may be gone.
+	votedAt, voted := g.w.failovers.votedAt[version{g.shard, g.leaseKey(), b.FailoverLease}]
+	justBegun := g.w.failovers.votedAt[version{g.shard, g.leaseKey(), b.FailoverLease - 1}] > since
+	if voted && votedAt+2*directory.FailoverLease > since || justBegun || b.FailoverLease <= g.endedLeases() {
 		return true
 	}
 	missing := g.mayHaveMissed(since)
