@@ -306,6 +306,25 @@ func destroyed(r *run, _ T) {
 	}
 }
 
+// blackout cuts the power everywhere, and one datacenter never returns. The operator must still learn how far it is copied.
+func blackout(r *run, _ T) {
+	o := r.beginCopied()
+	dc, left := o[0], o[1:]
+	k := r.entrust(dc, 10*sec)
+	r.awaitNoLag(catchUpTime, left[0])
+	r.lastWords(dc, left)
+	l := r.demolish(dc, never)
+	each(left, func(dc string) { r.power("kill", dc) })
+	each(left, func(dc string) { r.power("start", dc) })
+	time.Sleep(regainsWithin)
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
+	if l.Shown == 0 {
+		r.saw("Y20", "the status did not say how far %s was copied", dc)
+	}
+	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
+	r.replaceAll(dc)
+}
+
 // fatten has a datacenter's large actors written to until the load stops, so that copying them takes a while.
 func (r *run) fatten(dc string, perSecond float64) {
 	r.every(perSecond, func() {
