@@ -70,3 +70,20 @@ With 10 million idle keys, a declaration should at most double the survivors' p9
 
 So the third run misses twice, narrowly. Nothing was changed for this: with a million keys, `1f54605a` had 3.3 and 4.7 ms in eu-central. There, seeding a new standby took 27% of the node's time. In us-east the search after a release took 8%.
 Both work in steps of a fixed size, so more keys should make them last longer and hurt no more. Ten million were not run.
+
+## On 32 cores
+
+Does the headroom slow a recovery that has room? `d758564b`, without it, and `b0b1b3d2` ran alternately on a machine that did nothing else. The later build also has other fixes of the same day.
+Each run was the [shortened `region-loss.json`](recovering-quickly.md#a-quarter-of-the-load-with-the-callers-window) at scale 0.25, and then `TestHowLongRecoveryTakes/all`. None had a violation.
+
+| Build | Steal, s | First answer, s | 99.9% prompt, s | Survivors' failed calls | Their p99 overhead, ms: before; failing over; declared | 100,000 orphans, s: the slowest call; all |
+|---|---|---|---|---|---|---|
+| Without | 3,380 | 5.1 | 49 | 135,763 | 2,111; 10,000; 10,000 | 1.1; 11.4 |
+| With | 2,926 | 4.1 | 46 | 0 | 418; 272; 582 | 5.5; 12.5 |
+| Without | 37 | 3.7 | 5.2 | 0 | 30; 152; 93 | 0.64; 8.7 |
+| With | 83 | 3.5 | 5.1 | 0 | 24; 102; 95 | 0.67; 8.8 |
+| Without | 55 | 3.6 | 5.2 | 0 | 18; 58; 92 | 0.65; 8.6 |
+| With | 73 | 3.7 | 5.2 | 0 | 18; 149; 76 | 0.66; 8.6 |
+
+With room it costs nothing that shows. The first pair lost a third of its cores to other tenants, and so was an unplanned trial with none. There the survivors' own calls stopped failing, though that run also had less steal.
+The price was the slowest orphan's call, which missed its 2 s. **Twice the usual p99 is still missed,** by four to eight times in the quiet runs.
