@@ -1,13 +1,13 @@
 # Settling the last failed seeds, and two loose checks
 <!-- topic: Knowing that it is right -->
 
-This continues [the sweep of mixed seeds](every-feature-mixed.md), and [a second reading](audit-checks-that-can-fail.md). The changes to checks on this page have yet to have a second reader.
+This continues [the sweep of mixed seeds](every-feature-mixed.md), and [a second reading](audit-checks-that-can-fail.md). The changes to checks on this page have had [a second reader](second-reading-of-swaps-and-names.md#the-remaining-changes).
 
 ## Checks that were wrong
 
 | Seeds | What was wrong | The replacement |
 |---|---|---|
-| 5517474933025708880, 918736695807552883, 865272941906946201, 900861934274811782, 396318005161194581 | A failover, or all keys' replicated calls at once, were timed with lazy actors of 24 KiB and a standby's queue that carries 4 KiB in a round trip. No node has a queue under 64 KiB. | The tiny queue stays through all faults. With it, replicated calls must then succeed two at a time, and a failover within 25 s. The running leaders then get 64 KiB, and both old checks follow with their old limits (`test/sim/tiny_queue.go`). |
+| 5517474933025708880, 918736695807552883, 865272941906946201, 900861934274811782, 396318005161194581 | A failover, or all keys' replicated calls at once, were timed with lazy actors of 24 KiB and a standby's queue that carries 4 KiB in a round trip. No shard has a queue under 64 KiB, though [one of its senders can](second-reading-of-swaps-and-names.md#a-limit-that-the-tiny-queue-hid). | The tiny queue stays through all faults. With it, replicated calls must then succeed two at a time, and a failover within 25 s. The running leaders then get 64 KiB, and both old checks follow with their old limits (`test/sim/tiny_queue.go`). |
 | 903552508947434354, 166088515642142822 | The last restore had to finish in 30 questions. A bundle takes two if its actors live elsewhere, and these files had more than 15. | It has 30, or two for each bundle if that is more. Its 25 s are the same. |
 | 5495167389286396388 | A wipe took a task and the receipt of the call that had started it. The repeated call started a second task, and Berth gave that the same key. But the simulator had put the task's random ID in its steps' names, so their calls had new keys. | Steps are named without the ID. The check is unchanged, and now covers a task that is started again. A first replacement let the two tasks have a child each, which a second reader found needless. |
 | 864708755000920461 | An actor with no hook went on with restored state, which an operator had accepted. It failed over before a write of its was copied, and the check had forgotten the acceptance. | The acceptance holds after a failover, for that very count only. |
