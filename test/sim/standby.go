@@ -12,7 +12,7 @@ import (
 // Besides all the other promises, copies.go requires that every copy is exact, and that the copies catch up once faults stop.
 const standbySeeds = 1 << 58
 
-// leastRealQueue is the smallest queue that a node gives a sender.
+// leastRealQueue is the smallest queue that a node gives a shard. Its senders, one for each list of datacenters, share that.
 const leastRealQueue = 64 << 10
 
 // standbyPlan is the part of a plan that only those seeds have.

@@ -1,6 +1,6 @@
 package sim
 
-// tinyQueue reports whether senders have less room than any node gives them, and so carry only about 4 KiB in a round trip.
+// tinyQueue reports whether senders have less room than any node gives a shard, and so carry only about 4 KiB in a round trip.
 func (p standbyPlan) tinyQueue() bool { return p.queueBytes > 0 && p.queueBytes < leastRealQueue }
 
 // copiedAtOnce is how many actors' writes a sender can carry within a call's time.
