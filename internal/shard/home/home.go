@@ -307,6 +307,9 @@ type past struct {
 	generation, hostVersion, handedTo uint64
 	size                              wire.Size
 	reserved                          *session // the host that this term has reserved for the next generation, or nil
+	// stoppedAt is the generation as saved, not raised to this life's floor, or 0 if the placement names a host. A move
+	// may take the number of an unused reservation, so disks that show only that have not seen the move.
+	stoppedAt uint64
 }
 
 // placement returns a live actor of this home if it is or may be awake, and its past either way.
@@ -321,7 +324,11 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 			if generation != p.Generation { // the next generation is not the one that was reserved
 				reserved = nil
 			}
-			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved}
+			var stoppedAt uint64
+			if p.Session == 0 {
+				stoppedAt = p.Generation
+			}
+			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved, stoppedAt}
 		}
 		a = &actor{
 			binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways,
@@ -466,7 +473,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.swaps.offerToKeep(old, next, last)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt, last.size)
-		} else if !h.Keep(old, next, h.states.Own(old), last.generation, last.hostVersion) {
+		} else if !h.Keep(old, next, h.states.Own(old), last.stoppedAt, last.hostVersion) {
 			h.states.Erase(states.Of(old))
 		}
 		h.states.ForgetLast(old.Id)

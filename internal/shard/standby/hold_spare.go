@@ -24,7 +24,7 @@ const (
 // Keep turns the state of an actor that has left this home into a copy, and reports whether it has. Otherwise the caller
 // erases it. If the actor has moved to this home's own standby, no other copy is outside its new home.
 //
-// It is given the last generation that the actor had here, and the highest version of any host that ran it.
+// It is given the generation at which these disks show that the actor stopped, and the highest version of any host that ran it.
 func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneration, hostVersion uint64) bool {
 	setting := h.t.StandbyOf(wire.NamespaceOf(old.Key))
 	mayBeOn := setting.On || !setting.Known && len(h.t.Progress.Streams) > 0
