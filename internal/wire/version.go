@@ -10,9 +10,11 @@ const (
 	Version1 = 1
 	// Version2 adds tasks and standby copies.
 	Version2 = 2
+	// Version3 keeps a copy until its home releases it, and has each copy carry its state's history.
+	Version3 = 3
 
 	// NewestVersion is the one that this release starts a new cluster at, and upgrades an old one to.
-	NewestVersion = Version2
+	NewestVersion = Version3
 )
 
 // OrFirst returns m, or the versions of a node of the first release, which sends none.
