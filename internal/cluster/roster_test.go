@@ -65,7 +65,7 @@ func TestNoTwoDatacentersMayAddOneName(t *testing.T) {
 
 // The first removal was made in a cut, and only a node that was off remembers it. Nodes whose rosters do not merge refuse to link.
 func TestRostersMergeThoughARemovalWasForgotten(t *testing.T) {
-	knownbug.Expect(t, "forgotten-removal-splits-rosters")
+	knownbug.Expect(t, "forgotten-removal-splits-rosters", "would be left with too few nodes")
 	four, _ := withDatacenters(3).Add(0, &wire.Enlisted{Name: "a4", Address: "a4:1"})
 	forgotten, _ := four.Demote(wire.NodeAddr(0, 0), Leaving)
 	later, _ := four.Demote(wire.NodeAddr(0, 1), Leaving)

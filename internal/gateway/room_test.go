@@ -224,7 +224,7 @@ func TestSlowUploadsAreNotTakenForOverload(t *testing.T) {
 }
 
 func TestSlowUploadsOfFramesAreNotTakenForOverload(t *testing.T) {
-	knownbug.Expect(t, "slow-link-looks-like-overload")
+	knownbug.Expect(t, "slow-link-looks-like-overload", "calls were refused")
 	if refused := refusalsOfUploads(t, 200*ms, false); refused > 0 {
 		t.Errorf("%d calls were refused", refused)
 	}

@@ -219,7 +219,7 @@ func TestAfterARejoinOnlyWhoeverWaitsCreates(t *testing.T) {
 }
 
 func TestARepeatedMoveThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
-	knownbug.Expect(t, "full-disk-leaves-doubt")
+	knownbug.Expect(t, "full-disk-leaves-doubt", "so the caller is told maybe")
 	s := newSpaceStage(t)
 	s.call(0)
 	s.setSpace(1, 0, 0)

@@ -205,7 +205,7 @@ func readSleepers(t *testing.T, write func(*hosting.Call) (key string, value []b
 
 // "Reads, deletes and destroys go on", whatever an actor's hook for waking writes. These hooks need more than any tolerance.
 func TestReadsOfSleepersWorkThoughTheirHooksForWakingHaveNoRoom(t *testing.T) {
-	knownbug.Expect(t, "wake-hook-needs-room")
+	knownbug.Expect(t, "wake-hook-needs-room", "reads fail.*hook for waking failed")
 	errs, _ := readSleepers(t, func(c *hosting.Call) (string, []byte) {
 		return fmt.Sprint("wake", c.Request.Generation), make([]byte, 1<<20)
 	})

@@ -62,7 +62,7 @@ func newHalfFilledStage(t *testing.T) (*backupStage, homeBackup) {
 }
 
 func TestAnEvacuationTakesTheEmptyCopyOfAHalfRestoredActor(t *testing.T) {
-	knownbug.Expect(t, "half-a-state-pins-its-copy")
+	knownbug.Expect(t, "half-a-state-pins-its-copy", "the former standby keeps its copy")
 	s, _ := newHalfFilledStage(t)
 	if holder := s.evacuateStandby(); s.leaders[holder].holder.HasCopy(savedKey) {
 		t.Fatal("not evacuated: the former standby keeps its copy")

@@ -104,7 +104,7 @@ func (m *movingSocket) keepMoving(t *testing.T, moves int, period time.Duration)
 }
 
 func TestMovesDoNotPutOffTheSweepOfAVanishedNodesSockets(t *testing.T) {
-	knownbug.Expect(t, "moves-put-off-close-hook")
+	knownbug.Expect(t, "moves-put-off-close-hook", "has not been swept")
 	m := newMovingSocket(t)
 	m.frozen = true // for good
 	m.keepMoving(t, 10, 6*time.Second)

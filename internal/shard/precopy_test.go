@@ -183,7 +183,7 @@ func TestRefusedCopiesDoNotUseUpAnActorsGenerations(t *testing.T) {
 }
 
 func TestTheCopyOfAForgottenMoveIsErased(t *testing.T) {
-	knownbug.Expect(t, "abandoned-move-keeps-its-pages")
+	knownbug.Expect(t, "abandoned-move-keeps-its-pages", "the next home still has the pages")
 	m := newBusyMove(t)
 	m.change(wire.Op_MOVE, 1)
 	for len(m.pages) < 32 {

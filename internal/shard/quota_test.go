@@ -132,7 +132,7 @@ func TestAnHonestHostPassesItsAudits(t *testing.T) {
 
 // A host of release 0.1.0 neither deletes the list of shared values that a later one has saved, nor counts it.
 func TestAnOldHostIsNotBlamedForAListOfSharedValues(t *testing.T) {
-	knownbug.Expect(t, "old-host-misses-shared-list")
+	knownbug.Expect(t, "old-host-misses-shared-list", "the namespace is distrusted")
 	const size = 256 << 10
 	s := newQuotaStage(t, wire.Quotas{Actors: 1, Keys: 1, StateBytes: 8 << 20, ActorBytes: 8 << 20})
 	h, value := s.call(0), make([]byte, size)

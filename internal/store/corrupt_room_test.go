@@ -43,7 +43,7 @@ func discardOnSmallDisk(t *testing.T) (r *rack, folder string) {
 }
 
 func TestACorruptStoreIsRefilledThoughItsDiskHasRoomForOnlyOne(t *testing.T) {
-	knownbug.Expect(t, "corrupt-store-blocks-refill")
+	knownbug.Expect(t, "corrupt-store-blocks-refill", "the disk is nearly full")
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := discardOnSmallDisk(t)
 		must(t, r.stores[0].Load().Ready())

@@ -99,7 +99,7 @@ func TestAFoundingOutlivesTheRestartOfAnyOneNode(t *testing.T) {
 
 // The shard has its first leader's empty entry, and no write. Its next leader takes it for one that has lost everything.
 func TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite(t *testing.T) {
-	knownbug.Expect(t, "founding-interrupted")
+	knownbug.Expect(t, "founding-interrupted", "the new shard is Suspect")
 	s := newSim(t, 1, 3, 1)
 	s.until("the shard has a leader", func() bool { return s.ledgers[0].elections > 0 })
 	s.powerOff(a, b, c)

@@ -70,6 +70,6 @@ func TestASecondRestartOfUnderTwoAndAHalfSecondsServesInACut(t *testing.T) {
 
 // The other voter's lease runs from its last question that was answered, which may be half a second before the crash.
 func TestASecondRestartOfUnderThreeSecondsServesInACut(t *testing.T) {
-	knownbug.Expect(t, "restart-misses-lease")
+	knownbug.Expect(t, "restart-misses-lease", "gave up waiting until there is a leader")
 	restartAtEveryPhase(t, 29)
 }

@@ -33,7 +33,7 @@ func TestTwoOldDisksDoNotPassForCurrentBesideARunningReplica(t *testing.T) {
 // Two dead machines that hold no replica of a shard must not keep it from recovering by itself.
 // All three of its replicas are back with their disks, and the other datacenters are in reach.
 func TestAShardRecoversFromAPowerCutThoughTwoOtherNodesAreDead(t *testing.T) {
-	knownbug.Expect(t, "two-dead-nodes")
+	knownbug.Expect(t, "two-dead-nodes", "the shard has no leader")
 	for name, dead := range map[string][]int{"one is dead": {e}, "two are dead": {d, e}} {
 		t.Run(name, func(t *testing.T) {
 			s, l := withSpares(t, 6)

@@ -8,9 +8,9 @@ import (
 )
 
 // knownBug is knownbug.Expect for a test that needs ports.
-func knownBug(t *testing.T, bug string) {
+func knownBug(t *testing.T, bug, failure string) {
 	t.Helper()
 	if !knownbug.Showing() {
-		knownbug.Expect(t, bug, "-clusters=1", "-port="+strconv.Itoa(runInParallel(t)))
+		knownbug.Expect(t, bug, failure, "-clusters=1", "-port="+strconv.Itoa(runInParallel(t)))
 	}
 }

@@ -177,7 +177,7 @@ func promisesKeptOrTold(c *counters) {
 
 // "Faults cost time, never a right answer. Not even a disk that comes back old or empty."
 func TestWritesMadeInACutAreKeptOrTheirLossIsTold(t *testing.T) {
-	knownBug(t, "unwitnessed-rollback")
+	knownBug(t, "unwitnessed-rollback", "ran without acknowledged writes, and were not told")
 	w, c, nodes := startSmall(t)
 	w.isolate(usEast)
 	time.Sleep(time.Second)

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// Each such bug is in docs/known-issues.md, and has a page in the journal.
+// Each such bug is among the README's known issues, and has a page in the journal.
 package knownbug
 
 import (
@@ -21,8 +21,9 @@ const showVariable = "BERTH_KNOWN_BUGS"
 func Showing() bool { return os.Getenv(showVariable) == "show" }
 
 // Expect must be the first call of a test. It runs the test in a process of its own, since some bugs end the process,
-// and gives that process the flags. It then skips the test if it failed there, and fails it if it passed.
-func Expect(t *testing.T, bug string, flags ...string) {
+// and gives that process the flags. It then skips the test if it failed there with output that matches the regular
+// expression failure. Any other end fails the test, so that one bug cannot hide another.
+func Expect(t *testing.T, bug, failure string, flags ...string) {
 	t.Helper()
 	if Showing() {
 		return
@@ -40,6 +41,8 @@ func Expect(t *testing.T, bug string, flags ...string) {
 		t.Fatalf("the test no longer shows the bug %s. If that is fixed, remove this mark and its known issue.\n%s", bug, output)
 	case !errors.As(err, &exit) || !bytes.Contains(output, []byte("=== RUN")):
 		t.Fatalf("the test of the bug %s did not run: %v\n%s", bug, err, output)
+	case !regexp.MustCompile(failure).Match(output):
+		t.Fatalf("the test of the bug %s failed, but not with %q:\n%s", bug, failure, output)
 	}
 	t.Skipf("known bug: %s", bug)
 }

@@ -106,7 +106,7 @@ func TestAnActorOutlivesTwoHostsThatAreKilledFromOutside(t *testing.T) {
 
 // A host that dies should cost its actors a few seconds, however often that happens.
 func TestASecondKilledHostCostsAnActorNoMoreThanTheFirst(t *testing.T) {
-	knownbug.Expect(t, "two-kills-cost-a-quarantine")
+	knownbug.Expect(t, "two-kills-cost-a-quarantine", "has not served within")
 	s := faultsNewHarmless()
 	for range 2 {
 		h := s.awaitHandler(t)

@@ -41,7 +41,7 @@ func withManySaves(t *testing.T, run func(*world) violation) {
 }
 
 func TestASurgeOfWritesThatEachTakeManySavesTimesNothingOut(t *testing.T) {
-	knownbug.Expect(t, "large-writes-outlast-a-surge")
+	knownbug.Expect(t, "large-writes-outlast-a-surge", "in a surge, operation")
 	withManySaves(t, firstSurge)
 }
 

@@ -124,7 +124,7 @@ func TestAPeerDoesNotQueueWithStrangers(t *testing.T) {
 
 // The flood's connections come back as soon as they have been served or turned away, and show nothing that honest ones do not.
 func TestNewcomersGetThroughAFloodOfHandshakesFromTheirOwnAddress(t *testing.T) {
-	knownbug.Expect(t, "handshake-flood-shuts-out-newcomers")
+	knownbug.Expect(t, "handshake-flood-shuts-out-newcomers", "honest newcomers were turned away")
 	synctest.Test(t, func(t *testing.T) {
 		const flood, newcomers, timeout = 6000, 50, 5 * time.Second
 		l := newPreAuthPool(func() int { return maxStrangers }, NewBudget(0.5))

@@ -97,7 +97,7 @@ func TestALargeFrameWaitsForRoomInItsAccount(t *testing.T) {
 
 // Its client's pings wait behind it, so the connection goes stale. The call is then in doubt, and its body is sent again.
 func TestALargeCallThatANodeHasNoRoomToReadIsRefused(t *testing.T) {
-	knownbug.Expect(t, "large-calls-crowd-out-work")
+	knownbug.Expect(t, "large-calls-crowd-out-work", "the call was not refused")
 	const room = 4 << 20
 	account := limit.NewAccount(limit.NewPool(room), limit.NewBudget(1))
 	account.TryReserve(room) // for other clients' calls

@@ -88,7 +88,7 @@ func TestUnfinishedPayloadsShareTheirNamespacesRoom(t *testing.T) {
 }
 
 func TestABodyThatFindsNoRoomIsRefusedInTime(t *testing.T) {
-	knownbug.Expect(t, "large-calls-crowd-out-work")
+	knownbug.Expect(t, "large-calls-crowd-out-work", "it was refused after")
 	var waited time.Duration
 	synctest.Test(t, func(*testing.T) {
 		m, began := tenantsMeter(wire.MaxBody), time.Now()

@@ -77,7 +77,7 @@ func TestACloseWhoseReasonIsNotUTF8IsNotEchoed(t *testing.T) {
 }
 
 func TestAPingIsAnsweredWhileItsActorIsFarBehind(t *testing.T) {
-	knownbug.Expect(t, "ping-waits-behind-messages")
+	knownbug.Expect(t, "ping-waits-behind-messages", "want a pong")
 	synctest.Test(t, func(t *testing.T) {
 		const messages = 1500
 		a := &slowActor{doorman: make(doorman, 2*messages)}

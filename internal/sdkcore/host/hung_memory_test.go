@@ -110,7 +110,7 @@ func TestAnActorWhoseHandlersGoOnHangingCannotFillItsHost(t *testing.T) {
 }
 
 func TestTheHungHandlersOfManyActorsKeepBoundedMemory(t *testing.T) {
-	knownbug.Expect(t, "hung-handlers-keep-memory")
+	knownbug.Expect(t, "hung-handlers-keep-memory", "hung handlers keep")
 	s := leasedStory(t)
 	s.shard.cfg.ShortOfMemory = func() bool { return true }
 	var hung []*Call

@@ -85,7 +85,7 @@ func TestALongStreamDoesNotStayOnTrial(t *testing.T) {
 }
 
 func TestAStreamThatKillsItsHostsLateIsBlamed(t *testing.T) {
-	knownbug.Expect(t, "stream-kills-hosts-late")
+	knownbug.Expect(t, "stream-kills-hosts-late", "would not be blamed")
 	s := leasedStory(t)
 	s.shard.cfg.Trials = &TrialSlot{Freed: func() {}}
 	s.kind.StreamTimeout, s.kind.StreamIdle = 5*time.Minute, time.Minute

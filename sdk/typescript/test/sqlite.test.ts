@@ -235,7 +235,7 @@ test("a small migration reads little", async (t) => {
   ok(read.mock.callCount() < 20, `${read.mock.callCount()} pages`);
 });
 
-knownBug("slow-sql-function-runs-on", "a function that takes long is interrupted", () =>
+knownBug("slow-sql-function-runs-on", /gave \[\[0\]\]/, "a function that takes long is interrupted", () =>
   subject().expect(
     sqlite({ timeLimit: 1 }),
     "select instr(zeroblob(60000), cast(zeroblob(3000) || 'x' as blob))",
