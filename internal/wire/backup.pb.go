@@ -1388,8 +1388,12 @@ type Restoration struct {
 	NewestCopy bool `protobuf:"varint,49,opt,name=newest_copy,json=newestCopy,proto3" json:"newest_copy,omitempty"`
 	// With newest_copy: a second fault may have taken a newer one.
 	NewerMayBeLost bool `protobuf:"varint,180,opt,name=newer_may_be_lost,json=newerMayBeLost,proto3" json:"newer_may_be_lost,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The tokens of the last restores before this note, oldest first. A repeat of one does nothing.
+	EarlierRestores []uint64 `protobuf:"fixed64,50,rep,packed,name=earlier_restores,json=earlierRestores,proto3" json:"earlier_restores,omitempty"`
+	// The revision of the copy that the actor's last recovery took.
+	RecoveredFrom *Revision `protobuf:"bytes,51,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -1511,6 +1515,20 @@ func (x *Restoration) GetNewerMayBeLost() bool {
 		return x.NewerMayBeLost
 	}
 	return false
+}
+
+func (x *Restoration) GetEarlierRestores() []uint64 {
+	if x != nil {
+		return x.EarlierRestores
+	}
+	return nil
+}
+
+func (x *Restoration) GetRecoveredFrom() *Revision {
+	if x != nil {
+		return x.RecoveredFrom
+	}
+	return nil
 }
 
 // Hold asks a leader to have the datacenters decide on a hold, or on a release.
@@ -1819,7 +1837,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\rWRITTEN_SINCE\x10\b\x12\r\n" +
 	"\tUNORDERED\x10\t\x12\t\n" +
 	"\x05TAKEN\x10\n" +
-	"\"\xb7\x03\n" +
+	"\"\x9d\x04\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -1837,7 +1855,9 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"changed_in\x180 \x01(\v2\x12.berth.v1.RevisionR\tchangedIn\x12\x1f\n" +
 	"\vnewest_copy\x181 \x01(\bR\n" +
 	"newestCopy\x12*\n" +
-	"\x11newer_may_be_lost\x18\xb4\x01 \x01(\bR\x0enewerMayBeLost\"\x9d\x01\n" +
+	"\x11newer_may_be_lost\x18\xb4\x01 \x01(\bR\x0enewerMayBeLost\x12)\n" +
+	"\x10earlier_restores\x182 \x03(\x06R\x0fearlierRestores\x129\n" +
+	"\x0erecovered_from\x183 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"\x9d\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +
@@ -1914,14 +1934,15 @@ var file_berth_v1_backup_proto_depIdxs = []int32{
 	19, // 20: berth.v1.Verdict.error:type_name -> berth.v1.Error
 	6,  // 21: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
 	6,  // 22: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
-	21, // 23: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	19, // 24: berth.v1.Held.error:type_name -> berth.v1.Error
-	21, // 25: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 23: berth.v1.Restoration.recovered_from:type_name -> berth.v1.Revision
+	21, // 24: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	19, // 25: berth.v1.Held.error:type_name -> berth.v1.Error
+	21, // 26: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }

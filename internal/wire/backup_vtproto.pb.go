@@ -438,10 +438,16 @@ func (m *Restoration) CloneVT() *Restoration {
 	r.ChangedIn = m.ChangedIn.CloneVT()
 	r.NewestCopy = m.NewestCopy
 	r.NewerMayBeLost = m.NewerMayBeLost
+	r.RecoveredFrom = m.RecoveredFrom.CloneVT()
 	if rhs := m.LostLives; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.LostLives = tmpContainer
+	}
+	if rhs := m.EarlierRestores; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlierRestores = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1715,6 +1721,29 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.RecoveredFrom != nil {
+		size, err := m.RecoveredFrom.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if len(m.EarlierRestores) > 0 {
+		for iNdEx := len(m.EarlierRestores) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierRestores[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierRestores)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.NewestCopy {
 		i--
 		if m.NewestCopy {
@@ -2560,6 +2589,13 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.NewestCopy {
 		n += 3
+	}
+	if len(m.EarlierRestores) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.EarlierRestores)*8)) + len(m.EarlierRestores)*8
+	}
+	if m.RecoveredFrom != nil {
+		l = m.RecoveredFrom.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NewerMayBeLost {
 		n += 3
@@ -6126,6 +6162,94 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NewestCopy = bool(v != 0)
+		case 50:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlierRestores = append(m.EarlierRestores, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlierRestores) == 0 {
+					m.EarlierRestores = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlierRestores = append(m.EarlierRestores, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierRestores", wireType)
+			}
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredFrom", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecoveredFrom == nil {
+				m.RecoveredFrom = &Revision{}
+			}
+			if err := m.RecoveredFrom.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NewerMayBeLost", wireType)

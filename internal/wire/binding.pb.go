@@ -90,7 +90,9 @@ type Binding struct {
 	// Only under the key that ends a home's failover leases. Each version ends the lease of that number.
 	Failover *Failover `protobuf:"bytes,181,opt,name=failover,proto3" json:"failover,omitempty"`
 	// Set if an import made the actor. It stays through moves, and in the tombstone.
-	Import        *Import `protobuf:"bytes,211,opt,name=import,proto3" json:"import,omitempty"`
+	Import *Import `protobuf:"bytes,211,opt,name=import,proto3" json:"import,omitempty"`
+	// Set by a move whose generation is far above that of the state which it took, as it is after a restart.
+	Descent       *Descent `protobuf:"bytes,171,opt,name=descent,proto3" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *Binding) GetImport() *Import {
 	return nil
 }
 
+func (x *Binding) GetDescent() *Descent {
+	if x != nil {
+		return x.Descent
+	}
+	return nil
+}
+
 // Import says where a new actor is to get its state from. See internal/shard/home/import.go.
 type Import struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -505,6 +514,76 @@ func (x *Adoption) GetEarlier() []*FormerHome {
 	return nil
 }
 
+// Descent says that the state with one revision is the very one that a move gave to the binding with a generation.
+type Descent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Revision.
+	Arrival       uint64 `protobuf:"varint,1,opt,name=arrival,proto3" json:"arrival,omitempty"`
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Seq           uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	MovedAs       uint64 `protobuf:"varint,4,opt,name=moved_as,json=movedAs,proto3" json:"moved_as,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Descent) Reset() {
+	*x = Descent{}
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Descent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Descent) ProtoMessage() {}
+
+func (x *Descent) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Descent.ProtoReflect.Descriptor instead.
+func (*Descent) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Descent) GetArrival() uint64 {
+	if x != nil {
+		return x.Arrival
+	}
+	return 0
+}
+
+func (x *Descent) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Descent) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Descent) GetMovedAs() uint64 {
+	if x != nil {
+		return x.MovedAs
+	}
+	return 0
+}
+
 // FormerHome has some fields of an Adoption.
 type FormerHome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -520,7 +599,7 @@ type FormerHome struct {
 
 func (x *FormerHome) Reset() {
 	*x = FormerHome{}
-	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +611,7 @@ func (x *FormerHome) String() string {
 func (*FormerHome) ProtoMessage() {}
 
 func (x *FormerHome) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[3]
+	mi := &file_berth_v1_binding_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +624,7 @@ func (x *FormerHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHome.ProtoReflect.Descriptor instead.
 func (*FormerHome) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FormerHome) GetHome() uint32 {
@@ -606,7 +685,7 @@ type Destroy struct {
 
 func (x *Destroy) Reset() {
 	*x = Destroy{}
-	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	mi := &file_berth_v1_binding_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +697,7 @@ func (x *Destroy) String() string {
 func (*Destroy) ProtoMessage() {}
 
 func (x *Destroy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[4]
+	mi := &file_berth_v1_binding_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +710,7 @@ func (x *Destroy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destroy.ProtoReflect.Descriptor instead.
 func (*Destroy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Destroy) GetToken() uint64 {
@@ -690,7 +769,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_berth_v1_binding_proto_msgTypes[5]
+	mi := &file_berth_v1_binding_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +781,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[5]
+	mi := &file_berth_v1_binding_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +794,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stay) GetDatacenter() uint32 {
@@ -765,7 +844,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_berth_v1_binding_proto_msgTypes[6]
+	mi := &file_berth_v1_binding_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +856,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[6]
+	mi := &file_berth_v1_binding_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +869,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Failover) GetFirstLife() uint32 {
@@ -832,7 +911,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\x8e\b\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xbc\b\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -869,7 +948,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\aclosure\x18\xf0\x01 \x01(\v2\x11.berth.v1.ClosureR\aclosure\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12/\n" +
 	"\bfailover\x18\xb5\x01 \x01(\v2\x12.berth.v1.FailoverR\bfailover\x12)\n" +
-	"\x06import\x18\xd3\x01 \x01(\v2\x10.berth.v1.ImportR\x06import\"4\n" +
+	"\x06import\x18\xd3\x01 \x01(\v2\x10.berth.v1.ImportR\x06import\x12,\n" +
+	"\adescent\x18\xab\x01 \x01(\v2\x11.berth.v1.DescentR\adescent\"4\n" +
 	"\x06Import\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\x06R\x05state\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\"\xb3\x02\n" +
@@ -888,7 +968,14 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
 	"undeclared\x18\b \x01(\bR\n" +
 	"undeclared\x12.\n" +
-	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"\xc3\x01\n" +
+	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"p\n" +
+	"\aDescent\x12\x18\n" +
+	"\aarrival\x18\x01 \x01(\x04R\aarrival\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x19\n" +
+	"\bmoved_as\x18\x04 \x01(\x04R\amovedAs\"\xc3\x01\n" +
 	"\n" +
 	"FormerHome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
@@ -939,35 +1026,37 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_berth_v1_binding_proto_goTypes = []any{
 	(*Binding)(nil),    // 0: berth.v1.Binding
 	(*Import)(nil),     // 1: berth.v1.Import
 	(*Adoption)(nil),   // 2: berth.v1.Adoption
-	(*FormerHome)(nil), // 3: berth.v1.FormerHome
-	(*Destroy)(nil),    // 4: berth.v1.Destroy
-	(*Stay)(nil),       // 5: berth.v1.Stay
-	(*Failover)(nil),   // 6: berth.v1.Failover
-	(*Namespace)(nil),  // 7: berth.v1.Namespace
-	(*Roster)(nil),     // 8: berth.v1.Roster
-	(*Closure)(nil),    // 9: berth.v1.Closure
+	(*Descent)(nil),    // 3: berth.v1.Descent
+	(*FormerHome)(nil), // 4: berth.v1.FormerHome
+	(*Destroy)(nil),    // 5: berth.v1.Destroy
+	(*Stay)(nil),       // 6: berth.v1.Stay
+	(*Failover)(nil),   // 7: berth.v1.Failover
+	(*Namespace)(nil),  // 8: berth.v1.Namespace
+	(*Roster)(nil),     // 9: berth.v1.Roster
+	(*Closure)(nil),    // 10: berth.v1.Closure
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
-	4,  // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
+	5,  // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
 	2,  // 1: berth.v1.Binding.untold_failover:type_name -> berth.v1.Adoption
-	7,  // 2: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
-	5,  // 3: berth.v1.Binding.stays:type_name -> berth.v1.Stay
+	8,  // 2: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	6,  // 3: berth.v1.Binding.stays:type_name -> berth.v1.Stay
 	2,  // 4: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
-	8,  // 5: berth.v1.Binding.roster:type_name -> berth.v1.Roster
-	9,  // 6: berth.v1.Binding.closure:type_name -> berth.v1.Closure
-	6,  // 7: berth.v1.Binding.failover:type_name -> berth.v1.Failover
+	9,  // 5: berth.v1.Binding.roster:type_name -> berth.v1.Roster
+	10, // 6: berth.v1.Binding.closure:type_name -> berth.v1.Closure
+	7,  // 7: berth.v1.Binding.failover:type_name -> berth.v1.Failover
 	1,  // 8: berth.v1.Binding.import:type_name -> berth.v1.Import
-	3,  // 9: berth.v1.Adoption.earlier:type_name -> berth.v1.FormerHome
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 9: berth.v1.Binding.descent:type_name -> berth.v1.Descent
+	4,  // 10: berth.v1.Adoption.earlier:type_name -> berth.v1.FormerHome
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -983,7 +1072,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1147,9 +1147,11 @@ type Progress struct {
 	// Where it sends its actors' state.
 	Streams []*Stream `protobuf:"bytes,170,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The shard has served as the whole cluster after others had joined. It never serves again.
-	Forked        bool `protobuf:"varint,210,opt,name=forked,proto3" json:"forked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forked bool `protobuf:"varint,210,opt,name=forked,proto3" json:"forked,omitempty"`
+	// By datacenter: the life of its last loss after which this shard has had every namespace's setting. See internal/shard/recovery/prospects.go.
+	SettingsCheckedAfter []uint32 `protobuf:"varint,171,rep,packed,name=settings_checked_after,json=settingsCheckedAfter,proto3" json:"settings_checked_after,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1383,6 +1385,13 @@ func (x *Progress) GetForked() bool {
 		return x.Forked
 	}
 	return false
+}
+
+func (x *Progress) GetSettingsCheckedAfter() []uint32 {
+	if x != nil {
+		return x.SettingsCheckedAfter
+	}
+	return nil
 }
 
 // Stream is one life of a home sending its actors' state to one life of its standby.
@@ -2308,7 +2317,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xfd\a\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xb4\b\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -2339,7 +2348,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x13leftover_until_life\x18| \x01(\rR\x11leftoverUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
 	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\x12\x17\n" +
-	"\x06forked\x18\xd2\x01 \x01(\bR\x06forked\"\xca\x01\n" +
+	"\x06forked\x18\xd2\x01 \x01(\bR\x06forked\x125\n" +
+	"\x16settings_checked_after\x18\xab\x01 \x03(\rR\x14settingsCheckedAfter\"\xca\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +

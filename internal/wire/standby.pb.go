@@ -416,7 +416,11 @@ type CopyTraits struct {
 	// No host of a higher version has run it.
 	HostVersion uint64 `protobuf:"varint,1,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// About its size, without its receipts.
-	StateBytes    int64 `protobuf:"varint,2,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	StateBytes int64 `protobuf:"varint,2,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	// The state's note, if it has one. Nodes of cluster version 2 send none.
+	Note *Restoration `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// If set: the revision as of the actor's last write. Only its host's bookkeeping has been saved since.
+	Written       *Revision `protobuf:"bytes,4,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +467,20 @@ func (x *CopyTraits) GetStateBytes() int64 {
 		return x.StateBytes
 	}
 	return 0
+}
+
+func (x *CopyTraits) GetNote() *Restoration {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+func (x *CopyTraits) GetWritten() *Revision {
+	if x != nil {
+		return x.Written
+	}
+	return nil
 }
 
 // DeltasAck says that a frame is durable at the holder, except for the deltas that it lists.
@@ -646,7 +664,9 @@ type CopyRecord struct {
 	// What it adds to the shard's count of the bytes in its copies.
 	CountedBytes int64 `protobuf:"varint,40,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
 	// If this is above the revision's arrival, the copy is the very state that a move took to the binding with this generation.
-	MovedAs       uint64 `protobuf:"varint,240,opt,name=moved_as,json=movedAs,proto3" json:"moved_as,omitempty"`
+	MovedAs uint64 `protobuf:"varint,240,opt,name=moved_as,json=movedAs,proto3" json:"moved_as,omitempty"`
+	// If not 0: the state that a move took to the binding with this generation had all the writes of the copy.
+	ContinuedAs   uint64 `protobuf:"varint,241,opt,name=continued_as,json=continuedAs,proto3" json:"continued_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,6 +844,13 @@ func (x *CopyRecord) GetCountedBytes() int64 {
 func (x *CopyRecord) GetMovedAs() uint64 {
 	if x != nil {
 		return x.MovedAs
+	}
+	return 0
+}
+
+func (x *CopyRecord) GetContinuedAs() uint64 {
+	if x != nil {
+		return x.ContinuedAs
 	}
 	return 0
 }
@@ -1951,6 +1978,8 @@ type CopyVersion struct {
 	Beat     uint64                 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
 	// In a release: as in Delta.
 	RecoveredFrom *Revision `protobuf:"bytes,5,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
+	// In a release: if not 0, the version of a setting that has the standby off. The revision is then the home's own.
+	OffSince      uint64 `protobuf:"varint,6,opt,name=off_since,json=offSince,proto3" json:"off_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2018,6 +2047,13 @@ func (x *CopyVersion) GetRecoveredFrom() *Revision {
 		return x.RecoveredFrom
 	}
 	return nil
+}
+
+func (x *CopyVersion) GetOffSince() uint64 {
+	if x != nil {
+		return x.OffSince
+	}
+	return 0
 }
 
 // ListProbe asks whether state can get to a datacenter by way of those in a list. Its receiver sends it back as answered.
@@ -2109,12 +2145,14 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	" \x01(\rR\x04page\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
 	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12%\n" +
-	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"P\n" +
+	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"\xa9\x01\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
 	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\x12\x1f\n" +
 	"\vstate_bytes\x18\x02 \x01(\x03R\n" +
-	"stateBytes\"\xa8\x01\n" +
+	"stateBytes\x12)\n" +
+	"\x04note\x18\x03 \x01(\v2\x15.berth.v1.RestorationR\x04note\x12,\n" +
+	"\awritten\x18\x04 \x01(\v2\x12.berth.v1.RevisionR\awritten\"\xa8\x01\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
 	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12\x17\n" +
@@ -2132,7 +2170,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\x9c\x05\n" +
+	"\rPAGES_MISSING\x10\x05\"\xc0\x05\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -2157,7 +2195,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\tusable_at\x18\x12 \x01(\x04R\busableAt\x12\x18\n" +
 	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
 	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1a\n" +
-	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\"\xc1\x01\n" +
+	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\x12\"\n" +
+	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\xc1\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
@@ -2252,13 +2291,14 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x06copies\x18\x01 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"R\n" +
 	"\rReleaseCopies\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12-\n" +
-	"\x06copies\x18\x02 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"\xae\x01\n" +
+	"\x06copies\x18\x02 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"\xcb\x01\n" +
 	"\vCopyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12.\n" +
 	"\brevision\x18\x03 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x129\n" +
-	"\x0erecovered_from\x18\x05 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"I\n" +
+	"\x0erecovered_from\x18\x05 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12\x1b\n" +
+	"\toff_since\x18\x06 \x01(\x04R\boffSince\"I\n" +
 	"\tListProbe\x12 \n" +
 	"\vdatacenters\x18\x01 \x01(\rR\vdatacenters\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\bansweredB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
@@ -2306,6 +2346,7 @@ var file_berth_v1_standby_proto_goTypes = []any{
 	(*Revision)(nil),         // 25: berth.v1.Revision
 	(*Entry)(nil),            // 26: berth.v1.Entry
 	(*Binding)(nil),          // 27: berth.v1.Binding
+	(*Restoration)(nil),      // 28: berth.v1.Restoration
 }
 var file_berth_v1_standby_proto_depIdxs = []int32{
 	2,  // 0: berth.v1.Deltas.settings:type_name -> berth.v1.SettingVersion
@@ -2317,43 +2358,45 @@ var file_berth_v1_standby_proto_depIdxs = []int32{
 	27, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
 	25, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
-	6,  // 9: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
-	0,  // 10: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	25, // 11: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	25, // 12: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
-	4,  // 13: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
-	12, // 14: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
-	8,  // 15: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	25, // 16: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
-	4,  // 17: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
-	11, // 18: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 19: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
-	10, // 20: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
-	11, // 21: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
-	24, // 22: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
-	14, // 23: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	27, // 24: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	25, // 25: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	16, // 26: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 27: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	26, // 28: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	11, // 29: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
-	11, // 30: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
-	10, // 31: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
-	11, // 32: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 33: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
-	10, // 34: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
-	25, // 35: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	26, // 36: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	22, // 37: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 38: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	25, // 39: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	25, // 40: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 9: berth.v1.CopyTraits.note:type_name -> berth.v1.Restoration
+	25, // 10: berth.v1.CopyTraits.written:type_name -> berth.v1.Revision
+	6,  // 11: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
+	0,  // 12: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
+	25, // 13: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	25, // 14: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	4,  // 15: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
+	12, // 16: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
+	8,  // 17: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
+	25, // 18: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	4,  // 19: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
+	11, // 20: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 21: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
+	10, // 22: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
+	11, // 23: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
+	24, // 24: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	14, // 25: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	27, // 26: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	25, // 27: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	16, // 28: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 29: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	26, // 30: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	11, // 31: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
+	11, // 32: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
+	10, // 33: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
+	11, // 34: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 35: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
+	10, // 36: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
+	25, // 37: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	26, // 38: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	22, // 39: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 40: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	25, // 41: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	25, // 42: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }

@@ -123,6 +123,8 @@ func (m *CopyTraits) CloneVT() *CopyTraits {
 	r := new(CopyTraits)
 	r.HostVersion = m.HostVersion
 	r.StateBytes = m.StateBytes
+	r.Note = m.Note.CloneVT()
+	r.Written = m.Written.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -204,6 +206,7 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.UsableAt = m.UsableAt
 	r.CountedBytes = m.CountedBytes
 	r.MovedAs = m.MovedAs
+	r.ContinuedAs = m.ContinuedAs
 	if rhs := m.SetAside; rhs != nil {
 		tmpContainer := make([]*CopySetAside, len(rhs))
 		for k, v := range rhs {
@@ -628,6 +631,7 @@ func (m *CopyVersion) CloneVT() *CopyVersion {
 	r.Revision = m.Revision.CloneVT()
 	r.Beat = m.Beat
 	r.RecoveredFrom = m.RecoveredFrom.CloneVT()
+	r.OffSince = m.OffSince
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -984,6 +988,26 @@ func (m *CopyTraits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Written != nil {
+		size, err := m.Written.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Note != nil {
+		size, err := m.Note.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.StateBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateBytes))
 		i--
@@ -1156,6 +1180,13 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContinuedAs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuedAs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.MovedAs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAs))
@@ -2369,6 +2400,11 @@ func (m *CopyVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffSince))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RecoveredFrom != nil {
 		size, err := m.RecoveredFrom.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2593,6 +2629,14 @@ func (m *CopyTraits) SizeVT() (n int) {
 	if m.StateBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateBytes))
 	}
+	if m.Note != nil {
+		l = m.Note.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Written != nil {
+		l = m.Written.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2721,6 +2765,9 @@ func (m *CopyRecord) SizeVT() (n int) {
 	}
 	if m.MovedAs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedAs))
+	}
+	if m.ContinuedAs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContinuedAs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3160,6 +3207,9 @@ func (m *CopyVersion) SizeVT() (n int) {
 	if m.RecoveredFrom != nil {
 		l = m.RecoveredFrom.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OffSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OffSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4044,6 +4094,78 @@ func (m *CopyTraits) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Note", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Note == nil {
+				m.Note = &Restoration{}
+			}
+			if err := m.Note.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Written == nil {
+				m.Written = &Revision{}
+			}
+			if err := m.Written.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4874,6 +4996,25 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MovedAs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedAs", wireType)
+			}
+			m.ContinuedAs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContinuedAs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7618,6 +7759,25 @@ func (m *CopyVersion) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffSince", wireType)
+			}
+			m.OffSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OffSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
