@@ -43,7 +43,7 @@ type namespaceArgs struct {
 	Limit  map[string]uint64 `placeholder:"NAME=N" help:"A limit at each node, such as requests_per_second=1000, or a quota: actors, keys, state_bytes or actor_bytes. 0 is the default."`
 	Origin []string          `placeholder:"ORIGIN" help:"The web pages that may use it, such as https://app.example.com. These replace the last; 'none' leaves none."`
 
-	Standby *string `enum:"on,off" placeholder:"on|off" help:"Whether its actors' state is copied to a second datacenter. Off erases the copies."`
+	Standby *string `enum:"on,off" placeholder:"on|off" help:"Whether its actors' state is copied to a second datacenter. Off erases each copy once its home has that state."`
 
 	// Datacenters keeps state inside a border. There is no list by default because callers elsewhere then get no nearby home, and fewer
 	// datacenters can take over after a loss. Give one, best at the create, if a law or contract asks for it (journal/residency.md).

@@ -131,8 +131,8 @@ func TestARecoveryThatIsInterruptedNeverRunsPartOfACopy(t *testing.T) {
 			s.cut[holder] = false
 		}},
 		"the holder is lost":        {held: true, fault: func(s *backupStage, holder wire.DC) { s.destroyDatacenter(holder, prologue) }},
-		"the standby is turned off": {held: true, fault: func(s *backupStage, _ wire.DC) { s.setStandby(false); s.run(copyTime) }},
-		"the standby is turned off and on": {held: true, fault: func(s *backupStage, _ wire.DC) {
+		"the standby is turned off": {fault: func(s *backupStage, _ wire.DC) { s.setStandby(false); s.run(copyTime) }},
+		"the standby is turned off and on": {fault: func(s *backupStage, _ wire.DC) {
 			s.setStandby(false)
 			s.run(prologue)
 			s.setStandby(true)

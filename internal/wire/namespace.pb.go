@@ -88,7 +88,7 @@ type Namespace struct {
 	RevokedSubjects []string `protobuf:"bytes,81,rep,name=revoked_subjects,json=revokedSubjects,proto3" json:"revoked_subjects,omitempty"`
 	// Whether its actors' state is copied to a second datacenter. It can be chosen only once the cluster's version is 2.
 	Standby StandbyChoice `protobuf:"varint,5,opt,name=standby,proto3,enum=berth.v1.StandbyChoice" json:"standby,omitempty"`
-	// The version at which standby last changed. Copies made before then say nothing of the state since.
+	// The version at which standby last changed between on and off, or 0. Copies made before then say nothing of the state since.
 	StandbyVersion uint64 `protobuf:"varint,6,opt,name=standby_version,json=standbyVersion,proto3" json:"standby_version,omitempty"`
 	// A bit for each datacenter that may hold its actors' state, or 0 if any may. It too needs the cluster's version 2.
 	Datacenters uint32 `protobuf:"varint,7,opt,name=datacenters,proto3" json:"datacenters,omitempty"`

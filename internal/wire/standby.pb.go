@@ -938,7 +938,7 @@ func (x *CopySetAside) GetExpires() uint64 {
 type Coverage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Watermarks []*SeatWatermark       `protobuf:"bytes,1,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
-	// The version of the last setting that has had copies erased. No watermark from before that stands.
+	// The version of the last setting that has had copies erased, by a node of cluster version 2. No watermark from before that stands.
 	ErasedUnder uint64 `protobuf:"varint,3,opt,name=erased_under,json=erasedUnder,proto3" json:"erased_under,omitempty"`
 	// The latest that other holders have announced, in the same order.
 	Announced []*SeatWatermark `protobuf:"bytes,4,rep,name=announced,proto3" json:"announced,omitempty"`
@@ -1978,8 +1978,8 @@ type CopyVersion struct {
 	Beat     uint64                 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
 	// In a release: as in Delta.
 	RecoveredFrom *Revision `protobuf:"bytes,5,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
-	// In a release: if not 0, the version of a setting that has the standby off. The revision is then the home's own.
-	OffSince      uint64 `protobuf:"varint,6,opt,name=off_since,json=offSince,proto3" json:"off_since,omitempty"`
+	// In a release: if set, the version of a setting that has the standby off. The revision is then the home's own.
+	OffSince      *uint64 `protobuf:"varint,6,opt,name=off_since,json=offSince,proto3,oneof" json:"off_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2050,8 +2050,8 @@ func (x *CopyVersion) GetRecoveredFrom() *Revision {
 }
 
 func (x *CopyVersion) GetOffSince() uint64 {
-	if x != nil {
-		return x.OffSince
+	if x != nil && x.OffSince != nil {
+		return *x.OffSince
 	}
 	return 0
 }
@@ -2291,14 +2291,16 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x06copies\x18\x01 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"R\n" +
 	"\rReleaseCopies\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12-\n" +
-	"\x06copies\x18\x02 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"\xcb\x01\n" +
+	"\x06copies\x18\x02 \x03(\v2\x15.berth.v1.CopyVersionR\x06copies\"\xde\x01\n" +
 	"\vCopyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12.\n" +
 	"\brevision\x18\x03 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x129\n" +
-	"\x0erecovered_from\x18\x05 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12\x1b\n" +
-	"\toff_since\x18\x06 \x01(\x04R\boffSince\"I\n" +
+	"\x0erecovered_from\x18\x05 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12 \n" +
+	"\toff_since\x18\x06 \x01(\x04H\x00R\boffSince\x88\x01\x01B\f\n" +
+	"\n" +
+	"_off_since\"I\n" +
 	"\tListProbe\x12 \n" +
 	"\vdatacenters\x18\x01 \x01(\rR\vdatacenters\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\bansweredB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
@@ -2409,6 +2411,7 @@ func file_berth_v1_standby_proto_init() {
 	file_berth_v1_host_proto_init()
 	file_berth_v1_record_proto_init()
 	file_berth_v1_standby_proto_msgTypes[11].OneofWrappers = []any{}
+	file_berth_v1_standby_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

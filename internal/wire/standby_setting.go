@@ -34,12 +34,16 @@ type StandbySetting struct {
 	WithinVersion uint64
 }
 
+// EverOn reports whether the standby is on, or may have been. Copies outlast an "off" until their homes release them.
+func (s StandbySetting) EverOn() bool { return s.On || s.Version > 0 }
+
 // StandbySettings has the setting of every namespace that a node knows. It never changes: a node makes another when a
 // setting does, so comparing addresses tells whether one has. A nil one knows of no namespace yet.
 type StandbySettings struct {
 	byName map[string]StandbySetting
 	others StandbySetting
 	on     []string
+	everOn []string
 	listed []string // those that have or had a list of datacenters
 	sum    uint64
 
@@ -69,8 +73,12 @@ func NewStandbySettings(records ...*Namespace) *StandbySettings {
 		if r.Standby == StandbyOn {
 			s.on = append(s.on, r.Name)
 		}
+		if s.byName[r.Name].EverOn() {
+			s.everOn = append(s.everOn, r.Name)
+		}
 	}
 	slices.Sort(s.on)
+	slices.Sort(s.everOn)
 	slices.Sort(s.listed)
 	return s
 }
@@ -95,6 +103,14 @@ func (s *StandbySettings) On() []string {
 		return nil
 	}
 	return s.on
+}
+
+// EverOn lists the namespaces that may have copies, by name. The caller must not change the list.
+func (s *StandbySettings) EverOn() []string {
+	if s == nil {
+		return nil
+	}
+	return s.everOn
 }
 
 // Deleted lists the namespaces that have been deleted. The caller must not change the list.

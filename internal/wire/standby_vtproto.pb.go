@@ -631,7 +631,10 @@ func (m *CopyVersion) CloneVT() *CopyVersion {
 	r.Revision = m.Revision.CloneVT()
 	r.Beat = m.Beat
 	r.RecoveredFrom = m.RecoveredFrom.CloneVT()
-	r.OffSince = m.OffSince
+	if rhs := m.OffSince; rhs != nil {
+		tmpVal := *rhs
+		r.OffSince = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2400,8 +2403,8 @@ func (m *CopyVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OffSince != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffSince))
+	if m.OffSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OffSince))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -3208,8 +3211,8 @@ func (m *CopyVersion) SizeVT() (n int) {
 		l = m.RecoveredFrom.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.OffSince != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OffSince))
+	if m.OffSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.OffSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7763,7 +7766,7 @@ func (m *CopyVersion) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OffSince", wireType)
 			}
-			m.OffSince = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7773,11 +7776,12 @@ func (m *CopyVersion) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OffSince |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.OffSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

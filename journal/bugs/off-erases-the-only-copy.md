@@ -11,6 +11,20 @@ An operator may well try it just then, since the status warns of a standby that 
 | Refuse while any actor awaits recovery | A shard does not count those by namespace. One orphan whose kind has no host would block every namespace for good. |
 | Refuse while there is any lag | Off is the remedy for a standby that is full. |
 
-**What is left.** Between a declaration and the end of the recoveries, off still erases copies that are needed. Those actors are then held for a restore, and do not start empty. The manual says to wait.
-
 **Test.** `TestTheStandbyIsNotTurnedOffWhileAHomeIsMissing` in `test/e2e`.
+
+## After a declaration
+
+Found by a review of the standby, and shown on real processes by an outside test.
+
+**How it showed.** A home was declared lost, and the standby was turned off while its actors waited for their recovery. All twelve lost a `replicated` write.
+
+**The cause.** A holder erased every copy as soon as it saw "off", and the new home gave its recovery up.
+
+**The fix.** A copy goes only when its home releases it, and a recovery goes on under "off". An actor that is recovered then is held until a restore or a release, since its copy may be far older than its backup. See [the rule](../turning-the-standby-off.md).
+
+**What lost.** A count of pending recoveries in the command races with a loss.
+
+**Cost.** Space is freed later, and a recovery under "off" waits for every datacenter. A release has a new optional field.
+
+**Test.** `TestAnOffErasesACopyOnlyOnceItsActorIsRecovered`.

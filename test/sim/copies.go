@@ -19,7 +19,7 @@ import (
 //     So is each copy that has been set aside, and the entries that a recovery is given at once.
 //   - A holder has no entries that none of its records names, and no record of an actor that it knows to have ended.
 //   - Once faults stop, and with no call to prompt them, each standby catches up, its watermark moves on, and every spare
-//     copy is released. If the standby is off, every copy is erased.
+//     copy is released. If the standby is off, every copy is released.
 
 // revised is one revision of one actor.
 type revised struct {
@@ -270,8 +270,10 @@ func (w *world) awaitCopies(alive []*datacenter) {
 func (g *group) uncopied(earlier *disk) string {
 	w := g.w
 	if !w.standbyOn() {
-		if left := g.data.table(lead.Copies); len(left) > 0 {
-			return fmt.Sprintf("%s keeps a copy of %s, though the standby is off", g.dc.name, left[0].key[1:])
+		for _, e := range g.data.table(lead.Copies) {
+			if r := g.data.copyRecord(e.key[1:]); r.HasState() || r.Transfer != nil {
+				return fmt.Sprintf("%s keeps a copy of %s, though the standby is off: {%v}", g.dc.name, e.key[1:], r)
+			}
 		}
 		return ""
 	}

@@ -23,11 +23,11 @@ func (w *world) awaitsRecovery(key string) *wire.Binding {
 		return nil
 	}
 	home := w.datacenters[b.Home]
-	mayBeOn := slices.ContainsFunc(home.nodes, func(n *node) bool {
+	mayHaveCopies := slices.ContainsFunc(home.nodes, func(n *node) bool {
 		setting := n.standbySettings().Of(namespace)
-		return setting.On || !setting.Known
+		return setting.EverOn() || !setting.Known || setting.Version < w.standbyNow().Version
 	})
-	if !mayBeOn || !home.groups[wire.ShardOf(key, w.plan.shards)].data.unrecovered(b) {
+	if !mayHaveCopies || !home.groups[wire.ShardOf(key, w.plan.shards)].data.unrecovered(b) {
 		return nil
 	}
 	return b

@@ -204,11 +204,11 @@ func (g *group) namedTooLate(home *group, lease uint64, holder *datacenter) bool
 }
 
 // failoverMayLackCopies reports whether an actor's former home is yet to be declared lost, and another datacenter has had to rejoin
-// or has been lost. Only that home may then have the actor's last answered write.
+// or has been lost, or the standby has been off. Only that home may then have the actor's last answered write.
 func (w *world) failoverMayLackCopies(b *wire.Binding, data *disk) bool {
-	return b.Adoption.HomeLife >= data.firstLife(b.Adoption.Home) && slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+	return b.Adoption.HomeLife >= data.firstLife(b.Adoption.Home) && (w.standbyNow().Version > 1 || slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
 		return dc.index != b.Adoption.Home && data.seat(dc.index).GetLife()+data.firstLife(dc.index) > 0
-	})
+	}))
 }
 
 // inspectFailoverFrame takes a frame that a leader sends.

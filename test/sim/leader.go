@@ -132,6 +132,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 			Secret:            []byte(lead.Number(uint64(now))),
 			Elsewhere:         noQuotas,
 			Standby:           n.standbySettings,
+			StandbyAsOf:       n.settingsAsOf,
 			PrecopyBytes:      n.w.evacuation.precopyBytes,
 			StandbyQueueBytes: n.w.plan.standby.queueBytes, StandbyTimeout: n.w.plan.standby.timeout,
 			CacheBytes:     cacheBytes(l.shard),

@@ -56,11 +56,17 @@ func (g *group) own(key string) *wire.Binding {
 	return nil
 }
 
-// awaitsRecovery is true only if the standby has been on all along. Otherwise a node may rightly take it for off.
+// beganWithStandby reports whether the standby was on at the start. Turning it off then spares no actor its recovery.
+func (w *world) beganWithStandby() bool {
+	changes := w.standbySetting.changes
+	return w.plan.standby.used && len(changes) > 0 && changes[0].madeAt == 0 && changes[0].settings.Of(namespace).On
+}
+
+// awaitsRecovery is false if the standby began as off. A node may then rightly take it never to have been on.
 // Deleting a namespace turns its standby off.
 func (g *group) awaitsRecovery(key string) bool {
 	b := g.own(key)
-	return g.w.plan.standby.used && !g.w.plan.standby.switched && !g.w.deleted(key) && b != nil && g.data.unrecovered(b)
+	return g.w.beganWithStandby() && !g.w.deleted(key) && b != nil && g.data.unrecovered(b)
 }
 
 // inspectWithheld takes a frame that a leader sends.
@@ -81,7 +87,7 @@ func (t *term) inspectWithheld(body wire.Message) {
 	case *wire.Deltas:
 		for _, d := range m.Deltas {
 			b, n := g.own(d.Key), states.SaveNumber{Generation: d.Revision.GetGeneration(), Seq: d.Revision.GetSeq()}
-			if b.GetId() == d.Id && b.Generation == d.Revision.GetArrival() && !g.w.plan.standby.switched && g.data.precedesRecovery(b, n) && !tellsOfLoss(d) {
+			if b.GetId() == d.Id && b.Generation == d.Revision.GetArrival() && g.w.beganWithStandby() && g.data.precedesRecovery(b, n) && !tellsOfLoss(d) {
 				g.w.failf("not recovered: %s sends {%v} of %s", g.dc.name, d.Revision, d.Id)
 			}
 		}
@@ -141,7 +147,7 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	var note wire.Restoration
 	g.data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
 	if !note.NewestCopy || g.data.revision(b) == nil {
-		if newest.Compare(own) > 0 && !w.plan.standby.switched {
+		if newest.Compare(own) > 0 && w.beganWithStandby() {
 			w.failf("not recovered: %s goes on with {%v} of %s, though some datacenter has {%v}", g.dc.name, own, b.Id, newest)
 		}
 		return
@@ -238,7 +244,7 @@ func (w *world) awaitRecoveries(alive []*datacenter) {
 	})
 }
 
-// ranWithNoStandby reports whether an actor has been woken since its loss, which it may be only while the standby is off.
+// ranWithNoStandby reports whether an actor has been woken since its loss, which it may be only if the standby had never been on.
 func (g *group) ranWithNoStandby(b *wire.Binding) bool {
 	var (
 		p   wire.Placement
@@ -246,5 +252,5 @@ func (g *group) ranWithNoStandby(b *wire.Binding) bool {
 	)
 	g.data.record(lead.Placements, b.Key, &p)
 	g.data.record(lead.Losses, "", &all)
-	return g.w.plan.standby.switched && int(p.LastLoss) == len(all.Losses) && !g.data.precedesRecovery(b, states.SaveNumber{Generation: p.Generation})
+	return !g.w.beganWithStandby() && int(p.LastLoss) == len(all.Losses) && !g.data.precedesRecovery(b, states.SaveNumber{Generation: p.Generation})
 }

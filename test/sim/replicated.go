@@ -31,6 +31,7 @@ const (
 type replicated struct {
 	found    map[uint32]result // by execution: the state that it started from
 	promises []*promise
+	lapsed   map[string]*promise      // by ID: the last that a change of the setting has ended. See switched.go
 	lostAt   map[*group]time.Duration // when each last lost data
 }
 
@@ -72,6 +73,7 @@ func (w *world) noteFound(id string, execution int, state result) {
 		r.found = map[uint32]result{}
 	}
 	r.found[uint32(execution)] = state
+	w.requireNoLossBySwitch(id, state)
 	for _, p := range r.promises {
 		if p.id == id && !p.unwitnessed && w.inForce(p) && !r.includes(state, p.shown) {
 			w.failf("replicated write lost: %s runs on %+v, after operation %d was shown %+v", id, state, p.op.Number, p.shown)
@@ -90,6 +92,9 @@ func (r *replicated) includes(state, earlier result) bool {
 // recordReplicated takes the reply to a call that has succeeded.
 func (w *world) recordReplicated(op *operation, reply *wire.Reply) {
 	if !reply.Replicated {
+		if !op.intent.Replicated && w.takenForOffSince(op.Sent) { // only its kind wanted that, and the answer says what is true
+			op.Flags &^= check.WantsReplicated
+		}
 		return
 	}
 	op.Flags |= check.Replicated
@@ -140,6 +145,7 @@ func (w *world) losers(p *promise) (losers []*group) {
 // inspectReplicated follows each commit.
 func (g *group) inspectReplicated(b kv.Batch) {
 	r := &g.w.replicated
+	g.w.noteLapsedPromises()
 	r.promises = slices.DeleteFunc(r.promises, func(p *promise) bool { return !g.w.inForce(p) })
 	changes := len(r.promises) > 0 && changesCopies(b)
 	for _, p := range r.promises {

@@ -10,7 +10,7 @@ import (
 
 // replicatedKindSeeds is the bit of a seed with standbySeeds in which every kind is replicated. Each call's answer must say so, and
 // replicated.go holds it to that, with no allowance for a standby that is out of reach during a rejoin. Until some datacenter
-// has lost data, this file also requires that the state behind each result, part, inner call, message and inspection
+// has lost data, or the standby has been turned off, this file also requires that the state behind each result, part, inner call, message and inspection
 // is in two datacenters as it leaves.
 const replicatedKindSeeds = 1 << 59
 
@@ -62,7 +62,7 @@ func (w *world) endCutsForKinds(dc *datacenter) {
 func (w *world) requireCopied(what, key, id, entry string, farEnough func(value []byte) bool) {
 	shard, b := wire.ShardOf(key, w.cluster.Shards), w.latest[key]
 	lostData := func(dc *datacenter) bool { return w.replicated.lostAt[dc.groups[shard]] > 0 }
-	if !w.plan.standby.kindsWait || !b.Live() || b.Id != id || slices.ContainsFunc(w.datacenters, lostData) {
+	if !w.plan.standby.kindsWait || w.standbyNow().Version > 1 || !b.Live() || b.Id != id || slices.ContainsFunc(w.datacenters, lostData) {
 		return
 	}
 	has := func(c contents) bool {

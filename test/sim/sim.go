@@ -21,6 +21,7 @@
 // one with afreshSeeds has releases that start actors afresh (afresh.go);
 // one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks, and has calls wait for that (replicated.go),
 // or with replicatedKindSeeds too has every kind wait (replicated_kinds.go), and with failoverSeeds also fail over (failover.go),
+// or with switchSeeds too has that turned off and on, which must lose nothing (switched.go),
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with scheduleSeeds has actors that only their schedules wake (schedules.go);
@@ -142,6 +143,7 @@ func (w *world) play() (err error) {
 	w.turmoil = false
 
 	w.undoFaults()
+	w.turnStandbyOnForKinds()
 	w.finishDeploy()
 	w.mendClocks()
 	if w.plan.quorumFirst && !w.evacuation.used && w.retiring() == 0 { // which may be moving any actor to a datacenter that is then cut off

@@ -12,6 +12,9 @@ import (
 // Besides all the other promises, copies.go requires that every copy is exact, and that the copies catch up once faults stop.
 const standbySeeds = 1 << 58
 
+// switchSeeds is the bit of a seed with standbySeeds whose standby is turned off and on, even if its kinds are replicated or fail over.
+const switchSeeds = 1 << 30
+
 // leastRealQueue is the smallest queue that a node gives a shard. Its senders, one for each list of datacenters, share that.
 const leastRealQueue = 64 << 10
 
@@ -71,6 +74,13 @@ func (w *world) troubleStandby() {
 	}
 }
 
+// turnStandbyOnForKinds comes once faults have stopped. A replicated kind answers nothing with no standby.
+func (w *world) turnStandbyOnForKinds() {
+	if w.plan.standby.kindsWait && !w.standbyOn() {
+		w.setStandby(true, w.spread(3*time.Second))
+	}
+}
+
 // whileTurmoil calls fn again and again, at most gap apart, for as long as faults strike.
 func (w *world) whileTurmoil(gap time.Duration, fn func()) {
 	w.after(w.upTo(gap), func() {
@@ -90,6 +100,18 @@ func (w *world) standbyNow() wire.StandbySetting {
 }
 
 func (w *world) standbyOn() bool { return w.standbyNow().On }
+
+// settingsAsOf returns a time on a node's clock before which it has heard of every change to the setting.
+func (n *node) settingsAsOf() time.Duration {
+	behind := time.Duration(0)
+	for _, change := range slices.Backward(n.w.standbySetting.changes) {
+		if change.heardAt[n.addr] <= n.w.now {
+			break
+		}
+		behind = n.w.now - change.madeAt + time.Second
+	}
+	return n.clock() - behind
+}
 
 // standbySettings returns what a node knows of the setting. One that has restarted knows nothing until it has heard from shard 0.
 func (n *node) standbySettings() *wire.StandbySettings {

@@ -19,3 +19,7 @@ func TestStandby(t *testing.T) {
 var aboutStandby = regexp.MustCompile(`replicated|a recovery|standby`).MatchString
 
 func TestStandbyWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(6), mixed(standbySeeds), nil) }
+
+func TestTurningTheStandbyOffAndOn(t *testing.T) {
+	cover(t, seedsToRun(10), inTurn(standbySeeds|switchSeeds, allFailOver&^standbySeeds, longSeeds, allFailOver&^standbySeeds|longSeeds, restoreSeeds), nil)
+}

@@ -107,7 +107,7 @@ type datacenter struct {
 const features = turnoverSeeds | lazySeeds | sqlSeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds
+	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds | switchSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -182,6 +182,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&standbySeeds != 0 && seed&replicatedKindSeeds != 0 && w.plan.datacenters > 1 {
 		w.planReplicatedKinds()
+	}
+	if seed&switchSeeds != 0 && w.plan.standby.used {
+		w.plan.standby.switched = true
 	}
 	if seed&failoverSeeds != 0 && w.plan.standby.kindsWait {
 		w.planFailover()

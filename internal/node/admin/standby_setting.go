@@ -36,11 +36,14 @@ func (a *Admin) completeStandby(ctx context.Context, record *wire.Namespace) *wi
 		return nil
 	}
 	record.StandbyVersion = record.Version
+	if record.Standby == wire.StandbyOff && last.GetStandby() == wire.StandbyUnchosen { // it has never had copies, so no loss need look for any
+		record.StandbyVersion = 0
+	}
 	return tooEarly // even for off, since an earlier release does not start on a record with a field that it does not know
 }
 
 // mayEraseCopies refuses to turn a standby off while a datacenter is missing. If that has been destroyed, the copies are all that
-// is left of its actors, and of their replicated writes.
+// is left of its actors. This release keeps those, but a holder of cluster version 2 would not.
 func (a *Admin) mayEraseCopies(record *wire.Namespace) *wire.Error {
 	if record.Standby != wire.StandbyOff || a.cfg.Namespaces.Get(record.Name).GetStandby() != wire.StandbyOn {
 		return nil

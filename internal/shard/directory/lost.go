@@ -181,7 +181,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
 	claim.LostLives = d.Holds().Losses(b)
 	// A copy may lack writes that an earlier home has yet to find that it lost. A backup brings its own stays.
-	if setting := d.t.StandbyOf(wire.NamespaceOf(b.Key)); setting.Known && !setting.On {
+	if setting := d.t.StandbyOf(wire.NamespaceOf(b.Key)); setting.Known && !setting.EverOn() {
 		claim.Stays = nil
 	}
 	claim.NoteDeparture(b.Home, d.t.Wall()) // or the replacement's next backup would lack it, and yet be whole

@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -51,7 +52,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	c := h.t.Cluster
 	answer := &wire.BackedUp{Seq: m.Seq, Cluster: c.ID, Datacenter: c.Datacenters[h.t.DC()].Name, Shards: uint32(c.Shards), Term: h.t.Number()}
 	reader := &bundleReader{
-		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), standby: h.t.StandbySettings(),
+		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), prospects: h.Recovery.Prospects(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.dir.Failover.Held(),
 	}
@@ -170,7 +171,7 @@ type bundleReader struct {
 
 	// As they were when the leader took the request.
 	holds             directory.Holds
-	standby           *wire.StandbySettings
+	prospects         recovery.Prospects
 	losses            *wire.Losses
 	life, intactSince uint32
 	now               uint64
@@ -349,7 +350,7 @@ func (r *bundleReader) omit(b *wire.Binding, reason string) {
 func (r *bundleReader) awaitsRecovery(b *wire.Binding) bool {
 	life := lossLife(r.losses)
 	floor := directory.GenerationFloor(b, life)
-	if life <= b.HomeLife && directory.Adoption(b) == nil || floor == directory.MaxGeneration || !r.standby.Of(wire.NamespaceOf(b.Key)).On {
+	if life <= b.HomeLife && directory.Adoption(b) == nil || floor == directory.MaxGeneration || !r.prospects.MayHaveCopy(b) {
 		return false
 	}
 	var p wire.Placement
@@ -360,7 +361,7 @@ func (r *bundleReader) awaitsRecovery(b *wire.Binding) bool {
 // holdsCopy reports whether this datacenter has a copy of an orphan, which it will therefore adopt.
 func (r *bundleReader) holdsCopy(b *wire.Binding) bool {
 	var record wire.CopyRecord
-	return r.standby.Of(wire.NamespaceOf(b.Key)).On && r.h.t.Stored(lead.Copies, b.Key, &record) && record.HasState()
+	return r.h.t.Stored(lead.Copies, b.Key, &record) && record.HasState()
 }
 
 // date says how old an actor's state is, if that is not as new as the backup. The loss is one for which it is not yet marked, or nil.

@@ -352,8 +352,9 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 		return false
 	}
 	holds := h.dir.Holds()
-	if !holds.Decided.GetHolds() && h.states.Note(states.Of(b)).NewestCopy { // it is no former replica's leftover
-		return false
+	if note := h.states.Note(states.Of(b)); !holds.Decided.GetHolds() && note.NewestCopy { // it is no former replica's leftover
+		// But a copy that has outlasted an "off" may be of any age, and must not shut out last night's backup.
+		return note.NewerMayBeLost && !h.t.StandbyOf(wire.NamespaceOf(b.Key)).On && holds.Unreleased(b) && h.leftByLoss(b)
 	}
 	return holds.Cover(b) && h.states.Blank(states.Of(b)) || holds.CoverOlder(b) && h.leftByLoss(b)
 }

@@ -10,10 +10,14 @@ import (
 // residencyPrefix starts the keys, in the table Progress, of the lists of datacenters that the shard has saved.
 const residencyPrefix = "residency/"
 
+// copiedPrefix likewise starts those of the last version of each setting under which it has copied state.
+const copiedPrefix = "copied/"
+
 // settings checks what the node knows of the namespaces against what the shard has saved. An earlier leader may have told an
-// operator that it obeys a list, and this one's node may have missed that list.
+// operator that it obeys a list, or have sent copies, and this one's node may have missed that setting.
 type settings struct {
 	saved         map[string]*wire.Residency // by namespace
+	copiedUnder   map[string]uint64          // likewise
 	given, usable *wire.StandbySettings
 }
 
@@ -23,6 +27,11 @@ func (t *Term) loadResidencies() {
 		r := new(wire.Residency)
 		Decode(value, r)
 		t.settings.saved[string(namespace)] = r
+		return true
+	})
+	t.settings.copiedUnder = map[string]uint64{}
+	t.Scan(Progress, copiedPrefix, nil, func(namespace, value []byte) bool {
+		t.settings.copiedUnder[string(namespace)] = ParseNumber(value)
 		return true
 	})
 }
@@ -39,6 +48,14 @@ func (t *Term) SaveResidency(namespace string, r *wire.Residency) {
 	t.Put(Progress, residencyPrefix+namespace, r)
 }
 
+// SaveCopiedUnder has all later leaders take a namespace's setting for unknown while their node has an earlier "off".
+func (t *Term) SaveCopiedUnder(namespace string, version uint64) {
+	if version > t.settings.copiedUnder[namespace] {
+		t.settings.copiedUnder[namespace] = version
+		t.PutValue(Progress, copiedPrefix+namespace, []byte(Number(version)))
+	}
+}
+
 // StandbySettings returns which namespaces are copied to a second datacenter, and where their state may be, or nil until
 // the node has heard. Its address changes whenever a setting does. Aside may not use it.
 func (t *Term) StandbySettings() *wire.StandbySettings {
@@ -50,6 +67,11 @@ func (t *Term) StandbySettings() *wire.StandbySettings {
 		var behind []string
 		for namespace, saved := range s.saved {
 			if given.Of(namespace).WithinVersion < saved.Version {
+				behind = append(behind, namespace)
+			}
+		}
+		for namespace, version := range s.copiedUnder {
+			if setting := given.Of(namespace); !setting.On && setting.Version < version {
 				behind = append(behind, namespace)
 			}
 		}

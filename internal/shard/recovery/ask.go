@@ -18,6 +18,7 @@ const (
 // search is what the datacenters have said of one actor.
 type search struct {
 	query    *wire.CopyQuery
+	off      bool   // the standby was, under the setting in the query
 	answered uint32 // a bit for each datacenter, this one included
 	evidence evidence
 
@@ -71,7 +72,7 @@ func (r *Recoverer) obstacle(b *wire.Binding) *wire.Error {
 		return wire.Errorf(wire.CodeUnavailable, "the actor's state has been recovered or restored, and is being put in place")
 	case !r.dir.Serving():
 		return wire.Errorf(wire.CodeUnavailable, "the actor's state cannot be recovered until its home has rejoined the other datacenters")
-	case !r.t.StandbyOf(wire.NamespaceOf(b.Key)).Known:
+	case r.Prospects().unknown(b):
 		return wire.Errorf(wire.CodeUnavailable, "the actor's home has lost state, and has yet to hear whether its namespace has a standby")
 	}
 	needed := r.mustAnswer(b)
@@ -95,7 +96,7 @@ func (r *Recoverer) ask(batch []*job) {
 			continue
 		}
 		if j.search.query == nil {
-			j.search.query = r.queryFor(j.binding)
+			j.search.query, j.search.off = r.queryFor(j.binding), !r.t.StandbyOf(wire.NamespaceOf(j.binding.Key)).On
 		}
 		missing := r.mustAnswer(j.binding) &^ j.search.answered
 		for dc := range queries {

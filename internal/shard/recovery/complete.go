@@ -88,8 +88,8 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 	if best == nil && (len(b.LostLives) > 0 || b.Import != nil) {
 		return false
 	}
-	// Turning the standby off erases copies. So if that has ever been done, the home must have sent its state again since.
-	sentSince := s.query.Setting <= 1 || s.seeded > 0 || s.best.GetRecord().GetSetting() == s.query.Setting
+	// Nothing is copied while the standby is off. So if it has ever been, the home must have sent its state again since.
+	sentSince := !s.off && (s.query.Setting <= 1 || s.seeded > 0 || s.best.GetRecord().GetSetting() == s.query.Setting)
 	silent := r.t.Cluster.Everyone() &^ quorum.Set(r.dir.Lost()) &^ answered
 
 	// Going back to the home that wrote the copy, each must have answered nothing newer. Either it or its holders can show that.
@@ -121,7 +121,7 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 func (s *search) newerMayBeLost(source *wire.Adoption) bool {
 	best := s.best.GetRecord().GetRevision()
 	fromBeforeALoss := source.StateLost && best.GetArrival() != source.Generation
-	return s.evidence.upset || s.evidence.released.Compare(best) > 0 || source.Undeclared || fromBeforeALoss
+	return s.off || s.evidence.upset || s.evidence.released.Compare(best) > 0 || source.Undeclared || fromBeforeALoss
 }
 
 // widen reports whether a search that is not complete must go on.

@@ -96,6 +96,7 @@ type Recoverer struct {
 	called   window // the orphans that callers have had adopted, until they are found
 	headroom headroom
 	exposure exposure
+	settings settingsCheck
 }
 
 type stage int
@@ -138,6 +139,7 @@ func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
 	r.headroom.expectFlood(t.Now)
 	r.pumping.Fire = r.pump
+	t.Every(lead.ConfirmEvery, func() { r.settings.watch(r) })
 	r.sweep.open(r)
 	return r
 }
@@ -167,10 +169,9 @@ func (r *Recoverer) unrecovered(b *wire.Binding) bool {
 	if !r.metLoss(b) {
 		return false
 	}
-	lossLife := r.home.LossLife()
-	// A setting that is not known may be on. An orphan that has run out of generations can only be destroyed.
-	setting, floor := r.t.StandbyOf(wire.NamespaceOf(b.Key)), directory.GenerationFloor(b, lossLife)
-	return (setting.On || !setting.Known) && floor < directory.MaxGeneration && r.home.Unrecovered(b, floor)
+	// An orphan that has run out of generations can only be destroyed.
+	floor := directory.GenerationFloor(b, r.home.LossLife())
+	return r.Prospects().MayHaveCopy(b) && floor < directory.MaxGeneration && r.home.Unrecovered(b, floor)
 }
 
 // metLoss reports whether an actor has had to be recovered since it came here. It reads nothing.
@@ -385,7 +386,7 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 		if r.begin(next) == nil {
 			r.sweep.missed()
 		}
-	case r.dir.Orphan(next) && r.t.StandbyOf(wire.NamespaceOf(next.Key)).On: // news of a move to a datacenter that is lost already
+	case r.dir.Orphan(next) && r.t.StandbyOf(wire.NamespaceOf(next.Key)).EverOn(): // news of a move to a datacenter that is lost already
 		r.sweep.missed()
 	}
 	if r.jobs[next.Key] == nil {

@@ -71,11 +71,11 @@ func (r *Recoverer) hasOrphans(home wire.DC) bool {
 
 // sum is 0 if no actor can need the sweep, and otherwise differs from that of any other cause.
 func (c cause) sum() uint64 {
-	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.On()) == 0 {
+	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.EverOn()) == 0 {
 		return 0
 	}
 	text := lead.Number(uint64(c.lossLife)) + lead.Number(c.declarations)
-	for _, namespace := range c.settings.On() {
+	for _, namespace := range c.settings.EverOn() {
 		text += namespace + lead.Number(c.settings.Of(namespace).Version)
 	}
 	return wire.HashKey(text) | 1
@@ -369,12 +369,14 @@ func (s *sweep) hasCopy(b *wire.Binding) bool {
 // take begins to adopt or to recover an actor, if it needs that and nobody has begun.
 func (s *sweep) take(key string) {
 	r := s.r
-	if _, begun := s.begun[key]; begun || r.jobs[key] != nil || !r.t.StandbyOf(wire.NamespaceOf(key)).On {
+	setting := r.t.StandbyOf(wire.NamespaceOf(key))
+	if _, begun := s.begun[key]; begun || r.jobs[key] != nil || !setting.EverOn() {
 		return
 	}
 	s.reads++
 	b := r.dir.Binding(key) // a scan does not see what is yet to commit
 	switch {
+	case r.dir.Orphan(b) && !setting.On && (!r.dir.Holds().Orphan(b) || !r.Holder.HasCopy(key)): // it waits for its home, or for a restore
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
 		s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{r.t.Now, true}, r.t.Now, r.t.Now

@@ -11,7 +11,8 @@
 //
 //   - a copy is exactly the state that its revision names, less the entries that are never copied;
 //   - it acknowledges nothing before that is durable, and nothing to a home once it knows of the actor's next binding;
-//   - it gives up a copy only for a higher one, here or at the standby, or when the actor is destroyed or no longer copied.
+//   - it gives up a copy only for a higher one, here or at the standby, or for the state of a home that has no standby, or when
+//     the actor is destroyed.
 //
 // holder.go applies deltas, and hold_pages.go those that come in pages. hold_records.go has the record of each copy,
 // hold_coverage.go the watermarks that date them, and hold_find.go the answers to a recovery. hold_spare.go keeps and releases

@@ -71,16 +71,6 @@ func (c *coverage) noteRelease(home wire.DC, namespace string, beat uint64) {
 	}
 }
 
-// noteErasure belongs in the batch that erases a copy because its standby is off. A recovering home may be yet to hear of that.
-func (c *coverage) noteErasure(namespace string, setting uint64) {
-	for home := range wire.DC(len(c.t.Cluster.Datacenters)) {
-		if key, all := c.of(home, namespace); all.ErasedUnder < setting {
-			all.ErasedUnder = setting
-			c.t.Put(lead.Coverage, key, all)
-		}
-	}
-}
-
 // latest returns the last watermark of the datacenter that had a seat in the given life, or else of an earlier one, or nil.
 // It also returns nil unless that was passed on, or was not, as the caller wants.
 func (c *coverage) latest(home wire.DC, life uint32, namespace string, passedOn bool) *wire.SeatWatermark {

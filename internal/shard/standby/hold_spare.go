@@ -11,6 +11,8 @@ import (
 
 // A copy is spare if its holder is not the standby of the actor's home. It may still be the only one outside that home, so
 // the holder asks, and keeps it until the home says that its standby has a higher one. Asking in error does no harm.
+//
+// While the standby is off every copy is spare, and may be all that is left of its actor. It goes once the home says that it has the state itself.
 
 const (
 	// streamSilence is how long a home may send no frame of its stream before this datacenter doubts that it is the standby.
@@ -28,10 +30,9 @@ const (
 func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneration, hostVersion uint64) bool {
 	setting := h.t.StandbyOf(wire.NamespaceOf(old.Key))
 	mayBeOn := setting.On || !setting.Known && len(h.t.Progress.Streams) > 0
-	if !mayBeOn && old.FailoverLease != 0 { // or having no copy would later show that it had saved nothing
-		h.coverage.noteErasure(wire.NamespaceOf(old.Key), setting.Version)
-	}
-	if !mayBeOn || !next.Live() || next.Id != old.Id {
+	// An adoption takes no state along, whatever the setting. Its new home is yet to ask for this.
+	mayBeWanted := old.FailoverLease != 0 || next.StateLost && next.Version > old.Version+1 && h.t.ClusterVersion() >= wire.Version2
+	if !mayBeOn && !mayBeWanted || !next.Live() || next.Id != old.Id {
 		return false
 	}
 	own, last := state.Copy, state.Number
@@ -80,11 +81,14 @@ func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneratio
 	return true
 }
 
-// release gives up each copy that is below what its home's standby has acknowledged.
+// release gives up each copy that is below what its home's standby has acknowledged, or what a home with no standby has.
 func (h *Holder) release(acknowledged []*wire.CopyVersion) {
 	for _, v := range acknowledged {
 		r := h.records.get(v.Key)
 		if !r.HasState() || r.Id != v.Id || r.Transfer.GetApplying() || !below(r, v.Revision, v.Beat) {
+			continue
+		}
+		if v.OffSince != nil && (*v.OffSince < r.Setting || v.Revision.GetArrival() != r.Arrival) { // it has had a standby, or another home, since
 			continue
 		}
 		h.t.Note("released a spare copy")
@@ -96,6 +100,7 @@ func (h *Holder) release(acknowledged []*wire.CopyVersion) {
 		h.records.retireWith(erase, r, v.Revision, v.RecoveredFrom)
 		// The record stays, or a late whole state would bring back an older copy that nobody knows of.
 		r.Revision, r.Beat, r.Released, r.Traits = v.Revision, v.Beat, true, nil
+		r.Setting = max(r.Setting, v.GetOffSince())
 		h.records.put(v.Key, r)
 		h.t.FlushIfFull()
 	}
@@ -136,6 +141,9 @@ func (s *spares) streaming(home wire.DC, within wire.Within) {
 func (s *spares) spare(key string, r *wire.CopyRecord) bool {
 	if !r.HasState() || r.Home == s.t.DC() {
 		return r.HasState()
+	}
+	if turnedOff(s.t, key, r) {
+		return s.dir.Hears(r.Home)
 	}
 	within := s.t.StandbyOf(wire.NamespaceOf(key)).Within
 	silent := s.t.Now-max(s.began, s.streamedAt[source{r.Home, within}]) >= streamSilence

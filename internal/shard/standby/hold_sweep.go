@@ -25,7 +25,6 @@ const (
 type sweeper struct {
 	t        *lead.Term
 	records  *records
-	coverage *coverage
 	journals *journals
 	spares   *spares
 
@@ -45,7 +44,7 @@ func (s *sweeper) step() {
 	}
 	var keys []string
 	s.next = s.records.scan(s.next, MaxSpares, func(key string, r *wire.CopyRecord) {
-		if s.off(key, r) || s.spares.spare(key, r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
+		if s.newlyOff(key, r) || s.spares.spare(key, r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
 			keys = append(keys, key)
 		}
 	})
@@ -64,22 +63,27 @@ func (s *sweeper) step() {
 	}
 }
 
-// off reports whether a namespace has been turned off since a copy was last acknowledged. This node may know less than the
+// turnedOff reports whether a namespace has been turned off since a copy was last acknowledged. This node may know less than the
 // leader that acknowledged it did.
-func (s *sweeper) off(key string, r *wire.CopyRecord) bool {
-	setting := s.t.StandbyOf(wire.NamespaceOf(key))
+func turnedOff(t *lead.Term, key string, r *wire.CopyRecord) bool {
+	setting := t.StandbyOf(wire.NamespaceOf(key))
 	return setting.Known && !setting.On && setting.Version >= r.Setting
 }
 
 func (s *sweeper) expired(old *wire.CopySetAside) bool { return old.Expires <= s.records.age() }
 
+// newlyOff reports whether a record has yet to be tidied since then.
+func (s *sweeper) newlyOff(key string, r *wire.CopyRecord) bool {
+	return turnedOff(s.t, key, r) && r.Setting < s.t.StandbyOf(wire.NamespaceOf(key)).Version
+}
+
 func (s *sweeper) tend(key string, r *wire.CopyRecord) {
-	if s.off(key, r) {
-		s.t.Note("erased a copy whose standby was off")
-		namespace := wire.NamespaceOf(key)
-		s.coverage.noteErasure(namespace, s.t.StandbyOf(namespace).Version)
-		s.records.erase(key, r)
-		return
+	// No recovery can want those that were set aside. The copy itself waits for its home's release. If that sets it aside,
+	// the operator cannot have known, so it is kept.
+	if s.newlyOff(key, r) {
+		s.records.dropSetAside(r, func(*wire.CopySetAside) bool { return true })
+		r.Setting = s.t.StandbyOf(wire.NamespaceOf(key)).Version
+		s.records.put(key, r)
 	}
 	if s.spares.spare(key, r) {
 		s.spares.suspect(key)
@@ -87,7 +91,7 @@ func (s *sweeper) tend(key string, r *wire.CopyRecord) {
 	if r.Transfer.GetApplying() {
 		s.journals.start(key)
 	}
-	abandoned := r.Transfer != nil && !r.Transfer.Applying && s.records.since(r.Transfer.HeardAt) >= abandonedAfter
+	abandoned := r.Transfer != nil && !r.Transfer.Applying && (s.records.since(r.Transfer.HeardAt) >= abandonedAfter || turnedOff(s.t, key, r))
 	if abandoned {
 		s.records.dropTransfer(r)
 	}

@@ -174,10 +174,13 @@ func TestALateOffErasesNothingThatALaterOnHasCopied(t *testing.T) {
 	r.setStandby(false, 2) // the next leader's node is behind
 	r.elect()
 	r.pass(time.Minute, 10)
+	r.releaseWhileOff(second.Revision, 2) // and so is the home's
 	r.stores(1)
 	r.setStandby(false, 4)
 	r.expect(wire.DeltaRefusal_SUPERSEDED, second)
-	r.pass(time.Second, 2)
+	r.pass(time.Minute, 10)
+	r.stores(1)
+	r.releaseWhileOff(second.Revision, 4)
 	r.stores(0)
 }
 
@@ -215,6 +218,12 @@ func TestAWatermarkDatesOnlyWhatItCovers(t *testing.T) {
 	dated("for the replacement", &wire.CopyQuery{Setting: 1, HomeLife: 5}, 1000, 9000)
 	dated("for an actor that has left and come back", &wire.CopyQuery{Setting: 1, Arrival: 9}, 1000, 2000)
 	dated("after the standby was off", &wire.CopyQuery{Setting: 3}, 2000, 0)
+}
+
+func (r *holderRig) releaseWhileOff(revision *wire.Revision, setting uint64) {
+	released := &wire.CopyVersion{Key: heldKey, Id: heldID, Revision: revision, Beat: r.nextFrame().Beat, OffSince: &setting}
+	r.Receive(r.binding.Home, &wire.ReleaseCopies{Copies: []*wire.CopyVersion{released}})
+	r.commit()
 }
 
 func (r *holderRig) release(revision *wire.Revision, beat uint64) {
@@ -374,7 +383,7 @@ func TestAWatermarkEndsWithTheCopiesThatAnOffErases(t *testing.T) {
 	m.Watermarks = []*wire.Watermark{{Namespace: "default", Setting: 1, Stream: 7, Beat: m.Beat, CompleteUntil: 2000}}
 	r.deliver(homeDC, m, taken)
 	r.setStandby(false, 2)
-	r.pass(time.Second, 2)
+	r.releaseWhileOff(r.at(1, 1), 2)
 	r.stores(0)
 	r.setStandby(true, 1) // neither the next leader here nor the asker has heard of that
 	r.elect()

@@ -7,6 +7,7 @@ import (
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -33,22 +34,48 @@ func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Senders, local 
 // OnSpare takes a holder's question. It leaves out what cannot be released yet, and the holder asks again.
 func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
 	for _, spare := range m.Copies[:min(len(m.Copies), MaxSpares)] {
-		if standby, has := r.sender.Standby(spare.Key); !has || standby == holder {
+		setting := r.t.StandbyOf(wire.NamespaceOf(spare.Key))
+		off := setting.Known && !setting.On
+		if standby, has := r.sender.Standby(spare.Key); !off && (!has || standby == holder) {
 			continue
 		}
-		b := r.dir.Binding(spare.Key)
-		if !r.dir.Owns(b) || b.Id != spare.Id {
-			continue
+		switch b := r.dir.Binding(spare.Key); {
+		case !r.dir.Owns(b) || b.Id != spare.Id:
+		case !off:
+			r.sender.Confirm(b, func(copied Copied, ok bool) {
+				if ok && copied.Revision != nil && copied.Holder != holder {
+					r.release(holder, spare, b, copied.number, copied.Beat, nil)
+				}
+			})
+		case r.needsNoCopy(b):
+			r.t.Beat() // above that of any frame which the copy has matched
+			r.release(holder, spare, b, r.local.states.Last(b.Id), r.t.OwnBeat(), &setting.Version)
 		}
-		r.sender.Confirm(b, func(copied Copied, ok bool) {
-			if ok && copied.Revision != nil && copied.Holder != holder {
-				r.confirmed[holder] = append(r.confirmed[holder], &wire.CopyVersion{
-					Key: b.Key, Id: b.Id, Revision: copied.Revision, Beat: copied.Beat, RecoveredFrom: recoveredFrom(r.local.states, b, copied.number),
-				})
-				r.t.Timers.Set(&r.sending, r.t.Now)
-			}
-		})
 	}
+}
+
+// needsNoCopy reports whether this home is sure that no copy has anything to give one of its actors.
+func (r *Releaser) needsNoCopy(b *wire.Binding) bool {
+	_, unsurveyed := r.dir.Unsurveyed() // its disks may have gone back
+	return r.dir.Serving() && !unsurveyed && !r.dir.Orphan(b) && !r.dir.InFlight(b.Key) && !r.sender.Withheld(b) &&
+		!r.local.states.Note(states.Of(b)).Partial
+}
+
+// intactSinceArrival reports whether an actor's state is sure to have every write that it has made in this home, whatever restarts there were.
+func (r *Releaser) intactSinceArrival(b *wire.Binding) bool {
+	_, unsurveyed := r.dir.Unsurveyed()
+	return !unsurveyed && b.HomeLife >= r.t.Progress.IntactSince
+}
+
+func (r *Releaser) release(holder wire.DC, spare *wire.CopyVersion, b *wire.Binding, n states.SaveNumber, beat uint64, offSince *uint64) {
+	ancestor := spare.Revision
+	if !r.intactSinceArrival(b) || ancestor.GetArrival() != b.Generation {
+		ancestor = recoveredFrom(r.local.states, b, n)
+	}
+	r.confirmed[holder] = append(r.confirmed[holder], &wire.CopyVersion{
+		Key: b.Key, Id: b.Id, Revision: n.Revision(b), Beat: beat, RecoveredFrom: ancestor, OffSince: offSince,
+	})
+	r.t.Timers.Set(&r.sending, r.t.Now)
 }
 
 func (r *Releaser) send() {

@@ -3,6 +3,7 @@ package namespace
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -27,6 +28,12 @@ func (s *Set) StandbySettings() *wire.StandbySettings {
 	}
 	return s.standby.Load()
 }
+
+// NoteAsOf says that the Set has every record that a majority of the voters had at a time on clock.Now.
+func (s *Set) NoteAsOf(at time.Duration) { s.asOf.Store(int64(at)) }
+
+// AsOf returns the time of the last NoteAsOf, or 0.
+func (s *Set) AsOf() time.Duration { return time.Duration(s.asOf.Load()) }
 
 // NoteSaved takes the records that the datacenter's shard has while it does not serve. They may be out of date, so the Set does not learn them.
 func (s *Set) NoteSaved(records []*wire.Namespace) {
