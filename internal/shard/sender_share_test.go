@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// writeAtOnce has each of some actors save, with no time between.
+func (s *senderStage) writeAtOnce(savers []*saver) {
+	for _, w := range savers {
+		s.save(w, entry("u", fmt.Sprint(w.saves)))
+	}
+}
+
+func (s *senderStage) newSavers(n int) (savers []*saver) {
+	for i := range n {
+		savers = append(savers, s.newSaver(fmt.Sprint(i)))
+	}
+	return savers
+}
+
+// Each first Save is copied from the store, of which the usual share of time reads 2,000 a second.
+func TestOverdueSavesGetMoreOfTheLeadersTime(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(6000)
+	s.writeAtOnce(savers)
+	s.run(2500 * time.Millisecond)
+	if copies := s.records(1, lead.Copies); copies != len(savers) {
+		t.Fatalf("only %d are copied", copies)
+	}
+}
+
+func TestBusyActorsDoNotKeepAMissedSaveFromBeingCopied(t *testing.T) {
+	s := newSenderStage(t)
+	const queueBytes, queueActors = 16 << 10, 32
+	savers := s.newSavers(2*queueActors + 1)
+	s.writeAtOnce(savers)
+	s.run(time.Second)
+	s.leaders[0].t.StandbyQueueBytes = queueBytes
+	s.writeAtOnce(savers)
+	busy, quiet := savers[:2*queueActors], savers[2*queueActors]
+	for end := s.now + 5*time.Second; s.now < end; s.run(10 * tick) {
+		s.writeAtOnce(busy)
+	}
+	s.wantCopied(1, quiet)
+}
+
+func TestEmptyNamespacesDoNotSlowASeeding(t *testing.T) {
+	t.Parallel()
+	s := newUncopiedStage(t)
+	savers := s.newSavers(40)
+	s.writeAtOnce(savers)
+	records := []*wire.Namespace{{Name: "default", Standby: wire.ChooseStandby(true), StandbyVersion: 1}}
+	for i := range 200 {
+		records = append(records, &wire.Namespace{Name: fmt.Sprint("idle-", i), Standby: wire.ChooseStandby(true), StandbyVersion: 1})
+	}
+	s.run(time.Second)
+	for dc := range s.standby {
+		s.standby[dc] = wire.NewStandbySettings(records...)
+	}
+	for end := s.now + 5*time.Second; s.now < end; s.run(10 * tick) {
+		s.leaders[0].t.Pace.Stretch(0)
+		s.leaders[0].Waited(s.now, new(wire.Ask), 100*time.Millisecond) // so the seeding yields to callers
+	}
+	s.wantCopied(1, savers...)
+}
