@@ -86,7 +86,15 @@ func (l *Leader) copiedUntil(settings *wire.StandbySettings, namespaces []string
 }
 
 // TakeUsage returns the namespaces' counts that have changed since it was last called, or nil.
-func (l *Leader) TakeUsage() *wire.ShardUsage { return l.t.TakeUsage() }
+func (l *Leader) TakeUsage() *wire.ShardUsage {
+	m := l.t.TakeUsage()
+	if m != nil {
+		if m.FailoverLease, _ = l.dir.Failover.Lease(); l.dir.Failover.Orphans(l.t.DC()) > 0 {
+			m.FailoverLease--
+		}
+	}
+	return m
+}
 
 // Term names this leader's term. It rises from leader to leader, whatever has been lost.
 func (l *Leader) Term() uint64 { return l.t.NumberInLife() }

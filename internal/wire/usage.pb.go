@@ -38,6 +38,8 @@ type Usage struct {
 	Creating int64 `protobuf:"varint,6,opt,name=creating,proto3" json:"creating,omitempty"`
 	// If a host has understated an actor's size: the version of the namespace's record at that time, plus 1.
 	UnderstatedIn uint64 `protobuf:"varint,7,opt,name=understated_in,json=understatedIn,proto3" json:"understated_in,omitempty"`
+	// At most one for each former home.
+	TakenOver     []*TakenOver `protobuf:"bytes,8,rep,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,83 @@ func (x *Usage) GetUnderstatedIn() uint64 {
 	return 0
 }
 
+func (x *Usage) GetTakenOver() []*TakenOver {
+	if x != nil {
+		return x.TakenOver
+	}
+	return nil
+}
+
+// TakenOver is the size of the states that have failed over to here from one home's last lease, as they were then.
+// That home counts them too, until it hears that the lease has ended.
+type TakenOver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	FailoverLease uint64                 `protobuf:"varint,2,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	StateBytes    int64                  `protobuf:"varint,3,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ReceiptBytes  int64                  `protobuf:"varint,4,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakenOver) Reset() {
+	*x = TakenOver{}
+	mi := &file_berth_v1_usage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakenOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakenOver) ProtoMessage() {}
+
+func (x *TakenOver) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_usage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakenOver.ProtoReflect.Descriptor instead.
+func (*TakenOver) Descriptor() ([]byte, []int) {
+	return file_berth_v1_usage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TakenOver) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *TakenOver) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
+	}
+	return 0
+}
+
+func (x *TakenOver) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *TakenOver) GetReceiptBytes() int64 {
+	if x != nil {
+		return x.ReceiptBytes
+	}
+	return 0
+}
+
 // ShardUsage is some of one leader's counts.
 type ShardUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -130,14 +209,16 @@ type ShardUsage struct {
 	Seq        uint64   `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	Namespaces []*Usage `protobuf:"bytes,4,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// A bit for each datacenter that has been declared lost, and whose state therefore no longer counts.
-	Lost          uint32 `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost uint32 `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The counts include no actor that has failed over from an earlier lease than this. Releases before 0.3.0 send 0.
+	FailoverLease uint64 `protobuf:"varint,6,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_berth_v1_usage_proto_msgTypes[1]
+	mi := &file_berth_v1_usage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +230,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_usage_proto_msgTypes[1]
+	mi := &file_berth_v1_usage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +243,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_berth_v1_usage_proto_rawDescGZIP(), []int{1}
+	return file_berth_v1_usage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardUsage) GetShard() uint32 {
@@ -200,6 +281,13 @@ func (x *ShardUsage) GetLost() uint32 {
 	return 0
 }
 
+func (x *ShardUsage) GetFailoverLease() uint64 {
+	if x != nil {
+		return x.FailoverLease
+	}
+	return 0
+}
+
 // UsageReport goes from a node to every other, about the shards that it leads. Nothing answers it.
 type UsageReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +298,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_berth_v1_usage_proto_msgTypes[2]
+	mi := &file_berth_v1_usage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +310,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_usage_proto_msgTypes[2]
+	mi := &file_berth_v1_usage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +323,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_usage_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_usage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UsageReport) GetShards() []*ShardUsage {
@@ -249,7 +337,7 @@ var File_berth_v1_usage_proto protoreflect.FileDescriptor
 
 const file_berth_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/usage.proto\x12\bberth.v1\"\xda\x01\n" +
+	"\x14berth/v1/usage.proto\x12\bberth.v1\"\x8e\x02\n" +
 	"\x05Usage\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
 	"\x06actors\x18\x02 \x01(\x03R\x06actors\x12\x12\n" +
@@ -258,7 +346,15 @@ const file_berth_v1_usage_proto_rawDesc = "" +
 	"stateBytes\x12#\n" +
 	"\rreceipt_bytes\x18\x05 \x01(\x03R\freceiptBytes\x12\x1a\n" +
 	"\bcreating\x18\x06 \x01(\x03R\bcreating\x12%\n" +
-	"\x0eunderstated_in\x18\a \x01(\x04R\runderstatedIn\"\x8d\x01\n" +
+	"\x0eunderstated_in\x18\a \x01(\x04R\runderstatedIn\x122\n" +
+	"\n" +
+	"taken_over\x18\b \x03(\v2\x13.berth.v1.TakenOverR\ttakenOver\"\x8c\x01\n" +
+	"\tTakenOver\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12%\n" +
+	"\x0efailover_lease\x18\x02 \x01(\x04R\rfailoverLease\x12\x1f\n" +
+	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
+	"stateBytes\x12#\n" +
+	"\rreceipt_bytes\x18\x04 \x01(\x03R\freceiptBytes\"\xb4\x01\n" +
 	"\n" +
 	"ShardUsage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -267,7 +363,8 @@ const file_berth_v1_usage_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x04 \x03(\v2\x0f.berth.v1.UsageR\n" +
 	"namespaces\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\rR\x04lost\";\n" +
+	"\x04lost\x18\x05 \x01(\rR\x04lost\x12%\n" +
+	"\x0efailover_lease\x18\x06 \x01(\x04R\rfailoverLease\";\n" +
 	"\vUsageReport\x12,\n" +
 	"\x06shards\x18\x01 \x03(\v2\x14.berth.v1.ShardUsageR\x06shardsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
@@ -283,20 +380,22 @@ func file_berth_v1_usage_proto_rawDescGZIP() []byte {
 	return file_berth_v1_usage_proto_rawDescData
 }
 
-var file_berth_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_berth_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_berth_v1_usage_proto_goTypes = []any{
 	(*Usage)(nil),       // 0: berth.v1.Usage
-	(*ShardUsage)(nil),  // 1: berth.v1.ShardUsage
-	(*UsageReport)(nil), // 2: berth.v1.UsageReport
+	(*TakenOver)(nil),   // 1: berth.v1.TakenOver
+	(*ShardUsage)(nil),  // 2: berth.v1.ShardUsage
+	(*UsageReport)(nil), // 3: berth.v1.UsageReport
 }
 var file_berth_v1_usage_proto_depIdxs = []int32{
-	0, // 0: berth.v1.ShardUsage.namespaces:type_name -> berth.v1.Usage
-	1, // 1: berth.v1.UsageReport.shards:type_name -> berth.v1.ShardUsage
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: berth.v1.Usage.taken_over:type_name -> berth.v1.TakenOver
+	0, // 1: berth.v1.ShardUsage.namespaces:type_name -> berth.v1.Usage
+	2, // 2: berth.v1.UsageReport.shards:type_name -> berth.v1.ShardUsage
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_usage_proto_init() }
@@ -310,7 +409,7 @@ func file_berth_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_usage_proto_rawDesc), len(file_berth_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,9 @@ type Ledger struct {
 type account struct {
 	parts map[place]part
 	sums  []wire.Use // of the parts, by datacenter
+	// What two parts of a shard both count, since it has failed over. It is nil until something has.
+	twice    map[wire.Shard]wire.Use
+	allTwice wire.Use
 }
 
 type place struct {
@@ -58,14 +61,17 @@ type place struct {
 }
 
 type part struct {
-	term, seq uint64
-	use       wire.Use
+	term, seq     uint64
+	use           wire.Use
+	failoverLease uint64
+	takenOver     []*wire.TakenOver
 }
 
 // ledShard is what this node has to tell others about a shard that it leads.
 type ledShard struct {
 	term    uint64
 	lost    uint32
+	lease   uint64 // as wire.ShardUsage.FailoverLease
 	counts  map[string]*wire.Usage
 	order   []string // the namespaces, for repeating them in turn
 	next    int      // in order
@@ -95,7 +101,7 @@ func (l *Ledger) Record(m *wire.ShardUsage) {
 		}
 		l.urgent.Store(true)
 	}
-	shard.term, shard.lost = m.Term, m.Lost
+	shard.term, shard.lost, shard.lease = m.Term, m.Lost, cmp.Or(m.FailoverLease, shard.lease)
 	for _, usage := range m.Namespaces {
 		if shard.counts[usage.Namespace] == nil {
 			shard.order = append(shard.order, usage.Namespace)
@@ -148,9 +154,34 @@ func (l *Ledger) enter(dc wire.DC, m *wire.ShardUsage) {
 		for len(a.sums) <= int(dc) {
 			a.sums = append(a.sums, wire.Use{})
 		}
-		a.parts[at] = part{m.Term, m.Seq, usage.Use()}
+		a.parts[at] = part{m.Term, m.Seq, usage.Use(), m.FailoverLease, usage.TakenOver}
 		a.sums[dc] = a.sums[dc].Minus(old.use).Plus(usage.Use())
+		if a.twice == nil && len(usage.TakenOver) > 0 {
+			a.twice = map[wire.Shard]wire.Use{}
+		}
+		a.findTwice(at.shard)
 	}
+}
+
+// findTwice follows any change to a shard's parts.
+func (a *account) findTwice(shard wire.Shard) {
+	if a.twice == nil {
+		return
+	}
+	taken := make([]wire.Use, len(a.sums))
+	for dc := range a.sums {
+		for _, t := range a.parts[place{wire.DC(dc), shard}].takenOver {
+			if former := a.parts[place{t.Home, shard}]; former.failoverLease != 0 && former.failoverLease <= t.FailoverLease {
+				taken[t.Home] = taken[t.Home].Plus(wire.Use{StateBytes: t.StateBytes, ReceiptBytes: t.ReceiptBytes})
+			}
+		}
+	}
+	var twice wire.Use
+	for dc, t := range taken {
+		counted := a.parts[place{wire.DC(dc), shard}].use
+		twice = twice.Plus(wire.Use{StateBytes: min(t.StateBytes, counted.StateBytes), ReceiptBytes: min(t.ReceiptBytes, counted.ReceiptBytes)})
+	}
+	a.allTwice, a.twice[shard] = a.allTwice.Minus(a.twice[shard]).Plus(twice), twice
 }
 
 // forget drops what lost datacenters stored in a shard. An empty replacement reports nothing, so that would count again once it is met.
@@ -162,6 +193,7 @@ func (l *Ledger) forget(shard wire.Shard, lost uint32) {
 				delete(a.parts, at)
 			}
 		}
+		a.findTwice(shard)
 	}
 }
 
@@ -178,7 +210,7 @@ func (l *Ledger) total(namespace string) (total wire.Use) {
 			total = total.Plus(wire.Use{StateBytes: sum.StateBytes, ReceiptBytes: sum.ReceiptBytes})
 		}
 	}
-	return total
+	return total.Minus(a.allTwice)
 }
 
 // Total returns what a namespace stores in the whole cluster.
@@ -218,7 +250,7 @@ func (l *Ledger) Reports(round bool) (reports []*wire.UsageReport) {
 		if room <= 0 {
 			reports, room = append(reports, new(wire.UsageReport)), wire.PageBytes
 		}
-		m, last := &wire.ShardUsage{Shard: uint32(index), Term: shard.term, Seq: l.seq, Lost: shard.lost, Namespaces: due}, reports[len(reports)-1]
+		m, last := &wire.ShardUsage{Shard: uint32(index), Term: shard.term, Seq: l.seq, Lost: shard.lost, FailoverLease: shard.lease, Namespaces: due}, reports[len(reports)-1]
 		last.Shards = append(last.Shards, m)
 		room -= m.SizeVT()
 	}
