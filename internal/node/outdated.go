@@ -48,11 +48,20 @@ func (n *node) knowsLost(dc wire.DC) bool {
 }
 
 // stateVersions puts this node's versions in a greeting. The first release reads none, and is made to refuse by the protocol.
-func (n *node) stateVersions(hello *wire.Hello, to wire.Addr) {
-	hello.Versions, hello.OldestProtocol = n.versions.get(), 0
+// wasOutdated is what the other node's last answer showed.
+func (n *node) stateVersions(hello *wire.Hello, to wire.Addr, wasOutdated bool) {
+	hello.Versions, hello.OldestProtocol = n.versionsFor(to, wasOutdated), 0
 	if hello.Versions.Floor > wire.Version1 && !n.knowsLost(to.DC()) {
 		hello.OldestProtocol = protocolOfVersions
 	}
+}
+
+// versionsFor keeps the floor from an outdated node of a lost datacenter, which would hang up before it had heard the declaration.
+func (n *node) versionsFor(other wire.Addr, outdated bool) *wire.Versions {
+	if outdated && n.knowsLost(other.DC()) {
+		return &wire.Versions{Newest: wire.NewestVersion, Floor: wire.Version1, Active: wire.Version1}
+	}
+	return n.versions.get()
 }
 
 // refuseOutdated returns an error if a node that greets this one is to get no connection.

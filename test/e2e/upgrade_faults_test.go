@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,7 +19,7 @@ import (
 
 func TestAnUpgradeIsFinishedThoughItsCoordinatorDies(t *testing.T) {
 	soak(t)
-	w := startOld(t, releases.Last(), 1)
+	w := startOld(t, releases.First(), 1)
 	counters := w.counters(euWest)
 	w.rollSingleNodes(binary, everywhere...)
 	coordinator, rolledBack, wiped := w.processes("node", usEast)[0], w.processes("node", usWest)[0], w.processes("node", euCentral)[0]
@@ -46,19 +47,23 @@ func TestAnUpgradeIsFinishedThoughItsCoordinatorDies(t *testing.T) {
 	w.each(w.Wipe, wiped)
 	w.each(w.Start, rolledBack, wiped)
 	w.ready(rolledBack, wiped)
-	w.expectFormat(6, w.processes("node", "")...)
+	w.expectFormat(wire.NewestVersion, w.processes("node", "")...)
 	w.newBerth("namespace", "set", "default", "--standby", "on", "--dc", euCentral)
 	counters.add(usWest)
 }
 
 func hasRisen(node dev.Process) bool {
 	label, _ := os.ReadFile(filepath.Join(node.Data, "store/label"))
-	return bytes.Contains(bytes.ReplaceAll(label, []byte(" "), nil), []byte(`"format":6`))
+	return bytes.Contains(bytes.ReplaceAll(label, []byte(" "), nil), fmt.Appendf(nil, `"format":%d`, folderFormats[wire.NewestVersion]))
 }
 
 func TestNodesComeAndGoDuringAnUpgrade(t *testing.T) {
+	fromEachRelease(t, changeNodesInAnUpgrade)
+}
+
+func changeNodesInAnUpgrade(t *testing.T, r releases.Release) {
 	soak(t)
-	w := startOld(t, releases.Last(), 3)
+	w := startOld(t, r, 3)
 	counters := w.counters(usEast)
 	add := func(name, binary string) {
 		// The old `berth dev` makes the folder, so the binary waits in it.
@@ -100,12 +105,12 @@ func TestNodesComeAndGoDuringAnUpgrade(t *testing.T) {
 	w.must(w.RemoveNode(w.ctx, founders[0].Name))
 	counters.add(usEast)
 	nodes := w.processes("node", usEast)
-	w.expectFormat(6, nodes[len(nodes)-2:]...)
+	w.expectFormat(wire.NewestVersion, nodes[len(nodes)-2:]...)
 }
 
 func TestAClusterGoesBackAfterNewNodesHaveLostWrites(t *testing.T) {
 	soak(t)
-	w := startOld(t, releases.Last(), 1)
+	w := startOld(t, releases.First(), 1)
 	w.rollSingleNodes(binary, everywhere...)
 	node := w.processes("node", euWest)[0]
 	w.add(euWest, "told", 1)
@@ -134,7 +139,7 @@ func TestAClusterGoesBackAfterNewNodesHaveLostWrites(t *testing.T) {
 
 func TestAReplicatedKindWaitsForTheWholeUpgrade(t *testing.T) {
 	soak(t)
-	w := startOld(t, releases.Last(), 1)
+	w := startOld(t, releases.First(), 1)
 	for _, l := range buildProbes(t) {
 		env := append(dev.HostEnvironment(w.cluster.Manifest(), usWest, l.name), "PROBE_REPLICATED=1")
 		w.spawn(l.name, env, append(l.command, l.name)...)

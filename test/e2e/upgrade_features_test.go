@@ -12,7 +12,11 @@ import (
 
 // Hosts may be upgraded before nodes. In these stories the new SDKs send and store what an old node must carry without knowing it.
 func TestNewHostsConformUnderOldNodes(t *testing.T) {
-	w, languages := startOld(t, releases.Last(), 1), buildProbes(t)
+	fromEachRelease(t, conformUnderOldNodes)
+}
+
+func conformUnderOldNodes(t *testing.T, r releases.Release) {
+	w, languages := startOld(t, r, 1), buildProbes(t)
 	var all sync.WaitGroup
 	for n, name := range []string{"alarms", "bound", "carry", "entries", "fields", "kill", "move", "relay", "shared", "sockets", "streams", "trail"} {
 		l, next := languages[n%2], languages[1-n%2]

@@ -21,7 +21,11 @@ import (
 )
 
 // This covers every message that is sent or stored, with no list to keep. The other upgrade tests cover what the fields mean.
-func TestTheLastReleaseDecodesEveryMessageAndKeepsItsNewFields(t *testing.T) {
+func TestEachReleaseDecodesEveryMessageAndKeepsItsNewFields(t *testing.T) {
+	fromEachRelease(t, decodeEveryMessage)
+}
+
+func decodeEveryMessage(t *testing.T, r releases.Release) {
 	t.Parallel()
 	w := &world{T: t}
 	var io struct { // as in testdata/upgrade/codec.go
@@ -44,7 +48,7 @@ func TestTheLastReleaseDecodesEveryMessageAndKeepsItsNewFields(t *testing.T) {
 	}
 	input, err := json.Marshal(io)
 	w.must(err)
-	codec := exec.Command(w.buildInside(releases.Last().Build(t), "testdata/upgrade/codec.go"))
+	codec := exec.Command(w.buildInside(r.Build(t), "testdata/upgrade/codec.go"))
 	codec.Stdin, codec.Stderr = bytes.NewReader(input), t.Output()
 	output, err := codec.Output()
 	w.must(err)

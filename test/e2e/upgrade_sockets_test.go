@@ -13,7 +13,7 @@ import (
 
 // An old node drops ephemeral messages, and closes a socket sooner than skip a large one.
 func TestOldNodesSkipNoOrdinaryMessageAmongEphemeralAndLargeOnes(t *testing.T) {
-	w := startOld(t, releases.Last(), 1)
+	w := startOld(t, releases.First(), 1)
 	for _, l := range buildProbes(t) {
 		w.spawn(l.name, append(dev.HostEnvironment(w.cluster.Manifest(), usWest, l.name), "PROBE_LIVE=unbound"), append(l.command, l.name)...)
 	}

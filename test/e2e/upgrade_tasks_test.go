@@ -12,7 +12,7 @@ import (
 )
 
 func TestTasksWaitForTheUpgradeAndKeepOffOldHosts(t *testing.T) {
-	w := startOld(t, releases.Last(), 1)
+	w := startOld(t, releases.First(), 1)
 	s := &story{world: w.world, kind: "worker", dc: usEast}
 	languages := buildProbes(t)
 	lazyAfterwards := w.lazyAcrossTheUpgrade(languages)

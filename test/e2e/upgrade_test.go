@@ -25,8 +25,19 @@ import (
 
 // These tests run past releases beside this one. old_cluster_test.go starts them, and old_data_test.go lists what they store.
 
+func fromEachRelease(t *testing.T, test func(*testing.T, releases.Release)) {
+	t.Parallel()
+	for _, r := range releases.All {
+		t.Run(r.Number, func(t *testing.T) { test(t, r) })
+	}
+}
+
 func TestAnUpgradeFailsNoCall(t *testing.T) {
-	w := startOld(t, releases.Last(), 3)
+	fromEachRelease(t, upgradeUnderLoad)
+}
+
+func upgradeUnderLoad(t *testing.T, r releases.Release) {
+	w := startOld(t, r, 3)
 	// Neighbours must be built alike. Under the race detector a new node is so much slower than the old ones that, on a busy
 	// machine, it rightly declares itself slow and stays unready. The other tests here mix no datacenter, and keep the detector.
 	binary := filepath.Join(t.TempDir(), "berth")
@@ -77,8 +88,10 @@ func TestAnUpgradeFailsNoCall(t *testing.T) {
 		w.add(usEast, "far", 3)
 	})
 	roll("the last go forward", binary, 2)
-	w.statusOnce(usEast, "The cluster is still at version 1")
-	w.refusesAsNotUpgraded("namespace set default --standby on", "berth upgrade finish")
+	w.statusOnce(usEast, fmt.Sprint("The cluster is still at version ", r.Version))
+	if r == releases.First() {
+		w.refusesAsNotUpgraded("namespace set default --standby on", "berth upgrade finish")
+	}
 
 	roll("the first go back", w.old.Berth, 0)
 	step("new nodes fill an old one's empty disk", func() { wipe(w.old.Berth, turn(1)[0]) })
@@ -91,14 +104,14 @@ func TestAnUpgradeFailsNoCall(t *testing.T) {
 	roll("the second go forward again", binary, 1)
 	last := turn(2)[4]
 	step("all but one go forward again", func() { w.roll(binary, turn(2)[:4]...) })
-	w.statusOnce(usEast, "The nodes run different releases: "+w.old.Number+" on 1 and "+release.Number)
+	w.statusOnce(usEast, "The nodes run different releases: "+r.Shown+" on 1 and "+release.Number)
 	w.refusesAsNotUpgraded("upgrade finish", last.Name)
 	step("finish waits for a node that is down", func() {
 		w.each(w.Stop, last)
 		if code, _, notes := w.try("upgrade finish"); code != 5 || !strings.Contains(notes, "do not answer: "+last.Name) {
 			t.Fatalf("with a node down, finish exited with %d: %s", code, notes)
 		}
-		w.expectFormat(5, w.processes("node", "")...)
+		w.expectFormat(w.old.Version, w.processes("node", "")...)
 		w.roll(binary, last)
 	})
 	step("the upgrade is finished", w.finishUpgrade)
@@ -185,13 +198,17 @@ func (w *oldWorld) finishUpgrade() {
 		}
 		return code == 0
 	})
-	if s := w.status(usEast); s.ClusterVersion != wire.NewestVersion {
+	if s := w.status(euWest); s.ClusterVersion != wire.NewestVersion {
 		w.Fatalf("the status shows version %d", s.ClusterVersion)
 	}
 }
 
-func (w *oldWorld) expectFormat(want int, nodes ...dev.Process) {
+// folderFormats has the format of a node's data folder under each version of the cluster.
+var folderFormats = map[uint32]int{wire.Version1: 5, wire.Version2: 6, wire.Version3: 7}
+
+func (w *oldWorld) expectFormat(version uint32, nodes ...dev.Process) {
 	w.Helper()
+	want := folderFormats[version]
 	for _, node := range nodes {
 		text, err := os.ReadFile(filepath.Join(node.Data, "store/label"))
 		w.must(err)
@@ -204,10 +221,11 @@ func (w *oldWorld) expectFormat(want int, nodes ...dev.Process) {
 
 // refusesOldBinary starts a node of an upgraded cluster with the old binary, on its own disk and then on an empty one.
 func (w *oldWorld) refusesOldBinary(binary string, node dev.Process) {
-	w.expectFormat(6, w.processes("node", "")...)
+	w.expectFormat(wire.NewestVersion, w.processes("node", "")...)
 	w.each(w.Stop, node)
 	out, err := exec.CommandContext(w.ctx, w.old.Berth, "node", "--config", filepath.Join(node.Data, "../node.json")).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "has format 6, and this version of Berth reads up to 5") {
+	refusal := fmt.Sprintf("has format %d, and this version of Berth reads up to %d", folderFormats[wire.NewestVersion], folderFormats[w.old.Version])
+	if err == nil || !strings.Contains(string(out), refusal) {
 		w.Fatalf("on an upgraded folder, the old binary ended with %v: %s", err, out)
 	}
 
@@ -223,49 +241,48 @@ func (w *oldWorld) refusesOldBinary(binary string, node dev.Process) {
 		w.Fatalf("on an empty folder, the old binary has joined: %d %s", a.Status, a.Body)
 	}
 
-	w.expectFormat(5, node)
+	w.expectFormat(w.old.Version, node)
 	w.roll(binary, node)
-	w.expectFormat(6, node)
+	w.expectFormat(wire.NewestVersion, node)
 }
 
 // Every process of a release crashes, and this one starts on what is left. Then the release's backup replaces a datacenter.
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
-	t.Parallel()
-	for _, r := range releases.All {
-		t.Run(r.Number, func(t *testing.T) {
-			w := startOld(t, r, 3)
-			w.startHosts(w.oldProbes(), usEast, usWest)
-			w.awaitHosts(usEast, usWest)
-			checkStored := w.store()
-			backup := filepath.Join(t.TempDir(), "backup")
-			w.oldBerth("backup", backup, "--dc", usWest)
-			w.killHosts(usEast, usWest)
-			w.each(w.Kill, w.processes("node", "")...)
-			w.must(w.cluster.Stop())
+	fromEachRelease(t, openAfterACrash)
+}
 
-			w.up()
-			w.expectFormat(5, w.processes("node", "")...)
-			// This release has written each node.json anew, as it does for an added node. The old one gets past that to the folder.
-			config := filepath.Join(w.processes("node", "")[0].Data, "../node.json")
-			if out, _ := exec.Command(w.old.Berth, "node", "--config", config, "--create").CombinedOutput(); !bytes.Contains(out, []byte("already holds a store")) {
-				t.Errorf("the release cannot read a configuration that was written for its cluster: %s", out)
-			}
-			w.startHosts(buildProbes(t), usEast, usWest)
-			w.awaitHosts(usEast, usWest)
-			checkStored(usWest)
-			w.finishUpgrade()
+func openAfterACrash(t *testing.T, r releases.Release) {
+	w := startOld(t, r, 3)
+	w.startHosts(w.oldProbes(), usEast, usWest)
+	w.awaitHosts(usEast, usWest)
+	checkStored := w.store()
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.oldBerth("backup", backup, "--dc", usWest)
+	w.killHosts(usEast, usWest)
+	w.each(w.Kill, w.processes("node", "")...)
+	w.must(w.cluster.Stop())
 
-			w.lose(usWest)
-			w.newBerth("restore", backup, "--dc", usEast)
-			w.newBerth("restore", "release", usWest, "--afresh", "--dc", usEast)
-			checkStored(usEast)
-		})
+	w.up()
+	w.expectFormat(w.old.Version, w.processes("node", "")...)
+	// This release has written each node.json anew, as it does for an added node. The old one gets past that to the folder.
+	config := filepath.Join(w.processes("node", "")[0].Data, "../node.json")
+	if out, _ := exec.Command(w.old.Berth, "node", "--config", config, "--create").CombinedOutput(); !bytes.Contains(out, []byte("already holds a store")) {
+		t.Errorf("the release cannot read a configuration that was written for its cluster: %s", out)
 	}
+	w.startHosts(buildProbes(t), usEast, usWest)
+	w.awaitHosts(usEast, usWest)
+	checkStored(usWest)
+	w.finishUpgrade()
+
+	w.lose(usWest)
+	w.newBerth("restore", backup, "--dc", usEast)
+	w.newBerth("restore", "release", usWest, "--afresh", "--dc", usEast)
+	checkStored(usEast)
 }
 
 // All that is stored here is written by old hosts, first under old nodes and then under new ones.
 func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
-	w := startOld(t, releases.Last(), 1)
+	w := startOld(t, releases.First(), 1)
 	w.startHosts(w.oldProbes(), usEast, usWest)
 	w.awaitHosts(usEast, usWest)
 	checkStored := w.store()
@@ -317,7 +334,11 @@ func (w *oldWorld) rollSingleNodes(binary string, dcs ...string) {
 // Until the upgrade is finished, the old release must be able to go on from whatever new nodes have done, rare things included.
 // What it then does to the same actors must reach a standby later.
 func TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter(t *testing.T) {
-	w := startOld(t, releases.Last(), 1)
+	fromEachRelease(t, goBackAfterARestore)
+}
+
+func goBackAfterARestore(t *testing.T, r releases.Release) {
+	w := startOld(t, r, 1)
 	w.rollSingleNodes(binary, everywhere...)
 	w.startHosts(w.oldProbes(), usEast, usWest, euWest)
 	w.awaitHosts(usEast, usWest, euWest)
@@ -366,7 +387,11 @@ func (w *oldWorld) declareLostOnceSilent(dc string) {
 
 // An upgrade does not wait for a lost datacenter. If that was only cut off, it returns with the old binary, and must still stop.
 func TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade(t *testing.T) {
-	w := startOld(t, releases.Last(), 1)
+	fromEachRelease(t, returnAfterAnUpgrade)
+}
+
+func returnAfterAnUpgrade(t *testing.T, r releases.Release) {
+	w := startOld(t, r, 1)
 	counters := w.counters(apNortheast)
 	w.must(w.Cut(w.ctx, []string{apNortheast}, nil, false))
 	w.declareLostOnceSilent(apNortheast)
@@ -384,9 +409,13 @@ func TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade(t *testing.T) 
 
 // A node that is made with the new binary for a cluster that has yet to be upgraded must not upgrade it.
 func TestAnOldConfigurationMakesAFolderThatItsReleaseOpens(t *testing.T) {
+	fromEachRelease(t, createFromAnOldConfiguration)
+}
+
+func createFromAnOldConfiguration(t *testing.T, r releases.Release) {
 	w := &oldWorld{world: &world{T: t}}
 	port := runInParallel(t)
-	w.ctx, w.old = t.Context(), releases.Last().Build(t)
+	w.ctx, w.old = t.Context(), r.Build(t)
 	dir := t.TempDir()
 	plan := fmt.Sprintf(`{"datacenters": [%s]}`, strings.Join([]string{plannedAt("a", port), plannedAt("b", port+2), plannedAt("c", port+4)}, ","))
 	w.must(os.WriteFile(filepath.Join(dir, "plan.json"), []byte(plan), 0o600))
@@ -401,7 +430,7 @@ func TestAnOldConfigurationMakesAFolderThatItsReleaseOpens(t *testing.T) {
 		nodes = append(nodes, dev.Process{Name: name, URL: fmt.Sprintf("http://127.0.0.1:%d", port+2*i+1), Data: filepath.Join(config, "../data")})
 	}
 	w.ready(nodes...)
-	w.expectFormat(5, nodes...)
+	w.expectFormat(w.old.Version, nodes...)
 }
 
 func plannedAt(dc string, port int) string {

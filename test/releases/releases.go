@@ -14,16 +14,24 @@ import (
 // Release is one that users run.
 type Release struct {
 	Number, Commit string
+	// Shown is its name in a cluster's status.
+	Shown string
+	// Version is the cluster version that it founds a cluster at.
+	Version uint32
 	// Probe is the package of the conformance suite's Go host, as of that commit.
 	Probe string
 }
 
-// All lists every release, the oldest first. What any of them stored must open whole.
+// All lists every release, the oldest first. What any of them stored must open whole, and this one must run beside each.
 var All = []Release{
-	{Number: "0.1.0", Commit: "fd41856e95fd6660301f6fcb54f3f2347c2df309", Probe: "./e2e/probe"},
+	{Number: "0.1.0", Commit: "fd41856e95fd6660301f6fcb54f3f2347c2df309", Shown: "0.1.0", Version: 1, Probe: "./e2e/probe"},
+	{Number: "0.2.0", Commit: "75e643053e6818b88c2dbe35248c3deaaedb6e94", Shown: "0.2.0-dev+unknown", Version: 2, Probe: "./test/e2e/probe"},
 }
 
-// Last returns the release that this one must run beside.
+// First returns the release that has no tasks and no standby copies.
+func First() Release { return All[0] }
+
+// Last returns the newest release.
 func Last() Release { return All[len(All)-1] }
 
 // Build is a release's programs. Tests must change nothing in it.
