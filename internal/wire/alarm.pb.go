@@ -35,9 +35,12 @@ type Alarm struct {
 	// How often its hook has failed.
 	Failures uint32 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
 	// Tells this setting from every other of the actor: its generation, a dot, and a number that the generation uses once.
+	// An import puts before it the ID of the actor that set it, and a slash.
 	Token string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Why its hook last failed, cut so that the alarm has at most 124 bytes beside its payload.
-	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// Of a schedule's: the time after which at was the schedule's next.
+	CountedFrom   uint64 `protobuf:"varint,30,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +115,13 @@ func (x *Alarm) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *Alarm) GetCountedFrom() uint64 {
+	if x != nil {
+		return x.CountedFrom
+	}
+	return 0
 }
 
 // Ring asks a generation to run its earliest alarm. A home repeats it until a Save names the earliest anew.
@@ -207,14 +217,15 @@ var File_berth_v1_alarm_proto protoreflect.FileDescriptor
 
 const file_berth_v1_alarm_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/alarm.proto\x12\bberth.v1\"\x8b\x01\n" +
+	"\x14berth/v1/alarm.proto\x12\bberth.v1\"\xae\x01\n" +
 	"\x05Alarm\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x04R\x03due\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1a\n" +
 	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05error\"\xa9\x01\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12!\n" +
+	"\fcounted_from\x18\x1e \x01(\x04R\vcountedFrom\"\xa9\x01\n" +
 	"\x04Ring\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

@@ -29,6 +29,7 @@ func (m *Alarm) CloneVT() *Alarm {
 	r.Failures = m.Failures
 	r.Token = m.Token
 	r.Error = m.Error
+	r.CountedFrom = m.CountedFrom
 	if rhs := m.Payload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -96,6 +97,13 @@ func (m *Alarm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CountedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
@@ -239,6 +247,9 @@ func (m *Alarm) SizeVT() (n int) {
 	l = len(m.Error)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CountedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -458,6 +469,25 @@ func (m *Alarm) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedFrom", wireType)
+			}
+			m.CountedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

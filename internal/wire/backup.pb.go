@@ -47,6 +47,8 @@ const (
 	Verdict_UNORDERED Verdict_Kind = 9
 	// Of an import: the key has an actor that was not made for this state.
 	Verdict_TAKEN Verdict_Kind = 10
+	// With Restore.claim: the key's actor was made for this state.
+	Verdict_CLAIMED Verdict_Kind = 20
 )
 
 // Enum value maps for Verdict_Kind.
@@ -63,6 +65,7 @@ var (
 		8:  "WRITTEN_SINCE",
 		9:  "UNORDERED",
 		10: "TAKEN",
+		20: "CLAIMED",
 	}
 	Verdict_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -76,6 +79,7 @@ var (
 		"WRITTEN_SINCE":    8,
 		"UNORDERED":        9,
 		"TAKEN":            10,
+		"CLAIMED":          20,
 	}
 )
 
@@ -970,7 +974,9 @@ type Restore struct {
 	// With import: even if the key's last actor was made from the same state, by another command, and has been destroyed.
 	Again bool `protobuf:"varint,211,opt,name=again,proto3" json:"again,omitempty"`
 	// Instead of all that, only have the node say which cluster this is.
-	Identify      bool `protobuf:"varint,212,opt,name=identify,proto3" json:"identify,omitempty"`
+	Identify bool `protobuf:"varint,212,opt,name=identify,proto3" json:"identify,omitempty"`
+	// With import: only make the actors, which are held until they get their state. The pieces have no entries.
+	Claim         bool `protobuf:"varint,213,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1077,13 @@ func (x *Restore) GetAgain() bool {
 func (x *Restore) GetIdentify() bool {
 	if x != nil {
 		return x.Identify
+	}
+	return false
+}
+
+func (x *Restore) GetClaim() bool {
+	if x != nil {
+		return x.Claim
 	}
 	return false
 }
@@ -1210,8 +1223,10 @@ type Restored struct {
 	// One for each piece.
 	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// With Restore.identify: the cluster's ID, and how many shards it has.
-	Cluster       string `protobuf:"bytes,210,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Shards        uint32 `protobuf:"varint,211,opt,name=shards,proto3" json:"shards,omitempty"`
+	Cluster string `protobuf:"bytes,210,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Shards  uint32 `protobuf:"varint,211,opt,name=shards,proto3" json:"shards,omitempty"`
+	// With Restore.identify: every node knows Restore.claim.
+	Claims        bool `protobuf:"varint,212,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1294,13 @@ func (x *Restored) GetShards() uint32 {
 		return x.Shards
 	}
 	return 0
+}
+
+func (x *Restored) GetClaims() bool {
+	if x != nil {
+		return x.Claims
+	}
+	return false
 }
 
 type Verdict struct {
@@ -1767,7 +1789,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\askipped\x18\f \x03(\v2\x16.berth.v1.SkippedBeatsR\askipped\x12\x12\n" +
 	"\x04beat\x18\r \x01(\x04R\x04beat\x12!\n" +
 	"\fconfirmed_at\x18\x0e \x01(\x04R\vconfirmedAtJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xab\x02\n" +
+	"\"\xc2\x02\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1780,7 +1802,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\toverwrite\x18\x14 \x01(\bR\toverwrite\x12\x17\n" +
 	"\x06import\x18\xd2\x01 \x01(\bR\x06import\x12\x15\n" +
 	"\x05again\x18\xd3\x01 \x01(\bR\x05again\x12\x1b\n" +
-	"\bidentify\x18\xd4\x01 \x01(\bR\bidentify\"\xd9\x02\n" +
+	"\bidentify\x18\xd4\x01 \x01(\bR\bidentify\x12\x15\n" +
+	"\x05claim\x18\xd5\x01 \x01(\bR\x05claim\"\xd9\x02\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -1793,19 +1816,20 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05stays\x18\t \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
 	"\rsecond_copies\x18\n" +
 	" \x03(\x04R\fsecondCopies\x12.\n" +
-	"\brevision\x18\v \x01(\v2\x12.berth.v1.RevisionR\brevision\"\xa6\x01\n" +
+	"\brevision\x18\v \x01(\v2\x12.berth.v1.RevisionR\brevision\"\xbf\x01\n" +
 	"\bRestored\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12-\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\x12\x19\n" +
 	"\acluster\x18\xd2\x01 \x01(\tR\acluster\x12\x17\n" +
-	"\x06shards\x18\xd3\x01 \x01(\rR\x06shards\"\xdd\x02\n" +
+	"\x06shards\x18\xd3\x01 \x01(\rR\x06shards\x12\x17\n" +
+	"\x06claims\x18\xd4\x01 \x01(\bR\x06claims\"\xea\x02\n" +
 	"\aVerdict\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.berth.v1.Verdict.KindR\x04kind\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
-	"\rswapped_pages\x18\x05 \x01(\x04R\fswappedPages\"\xab\x01\n" +
+	"\rswapped_pages\x18\x05 \x01(\x04R\fswappedPages\"\xb8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\r\n" +
@@ -1819,7 +1843,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\rWRITTEN_SINCE\x10\b\x12\r\n" +
 	"\tUNORDERED\x10\t\x12\t\n" +
 	"\x05TAKEN\x10\n" +
-	"\"\xb7\x03\n" +
+	"\x12\v\n" +
+	"\aCLAIMED\x10\x14\"\xb7\x03\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +

@@ -312,6 +312,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Import = m.Import
 	r.Again = m.Again
 	r.Identify = m.Identify
+	r.Claim = m.Claim
 	if rhs := m.Pieces; rhs != nil {
 		tmpContainer := make([]*Piece, len(rhs))
 		for k, v := range rhs {
@@ -382,6 +383,7 @@ func (m *Restored) CloneVT() *Restored {
 	r.Error = m.Error.CloneVT()
 	r.Cluster = m.Cluster
 	r.Shards = m.Shards
+	r.Claims = m.Claims
 	if rhs := m.Verdicts; rhs != nil {
 		tmpContainer := make([]*Verdict, len(rhs))
 		for k, v := range rhs {
@@ -1305,6 +1307,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Claim {
+		i--
+		if m.Claim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Identify {
 		i--
 		if m.Identify {
@@ -1561,6 +1575,18 @@ func (m *Restored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Claims {
+		i--
+		if m.Claims {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Shards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
@@ -2396,6 +2422,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.Identify {
 		n += 3
 	}
+	if m.Claim {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2481,6 +2510,9 @@ func (m *Restored) SizeVT() (n int) {
 	}
 	if m.Shards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Shards))
+	}
+	if m.Claims {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5002,6 +5034,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Identify = bool(v != 0)
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Claim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5584,6 +5636,26 @@ func (m *Restored) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claims", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Claims = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -448,7 +448,9 @@ type Family struct {
 	// The idempotency key that the call would have if it, and each call that led to it, had no ID and the number 0.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// One bit for each of those calls that has an ID. The lowest is this call's.
-	Named         uint32 `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
+	Named uint32 `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
+	// For each of those that has an ID, outermost first: 24 characters that stand for it whatever its body, and 16 that depend on that.
+	Bodies        string `protobuf:"bytes,3,opt,name=bodies,proto3" json:"bodies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *Family) GetNamed() uint32 {
 		return x.Named
 	}
 	return 0
+}
+
+func (x *Family) GetBodies() string {
+	if x != nil {
+		return x.Bodies
+	}
+	return ""
 }
 
 // Trace is W3C Trace Context's two headers. A gateway drops one that is long, or not printable ASCII.
@@ -1379,10 +1388,11 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"state_sent\x18K \x01(\bR\tstateSent\x12\x1d\n" +
 	"\n" +
-	"first_life\x18n \x01(\rR\tfirstLife\"0\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\"H\n" +
 	"\x06Family\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05named\x18\x02 \x01(\rR\x05named\"5\n" +
+	"\x05named\x18\x02 \x01(\rR\x05named\x12\x16\n" +
+	"\x06bodies\x18\x03 \x01(\tR\x06bodies\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\"\xfb\x03\n" +

@@ -83,6 +83,7 @@ func (m *Family) CloneVT() *Family {
 	r := new(Family)
 	r.Key = m.Key
 	r.Named = m.Named
+	r.Bodies = m.Bodies
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -616,6 +617,13 @@ func (m *Family) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Bodies) > 0 {
+		i -= len(m.Bodies)
+		copy(dAtA[i:], m.Bodies)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Bodies)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Named != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Named))
@@ -1539,6 +1547,10 @@ func (m *Family) SizeVT() (n int) {
 	}
 	if m.Named != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Named))
+	}
+	l = len(m.Bodies)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2728,6 +2740,38 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bodies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bodies = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,8 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.Expired = m.Expired
 	r.RanAt = m.RanAt
 	r.Probation = m.Probation
+	r.Outcomes = m.Outcomes
+	r.Number = m.Number
 	if rhs := m.Retries; rhs != nil {
 		tmpContainer := make([]*OutputEvent, len(rhs))
 		for k, v := range rhs {
@@ -75,6 +77,8 @@ func (m *StepRecord) CloneVT() *StepRecord {
 	r.Due = m.Due
 	r.Since = m.Since
 	r.PassingFailures = m.PassingFailures
+	r.Order = m.Order
+	r.FailedBeside = m.FailedBeside
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -322,6 +326,20 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Outcomes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outcomes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Probation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Probation))
 		i--
@@ -481,6 +499,25 @@ func (m *StepRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedBeside {
+		i--
+		if m.FailedBeside {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Order != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Order))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PassingFailures != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassingFailures))
@@ -1120,6 +1157,12 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Probation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Probation))
 	}
+	if m.Outcomes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Outcomes))
+	}
+	if m.Number != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1152,6 +1195,12 @@ func (m *StepRecord) SizeVT() (n int) {
 	}
 	if m.PassingFailures != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassingFailures))
+	}
+	if m.Order != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Order))
+	}
+	if m.FailedBeside {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1791,6 +1840,44 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outcomes", wireType)
+			}
+			m.Outcomes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outcomes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2008,6 +2095,45 @@ func (m *StepRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Order", wireType)
+			}
+			m.Order = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Order |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedBeside", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailedBeside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
