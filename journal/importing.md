@@ -17,6 +17,8 @@ The new actor has a new ID. Keeping the old one would revive a destroyed actor, 
 The binding has a hash of the source's ID and the backup's time. So a repeat finds its own actor, and any other is left alone. The tombstone keeps that hash, so a repeated restore does not undo a destroy.
 `berth actor import` must be able to, so the binding also has the command's token, and only a repeat within one command is refused.
 
+A restore of many actors [claims all their keys first](bugs/migration-shuts-itself-out.md), and an import [renames what the new actor inherits](bugs/imported-alarm-swallows-a-later-call.md).
+
 ## What we had to take back
 
 - **Setting `state_lost` in the claim.** The hold would then be "blank and imported", for ever. An imported actor that later lost everything could never have been released. The hold now ends at the first real loss, which has its own. An automatic failover is no such loss: `TestGrowthWithFailovers` found that one in the middle of an import let the actor run empty.

@@ -64,8 +64,12 @@ type restoreCmd struct {
 		// AsNew brings back the state of destroyed actors, under new IDs. It is off by default because a restore would then undo every destroy
 		// since the backup. Give it after destroys that were a mistake (journal/opt-ins.md).
 		AsNew bool              `help:"Treat a backup of this cluster like another's: make a new actor for each of its keys that has none."`
-		Home  map[string]string `placeholder:"OLD=NEW" help:"Make the new actors of the backup of OLD in the datacenter NEW. It may be repeated. Default: the node's datacenter."`
+		Home  map[string]string `placeholder:"OLD=NEW" help:"Make the new actors whose home was OLD in the datacenter NEW. It may be repeated. Default: the node's datacenter."`
 		Yes   bool              `help:"Do not ask before making new actors."`
+
+		// SkipFailed lets a migration end without some of its actors. It is off by default because the others' calls may create empty ones
+		// in their place, which shuts their state out. Give it for a kind that the new cluster is not to have (journal/importing.md).
+		SkipFailed bool `help:"Make the new actors that have alarms or tasks even if others of their namespace cannot be made."`
 	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter, and fail if it has never had a host of their kind. One that already has a new home is restored there. The actors of another cluster become new ones. This is the default."`
 	// The hold on older state keeps actors from writing, which would shut out a newer backup. It is off by default because they then serve
 	// nobody until an operator acts. Leave it on if that is better than going on from older state. The gain was not measured
@@ -96,7 +100,7 @@ func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 	if len(c.From.Overwrite) > 0 {
 		return s.End(s.Overwrite(ctx, c.From.Files[0], c.From.Overwrite, pace))
 	}
-	return s.End(s.Restore(ctx, c.From.Files, pace, cli.AsNew{Always: c.From.AsNew, Homes: c.From.Home, Confirm: c.confirm}))
+	return s.End(s.Restore(ctx, c.From.Files, pace, cli.AsNew{Always: c.From.AsNew, Homes: c.From.Home, SkipFailed: c.From.SkipFailed, Confirm: c.confirm}))
 }
 
 // confirm asks only a person, who may have named the wrong cluster. Nothing that exists is at risk.

@@ -23,6 +23,8 @@ func (l *Leader) importPiece(m *wire.Restore, p *wire.Piece, done func(*wire.Ver
 			done(&wire.Verdict{Kind: wire.Verdict_ELSEWHERE, Version: b.GetVersion()})
 		case !madeForIt:
 			done(&wire.Verdict{Kind: wire.Verdict_TAKEN})
+		case m.Claim:
+			done(&wire.Verdict{Kind: wire.Verdict_CLAIMED})
 		case !l.dir.Owns(b):
 			done(&wire.Verdict{Kind: wire.Verdict_ELSEWHERE, Home: l.t.NameOf(b.Home), Version: b.Version})
 		default:

@@ -25,3 +25,12 @@ func (a *Alarm) SetError(text string) {
 	room := max(alarmFields+len(a.Payload)-a.SizeVT()-tagAndLength-longerCount, 0)
 	a.Error = strings.ToValidUTF8(text[:min(len(text), room)], "")
 }
+
+// Setting returns what tells this setting of an alarm from every other: the ID of the actor that set it, and that actor's token.
+// id is that of the actor that has it now.
+func (a *Alarm) Setting(id string) (setBy, token string) {
+	if setBy, token, imported := strings.Cut(a.Token, "/"); imported {
+		return setBy, token
+	}
+	return id, a.Token
+}

@@ -26,7 +26,7 @@ func (a *Admin) Backup(ctx context.Context, m *wire.Backup) (*wire.BackedUp, *wi
 // Restore passes a question on to a shard's leader. If that is known to be out of reach, no piece is worth repeating.
 func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *wire.Error) {
 	if m.Identify {
-		return &wire.Restored{Cluster: a.cfg.Cluster.ID, Shards: uint32(a.cfg.Cluster.Shards)}, nil
+		return &wire.Restored{Cluster: a.cfg.Cluster.ID, Shards: uint32(a.cfg.Cluster.Shards), Claims: a.cfg.Versions().Active >= wire.Version3}, nil
 	}
 	if m.Import {
 		return a.importPieces(ctx, m)
@@ -40,7 +40,7 @@ func (a *Admin) restorePieces(ctx context.Context, m *wire.Restore, pieces []*wi
 		return &wire.Restored{Verdicts: slices.Repeat([]*wire.Verdict{{Error: err}}, len(pieces))}, nil
 	}
 	restored, err := relay[*wire.Restored](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
-		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: pieces, Overwrite: m.Overwrite, Import: m.Import, Again: m.Again}
+		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: pieces, Overwrite: m.Overwrite, Import: m.Import, Again: m.Again, Claim: m.Claim}
 	})
 	// A full disk may have refused only a repeat.
 	if code := err.GetCode(); code == wire.CodeUnavailable || code == wire.CodeDiskFull {

@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 
 	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/wire"
 )
 
 // EachActor visits all of a file's actors, even those that have saved nothing. Large ones stay in the file: see Offer.File.
+// The header names the actor's home as its datacenter, since a backup also has the actors that have lately moved away.
 func EachActor(file io.ReadSeeker, visit func(*wire.BackupHeader, *wire.ActorState) error) error {
 	in, err := reread(file)
 	for err == nil {
@@ -18,8 +22,10 @@ func EachActor(file io.ReadSeeker, visit func(*wire.BackupHeader, *wire.ActorSta
 		}
 		bundle.Actors = append(bundle.Actors, bundle.Blank...)
 		OmitUnrestorable(in.Header, bundle)
+		header := in.Header.CloneVT()
+		header.Datacenter = cmp.Or(bundle.Home, header.Datacenter)
 		for _, a := range bundle.Actors {
-			if err := visit(in.Header, a); err != nil {
+			if err := visit(header, a); err != nil {
 				return err
 			}
 		}
@@ -97,18 +103,36 @@ func findNewest(files []io.ReadSeeker, wanted func(key string) bool, outdated fu
 }
 
 // Reshard visits the wanted actors of a file in bundles for a cluster with so many shards. wanted may change an actor's key.
+// The actors of a bundle had one home, which the header names.
 func Reshard(file io.ReadSeeker, shards int, wanted func(*wire.ActorState) bool, visit func(*wire.BackupHeader, *wire.Bundle) error) error {
-	b := newBundler(visit)
+	byHome := map[string]*bundler{}
 	err := EachActor(file, func(header *wire.BackupHeader, a *wire.ActorState) error {
 		if !wanted(a) {
 			return nil
 		}
-		return b.add(header, uint32(wire.ShardOf(a.Key, shards)), a)
+		if byHome[header.Datacenter] == nil {
+			byHome[header.Datacenter] = newBundler(visit)
+		}
+		return byHome[header.Datacenter].add(header, uint32(wire.ShardOf(a.Key, shards)), a)
 	})
-	if err != nil {
-		return err
+	for _, home := range slices.Sorted(maps.Keys(byHome)) {
+		if err == nil {
+			err = byHome[home].flushAll()
+		}
 	}
-	return b.flushAll()
+	return err
+}
+
+// RunsUncalled reports whether one of a file's actors may have alarms or tasks.
+func RunsUncalled(file io.ReaderAt, a *wire.ActorState) bool {
+	entries := a.Entries
+	if len(a.PartOffsets) > 0 { // only small entries come before the one in question
+		var err error
+		if entries, err = ReadPart(file, a.PartOffsets[0]); err != nil {
+			return true
+		}
+	}
+	return slices.ContainsFunc(entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey })
 }
 
 // Source is a file that can be read again, from anywhere.

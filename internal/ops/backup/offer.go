@@ -13,8 +13,10 @@ import (
 type Offer struct {
 	// File is where to read the parts of actors that have PartOffsets, one for each question.
 	File io.ReaderAt
-	// Overwrite, Import and Again are as in wire.Restore.
-	Overwrite, Import, Again bool
+	// Overwrite, Import, Again and Claim are as in wire.Restore.
+	Overwrite, Import, Again, Claim bool
+	// NewKey is set if the one actor of an import has been given another key than it was backed up under.
+	NewKey string
 	// Home is where to ask first, and so where an import makes its actors. If it is empty, that is the node's datacenter.
 	Home string
 
@@ -86,6 +88,7 @@ func (o *Offer) Next() *wire.Restore {
 	home, size := o.waiting[0].home, 0
 	m := &wire.Restore{
 		Datacenter: cmp.Or(home, o.Home), Shard: o.shard, Backup: o.header, Token: o.token, Overwrite: o.Overwrite, Import: o.Import, Again: o.Again,
+		Claim: o.Claim,
 	}
 	// A first page waits for its actor to stop. Later pages go without any, or one actor that does not stop would delay each.
 	first := o.waiting[0].page == 0
@@ -104,6 +107,9 @@ func (o *Offer) Next() *wire.Restore {
 				o.done(a.Key, &wire.Verdict{Error: wire.Errorf(wire.CodeBadRequest, "%v", err)})
 				return true
 			}
+		}
+		if o.Import {
+			entries = inherit(entries, a.Id, o.NewKey)
 		}
 		piece := &wire.Piece{
 			Key: a.Key, Id: a.Id, HostVersion: a.HostVersion, Version: a.version, WrittenUntil: a.WrittenUntil, Stays: a.Stays,

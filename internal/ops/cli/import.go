@@ -19,8 +19,10 @@ import (
 type AsNew struct {
 	// Always has it do so even if the backups are of this cluster.
 	Always bool
-	// Homes gives the datacenter for the actors of each backup's datacenter. Any others go to the node's.
+	// Homes gives the new home for the actors of each old one. Any others go to the node's datacenter.
 	Homes map[string]string
+	// SkipFailed has it restore actors with alarms or tasks even if others of their namespace could not be made.
+	SkipFailed bool
 	// Confirm is optional. It is asked first, and given the ID of the backups' cluster.
 	Confirm func(cluster string) error
 }
@@ -42,13 +44,17 @@ func (s *Session) identify(ctx context.Context) (*wire.Restored, error) {
 // importer makes new actors from backups.
 type importer struct {
 	*Session
-	token  uint64
-	shards int
-	pace   Pace
-	again  bool // as in wire.Restore
+	token   uint64
+	shards  int
+	pace    Pace
+	claims  bool   // as in wire.Restored
+	again   bool   // as in wire.Restore
+	newKey  string // as in backup.Offer
+	homeFor func(oldHome string) string
 
-	mu      sync.Mutex
-	outcome Imported
+	mu        sync.Mutex
+	outcome   Imported
+	unclaimed map[string]bool // the keys for which no actor could be made
 }
 
 func (s *Session) newImporter(ctx context.Context, pace Pace) (*importer, error) {
@@ -56,7 +62,7 @@ func (s *Session) newImporter(ctx context.Context, pace Pace) (*importer, error)
 	if p, ok := errors.AsType[*Problem](err); ok && p.Code == wire.CodeBadRequest {
 		err = errors.New("the node has a release that cannot import")
 	}
-	return &importer{Session: s, token: rand.Uint64() | 1, shards: int(here.Shards), pace: pace}, err
+	return &importer{Session: s, token: rand.Uint64() | 1, shards: int(here.Shards), pace: pace, claims: here.Claims, unclaimed: map[string]bool{}}, err
 }
 
 // importAll makes an actor for each key of some backups that has none, from the newest state of that key.
@@ -67,6 +73,9 @@ func (s *Session) importAll(ctx context.Context, files backups, pace Pace, choic
 		}
 	}
 	m, err := s.newImporter(ctx, pace)
+	if err == nil && !m.claims {
+		err = errors.New("making new actors of a backup needs a later version of the cluster: once every node runs this release, run `berth upgrade finish`")
+	}
 	if err == nil && choices.Confirm != nil {
 		err = choices.Confirm(printable(files[0].contents.Cluster))
 	}
@@ -74,7 +83,8 @@ func (s *Session) importAll(ctx context.Context, files backups, pace Pace, choic
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	began := time.Now()
-	err = m.importNewest(ctx, files, choices.Homes)
+	m.homeFor = func(oldHome string) string { return choices.Homes[oldHome] }
+	err = m.importNewest(ctx, files, choices.SkipFailed)
 	o := m.outcome
 	for _, f := range files {
 		o.Failed += f.contents.Failed
@@ -95,27 +105,71 @@ func (s *Session) importAll(ctx context.Context, files backups, pace Pace, choic
 %8d failed`, printable(files[0].contents.Cluster), time.Since(began).Seconds(), o.Restored, o.RestoredBefore, o.Destroyed, o.Taken, o.Failed))
 }
 
-func (m *importer) importNewest(ctx context.Context, files backups, homes map[string]string) error {
+// importNewest makes every actor before it gives any its state. An actor runs its alarms and tasks as soon as it has that, and
+// their calls would otherwise create empty actors under keys that are yet to come, or be told that there are none.
+// Those actors get their state last, so that few of their calls have to wait.
+func (m *importer) importNewest(ctx context.Context, files backups, skipFailed bool) error {
 	outdated, err := backup.OutdatedKeys(files.readers())
 	if err != nil {
 		return err
 	}
-	for i, f := range files {
-		if err := m.importFile(ctx, f, homes[f.contents.Datacenter], func(a *wire.ActorState) bool { return !outdated[i][a.Key] }); err != nil {
-			return err
+	pass := func(claim bool, wanted func(verified, *wire.ActorState) bool) error {
+		for i, f := range files {
+			if err := m.importFile(ctx, f, claim, func(a *wire.ActorState) bool { return !outdated[i][a.Key] && wanted(f, a) }); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	return nil
+	err = pass(true, func(_ verified, a *wire.ActorState) bool {
+		a.Entries, a.PartOffsets, a.PartBytes = nil, nil, 0
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	incomplete := map[string]bool{}
+	for key := range m.unclaimed {
+		incomplete[wire.NamespaceOf(key)] = !skipFailed
+	}
+	if err := pass(false, func(f verified, a *wire.ActorState) bool { return !m.unclaimed[a.Key] && !backup.RunsUncalled(f, a) }); err != nil {
+		return err
+	}
+	return pass(false, func(f verified, a *wire.ActorState) bool {
+		wanted := !m.unclaimed[a.Key] && backup.RunsUncalled(f, a)
+		if wanted && incomplete[wire.NamespaceOf(a.Key)] {
+			m.count(a.Key, &wire.Verdict{Error: &wire.Error{Detail: mightCallTheMissing}})
+			return false
+		}
+		return wanted
+	})
 }
 
-func (m *importer) importFile(ctx context.Context, file verified, home string, wanted func(*wire.ActorState) bool) error {
+const mightCallTheMissing = "it was not tried, since its alarms or tasks might create an empty actor in place of one that has failed: mend those, or give them up with --skip-failed"
+
+func (m *importer) importFile(ctx context.Context, file verified, claim bool, wanted func(*wire.ActorState) bool) error {
+	done := m.count
+	if claim {
+		done = m.countClaim
+	}
 	offers, ctx := m.newOffers(ctx, m.pace)
 	err := backup.Reshard(file, m.shards, wanted, func(header *wire.BackupHeader, bundle *wire.Bundle) error {
-		offer := backup.NewOffer(header, m.token, bundle, m.count)
-		offer.File, offer.Import, offer.Again, offer.Home = file, true, m.again, home
+		offer := backup.NewOffer(header, m.token, bundle, done)
+		offer.File, offer.Home, offer.NewKey = file, m.homeFor(header.Datacenter), m.newKey
+		offer.Import, offer.Again, offer.Claim = true, m.again, claim
 		return offers.start(ctx, offer, bundle)
 	})
 	return cmp.Or(offers.group.Wait(), err)
+}
+
+// countClaim counts only a failure. Any other actor has its verdict when it is offered its state.
+func (m *importer) countClaim(key string, v *wire.Verdict) {
+	if v.Error != nil {
+		m.count(key, v)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.unclaimed[key] = true
+	}
 }
 
 func (m *importer) count(key string, v *wire.Verdict) {
@@ -156,10 +210,10 @@ func (s *Session) Import(ctx context.Context, a Actor, path, home string) error 
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	m.again = true
-	err = m.importFile(ctx, verified{File: file}, home, func(state *wire.ActorState) bool {
-		if contents.Export {
-			state.Key = key
+	m.again, m.homeFor = true, func(string) string { return home }
+	err = m.importFile(ctx, verified{File: file}, false, func(state *wire.ActorState) bool {
+		if contents.Export && state.Key != key {
+			state.Key, m.newKey = key, key
 		}
 		return state.Key == key
 	})

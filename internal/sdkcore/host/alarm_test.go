@@ -203,3 +203,16 @@ func TestAnAlarmDoesNotRingBeforeItsSettingIsSaved(t *testing.T) {
 		t.Fatalf("%q rings first", name)
 	}
 }
+
+func TestAnImportedAlarmKeepsItsCallsKeysToItself(t *testing.T) {
+	keyOf := func(token string) string {
+		s := awakeStory(t)
+		s.disk["lbill"] = wire.Marshal(&wire.Alarm{Token: token})
+		s.restart()
+		s.ring(0)
+		return s.running.outerKey()
+	}
+	if imported, own := keyOf("source/1.4"), keyOf("1.4"); imported != "source/$alarm/1.4" || own != testID+"/$alarm/1.4" {
+		t.Errorf("the imported alarm is %q, and the actor's own %q", imported, own)
+	}
+}

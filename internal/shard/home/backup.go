@@ -78,7 +78,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 				answer.Reading = r.number
 			}
 		}
-		if len(bundle.Actors) > 0 {
+		if len(bundle.Actors)+len(bundle.Blank) > 0 {
 			bundle.Home, bundle.Beat = answer.Datacenter, beat
 		}
 		answer.Data = wire.Marshal(bundle)
