@@ -95,14 +95,17 @@ func orNoTimeout(timeout time.Duration) time.Duration {
 
 // await always decodes what was saved, so that the first run gets the same value as any later one.
 func await[T, S any](t *Task[S], step *host.Step) (value T, _ error) {
+	var rank int
 	done := make(chan *wire.Reply, 1)
-	step.Done = func(value []byte, err *wire.Error) { done <- &wire.Reply{Body: value, Error: err} }
+	step.Rank, step.Done = &rank, func(value []byte, err *wire.Error) { done <- &wire.Reply{Body: value, Error: err} }
 	t.shard.do(func(core *host.Shard, now time.Duration) { core.Step(now, t.run, step) })
 	select {
 	case <-t.Done():
 		return value, t.Err()
 	case outcome := <-done:
 		if e := outcome.Error; e != nil {
+			t.failures.await(t, rank)
+			t.shard.do(func(core *host.Shard, now time.Duration) { core.TookFailure(now, t.run, rank) })
 			return value, &StepError{step.Name, e.Code, e.Detail}
 		}
 		return decodeValue[T]("the result of the step "+step.Name, outcome.Body)

@@ -75,8 +75,9 @@ func (t terminal) Unwrap() []error { return []error{t.error, ErrBadRequest} }
 // Every step then returns [context.Canceled], and nothing that the run does takes effect.
 type Task[S any] struct {
 	context.Context
-	shard *shard
-	run   *host.TaskRun
+	shard    *shard
+	run      *host.TaskRun
+	failures *failureOrder
 }
 
 // ID returns the task's ID.
@@ -112,7 +113,7 @@ func (s Spec[S]) compileTasks(p *program) error {
 	p.kind.Tasks, p.kind.TaskTries, p.kind.KeepTasks = slices.Sorted(maps.Keys(s.Tasks)), s.TaskTries, s.KeepTasks
 	p.kind.ResumesAfterLoss = s.ResumeTasksAfterLoss
 	p.runTask = func(ctx context.Context, sh *shard, run *host.TaskRun) ([]byte, error) {
-		return s.Tasks[run.Name](&Task[S]{ctx, sh, run}, bytes.Clone(run.Input))
+		return s.Tasks[run.Name](&Task[S]{ctx, sh, run, newFailureOrder()}, bytes.Clone(run.Input))
 	}
 	if s.OnTaskEnd != nil {
 		p.kind.TaskEnds = func(ended host.TaskInfo) any {

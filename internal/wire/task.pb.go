@@ -109,9 +109,7 @@ type TaskRecord struct {
 	// How long a run must last, in milliseconds, to show that this task is not what killed its last hosts. A finished step resets it.
 	Probation uint64 `protobuf:"varint,17,opt,name=probation,proto3" json:"probation,omitempty"`
 	// The highest StepRecord.order.
-	Outcomes uint32 `protobuf:"varint,30,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// Higher than that of each task that was unfinished when it started.
-	Number        uint64 `protobuf:"varint,31,opt,name=number,proto3" json:"number,omitempty"`
+	Outcomes      uint32 `protobuf:"varint,30,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,13 +270,6 @@ func (x *TaskRecord) GetOutcomes() uint32 {
 	return 0
 }
 
-func (x *TaskRecord) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
 // StepRecord is saved under a step's name.
 type StepRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -294,9 +285,7 @@ type StepRecord struct {
 	// Those of its failures that were Berth's own, such as a full disk. They lengthen its back-off, but use up no try.
 	PassingFailures uint32 `protobuf:"varint,7,opt,name=passing_failures,json=passingFailures,proto3" json:"passing_failures,omitempty"`
 	// If it is done: its place among the task's outcomes, from 1. A later run is given them in that order.
-	Order uint32 `protobuf:"varint,30,opt,name=order,proto3" json:"order,omitempty"`
-	// It failed for good while another step was under way.
-	FailedBeside  bool `protobuf:"varint,31,opt,name=failed_beside,json=failedBeside,proto3" json:"failed_beside,omitempty"`
+	Order         uint32 `protobuf:"varint,30,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,13 +374,6 @@ func (x *StepRecord) GetOrder() uint32 {
 		return x.Order
 	}
 	return 0
-}
-
-func (x *StepRecord) GetFailedBeside() bool {
-	if x != nil {
-		return x.FailedBeside
-	}
-	return false
 }
 
 // TaskEvent is what a handler has sent to a task, until a step takes it.
@@ -994,7 +976,7 @@ var File_berth_v1_task_proto protoreflect.FileDescriptor
 
 const file_berth_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/task.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"\x84\x05\n" +
+	"\x13berth/v1/task.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"\xec\x04\n" +
 	"\n" +
 	"TaskRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
@@ -1016,14 +998,13 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\aexpired\x18\x0f \x01(\bR\aexpired\x12\x15\n" +
 	"\x06ran_at\x18\x10 \x01(\x04R\x05ranAt\x12\x1c\n" +
 	"\tprobation\x18\x11 \x01(\x04R\tprobation\x12\x1a\n" +
-	"\boutcomes\x18\x1e \x01(\rR\boutcomes\x12\x16\n" +
-	"\x06number\x18\x1f \x01(\x04R\x06number\"?\n" +
+	"\boutcomes\x18\x1e \x01(\rR\boutcomes\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\r\n" +
-	"\tCANCELLED\x10\x03\"\x87\x02\n" +
+	"\tCANCELLED\x10\x03\"\xe2\x01\n" +
 	"\n" +
 	"StepRecord\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x14\n" +
@@ -1033,8 +1014,7 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\x03due\x18\x05 \x01(\x04R\x03due\x12\x14\n" +
 	"\x05since\x18\x06 \x01(\x04R\x05since\x12)\n" +
 	"\x10passing_failures\x18\a \x01(\rR\x0fpassingFailures\x12\x14\n" +
-	"\x05order\x18\x1e \x01(\rR\x05order\x12#\n" +
-	"\rfailed_beside\x18\x1f \x01(\bR\ffailedBeside\"9\n" +
+	"\x05order\x18\x1e \x01(\rR\x05order\"9\n" +
 	"\tTaskEvent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"+\n" +

@@ -40,7 +40,6 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.RanAt = m.RanAt
 	r.Probation = m.Probation
 	r.Outcomes = m.Outcomes
-	r.Number = m.Number
 	if rhs := m.Retries; rhs != nil {
 		tmpContainer := make([]*OutputEvent, len(rhs))
 		for k, v := range rhs {
@@ -78,7 +77,6 @@ func (m *StepRecord) CloneVT() *StepRecord {
 	r.Since = m.Since
 	r.PassingFailures = m.PassingFailures
 	r.Order = m.Order
-	r.FailedBeside = m.FailedBeside
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -326,13 +324,6 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Number != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.Outcomes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outcomes))
 		i--
@@ -499,18 +490,6 @@ func (m *StepRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FailedBeside {
-		i--
-		if m.FailedBeside {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
 	}
 	if m.Order != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Order))
@@ -1160,9 +1139,6 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Outcomes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Outcomes))
 	}
-	if m.Number != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Number))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1198,9 +1174,6 @@ func (m *StepRecord) SizeVT() (n int) {
 	}
 	if m.Order != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Order))
-	}
-	if m.FailedBeside {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1859,25 +1832,6 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
-			}
-			m.Number = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Number |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2114,26 +2068,6 @@ func (m *StepRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FailedBeside", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FailedBeside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,7 +40,7 @@ func TestAMigrationKeepsActorsThatCallEachOther(t *testing.T) {
 		w.until("an account is opened", func() bool { return accounts.try(key, "add", "0").Status/100 == 2 })
 		accounts.try(key, "add", "100")
 		w.until("an invoice is issued", func() bool { return invoices.try(key, "issue", "").Status/100 == 2 })
-		w.until("its alarm has charged", func() bool { return string(accounts.try(key, "add", "0").Body) == "101" })
+		w.until("its alarm has charged", func() bool { return accounts.try(key, "add", "0").Body == "101" })
 	}
 	stopInvoices()
 	stopAccounts()
@@ -64,7 +64,7 @@ func TestAMigrationKeepsActorsThatCallEachOther(t *testing.T) {
 	}
 	w.until("the alarms have succeeded", func() bool { return paid.Load() >= pairs })
 	for i := range pairs {
-		if a := accounts.try(fmt.Sprint(i), "add", "0"); string(a.Body) != "101" {
+		if a := accounts.try(fmt.Sprint(i), "add", "0"); a.Body != "101" {
 			t.Errorf("account %d has %s, want 101", i, a.Body)
 		}
 	}

@@ -57,6 +57,10 @@ type TaskRun struct {
 	begun    int
 	steps    []*Step // that are not done
 	activeAt time.Duration
+
+	voided       bool     // see voidEarlier
+	failures     []uint32 // the orders of the steps that have failed for good, sorted; nil until rank needs them
+	heldFailures int      // see TookFailure
 }
 
 // OnEnd has f called once nothing that the run does can take effect, which may be at once. f must not block or call the Shard.
@@ -143,7 +147,8 @@ func (k *tasks) abort(t *task) {
 // interrupt ends every run through no fault of its own, so that costs no try.
 func (k *tasks) interrupt() {
 	for _, t := range k.open {
-		if t.run != nil && t.Due == 0 {
+		endIsDropped := k.halted && t.ending && !t.Ended()
+		if (t.run != nil || endIsDropped) && t.Due == 0 {
 			t.Tries--
 			k.awaitsRing = true
 			k.change(t)
@@ -201,6 +206,7 @@ func (r *TaskRun) finish(result []byte, err *wire.Error) {
 	if err == nil && len(result) > t.valueBytes { // or else it takes the place of more
 		err = k.mayGrow(len(result))
 	}
+	r.voidEarlier()
 	k.abort(t)
 	if err != nil && t.Tries >= keptFailing {
 		k.s.noteFailing(k.a.key, true)

@@ -81,11 +81,24 @@ func (st *Step) countEvent() {
 
 // voidOutput tells readers to discard what a step's last try emitted, since the next need not emit the same.
 func (st *Step) voidOutput() {
+	st.run.voidEarlier()
 	t := st.run.task
 	if i := slices.IndexFunc(t.Retries, st.emitted); i >= 0 {
 		st.run.k.emit(t, t.Retries[i])
 		t.Retries = slices.Delete(t.Retries, i, i+1)
 	}
+}
+
+// voidEarlier does that for all the steps that earlier runs left unfinished, before this one emits or ends.
+// After a deploy it may never reach them.
+func (r *TaskRun) voidEarlier() {
+	if r.voided {
+		return
+	}
+	for _, retry := range r.task.Retries {
+		r.k.emit(r.task, retry)
+	}
+	r.task.Retries, r.voided = nil, true
 }
 
 // saveOutput makes one batch of all that a task has emitted since the last Save.

@@ -36,11 +36,13 @@ type Step struct {
 	Wait time.Duration
 	// Done is called with its outcome once that is saved, unless the run ends first.
 	Done func(value []byte, err *wire.Error)
+	// Rank is optional. If the step has failed, it is set by then to how many of the task's failed before it, and is owed to Shard.TookFailure.
+	Rank *int
 
 	run     *TaskRun
 	saved   wire.StepRecord
 	try     *Try
-	within  struct{ after, last int } // the places of the steps that were begun during its last try
+	triedAt int // how many steps the run had begun at its last try, or 0
 	waiting bool
 	wakeAt  uint64 // while it waits
 	asking  *outcalls
@@ -84,6 +86,9 @@ func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 		}
 		r.begun++
 		st.run, r.names[st.Name] = r, r.begun
+		if r.takeOver(st) {
+			return
+		}
 		saved, begun := r.task.values.get(wire.TaskStepPrefix + st.Name)
 		assert(st.saved.UnmarshalVT(saved) == nil, "a step reads back as it was saved")
 		r.steps = append(r.steps, st)
@@ -108,14 +113,33 @@ func (r *TaskRun) admit(st *Step) *wire.Error {
 	switch place, taken := r.names[st.Name]; {
 	case !wire.ValidStepName(st.Name):
 		return wire.Errorf(wire.CodeBadRequest, "a step's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName)
-	case place != 0, taken && slices.ContainsFunc(r.steps, func(other *Step) bool { return other.Name == st.Name }):
-		return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", st.Name)
+	case place != 0:
+		return errTwoSteps(st.Name)
 	case !taken && len(r.names) == MaxSteps:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps: have its last transaction start another", MaxSteps)
 	case len(r.steps) == MaxStepsAtOnce:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps under way", MaxStepsAtOnce)
 	}
 	return nil
+}
+
+func errTwoSteps(name string) *wire.Error {
+	return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", name)
+}
+
+// takeOver gives a try the step that an earlier try began inside it, if that is still under way, and reports whether it is.
+// The earlier try's code gets an error, or both would go on to the next step.
+func (r *TaskRun) takeOver(st *Step) bool {
+	i := slices.IndexFunc(r.steps, func(other *Step) bool { return other.Name == st.Name })
+	if i < 0 {
+		return false
+	}
+	begun := r.steps[i]
+	begun.Done(nil, errTwoSteps(st.Name))
+	if begun.Done, begun.Rank = st.Done, st.Rank; begun.executes() && st.executes() {
+		begun.Run, begun.Handler = st.Run, st.Handler
+	}
+	return true
 }
 
 func (st *Step) executes() bool { return st.Run != nil || st.Handler != nil }
@@ -166,16 +190,17 @@ func (st *Step) execute() {
 }
 
 // freeNames comes before a try. The last may have had steps inside it, which this one will reach again.
+// Its code may have begun some after it had failed.
 func (st *Step) freeNames() {
 	r := st.run
-	if st.within.last > st.within.after {
+	if st.triedAt != 0 {
 		for name, place := range r.names {
-			if st.within.after < place && place <= st.within.last {
+			if place > st.triedAt {
 				r.names[name] = 0
 			}
 		}
 	}
-	st.within.after = r.begun
+	st.triedAt = r.begun
 }
 
 // recordInTurn makes a transaction's result one of its own writes, so that both are saved or neither is.
@@ -213,7 +238,7 @@ func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.E
 
 func (st *Step) endTry() {
 	if try := st.try; try != nil {
-		st.try, st.within.last = nil, st.run.begun
+		st.try = nil
 		st.run.k.s.dropOutcalls(&try.calls)
 	}
 }
@@ -264,7 +289,9 @@ func (st *Step) record(value []byte, err *wire.Error) {
 	if err == nil && max(st.saved.Failures, t.Tries) >= keptFailing {
 		k.s.noteFailing(k.a.key, false)
 	}
-	st.saved = wire.StepRecord{Done: true, Value: value, Error: err}
+	t.Outcomes++
+	st.saved = wire.StepRecord{Done: true, Value: value, Error: err, Order: t.Outcomes}
+	st.run.noteOutcome(&st.saved)
 	st.put()
 	t.Tries, t.Error, t.RanAt, t.Probation = 1, nil, 0, 0
 	t.Retries = slices.DeleteFunc(t.Retries, st.emitted)
@@ -274,10 +301,18 @@ func (st *Step) record(value []byte, err *wire.Error) {
 func (st *Step) deliver() {
 	r := st.run
 	r.steps = slices.DeleteFunc(r.steps, func(other *Step) bool { return other == st })
+	r.noteActivity()
+	r.task.Outcomes = max(r.task.Outcomes, st.saved.Order) // a host of an earlier release may have dropped the count
+	if st.saved.Error != nil && st.Rank != nil {
+		*st.Rank = r.rank(&st.saved)
+	}
+	st.Done(st.saved.Value, st.saved.Error)
+}
+
+func (r *TaskRun) noteActivity() {
 	if r.activeAt = r.k.s.now; r.onlyWaits() {
 		r.k.touch(0) // which asks for the Ring that lets the actor sleep
 	}
-	st.Done(st.saved.Value, st.saved.Error)
 }
 
 // CallFromStep is Call for a step. The call has no chain, since no actor's turn waits for it.

@@ -137,6 +137,9 @@ func (s *Shard) StartTask(c *Call, id, name string, input []byte) {
 		w.started = append(w.started, t)
 		w.add(len(input)+t.SizeVT(), func() {
 			k := s.tasksOf(c.actor)
+			if n := len(k.open); n > 0 { // the next generation has only this to order them by
+				t.StartedAt = max(t.StartedAt, k.open[n-1].StartedAt+1)
+			}
 			k.byID[id], k.open = t, append(k.open, t)
 			k.put(t, wire.TaskInput, present(input))
 			k.start(t)

@@ -60,7 +60,7 @@ func (r *TaskRun) due() uint64 {
 }
 
 func (r *TaskRun) onlyWaits() bool {
-	return len(r.steps) > 0 && !slices.ContainsFunc(r.steps, func(st *Step) bool { return !st.waiting })
+	return len(r.steps) > 0 && r.heldFailures == 0 && !slices.ContainsFunc(r.steps, func(st *Step) bool { return !st.waiting })
 }
 
 func (r *TaskRun) ring() {

@@ -11,7 +11,7 @@ import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { type Bytes, fromText } from "./bytes.js";
 import { Failure, NO_REPLY, type Outcome, tooLarge } from "./host.js";
-import { asHost, type Origin } from "./origin.js";
+import { asHost, currentOrigin, type Origin } from "./origin.js";
 import {
   type ActorTask,
   backOff,
@@ -42,6 +42,8 @@ export const IDLE_AFTER = 500;
 const ASK_AGAIN_WITHIN = 10_000;
 
 export const NAME_RULE = `name is 1 to ${MAX_NAME} bytes of UTF-8, on one line`;
+const twoSteps = (name: string) =>
+  new Failure("bad_request", `two steps are named "${name}": in a loop, put a number in the name`);
 const runOver = () => new Failure("aborted", "the task's run is over");
 
 /** Whether a step or an event may have a name. A line break would end its field in a server-sent event. */
@@ -60,8 +62,8 @@ export interface StepSpec {
   readonly task?: Pick<wire.TaskRef, "key" | "id">;
   /** How long it sleeps or waits, from when it was first begun. Without it, a wait has no end. */
   readonly wait?: number | undefined;
-  /** Is called with its outcome once that is saved, unless the run ends first. */
-  readonly done: (outcome: Outcome) => void;
+  /** Is called with its outcome, and the place of that among the task's, once it is saved, unless the run ends first. */
+  readonly done: (outcome: Outcome, order: number) => void;
 }
 
 export class TaskRun implements Origin {
@@ -74,10 +76,13 @@ export class TaskRun implements Origin {
   over = false;
   uncaughtErrors = 0;
   activeAt: number;
+  /** The code of one of these may run on, as the rest of a `Promise.all` does. */
+  readonly failedTries = new WeakSet<Origin>();
   /** So many steps. */
   begun = 0;
   /** Of the steps that it has begun: the place of each in that order, or 0 if it may be begun again. */
   readonly #names = new Map<string, number>();
+  #voided = false;
 
   constructor(readonly task: ActorTask) {
     this.actor = task.all.actor;
@@ -102,19 +107,27 @@ export class TaskRun implements Origin {
 
   /** Begins a step, or gives it the outcome that an earlier run has saved. */
   step(spec: StepSpec): void {
+    const abandoned = this.failedTries.has(currentOrigin() ?? this);
     this.deliver(() => {
+      if (abandoned) return spec.done(new Failure("aborted", "the try that it is inside has failed"), 0);
       const refusal = this.#refuse(spec.name);
       if (refusal) return this.task.finishRun(refusal);
       this.#names.set(spec.name, ++this.begun);
+      for (const step of this.steps) if (step.spec.name === spec.name) return step.handTo(spec);
       this.activate();
       new Step(this, spec).begin();
     });
   }
 
   /** Comes before a step's try. The last may have had steps inside it, which this one will reach again. */
-  freeNames({ after, last }: { after: number; last: number }): void {
-    if (last <= after) return;
-    for (const [name, place] of this.#names) if (after < place && place <= last) this.#names.set(name, 0);
+  freeNames(after: number): void {
+    for (const [name, place] of this.#names) if (place > after) this.#names.set(name, 0);
+  }
+
+  /** Voids the output of the steps that earlier runs left unfinished, before this one emits or ends. After a deploy it may never reach them. */
+  voidEarlier(): void {
+    if (!this.#voided) for (const retry of this.task.record.retries.splice(0)) this.task.emit(retry);
+    this.#voided = true;
   }
 
   /** Takes what the task's function returned. */
@@ -164,8 +177,7 @@ export class TaskRun implements Origin {
   #refuse(name: string): Failure | undefined {
     if (!isStepName(name)) return new Failure("bad_request", `a step's ${NAME_RULE}`);
     const place = this.#names.get(name);
-    if (place || (place === 0 && [...this.steps].some(({ spec }) => spec.name === name)))
-      return new Failure("bad_request", `two steps are named "${name}": in a loop, put a number in the name`);
+    if (place) return twoSteps(name);
     if (place === undefined && this.#names.size === MAX_STEPS)
       return new Failure("too_large", `a task has at most ${MAX_STEPS} steps: have its last transaction start another`);
     return tooLarge("a task's steps under way", this.steps.size + 1, MAX_STEPS_AT_ONCE);
@@ -201,7 +213,7 @@ export class Try {
     const { task, actor } = step.run;
     step.run.deliver(() => {
       this.calls.end();
-      step.within.last = step.run.begun;
+      if (outcome instanceof Failure) step.run.failedTries.add(this.calls);
       step.whenRoom(() => {
         const value = this.#refusal ?? outcome; // its output would have a gap
         if (value instanceof Failure) return step.fail(value);
@@ -242,8 +254,6 @@ export class Step {
   /** Set while it waits. */
   wakeAt: bigint | undefined;
   calls: TaskCalls | undefined;
-  /** The places of the steps that were begun during its last try. */
-  readonly within = { after: 0, last: 0 };
 
   readonly #task: ActorTask;
   readonly #tasks: Tasks;
@@ -251,10 +261,12 @@ export class Step {
   #saved = create(wire.StepRecordSchema);
   /** While it was asking after its task. */
   #nudged = false;
+  /** How many steps the run had begun at its last try, or 0. */
+  #triedAt = 0;
 
   constructor(
     readonly run: TaskRun,
-    readonly spec: StepSpec,
+    public spec: StepSpec,
   ) {
     this.#task = run.task;
     this.#tasks = run.task.all;
@@ -278,6 +290,15 @@ export class Step {
       }
       this.#proceed();
     });
+  }
+
+  /**
+   * Is for a step that is still under way when the next try of the step around it reaches it.
+   * The earlier try's code gets an error, or both would go on to the next step.
+   */
+  handTo(spec: StepSpec): void {
+    this.spec.done(twoSteps(spec.name), 0);
+    this.spec = this.#executes && (spec.run || spec.transaction) ? spec : { ...this.spec, done: spec.done };
   }
 
   whenRoom(write: () => void): void {
@@ -337,6 +358,7 @@ export class Step {
       this.#wait(this.#saved.due);
     } else {
       // Readers must discard what its last try emitted, since the next need not emit the same.
+      this.run.voidEarlier();
       const retry = this.#takeRetry();
       if (retry) this.#task.emit(retry);
       this.#tasks.onceSaved(this.run.unlessOver(() => this.#execute()));
@@ -353,8 +375,8 @@ export class Step {
     const { run, spec } = this;
     const key = createHash("sha256").update(`${this.#task.record.key}/${spec.name}`).digest("hex").slice(0, 32);
     if (!spec.transaction) {
-      run.freeNames(this.within);
-      this.within.after = run.begun;
+      if (this.#triedAt) run.freeNames(this.#triedAt);
+      this.#triedAt = run.begun;
       this.calls = new TaskCalls(this.#tasks, key);
       spec.run?.(new Try(this, this.calls, this.#saved.failures));
       return;
@@ -389,6 +411,7 @@ export class Step {
     if (!failed && Math.max(this.#saved.failures, record.tries) >= KEPT_FAILING) this.#task.noteFailing(false);
     this.#saved = create(wire.StepRecordSchema, {
       done: true,
+      order: ++record.outcomes,
       ...(failed ? { error: toError(outcome) } : { value: outcome }),
     });
     this.#put();
@@ -398,11 +421,12 @@ export class Step {
   }
 
   #deliver(): void {
-    const { error, value } = this.#saved;
+    const [{ error, value, order }, { record }] = [this.#saved, this.#task];
+    record.outcomes = Math.max(record.outcomes, order); // a host of an earlier release may have dropped the count
     this.run.steps.delete(this);
     this.run.activeAt = this.run.actor.shard.host.now();
     if (this.run.onlyWaits) this.run.actor.storage.touch(0); // which asks for the Ring that lets the actor sleep
-    this.spec.done(error ? new Failure(error.code, error.detail) : value);
+    this.spec.done(error ? new Failure(error.code, error.detail) : value, order);
   }
 
   #wait(until: bigint): void {

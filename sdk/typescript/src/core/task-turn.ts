@@ -78,6 +78,8 @@ export class TaskWrites {
     const task = new ActorTask(tasksOf(actor), id, Object.assign(newTaskRecord(), { name, key, startedAt }));
     this.#started.push(task);
     this.#write(checkValue("a task's input", input), input.length + RECORD_BYTES, () => {
+      const last = task.all.open.at(-1)?.record.startedAt ?? -1n;
+      if (last >= startedAt) task.record.startedAt = last + 1n; // the next generation has only this to order them by
       task.all.add(task);
       task.put(INPUT, input);
       task.start();

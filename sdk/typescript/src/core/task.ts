@@ -221,7 +221,8 @@ export class ActorTask {
 
   /** Ends its run through no fault of that, and so at the cost of no try. */
   interrupt(): void {
-    if (this.run && this.record.due === 0n) {
+    const endIsDropped = this.all.halted && this.#ending && !this.ended;
+    if ((this.run || endIsDropped) && this.record.due === 0n) {
       this.record.tries--;
       this.all.awaitsRing = true;
       this.change();
@@ -233,6 +234,7 @@ export class ActorTask {
   finishRun(returned: Outcome): void {
     const { all, record } = this;
     const outcome = returned instanceof Failure ? returned : (this.#checkResult(returned) ?? returned);
+    this.run?.voidEarlier();
     this.abort();
     if (outcome instanceof Failure && record.tries >= KEPT_FAILING) this.noteFailing(true);
     if (!(outcome instanceof Failure)) {

@@ -1,0 +1,64 @@
+package actortest_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"berth.dev/berth/actor"
+	"berth.dev/berth/actor/actortest"
+)
+
+func TestALaterRunMeetsTheSameFailureFirst(t *testing.T) {
+	h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
+		var bookings errgroup.Group
+		book := func(name string, timeout time.Duration) error {
+			_, err := actor.WaitForEvent[string](t, name, "booked", timeout)
+			return err
+		}
+		bookings.Go(func() error { return book("flight", 2*time.Second) })
+		bookings.Go(func() error {
+			if t.Generation() > 1 { // as if the scheduler took this goroutine last
+				time.Sleep(20 * time.Millisecond)
+			}
+			return book("hotel", time.Second)
+		})
+		failed, _ := errors.AsType[*actor.StepError](bookings.Wait())
+		return "", errors.Join(note(t, "refund "+failed.Step), t.Sleep("rest", time.Hour))
+	})
+	h.Advance(10 * time.Second)
+	first := actortest.State[logbook](a).Lines
+	a.Crash()
+	h.Advance(2 * time.Hour)
+	wantLog(t, a, first[0], `completed ""`)
+}
+
+func TestTasksKeepTheOrderOfTheirStarts(t *testing.T) {
+	list := func(ctx *actor.Context, _ *logbook, _ any) (ids []string, _ error) {
+		for _, task := range ctx.Tasks() {
+			ids = append(ids, task.ID)
+		}
+		return ids, nil
+	}
+	h := actortest.NewHost(actor.Spec[logbook]{
+		Name:  "queue",
+		Tasks: actor.Tasks[logbook]{"wait": func(t *job, _ []byte) ([]byte, error) { return nil, t.Sleep("long", time.Hour) }},
+		Methods: actor.Methods[logbook]{"list": actor.JSON(list), "fill": actor.JSON(func(ctx *actor.Context, _ *logbook, _ any) ([]string, error) {
+			for i := range 20 {
+				_, _ = actor.StartTask(ctx, "wait", fmt.Sprint(i))
+			}
+			return list(ctx, nil, nil)
+		})},
+	})
+	defer h.Close()
+	a := h.Actor("queue", "a")
+	before, _ := actortest.Call[[]string](a, "fill", nil)
+	a.Sleep()
+	if after, err := actortest.Call[[]string](a, "list", nil); len(before) != 20 || !slices.Equal(before, after) {
+		t.Errorf("the tasks were %q, and after a sleep are %q (%v)", before, after, err)
+	}
+}

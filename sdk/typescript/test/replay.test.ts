@@ -1,0 +1,57 @@
+// What a later run of a task, or a later try of a step, finds.
+
+import { deepEqual, equal } from "node:assert/strict";
+import { test } from "node:test";
+import { actor, type TaskContext, TerminalError } from "../src/index.js";
+import { TestCluster } from "../src/testing/index.js";
+
+const HOUR = 3_600_000;
+type Job = TaskContext<{ lines: string[] }>;
+
+async function started(work: (t: Job) => Promise<unknown>, count = 1) {
+  const worker = actor({
+    name: "worker",
+    state: { lines: [] as string[] },
+    tasks: { work },
+    methods: {
+      start: (c) => Array.from({ length: count }, () => c.tasks.start("work").id),
+      list: (c) => c.tasks.list().map(({ id }) => id),
+    },
+  });
+  const cluster = new TestCluster([worker], { log: { info() {}, warn() {}, error() {} } });
+  const a = cluster.actor(worker, "a");
+  const ids = await a.call.start();
+  return { cluster, a, ids, task: () => a.task(ids[0] ?? "") };
+}
+
+test("tasks keep the order of their starts", async () => {
+  const { a, ids } = await started((t) => t.sleep("long", HOUR), 20);
+  await a.sleep();
+  deepEqual(await a.call.list(), ids);
+});
+
+test("a TerminalError with a code is not tried again", async () => {
+  let tries = 0;
+  const { cluster, task } = await started((t) =>
+    t.step("charge", () => {
+      tries++;
+      throw Object.assign(new TerminalError("declined"), { code: "ERR_CARD_DECLINED" });
+    }),
+  );
+  await cluster.advance(60_000);
+  deepEqual([tries, task()?.error?.detail.endsWith("declined")], [1, true]);
+});
+
+test("the code of a try that has failed begins no more steps", async () => {
+  let goOn = () => {};
+  const later = new Promise<void>((resume) => (goOn = resume));
+  const { cluster, task } = await started((t) =>
+    t.step("turn", async ({ failures }) => {
+      const tool = later.then(() => t.step("tool", () => `in try ${failures + 1}`));
+      if (failures > 0) goOn();
+      return (await Promise.all([tool, failures > 0 || Promise.reject(new Error("the model is busy"))]))[0];
+    }),
+  );
+  await cluster.advance(5000);
+  equal(task()?.result, "in try 2");
+});
