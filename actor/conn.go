@@ -79,9 +79,12 @@ func (c Conn) Attach(attachment []byte) {
 	c.ctx.write("Attach", func(call *host.Call) { call.Attach(c.id, attachment) })
 }
 
-// Attachment returns a copy of what was last attached.
+// Attachment returns a copy of what was last attached, or nil once the connection has gone.
 func (c Conn) Attachment() (attachment []byte) {
-	c.ctx.read(func(call *host.Call) { attachment = call.Attachment(c.id) })
+	readable := c.ctx.readIfAble(func(call *host.Call) { attachment = call.Attachment(c.id) })
+	if !readable && !c.ctx.call.Kind().BoundSockets { // a bound one has gone with its generation
+		c.ctx.refuseRead()
+	}
 	return attachment
 }
 

@@ -39,6 +39,7 @@ type actor struct {
 	watch      Watch     // on what its last handler may still change
 	saved      uint64    // the last Save acknowledged
 	lastSave   []byte    // the home's name for that, or for the last of the state that was loaded
+	commits    uint64    // how many of its calls have committed a write
 	changedIn  uint64    // see wire.ChangedKey
 	waking     need      // of its hook for waking
 

@@ -6,6 +6,11 @@ import { LargeMessages } from "./large.js";
 import { Locals } from "./locals.js";
 import { closeInherited } from "./sockets.js";
 
+/** Gets a connection's last attachment as its entry goes, for whoever has kept the connection. */
+export interface Parting {
+  attachment?: Uint8Array;
+}
+
 /** What a generation knows of its sockets and never saves. */
 export class LiveSockets {
   /** By connection: the last message whose handling was not saved. */
@@ -17,12 +22,27 @@ export class LiveSockets {
   instances = 0;
 
   readonly #actor: Actor;
+  /** By open connection. */
+  readonly #partings = new Map<string, Parting>();
   #instance: Instance | undefined;
 
   constructor(actor: Actor) {
     this.#actor = actor;
     this.early = new EarlyMessages(actor.calls.queued);
     this.large = new LargeMessages(actor.shard);
+  }
+
+  partingOf(id: string): Parting {
+    const parting = this.#partings.get(id) ?? {};
+    this.#partings.set(id, parting);
+    return parting;
+  }
+
+  /** Hears that a connection has gone, or was not accepted. */
+  forget(id: string): void {
+    this.#partings.delete(id);
+    this.unsaved.delete(id);
+    this.large.drop(id);
   }
 
   /** The one in which the next handler runs. */

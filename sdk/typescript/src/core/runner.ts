@@ -267,6 +267,7 @@ export class Runner {
     const { over } = turn;
     if (over) this.#actor.shard.runaways.returned(turn);
     else this.#settle(turn, outcome);
+    turn.retire();
     if (turn.lostSends) for (const close of turn.lostSends.splice(0)) close();
     if (over) return;
     this.#actor.advance();

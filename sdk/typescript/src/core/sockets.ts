@@ -166,6 +166,9 @@ function connectTask(actor: Actor, event: wire.SocketEvent): Task {
       write(turn, event.connection, create(wire.ConnectionSchema, bound));
       if (separates) post(turn, { to: "nobody" });
     },
+    conclude(_, succeeded) {
+      if (!succeeded) actor.sockets?.forget(event.connection);
+    },
     reply: toBinary(wire.OutboxSchema, start),
   };
 }
@@ -249,14 +252,13 @@ function closeTask(actor: Actor, told: wire.SocketEvent, saved: wire.Connection)
     turn.write(keyOf(id), null);
     return reply;
   };
-  const conclude = ({ actor }: Turn) => {
-    actor.sockets?.unsaved.delete(id);
-    actor.sockets?.large.drop(id);
-  };
   return {
     job: { type: "socket", event, attachment },
-    prepare: remove,
-    conclude,
+    prepare(turn) {
+      actor.withSockets().partingOf(id).attachment = attachment;
+      remove(turn);
+    },
+    conclude: () => actor.sockets?.forget(id),
     recover: remove,
     reply,
     limit: CLOSE_LIMIT,
@@ -350,6 +352,10 @@ export function findConnection({ actor, draft }: Turn, id: string): wire.Connect
   const connection = read(draft, id, actor);
   return connection?.closing ? undefined : connection;
 }
+
+/** Also finds that of a connection which is closing. */
+export const findAttachment = ({ actor, draft }: Turn, id: string): Uint8Array | undefined =>
+  read(draft, id, actor)?.attachment;
 
 export function* listConnections({ actor, draft }: Turn): Generator<[id: string, connection: wire.Connection]> {
   for (const [key, value] of scan(draft, CONNECTION)) {

@@ -172,7 +172,7 @@ export class Writes extends Table<Bytes | null> {
   }
 }
 
-/** What a read throws once a hung handler's state has been freed, or a key cannot be loaded in time. */
+/** What a read throws once the state that it would read has gone, or a key cannot be loaded in time. */
 export class StateFreed extends DOMException {
   constructor(message = "the handler was given up on, and its host has freed the state that it could read") {
     super(message, "AbortError");
@@ -191,6 +191,10 @@ export class Draft implements Entries {
   /** From now on every read throws, even in a scan that has begun. Any answer would be wrong. */
   drop(): void {
     this.#entries = this.writes = undefined;
+  }
+
+  emptied(): Draft {
+    return this.#entries && this.writes ? new Draft(this.#entries) : this;
   }
 
   copy(): Draft {

@@ -26,7 +26,7 @@ export const alarmsOf = (turn: Turn, program: Program): Alarms => ({
     setAlarm(turn, name, Number(at), encodeStorable(payload, "payload"));
   },
   get(name) {
-    const alarm = isSchedule(name) ? undefined : getAlarm(turn.draft, name);
+    const alarm = isSchedule(name) ? undefined : getAlarm(turn.reader.draft, name);
     return alarm && toAlarm(alarm);
   },
   cancel(name) {
@@ -34,7 +34,7 @@ export const alarmsOf = (turn: Turn, program: Program): Alarms => ({
     if (!isSchedule(name)) cancelAlarm(turn, name);
   },
   list: () =>
-    listAlarms(turn.draft)
+    listAlarms(turn.reader.draft)
       .filter(({ name }) => !isSchedule(name))
       .map(toAlarm),
 });

@@ -1,11 +1,12 @@
 import type { BroadcastOptions, Connection, Message, SendOptions } from "../context.js";
 import type { Send } from "../core/instance.js";
+import type { Parting } from "../core/live-sockets.js";
 import {
   attach,
   broadcast,
   broadcastEphemeral,
   close,
-  findConnection,
+  findAttachment,
   loseBroadcast,
   loseSend,
   MAX_ATTACHMENT,
@@ -62,6 +63,7 @@ export class ActorConnection implements Connection<unknown> {
   readonly #program: Program;
   /** For when it has closed. */
   #lastAttachment: Uint8Array;
+  readonly #parting: Parting;
 
   constructor(
     turn: Turn,
@@ -72,10 +74,14 @@ export class ActorConnection implements Connection<unknown> {
     this.#turn = turn;
     this.#program = program;
     this.#lastAttachment = attachment;
+    this.#parting = turn.actor.withSockets().partingOf(id);
   }
 
   get attachment(): Readonly<unknown> {
-    const saved = findConnection(this.#turn, this.id)?.attachment ?? this.#lastAttachment;
+    const turn = this.#turn;
+    // A bound socket ends with its generation, so what that left is final.
+    const found = findAttachment(turn.instance && turn.outdated ? turn : turn.reader, this.id);
+    const saved = found ?? this.#parting.attachment ?? this.#lastAttachment;
     return decodeStored(saved.length > 0 ? saved : this.#program.initialAttachment) as Readonly<unknown>;
   }
 

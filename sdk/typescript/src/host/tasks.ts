@@ -188,9 +188,9 @@ export function tasksOfTurn(turn: Turn, program: Program): Tasks {
     send: (id, event, payload) => writes("send")?.send(id, event, encodeStorable(payload, "payload")) ?? false,
     emit: (id, data) => writes("emit")?.emit(id, encodeStorable(data, "event")) ?? false,
     get(id) {
-      const task = taskWritesOf(turn).get(id);
+      const task = taskWritesOf(turn.reader).get(id);
       return task && toTaskInfo(task);
     },
-    list: () => taskWritesOf(turn).running().map(toTaskInfo),
+    list: () => taskWritesOf(turn.reader).running().map(toTaskInfo),
   };
 }
