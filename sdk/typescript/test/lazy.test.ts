@@ -3,7 +3,7 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { actor, type Context, type ScanOptions } from "@berth/sdk";
+import { actor, type Context, local, type ScanOptions } from "@berth/sdk";
 import { TestCluster } from "@berth/sdk/testing";
 import { BlockingBudget } from "../src/host/blocking.js";
 import { Home } from "../src/testing/home.js";
@@ -174,3 +174,57 @@ test("misses that are each quick enough stop a host for only a quarter of its ti
   ok(blocked > 2400 && blocked < 2800, `it was stopped for ${blocked} ms of 10 s`);
   ok(budget.deadline(true));
 });
+
+for (const how of ["at once", "awaited", "after its handler"]) {
+  test(`a local that catches a late read is not kept: built ${how}`, async (t) => {
+    delayPages(t);
+    const disposed: unknown[] = [];
+    const copy = local(
+      (c: Context) => (how === "at once" ? careless(c) : setImmediate().then(() => careless(c))),
+      (value) => disposed.push(value),
+    );
+    const keeper = actor({
+      name: "keeper",
+      lazy: true,
+      methods: { fill: (c) => c.kv.put("k0", "here"), warm: (c) => void c.local(copy), read: (c) => c.local(copy) },
+    });
+    const a = new TestCluster([keeper], { log }).actor(keeper, "a");
+    await a.call.fill();
+    a.crash();
+    if (how === "after its handler") await a.call.warm().then(() => setImmediate());
+    equal(await a.call.read(), "here");
+    deepEqual(new Set(disposed), new Set(["absent"]));
+  });
+}
+
+for (const end of ["is left", "breaks"]) {
+  test(`the next call is not charged for the pages of a stream that ${end}`, async (t) => {
+    delayPages(t);
+    const store = actor({
+      name: "store",
+      lazy: true,
+      methods: {
+        fill: (c, key: string) => c.kv.bytes.put(key, new Uint8Array(2_000_000)),
+        count: (c) => [...c.kv.bytes.scan({ prefix: "b" })].length,
+        async *stream(c) {
+          await c.kv.prefetch({ prefix: "a" });
+          yield "first";
+          await setImmediate();
+          yield end === "breaks" ? c.kv.get("c") : await new Promise(() => {});
+        },
+      },
+    });
+    const a = new TestCluster([store], { log }).actor(store, "a");
+    for (let i = 0; i < 38; i++) await a.call.fill(`${i < 14 ? "a" : "b"}${i}`);
+    a.crash();
+    let count: Promise<number> | undefined;
+    const read = async () => {
+      for await (const _ of a.stream.stream()) {
+        count = a.call.count();
+        if (end === "is left") break;
+      }
+    };
+    await (end === "breaks" ? rejects(read) : read());
+    equal(await count, 24);
+  });
+}

@@ -45,9 +45,11 @@ export function nextEntry({ draft, actor }: Turn, left: Range): [key: Bytes, val
 /** Blocks the host until a read that has missed is worth trying again. If that would take too long, the handler is given up on. */
 export function demand(turn: Turn, miss: Miss): void {
   const { pages, phase, runner } = turn.actor;
-  if (!pages || phase === "over") throw new StateFreed();
+  const gone = !pages || phase === "over";
   // Giving up would break a stream, or close an instance's sockets.
-  if (pages.fetchNow(miss, Boolean(turn.call?.stream ?? turn.instance))) return;
+  if (!gone && pages.fetchNow(miss, Boolean(turn.call?.stream ?? turn.instance))) return;
+  turn.failedReads++;
+  if (gone) throw new StateFreed();
   // The turn ends first, since the handler may catch what is thrown and take the key for absent.
   if (!turn.over && pages.cache.heldBytes > MAX_HELD) {
     runner.fail(turn, HELD_TOO_MUCH);

@@ -27,8 +27,12 @@ export class Locals {
     this.#used = true;
   }
 
-  forget(key: object, value: unknown): void {
-    if (this.#kept.get(key)?.value === value) this.#kept.delete(key);
+  /** Drops one whose build has failed, unless it has gone already. */
+  drop(key: object, value: unknown): void {
+    const kept = this.#kept.get(key);
+    if (!kept || kept.value !== value) return;
+    this.#kept.delete(key);
+    queueMicrotask(kept.drop);
   }
 
   /**

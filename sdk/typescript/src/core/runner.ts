@@ -35,6 +35,9 @@ const UNACCEPTED =
 const NOT_AFRESH =
   "; it has no hook for lost state, and no operator has run `berth restore release DATACENTER --afresh`";
 
+const purposeOf = ({ call, task: { before, job } }: Turn) =>
+  call ?? before ?? (job.type === "hook" ? job.name : undefined);
+
 /** Runs an actor's handlers and hooks, one at a time. */
 export class Runner {
   readonly #actor: Actor;
@@ -42,6 +45,8 @@ export class Runner {
   #deferred = false;
   /** A handler is to be run again once a page has come. */
   #starved = false;
+  /** The call or hook for whose next run the cache holds what its last run read. */
+  #heldFor: Call | Hook | undefined;
   /** Its hook for waking has succeeded, or a handler has run that needed none. */
   #awake = false;
   /** The hook that it owes before it has stopped. */
@@ -114,6 +119,7 @@ export class Runner {
   runAgain(turn: Turn, why: Failure): void {
     const [{ call }, { job }, { calls, phase }] = [turn, turn.task, this.#actor];
     this.#starved = true;
+    this.#heldFor = purposeOf(turn);
     this.#abandon(turn);
     this.#end(turn, why);
     if (call?.stream || (call && phase !== "serving")) calls.drop(call, call.stream ? why : STALE_ROUTE);
@@ -234,6 +240,9 @@ export class Runner {
   #run(kind: Kind, task: Task, call: Call | undefined, limit: number, expires = Number.POSITIVE_INFINITY): false {
     const now = this.#now();
     const turn = new Turn(this.#actor, task, call, now + limit, expires);
+    // However the last turn ended, what was held for another must not count against this one.
+    if (purposeOf(turn) !== this.#heldFor) this.#actor.pages?.cache.release();
+    this.#heldFor = undefined;
     this.#actor.shard.host.pauses?.add(turn);
     this.#turn = turn;
     this.#actor.calls.pace.begin(now);
@@ -307,7 +316,6 @@ export class Runner {
     const { storage, calls, shard } = this.#actor;
     const { task, call, draft } = turn;
     turn.dropLateWrites();
-    this.#actor.pages?.cache.release();
     storage.receipts?.expire(now);
     const replyBytes = returned instanceof Failure ? 0 : returned.length;
     if (overrun) this.#actor.kind?.overran(turn, overrun);
@@ -392,6 +400,7 @@ export class Runner {
     if (turn.call) this.#actor.calls.pace.end(now);
     this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
+    if (!this.#heldFor) this.#actor.pages?.cache.release();
     this.#actor.pages?.endTurn();
     this.#actor.locals?.endTurn(failure !== undefined);
     turn.call?.stream?.wakeWriter();
