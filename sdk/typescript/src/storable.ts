@@ -46,9 +46,7 @@ function findFlawInside(value: object, walk: Walk, depth: number): string | unde
   if (hasSymbolKey(value)) return " has a property whose key is a symbol";
   // Array.prototype is itself an array in every realm, and a subclass's prototype is not.
   if (Array.isArray(value) && Array.isArray(prototype)) {
-    // The keys of a short array are the cheaper to list, and the values of a long one.
-    if ((value.length < 8 ? Object.keys(value) : Object.values(value)).length > value.length)
-      return " is an array with named properties";
+    if (Object.getOwnPropertyNames(value).length > value.length + 1) return " is an array with named properties";
     for (let i = 0; i < value.length; i++) {
       const flaw = findFlaw(value[i], walk, depth + 1);
       if (flaw) return `[${i}]${flaw}`;
@@ -56,11 +54,16 @@ function findFlawInside(value: object, walk: Walk, depth: number): string | unde
   } else if (isPlain(prototype)) {
     const iterable = Symbol.iterator in value; // far cheaper than the test that follows
     if (iterable && Object.prototype.toString.call(value) === "[object Arguments]") return " is an arguments object";
+    const names = Object.getOwnPropertyNames(value);
+    let enumerable = 0;
     for (const key in value) {
+      enumerable++;
       const property = (value as Record<string, unknown>)[key];
       const flaw = property === undefined ? undefined : findFlaw(property, walk, depth + 1);
       if (flaw) return `.${key}${flaw}`;
     }
+    if (enumerable < names.length)
+      return ` has the property ${names.find((name) => !isEnumerable(value, name))} that is not enumerable`;
   } else {
     return ` is an instance of ${value.constructor?.name}`;
   }
@@ -70,8 +73,10 @@ function findFlawInside(value: object, walk: Walk, depth: number): string | unde
 
 function hasSymbolKey(value: object): boolean {
   const keys = Object.getOwnPropertySymbols(value);
-  return keys.length > 0 && keys.some((key) => Object.prototype.propertyIsEnumerable.call(value, key));
+  return keys.length > 0 && keys.some((key) => isEnumerable(value, key));
 }
+
+const isEnumerable = (value: object, key: PropertyKey) => Object.prototype.propertyIsEnumerable.call(value, key);
 
 /** It also knows the plain objects of another realm, in which some test runners put a program. */
 function isPlain(prototype: object | null): boolean {

@@ -149,3 +149,10 @@ test("an arguments object is refused", () => {
   const args = new Function("return arguments")(1, 2);
   throws(() => checkStorable({ args }, "state"), /state.args is an arguments object/);
 });
+
+test("a property that is not enumerable is refused", () => {
+  for (const value of [{}, [], Array(100).fill(0)]) {
+    Object.defineProperty(value, "secret", { value: 1 });
+    throws(() => checkStorable({ value }, "state"), /state.value (has the property secret|is an array with named)/);
+  }
+});

@@ -1,4 +1,5 @@
 import { BerthError } from "../errors.js";
+import { ownKeyOf } from "../input.js";
 import type { Errand, Pursuer } from "../retry/pursue.js";
 import {
   type CallEncoded,
@@ -429,14 +430,6 @@ async function readReply(response: Answer): Promise<ReplyInfo & { body: Uint8Arr
   const body = new Uint8Array(await response.arrayBuffer());
   needWhole(response, body.length);
   return { ...replyInfo(response), body };
-}
-
-/** A program with no types may give a number, or null for none. Both transports must take those alike. */
-function ownKeyOf({ idempotencyKey }: ChangeOptions): string | undefined {
-  if (idempotencyKey === undefined || idempotencyKey === null) return undefined;
-  const key = String(idempotencyKey);
-  if (/^[!-~]{1,256}$/.test(key)) return key;
-  throw new BerthError("bad_request", "an idempotency key is 1 to 256 visible ASCII characters");
 }
 
 /** Not crypto.randomUUID, which a browser offers only to pages that it got over HTTPS. */

@@ -1,7 +1,7 @@
 // Where an HTTP request about an actor goes.
 
 import { BerthError } from "../errors.js";
-import { isWellFormed } from "../input.js";
+import { checkKey } from "../input.js";
 
 /** Gives the path and query of one of an actor's routes, such as "", "/move" or "?consistent=true". */
 export type Locator = (route: string) => string;
@@ -13,9 +13,7 @@ const PLAIN_KEY = /^[a-z0-9_-]+$/;
 export function locate(namespace: string, name: string, key: string): Locator {
   // Names are checked at each use, so that a bad one fails a request as it would at a node.
   const prefix = (noun: string) => `/v1/namespaces/${segment(namespace)}/${noun}/${segment(name)}`;
-  if (PLAIN_KEY.test(key)) return (route) => `${prefix("actors")}/${key}${route}`;
-  if (key === "") throw new BerthError("bad_request", "a key cannot be empty");
-  if (!isWellFormed(key)) throw new BerthError("bad_request", "a key cannot hold half of a surrogate pair");
+  if (PLAIN_KEY.test(checkKey(key))) return (route) => `${prefix("actors")}/${key}${route}`;
   const parameter = `berth-key=${encodeURIComponent(key)}`;
   return (route) => withQuery(prefix("actor") + route, parameter);
 }

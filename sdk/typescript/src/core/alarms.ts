@@ -3,7 +3,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { type Alarm, AlarmSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
-import { type Bytes, fromArray, fromText, toArray, toText } from "./bytes.js";
+import { type Bytes, fromArray, fromText, toArray } from "./bytes.js";
 import { type Host, NO_REPLY } from "./host.js";
 import { type Entries, scan } from "./table.js";
 import { KEPT_FAILING } from "./task.js";
@@ -33,7 +33,7 @@ export interface NamedAlarm {
 const keyOf = (name: string) => (ALARM + fromText(name)) as Bytes;
 const decode = (key: Bytes, value: Bytes): NamedAlarm => ({
   key,
-  name: toText(key.slice(1) as Bytes),
+  name: toArray(key).toString("utf8", 1),
   saved: fromBinary(AlarmSchema, toArray(value)),
 });
 const encode = (alarm: Alarm) => fromArray(toBinary(AlarmSchema, alarm));

@@ -1,3 +1,4 @@
+import { isUtf8 } from "node:buffer";
 import { isWellFormed } from "../input.js";
 
 declare const brand: unique symbol;
@@ -35,7 +36,14 @@ export function fromText(text: string): Bytes {
   return fromArray(Buffer.from(text));
 }
 
-export const toText = (bytes: Bytes): string => (isAscii(bytes) ? bytes : toArray(bytes).toString());
+export const toText = (bytes: Bytes, what: string): string =>
+  isAscii(bytes) ? bytes : decodeText(toArray(bytes), what);
+
+/** Another language may have saved any bytes. Node would turn bad ones into U+FFFD, so that two keys would read as one. */
+export function decodeText(bytes: Uint8Array, what: string): string {
+  if (!isUtf8(bytes)) throw new RangeError(`${what} is not UTF-8, so no string can stand for it`);
+  return view(bytes).toString();
+}
 
 /** The first key after this one. */
 export const successor = (key: Bytes): Bytes => `${key}\0` as Bytes;

@@ -12,6 +12,7 @@ export const FIRST_KEY = "u\0" as Bytes;
 export const KEYS_END = "v" as Bytes;
 /** Starts the keys that hold the actor's database. They sort after all UTF-8, so no handler can name one. */
 export const DATABASE = "u\xffsqlite/" as Bytes;
+export const DATABASE_END = "u\xffsqlite0" as Bytes;
 
 export const isLazyKey = (key: Bytes): boolean => key >= FIRST_KEY && key < KEYS_END;
 

@@ -1,13 +1,16 @@
 import type { Alarm, Alarms } from "../context.js";
-import { cancelAlarm, getAlarm, listAlarms, type NamedAlarm, setAlarm } from "../core/alarms.js";
+import { ALARM, cancelAlarm, getAlarm, listAlarms, type NamedAlarm, setAlarm } from "../core/alarms.js";
+import { toText } from "../core/bytes.js";
 import type { Turn } from "../core/turn.js";
 import { decodeStored, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
 import { isLate } from "./late.js";
 import { isSchedule } from "./schedules.js";
 
-export const toAlarm = ({ name, saved }: NamedAlarm): Alarm => ({
-  name,
+export const toAlarm = ({ key, saved }: NamedAlarm): Alarm => ({
+  get name() {
+    return toText(key, "an alarm's name").slice(ALARM.length);
+  },
   at: Number(saved.at),
   failures: saved.failures,
   // Only when asked for, since another language's host may have set one that is not JSON.

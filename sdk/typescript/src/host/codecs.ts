@@ -1,5 +1,4 @@
-import { isUtf8 } from "node:buffer";
-import { view } from "../core/bytes.js";
+import { decodeText } from "../core/bytes.js";
 import { checkStorable, parseStored, stringifySent, stringifyStored, Unsendable } from "../storable.js";
 
 // No bytes stand for undefined. Buffer's own methods are several times cheaper than TextEncoder's for short texts.
@@ -19,11 +18,5 @@ export function encodeStorable(value: unknown, name: string): Uint8Array {
   return Buffer.from(stringifyStored(value) ?? "");
 }
 
-/** For input, which anybody may have sent. */
-export function decodeJson(bytes: Uint8Array): unknown {
-  if (bytes.length > 0 && !isUtf8(bytes)) throw new SyntaxError("it is not UTF-8");
-  return decodeStored(bytes);
-}
-
 export const decodeStored = (bytes: Uint8Array): unknown =>
-  bytes.length > 0 ? parseStored(view(bytes).toString()) : undefined;
+  bytes.length > 0 ? parseStored(decodeText(bytes, "the JSON")) : undefined;

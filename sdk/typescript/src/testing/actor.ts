@@ -17,6 +17,7 @@ import { decodeStored } from "../host/codecs.js";
 import { parseState } from "../host/context.js";
 import { encodeMessage } from "../host/sockets.js";
 import { toTaskInfo } from "../host/tasks.js";
+import { checkKey, ownKeyOf } from "../input.js";
 import { stringifyStored } from "../storable.js";
 import {
   type CallEncoded,
@@ -49,7 +50,7 @@ export class TestActor<D extends ActorDefinition> {
   readonly #send = (sent: Invocation, options?: TestCallOptions) =>
     this.#call({
       ...sent,
-      idempotencyKey: this.#scopedKey(options?.idempotencyKey ?? randomUUID(), sent.method, sent.body),
+      idempotencyKey: this.#scopedKey(ownKeyOf(options ?? {}) ?? randomUUID(), sent.method, sent.body),
     });
   readonly call: Calls<D, TestCallOptions> = callStubs(this.#send);
   readonly callEncoded: CallEncoded<D, TestCallOptions> = encodedCaller<D, TestCallOptions>(this.#send);
@@ -68,7 +69,7 @@ export class TestActor<D extends ActorDefinition> {
   constructor(home: Home, own: { count: number }, definition: D, key: string, subject = "") {
     this.#home = home;
     this.#own = own;
-    this.#key = `${definition.namespace ?? "default"}/${definition.name}/${key}`;
+    this.#key = `${definition.namespace ?? "default"}/${definition.name}/${checkKey(key)}`;
     this.#initialState = stringifyStored((definition as { state?: unknown }).state);
     this.#subject = subject;
     this.as = (other) => new TestActor(home, own, definition, key, other);
@@ -77,7 +78,7 @@ export class TestActor<D extends ActorDefinition> {
   /** What is saved of its typed state. */
   get state(): StateOf<D> {
     const saved = this.#record?.entries.get(USER as Bytes);
-    return parseState(saved === undefined ? this.#initialState : toText(saved), {
+    return parseState(saved === undefined ? this.#initialState : toText(saved, "the state"), {
       initialState: this.#initialState,
     }) as StateOf<D>;
   }

@@ -4,14 +4,16 @@
 import { randomBytes } from "node:crypto";
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { type Bytes, fromArray, toArray } from "../core/bytes.js";
-import type { Host, Kind } from "../core/host.js";
+import { type Host, type Kind, MAX_BODY } from "../core/host.js";
 import { Pacer } from "../core/pacer.js";
 import { Shard } from "../core/shard.js";
+import { SOCKET_METHOD } from "../core/sockets.js";
 import { OUTPUT } from "../core/task.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
 import * as wire from "../wire/messages.js";
 import { leaveOutKeys, readPage } from "./pages.js";
 
+const MAX_KEY = 1024;
 const NODE = 1;
 const TERM = 1n;
 const FOREVER = 1e13;
@@ -163,6 +165,11 @@ export class Home implements Host {
     const request = create(wire.RequestSchema, init);
     const refuse = (code: string, detail: string) => create(wire.ReplySchema, { error: { code, detail } });
     const name = request.key.split("/", 2).join("/");
+    if (Buffer.byteLength(request.key.slice(name.length + 1)) > MAX_KEY)
+      return refuse("bad_request", `a key is 1 to ${MAX_KEY} bytes of UTF-8`);
+    // The body of a socket's event is a message and a little more.
+    if (request.body.length > MAX_BODY && request.method !== SOCKET_METHOD)
+      return refuse("too_large", `a body is at most ${MAX_BODY} bytes`);
     if (!this.kinds.has(name)) return refuse("unknown_actor_name", `the test cluster was not given ${name}`);
     if (request.op === wire.Op.INQUEST) return refuse("stale_actor", "the test cluster holds no inquests");
     for (;;) {
