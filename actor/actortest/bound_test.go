@@ -36,3 +36,20 @@ func TestABoundSocketEndsWithItsGenerationAndNotWithIdleness(t *testing.T) {
 		t.Errorf("the close hook has seen %v", closes)
 	}
 }
+
+func TestANewSocketDoesNotGetTheCloseOfTheLastGenerations(t *testing.T) {
+	d := newDiary(t)
+	d.BoundSockets = true
+	d.OnConnect = func(_ *actor.Context, _ *none, conn actor.Conn, _ actor.ConnectRequest) error {
+		conn.Send(actor.Text("hello"))
+		return nil
+	}
+	_, a := d.start()
+	first := connect(t, a)
+	a.Crash()
+	second := connect(t, a)
+	old, _, _ := first.Closed()
+	if code, _, _ := second.Closed(); old != 1012 || code != 0 || len(second.Received()) != 1 {
+		t.Errorf("the old socket has closed with %d, and the new with %d", old, code)
+	}
+}

@@ -1,6 +1,7 @@
 package actortest
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type Conn struct {
 	received []actor.Message
 	code     int // 0 while it is open
 	reason   string
+	start    *wire.Outbox // what was posted before this is not for it; nil until it is accepted
+	early    []*wire.Post // that came before that was known
 }
 
 // Connect opens a socket to the actor, with the parameters of its URL, which may be nil. It fails if OnConnect does.
@@ -37,7 +40,31 @@ func (a *Actor) Connect(query url.Values) (*Conn, error) {
 		c.drop(wire.CloseRefused, "")
 		return nil, errorOf(reply)
 	}
+	c.start = new(wire.Outbox)
+	if err := c.start.UnmarshalVT(reply.Body); err != nil {
+		return nil, err
+	}
+	a.h.settle(func() {
+		for _, post := range c.early {
+			c.take(post)
+		}
+	})
+	c.early = nil
 	return c, nil
+}
+
+func (c *Conn) take(post *wire.Post) {
+	switch {
+	case c.start == nil:
+		c.early = append(c.early, post)
+	case c.code != 0, post.Number < c.start.Next, post.To != "" && post.To != c.id, slices.Contains(post.Except, c.id):
+	case post.Code != 0 && c.a.doomed:
+		c.drop(int(post.Code), post.Reason)
+	case post.Code != 0:
+		c.close(int(post.Code), post.Reason)
+	default:
+		c.received = append(c.received, actor.Message{Data: bytes.Clone(post.Data), Text: post.Text})
+	}
 }
 
 // ID returns what [actor.Conn.ID] does.

@@ -1,10 +1,8 @@
 package actortest
 
 import (
-	"bytes"
 	"slices"
 
-	"berth.dev/berth/actor"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -34,15 +32,7 @@ func (a *Actor) passPosts() {
 			return
 		}
 		for _, c := range slices.Clone(a.conns) {
-			switch {
-			case post.To != "" && post.To != c.id, slices.Contains(post.Except, c.id):
-			case post.Code != 0 && a.doomed:
-				c.drop(int(post.Code), post.Reason)
-			case post.Code != 0:
-				c.close(int(post.Code), post.Reason)
-			default:
-				c.received = append(c.received, actor.Message{Data: bytes.Clone(post.Data), Text: post.Text})
-			}
+			c.take(post)
 		}
 	}
 }

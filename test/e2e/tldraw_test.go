@@ -13,6 +13,7 @@ import (
 func TestTldraw(t *testing.T) {
 	needBrowser(t)
 	w := start(t, 1)
+	w.tldraw("board.test.js")
 	w.tldraw("cursors.js", "10", "2", "1")
 	w.tldraw("edits.js")
 }

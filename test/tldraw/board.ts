@@ -2,87 +2,117 @@
 
 import { actor, type Connection, type Context, type Instance, local } from "@berth/sdk";
 import { DEFAULT_INITIAL_SNAPSHOT, InMemorySyncStorage, type RoomSnapshot, TLSocketRoom } from "@tldraw/sync-core";
+import { Outlet } from "./outlet.js";
+import { apply, fitsInKey, Records, type Write } from "./records.js";
 
-/** Deletions are not kept, so a client that has missed one is sent the whole board. */
 interface State {
+  /** Deletions are not kept, so a client that has missed one is sent the whole board. */
   lastDeletedAt: number;
+  /** That of its records. A board with none has yet to save tldraw's initial records. */
+  schema?: RoomSnapshot["schema"];
+}
+
+/** What is needed here of a client's message. */
+interface Push {
+  clientClock: number;
+  diff?: Record<string, [operation: string]>;
 }
 
 /** A transaction of over 2 MiB is written twice, and a paste may be larger. */
 const BYTES_PER_TRANSACTION = 1 << 20;
-
-// A message may be dropped if it has only moves of cursors, which the next move replaces, and results of pushes. A client that misses
-// one of those connects again, and repeats what it has not had confirmed. Parsing would cost as much as all the rest of the room.
-const FLEETING = String.raw`"(?:cursor|camera|lastActivityTimestamp)":\["put",(?:\d+|\{[^{}]*\})\],?`;
-const MOVE = String.raw`"patch","diff":\{"instance_presence:[\w-]+":\["patch",\{(?:${FLEETING})+\}\]\},"serverClock":\d+`;
-const RESULT = '"push_result","clientClock":\\d+,"serverClock":\\d+,"action":"commit"';
-const MAY_BE_DROPPED = new RegExp(
-  String.raw`^\{"type":(?:"pong"|"data","data":\[(?:\{"type":(?:${MOVE}|${RESULT})\},?)+\])\}$`,
-);
+/** A newcomer gets the whole board in one message, which has at most 32 MiB. */
+const MAX_BOARD = 30 << 20;
 
 class Board {
   readonly room: TLSocketRoom;
   readonly #instance: Instance<State>;
+  readonly #records = new Records();
+  readonly #outlets = new Map<string, Outlet>();
   #savedAt: number;
 
   constructor(c: Context<State>) {
-    const saved = Array.from(c.kv.scan<RoomSnapshot["documents"][0]>(), ([, document]) => document);
+    const { schema, lastDeletedAt } = c.state;
+    // Only once, or a first page that was deleted would come back.
+    for (const document of schema ? [] : DEFAULT_INITIAL_SNAPSHOT.documents) {
+      if (!c.kv.bytes.get(document.state.id)) c.kv.put(document.state.id, document);
+    }
     const storage = new InMemorySyncStorage({
       snapshot: {
-        ...DEFAULT_INITIAL_SNAPSHOT,
-        documents: [...DEFAULT_INITIAL_SNAPSHOT.documents, ...saved],
-        documentClock: c.state.lastDeletedAt,
-        tombstoneHistoryStartsAtClock: c.state.lastDeletedAt,
+        schema: schema ?? DEFAULT_INITIAL_SNAPSHOT.schema,
+        documents: this.#records.load(c.kv.bytes),
+        documentClock: lastDeletedAt,
+        tombstoneHistoryStartsAtClock: lastDeletedAt,
       },
       onChange: () => this.#save(),
     });
     this.#instance = c.instance;
     this.#savedAt = storage.getClock();
-    this.room = new TLSocketRoom({ storage });
+    this.room = new TLSocketRoom({
+      storage,
+      onAfterReceiveMessage: ({ sessionId, stringified }) => this.#vet(sessionId, stringified),
+    });
+    // A newer tldraw has now migrated the records, which must be saved together with their schema.
+    this.#save((run) => run(c));
+    c.state.schema = storage.transaction((t) => structuredClone(t.getSchema())).result;
   }
 
   join(connection: Connection): void {
+    const outlet = new Outlet(connection);
+    this.#outlets.set(connection.id, outlet);
     const socket = {
       readyState: 1,
       send: (text: string) => {
         this.#save(); // tldraw confirms an edit before it reports the change, and the save must be queued first
-        connection.send(text, { ephemeral: MAY_BE_DROPPED.test(text) });
+        outlet.send(text);
       },
       close: (code?: number, reason?: string) => connection.close(code, reason),
     };
     this.room.handleSocketConnect({ sessionId: connection.id, socket });
   }
 
-  #save(): void {
+  leave(id: string): void {
+    this.#outlets.delete(id);
+    this.room.handleSocketClose(id);
+  }
+
+  /** Sees each message before the room does. An edit that failed later would close every socket, and its author would repeat it for ever. */
+  #vet(id: string, text: string): void {
+    if (!text.includes('"diff"')) return;
+    const { clientClock, diff }: Push = JSON.parse(text);
+    const outlet = this.#outlets.get(id);
+    if (!diff || !outlet) return;
+    outlet.editedAt = clientClock;
+    const grows = Object.values(diff).some(([operation]) => operation !== "remove");
+    if (!Object.keys(diff).every(fitsInKey)) this.room.closeSession(id, "INVALID_RECORD");
+    else if (grows && this.#records.bytes + Buffer.byteLength(text) > MAX_BOARD)
+      this.room.closeSession(id, "ROOM_FULL");
+  }
+
+  #save(transact = (run: (c: Context<State>) => void): unknown => this.#instance.transact(run)): void {
     const { storage } = this.room;
     const [since, clock] = [this.#savedAt, storage.getClock()];
     const diff = clock > since && storage.transaction((t) => t.getChangesSince(since)).result?.diff;
     if (!diff) return;
     this.#savedAt = clock;
-    const puts = Object.values(diff.puts).map((put): Write => {
+    const puts = Object.values(diff.puts).map((put) => {
       const state = Array.isArray(put) ? put[1] : put;
-      return [state.id, Buffer.from(JSON.stringify({ state, lastChangedClock: clock }))];
+      return this.#records.change(state.id, { state, lastChangedClock: clock });
     });
-    for (const writes of inBatches([...puts, ...diff.deletes.map((id): Write => [id])])) {
-      void this.#instance.transact((c) => {
+    for (const writes of inBatches([...puts, ...diff.deletes.map((id) => this.#records.change(id))])) {
+      transact((c) => {
         if (diff.deletes.length > 0) c.state.lastDeletedAt = clock;
-        for (const [id, value] of writes) {
-          if (value) c.kv.bytes.put(id, value);
-          else c.kv.delete(id);
-        }
+        apply(c.kv.bytes, writes);
       });
     }
   }
 }
 
-type Write = [id: string, value?: Uint8Array];
-
-function* inBatches(writes: Write[]): Generator<Write[]> {
+function* inBatches(records: Write[][]): Generator<Write[]> {
   let [start, bytes] = [0, 0];
-  for (const [i, [id, value]] of writes.entries()) {
-    bytes += 100 + id.length + (value?.length ?? 0);
-    if (bytes < BYTES_PER_TRANSACTION && i < writes.length - 1) continue;
-    yield writes.slice(start, i + 1);
+  for (const [i, writes] of records.entries()) {
+    for (const [key, value] of writes) bytes += 100 + key.length + (value?.length ?? 0);
+    if (bytes < BYTES_PER_TRANSACTION && i < records.length - 1) continue;
+    yield records.slice(start, i + 1).flat();
     [start, bytes] = [i + 1, 0];
   }
 }
@@ -99,5 +129,5 @@ export const board = actor({
   methods: { host: (c) => c.host },
   onConnect: (c, connection) => c.local(boards).join(connection),
   onMessage: (c, { id }, message) => c.local(boards).room.handleSocketMessage(id, message),
-  onClose: (c, { id }) => c.local(boards).room.handleSocketClose(id),
+  onClose: (c, { id }) => c.local(boards).leave(id),
 });

@@ -43,3 +43,12 @@ test("the next generation handles no message of a bound socket", async () => {
   await rejects(socket.send("hello"), { code: "out_of_order" });
   deepEqual([socket.messages, socket.closed?.code], [[], 1012]);
 });
+
+test("a new socket does not get the close of the last generation's", async () => {
+  const room = actor({ name: "room", boundSockets: true, onConnect: (_, connection) => connection.send("hello") });
+  const lobby = new TestCluster([room]).actor(room, "k");
+  const first = await lobby.connect();
+  lobby.crash();
+  const second = await lobby.connect();
+  deepEqual([first.closed?.code, second.closed, second.messages], [1012, undefined, ["hello"]]);
+});

@@ -304,8 +304,20 @@ export class TestSocket {
 
   /** @internal */
   async open(query: string, datacenter: string): Promise<void> {
-    this.#record.listeners.add(this.#hear);
-    await this.#tell({ kind: wire.SocketEvent_Kind.CONNECT, query, datacenter });
+    const { listeners } = this.#record;
+    const early: [post: wire.Post, forgotten?: boolean][] = [];
+    const keep = (...heard: (typeof early)[0]) => early.push(heard);
+    listeners.add(keep);
+    const accepted = await this.#tell({ kind: wire.SocketEvent_Kind.CONNECT, query, datacenter }).catch((error) => {
+      listeners.delete(keep);
+      throw error;
+    });
+    listeners.delete(keep);
+    listeners.add(this.#hear);
+    // What was posted before it was accepted is not for it, such as the close of the last generation's bound sockets.
+    const { next } = fromBinary(wire.OutboxSchema, accepted);
+    for (const [post, forgotten] of early) if (forgotten || post.number >= next) this.#hear(post, forgotten);
+    await this.#behind;
   }
 
   /** Resolves once `onMessage` has run. If that fails, so does this, and the socket is closed. */
