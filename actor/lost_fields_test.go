@@ -142,3 +142,25 @@ func TestAnEncodingThatDropsAnUnexportedFieldIsRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARollbackKeepsLongerArraysTwinsAndDigits(t *testing.T) {
+	type slot struct{ Count int }
+	type point struct {
+		Name string
+		At   float32
+	}
+	type state struct {
+		T      int       `json:"t,omitzero"`
+		Names  [1]string `json:",omitzero"`
+		Slots  [2]slot   `json:",omitzero"`
+		Points []point   `json:",omitzero"`
+	}
+	refuses(t, `{"Names":["a","b"]}`, func(s *state) { s.Names[0] = "c" }, "room for 2 elements")
+	saves(t, `{"Names":["a",""]}`, func(s *state) { s.Names[0] = "c" }, `{"Names":["c"]}`)
+	saves(t, `{"Names":["","b"]}`, func(s *state) { s.T++ }, `{"Names":["","b"],"t":1}`)
+	saves(t, `{"T":2,"t":1}`, func(s *state) { s.T = 0 }, `{"T":2,"t":0}`)
+	saves(t, `{"Slots":[{"Count":1},{"Count":0,"Note":1}]}`, func(s *state) { s.Slots[0].Count = 0 }, `{"Slots":[{"Count":0},{"Count":0,"Note":1}]}`)
+	const precise = `{"Points":[{"Name":"a","At":0.123456789012}]}`
+	refuses(t, precise, func(s *state) { s.Points[0].Name = "b" }, "more digits than a float32")
+	saves(t, precise, func(s *state) { s.Points[0].At = 1 }, `{"Points":[{"Name":"a","At":1}]}`)
+}

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/big"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -48,7 +50,14 @@ func checkUnknown(t reflect.Type, saved, before, merged json.RawMessage) error {
 		}
 	}
 	for _, v := range old {
-		if v.unknown != "" && left[v.valueID] > 0 && (appeared[v.of] || v.looksLike(kept)) {
+		if v.unknown == "" || left[v.valueID] <= 0 {
+			continue
+		}
+		if isFloat(v.of) {
+			if left[v.asKnown()] < 0 {
+				return fmt.Errorf("state%s was saved with %s, and this change would round it: give it a wider type", v.path, v.unknown)
+			}
+		} else if appeared[v.of] || kept[v.asKnown()] { // of two that look alike, either may be the one that was removed
 			return fmt.Errorf("state%s was saved with %s, which this program's type lacks, so it cannot be changed, moved or replaced: "+
 				"add that to the type; to drop a field, keep it with the option omitzero, and clear it", v.path, v.unknown)
 		}
@@ -56,7 +65,7 @@ func checkUnknown(t reflect.Type, saved, before, merged json.RawMessage) error {
 	return nil
 }
 
-// value is a struct inside a state, or a long number in an interface. The state itself is none, since it is always the same actor's.
+// value is a struct, array or float in a state, or a long number in an interface. A struct that is the whole state is none, since it is always the same actor's.
 type value struct {
 	valueID
 	path    string
@@ -68,11 +77,16 @@ type valueID struct {
 	encoded string
 }
 
-// looksLike reports whether one of the others is this value without its unknown fields. Either may be the one that was removed.
-func (v value) looksLike(others map[valueID]bool) bool {
+// asKnown returns the value without what the program cannot hold.
+func (v value) asKnown() valueID {
 	decoded := reflect.New(v.of).Interface()
-	return json.Unmarshal([]byte(v.encoded), decoded) == nil && others[valueID{v.of, string(marshalOr(decoded, nil))}]
+	if decodeState([]byte(v.encoded), decoded) != nil {
+		return valueID{}
+	}
+	return valueID{v.of, string(marshalOr(decoded, nil))}
 }
+
+func isFloat(t reflect.Type) bool { return t.Kind() == reflect.Float32 || t.Kind() == reflect.Float64 }
 
 // member is a name in the encoding of a struct which has no such field.
 type member struct {
@@ -106,13 +120,18 @@ func (l *valueLister) visit(t reflect.Type, encoded json.RawMessage, path string
 		for _, element := range elements {
 			unknown = cmp.Or(unknown, l.visit(t.Elem(), element, path+"[…]", custom))
 		}
+		if t.Kind() == reflect.Array && !codesItself(t) {
+			unknown = cmp.Or(l.visitArray(t, encoded, elements, path), unknown)
+		}
+	case reflect.Float32, reflect.Float64:
+		l.visitFloat(t, string(encoded), path)
 	case reflect.Struct, reflect.Map:
 		var members map[string]json.RawMessage
 		if json.Unmarshal(encoded, &members) != nil || members == nil {
 			return ""
 		}
 		for _, savedName := range slices.Sorted(maps.Keys(members)) {
-			switch name, inner := findMember(t, savedName); {
+			switch name, inner := findMember(t, savedName, members); {
 			case t.Kind() == reflect.Map: // a key may be private, and the caller sees the path
 				unknown = cmp.Or(unknown, l.visit(inner, members[savedName], path+"[…]", custom))
 			case inner != nil:
@@ -126,6 +145,33 @@ func (l *valueLister) visit(t reflect.Type, encoded json.RawMessage, path string
 		}
 	}
 	return unknown
+}
+
+// visitArray lists an array, and describes the elements that it has no room for. A longer array reads zeros in place of absent ones.
+func (l *valueLister) visitArray(t reflect.Type, encoded json.RawMessage, elements []json.RawMessage, path string) (unknown string) {
+	for _, extra := range elements[min(t.Len(), len(elements)):] {
+		if !bytes.Equal(extra, encodedZero(t.Elem())) {
+			unknown = fmt.Sprintf("room for %d elements", len(elements))
+		}
+	}
+	l.values = append(l.values, value{valueID{t, string(encoded)}, path, unknown})
+	return unknown
+}
+
+// visitFloat lists a number. If the type rounds it, that is nothing to the struct that holds it, whose other fields may still change.
+func (l *valueLister) visitFloat(t reflect.Type, encoded, path string) {
+	number, err := strconv.ParseFloat(encoded, t.Bits())
+	if err != nil || codesItself(t) {
+		return
+	}
+	v := value{valueID: valueID{t, encoded}, path: path}
+	if own := strconv.FormatFloat(number, 'f', -1, t.Bits()); own != encoded {
+		saved, _ := new(big.Rat).SetString(encoded)
+		if held, _ := new(big.Rat).SetString(own); saved == nil || saved.Cmp(held) != 0 {
+			v.unknown = "more digits than a " + t.Kind().String() + " holds"
+		}
+	}
+	l.values = append(l.values, v)
 }
 
 // visitNumbers lists the integers in an interface that are long enough for a float64 to round them.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"iter"
 	"maps"
@@ -73,7 +72,7 @@ func Call[Out any](a *Actor, method string, in any) (out Out, _ error) {
 // Like Get, Scan and Alarms, it wakes nothing.
 func State[S any](a *Actor) (state S) {
 	if saved, ok := a.entries[userPrefix]; ok {
-		if err := json.Unmarshal(saved, &state); err != nil {
+		if err := payload.Decode(bytes.Clone(saved), &state); err != nil {
 			panic(fmt.Sprintf("actortest: the state of %s: %v", a.key, err))
 		}
 	}

@@ -1,12 +1,14 @@
 // Package payload encodes and decodes what a call carries as JSON: its input, its parts and its result.
 //
-// encoding/json changes some values without an error. It replaces text that is not UTF-8, leaves out unexported fields, and
-// rounds a large integer that it decodes into an any. This package refuses those, with an error that says what to change.
+// encoding/json changes some values without an error. It replaces text that is not UTF-8, leaves out fields that are unexported
+// or share a name, and rounds a large integer that it decodes into an any.
+// This package refuses those, with an error that says what to change.
 // A field that the receiver's type lacks is still ignored, so that a caller and an actor can be deployed one after the other.
 package payload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,7 +36,10 @@ func Marshal(value any) ([]byte, error) {
 
 // Unmarshal is [json.Unmarshal], but refuses JSON of which that would alter a part.
 func Unmarshal(encoded []byte, into any) error {
-	if err := json.Unmarshal(encoded, into); err != nil {
+	if err := Decode(encoded, into); err != nil {
+		return err
+	}
+	if err := checkLengths(reflect.TypeOf(into), encoded); err != nil {
 		return err
 	}
 	if !utf8.Valid(encoded) || hasLoneSurrogate(encoded) {
@@ -49,6 +54,22 @@ func Unmarshal(encoded []byte, into any) error {
 		}
 	}
 	return nil
+}
+
+// checkLengths refuses elements for which an array has no room.
+func checkLengths(t reflect.Type, encoded json.RawMessage) (err error) {
+	if !traitsOf(t).hasArray || decodesItself(t) {
+		return nil
+	}
+	var elements []json.RawMessage
+	if t.Kind() == reflect.Array && json.Unmarshal(encoded, &elements) == nil && len(elements) > t.Len() {
+		return fmt.Errorf("the JSON has %d elements for a %s, which would drop the rest: use a slice, or send fewer", len(elements), t)
+	}
+	mapParts(t, encoded, func(t reflect.Type, part json.RawMessage) json.RawMessage {
+		err = cmp.Or(err, checkLengths(t, part))
+		return part
+	}, func(map[string]json.RawMessage) {})
+	return err
 }
 
 // hasLoneSurrogate takes valid JSON.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"net/url"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,19 @@ func used(m *wire.Post) *wire.Post {
 
 type header struct{ Title string }
 
+// optional has an encoding of its own, which is often that of what it embeds.
+type optional[T any] struct {
+	time.Time
+	Valid T
+}
+
+func (o optional[T]) MarshalJSON() ([]byte, error) { return o.Time.MarshalJSON() }
+
+type stamped struct {
+	time.Time
+	Note string
+}
+
 func TestAValueIsSentWholeOrRefused(t *testing.T) {
 	for _, c := range []struct {
 		value any
@@ -47,6 +61,22 @@ func TestAValueIsSentWholeOrRefused(t *testing.T) {
 		{used(&wire.Post{}), ""},
 		{account{*big.NewInt(7)}, "the value.Balance is a big.Int, whose encoding JSON uses only through a pointer"},
 		{map[string]big.Int{"a": {}}, "send a *big.Int"},
+		{struct {
+			header
+			Title string
+		}{Title: "a"}, ""},
+		{struct {
+			header
+			Title string
+		}{header{"a"}, "b"}, "whose field header.Title shares its name"},
+		{struct{ time.Time }{time.Now()}, ""},
+		{optional[bool]{Valid: true}, ""},
+		{stamped{Time: time.Now()}, ""},
+		{[]stamped{{Note: "lost"}}, "the value[0] is a payload.stamped, which has the encoding of the Time"},
+		{struct {
+			time.Time
+			*big.Int
+		}{Time: time.Now()}, "whose field Time.wall is not exported"},
 		{"\xff", "the value is a string that is not UTF-8"},
 		{struct{ *header }{&header{"\xff"}}, "the value.header.Title is a string"},
 		{map[string]int{"\xff": 1}, "has a key that is a string"},
@@ -88,6 +118,8 @@ func TestJSONArrivesAsItWasSentOrIsRefused(t *testing.T) {
 		{`"\ud83d\ude00 \\ud800 \u00e9\n"`, new(string), ""},
 		{`{"Bag":{"id":` + large + `}}`, new(mixed), "the value.Bag[…] is an integer over 2^53"},
 		{`[[-9007199254740993]]`, new(any), "the value[0][0] is an integer"},
+		{`[[1,2],[3]]`, new([][2]int), ""},
+		{`{"a":[1,2,3]}`, new(map[string]*[2]int), "3 elements for a [2]int"},
 		{large, new(node), "is an integer"},
 		{`"\ud83d"`, new(string), "half of a surrogate pair"},
 		{`{"\ude00\ud83d":1}`, new(any), "half of a surrogate pair"},
@@ -95,6 +127,45 @@ func TestJSONArrivesAsItWasSentOrIsRefused(t *testing.T) {
 	} {
 		if err := Unmarshal([]byte(c.encoded), c.into); (err == nil) != (c.says == "") || !strings.Contains(fmt.Sprint(err), c.says) {
 			t.Errorf("%s is decoded with %v", c.encoded, err)
+		}
+	}
+}
+
+type candle struct {
+	Opens int `json:"t"`
+}
+
+// ownCandle decodes itself in the usual way.
+type ownCandle candle
+
+func (c *ownCandle) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*candle)(c)) }
+
+// span has both spellings in its own encoding, though only one in its fields.
+type span struct{ T, End int }
+
+func (s span) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]int{"T": s.T, "t": s.End})
+}
+
+func (s *span) UnmarshalJSON(data []byte) error {
+	var members map[string]int
+	err := json.Unmarshal(data, &members)
+	*s = span{members["T"], members["t"]}
+	return err
+}
+
+func TestAnUnknownFieldDoesNotOverwriteOneOfAnotherCase(t *testing.T) {
+	for encoded, want := range map[string]any{
+		`{"t":1,"T":2}`:          candle{1},
+		`{"t":1, "\u0054" :"x"}`: candle{1},
+		`{"T":2}`:                candle{2},
+		`{"\"":[{"t":1,"T":2}]}`: map[string][]*candle{`"`: {{1}}},
+		`{"t":1,"T":3}`:          ownCandle{1},
+		`{"t":1,"T":4}`:          span{4, 1},
+	} {
+		got := reflect.New(reflect.TypeOf(want))
+		if err := Unmarshal([]byte(encoded), got.Interface()); err != nil || !reflect.DeepEqual(got.Elem().Interface(), want) {
+			t.Errorf("%s arrives as %v, %v", encoded, got.Elem(), err)
 		}
 	}
 }

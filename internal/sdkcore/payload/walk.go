@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -13,13 +14,16 @@ import (
 
 // traits say which values of a type need a closer look. Most types have none, and their values are never walked.
 type traits struct {
-	hasAny  bool // it has an interface, which may be given a float64
-	mayDrop bool // it has a field that JSON leaves out, or an interface, which may hold one
+	hasAny             bool // it has an interface, which may be given a float64
+	mayDrop            bool // it has a field that JSON leaves out, or an interface, which may hold one
+	hasArray, hasTwins bool
+	spellings          spellings
 
 	// encoding/json calls a method of a pointer only for a value that has an address, so it sends a big.Int in a map as {}.
 	encodesItself, pointerEncodes bool
 	// Of a struct:
-	sent, dropped []int
+	sent, dropped []Field
+	encoder       int // see embeddedEncoder
 }
 
 var known sync.Map // by reflect.Type
@@ -33,7 +37,15 @@ func traitsOf(t reflect.Type) *traits {
 	own.hasAny = reaches(t, true, map[reflect.Type]bool{}, func(t reflect.Type) bool { return t.Kind() == reflect.Interface })
 	own.mayDrop = reaches(t, false, map[reflect.Type]bool{}, func(t reflect.Type) bool {
 		_, dropped := fieldsOf(t)
-		return t.Kind() == reflect.Interface || len(dropped) > 0
+		return t.Kind() == reflect.Interface || len(dropped) > 0 || embeddedEncoder(t) >= 0
+	})
+	own.hasArray = reaches(t, true, map[reflect.Type]bool{}, func(t reflect.Type) bool { return t.Kind() == reflect.Array && !decodesItself(t) })
+	own.hasTwins = reaches(t, true, map[reflect.Type]bool{}, hasTwins)
+	own.encoder, own.spellings = embeddedEncoder(t), spellings{}
+	reaches(t, true, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+		sent, _ := fieldsOf(t)
+		own.spellings.add(sent)
+		return false
 	})
 	known.Store(t, own)
 	return own
@@ -41,7 +53,7 @@ func traitsOf(t reflect.Type) *traits {
 
 // reaches reports whether a type, or any that JSON finds in it, is a wanted one.
 func reaches(t reflect.Type, intoEncodings bool, seen map[reflect.Type]bool, wanted func(reflect.Type) bool) bool {
-	if seen[t] || !intoEncodings && encodesItself(t) {
+	if seen[t] || !intoEncodings && encodesItself(t) && embeddedEncoder(t) < 0 {
 		return false
 	}
 	if seen[t] = true; wanted(t) {
@@ -51,8 +63,8 @@ func reaches(t reflect.Type, intoEncodings bool, seen map[reflect.Type]bool, wan
 		return reaches(t.Elem(), intoEncodings, seen, wanted)
 	}
 	sent, _ := fieldsOf(t)
-	for _, i := range sent {
-		if reaches(t.Field(i).Type, intoEncodings, seen, wanted) {
+	for _, field := range sent {
+		if reaches(field.Type, intoEncodings, seen, wanted) {
 			return true
 		}
 	}
@@ -63,39 +75,9 @@ func encodesItself(t reflect.Type) bool {
 	return t.Kind() != reflect.Interface && (t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]()))
 }
 
-// fieldsOf returns the fields of a struct that JSON sends, and those that it drops though nobody has asked it to.
-// Another module's unexported fields count only if they are all that its type has, as an error's are. The program cannot tag them.
-func fieldsOf(t reflect.Type) (sent, dropped []int) {
-	if t.Kind() != reflect.Struct {
-		return nil, nil
-	}
-	var foreign []int
-	for i := range t.NumField() {
-		field := t.Field(i)
-		embedded := field.Type
-		if embedded.Kind() == reflect.Pointer {
-			embedded = embedded.Elem()
-		}
-		switch {
-		case field.Tag.Get("json") == "-" || field.Name == "_" || field.Type.Size() == 0:
-		case field.IsExported() || field.Anonymous && embedded.Kind() == reflect.Struct:
-			sent = append(sent, i)
-		case IsOwnPackage(field.PkgPath) && !isGenerated(t):
-			dropped = append(dropped, i)
-		default:
-			foreign = append(foreign, i)
-		}
-	}
-	if len(sent) == 0 && !isGenerated(t) {
-		dropped = append(dropped, foreign...)
-	}
-	return sent, dropped
-}
-
-// isGenerated reports whether a struct is a message of Protocol Buffers. Its unexported fields fill as it is used, and cannot be tagged.
-func isGenerated(t reflect.Type) bool {
-	_, found := reflect.PointerTo(t).MethodByName("ProtoReflect")
-	return found
+func decodesItself(t reflect.Type) bool {
+	pointer := reflect.PointerTo(t)
+	return pointer.Implements(reflect.TypeFor[json.Unmarshaler]()) || pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
 }
 
 var mainModule = sync.OnceValue(func() string {
@@ -160,9 +142,9 @@ func (w *walker) find(v reflect.Value, depth int) string {
 			}
 		}
 	case reflect.Struct:
-		for _, i := range traitsOf(v.Type()).sent {
-			if flaw := w.find(v.Field(i), depth+1); flaw != "" {
-				return "." + v.Type().Field(i).Name + flaw
+		for _, field := range traitsOf(v.Type()).sent {
+			if flaw := w.find(field.in(v), depth+1); flaw != "" {
+				return "." + field.path + flaw
 			}
 		}
 	}
@@ -200,23 +182,63 @@ func findLoss(v reflect.Value) string {
 		}
 		own := traitsOf(v.Type())
 		if own.encodesItself || own.pointerEncodes && v.CanAddr() {
-			return "", false
+			return besideEncoder(v, own.encoder), false
 		}
 		if v.Kind() == reflect.String {
 			return " is a string that is not UTF-8, which JSON would alter: send it as a []byte", false
 		}
-		for _, i := range own.dropped {
-			if own.pointerEncodes {
-				return fmt.Sprintf(" is a %s, whose encoding JSON uses only through a pointer: send a *%[1]s", v.Type()), false
-			}
-			if !v.Field(i).IsZero() {
-				return fmt.Sprintf(" is a %s, whose field %s is not exported, so JSON would leave it out: "+
-					"export it, tag it `json:\"-\"`, or send another type", v.Type(), v.Type().Field(i).Name), false
-			}
-		}
-		return "", true
+		flaw = own.droppedFrom(v)
+		return flaw, flaw == ""
 	}}
 	return w.find(v, 0)
+}
+
+func (own *traits) droppedFrom(v reflect.Value) (flaw string) {
+	for _, field := range own.dropped {
+		switch value := field.in(v); {
+		case own.pointerEncodes:
+			return fmt.Sprintf(" is a %s, whose encoding JSON uses only through a pointer: send a *%[1]s", v.Type())
+		case !value.IsValid() || value.IsZero():
+		case field.unexported:
+			return fmt.Sprintf(" is a %s, whose field %s is not exported, so JSON would leave it out: "+
+				"export it, tag it `json:\"-\"`, or send another type", v.Type(), field.path)
+		default:
+			return fmt.Sprintf(" is a %s, whose field %s shares its name with another, so JSON would leave it out: "+
+				"give it or the struct that it is in a name of its own, or clear it", v.Type(), field.path)
+		}
+	}
+	return ""
+}
+
+// besideEncoder looks for a value that is lost because its struct embeds a type such as time.Time, and is encoded as that alone.
+func besideEncoder(v reflect.Value, encoder int) (flaw string) {
+	for i := 0; encoder >= 0 && v.CanInterface() && i < v.NumField(); i++ {
+		field := v.Type().Field(i)
+		if i == encoder || !field.IsExported() || field.Tag.Get("json") == "-" || v.Field(i).IsZero() || !promotesEncoding(v.Type()) {
+			continue
+		}
+		return fmt.Sprintf(" is a %s, which has the encoding of the %s that it embeds, so JSON would leave out its field %s: "+
+			"make that a named field", v.Type(), v.Type().Field(encoder).Name, field.Name)
+	}
+	return ""
+}
+
+// promotesEncoding reports whether a struct declares no encoding itself. The compiler then writes every such method that it has.
+func promotesEncoding(t reflect.Type) bool {
+	for _, receiver := range []reflect.Type{t, reflect.PointerTo(t)} {
+		asJSON, _ := receiver.MethodByName("MarshalJSON")
+		asText, _ := receiver.MethodByName("MarshalText")
+		decoder, _ := receiver.MethodByName("UnmarshalJSON") // which may set the other fields
+		for _, method := range []reflect.Value{asJSON.Func, asText.Func, decoder.Func} {
+			if !method.IsValid() {
+				continue
+			}
+			if file, _ := runtime.FuncForPC(method.Pointer()).FileLine(method.Pointer()); file != "<autogenerated>" {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // findRounded returns the path of an interface that holds one of these numbers.
