@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -27,6 +29,63 @@ func TestBehindAProxy(t *testing.T) {
 				"node", "--enable-source-maps", "--test", "--test-timeout=120000", "dist/e2e/proxy.test.js")
 			own.plainCallersReachTheirKeys(strings.TrimSuffix(through, "/"))
 		})
+	}
+	t.Run("nginx and failing nodes", func(t *testing.T) {
+		own := *w
+		own.T = t
+		own.nginxOutlastsFailures()
+	})
+	t.Run("nginx and a roll", func(t *testing.T) {
+		own := *w
+		own.T = t
+		own.nginxOutlastsARoll()
+	})
+}
+
+// nginxOutlastsFailures uses stand-ins for two nodes, which can fail on demand. The third is down.
+func (w *world) nginxOutlastsFailures() {
+	var broken atomic.Int32
+	nodes := []string{fmt.Sprintf("http://127.0.0.1:%d", w.options.Port+8)}
+	for i := range 2 {
+		node := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/break" {
+				broken.Add(1)
+				panic(http.ErrAbortHandler)
+			}
+			body, _ := io.ReadAll(r.Body)
+			fmt.Fprintf(out, "%d %s %s %s", i, r.Method, r.RequestURI, body)
+		}))
+		w.Cleanup(node.Close)
+		nodes = append(nodes, node.URL)
+	}
+	through, reached := w.nginxBefore(nodes), map[string]bool{}
+	for i := range 30 {
+		affinity := []string{"Berth-Affinity", fmt.Sprint(i)}
+		if got := fetch("DELETE", through+"break", "", affinity...); got.Status != http.StatusBadGateway || broken.Swap(0) != 1 {
+			w.Fatalf("a request that a node left unanswered was not sent just once, or got %d", got.Status)
+		}
+		first, second := fetch("PUT", through+"a%3Fb?c=%2F", "body", affinity...), fetch("PUT", through+"a%3Fb?c=%2F", "body", affinity...)
+		if !strings.HasSuffix(first.Body, " PUT /a%3Fb?c=%2F body") || first.Body != second.Body {
+			w.Fatalf("two requests with one affinity got %q and %q", first.Body, second.Body)
+		}
+		reached[first.Body] = true
+	}
+	if len(reached) != 2 {
+		w.Errorf("the answers were %v, and not those of two nodes", reached)
+	}
+}
+
+func (w *world) nginxOutlastsARoll() {
+	through := w.nginx()
+	for _, node := range w.processes("node", usEast) {
+		w.each(w.Kill, node)
+		for i := range 12 {
+			if got := fetch("GET", through+"healthz", "", "Berth-Affinity", fmt.Sprint(i)); got.Status != http.StatusOK {
+				w.Fatalf("while only %s was down, a request got %d", node.Name, got.Status)
+			}
+		}
+		w.each(w.Start, node)
+		w.until(node.Name+" is back", func() bool { return fetch("GET", node.URL+"/readyz", "").Status == http.StatusOK })
 	}
 }
 
@@ -48,6 +107,14 @@ func (w *world) plainCallersReachTheirKeys(through string) {
 
 // nginx runs deploy/nginx/berth.conf in front of one datacenter, and returns its URL.
 func (w *world) nginx() string {
+	var nodes []string
+	for _, node := range w.processes("node", usEast) {
+		nodes = append(nodes, node.URL)
+	}
+	return w.nginxBefore(nodes)
+}
+
+func (w *world) nginxBefore(nodes []string) string {
 	program, err := exec.LookPath("../../bin/nginx")
 	if err != nil {
 		w.Skip("run `make nginx` first")
@@ -55,9 +122,9 @@ func (w *world) nginx() string {
 	text, err := os.ReadFile("../../deploy/nginx/berth.conf")
 	w.must(err)
 	address := fmt.Sprintf("127.0.0.1:%d", w.options.Port+9) // which `berth dev` leaves free
-	site, nodes := strings.Replace(string(text), "127.0.0.1:7780", address, 1), w.processes("node", usEast)
-	site = regexp.MustCompile(`127\.0\.0\.1:771\d;`).ReplaceAllStringFunc(site, func(example string) string {
-		return strings.TrimPrefix(nodes[example[len(example)-2]-'0'].URL, "http://") + ";"
+	site := strings.Replace(string(text), "127.0.0.1:7780", address, 1)
+	site = regexp.MustCompile(`127\.0\.0\.1:771\d`).ReplaceAllStringFunc(site, func(example string) string {
+		return strings.TrimPrefix(nodes[example[len(example)-1]-'0'], "http://")
 	})
 	dir := w.TempDir()
 	config := "daemon off; master_process off; pid pid; events {} http { access_log off;"

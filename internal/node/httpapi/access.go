@@ -16,6 +16,9 @@ const (
 	tokenProtocol  = "berth.token."
 	tokenParameter = ownPrefix + "token"
 
+	// maxEchoed bounds a header that the response repeats. A proxy may take 4 KiB of headers for a failure of the node.
+	maxEchoed = 1 << 10
+
 	exposedHeaders = "Berth-Actor-Id, Berth-Durability, Berth-Generation, Berth-Home, Berth-Host, Berth-Node-Slow, Berth-Unsaved, Retry-After"
 )
 
@@ -104,7 +107,7 @@ func (h *handler) foreign(w http.ResponseWriter, r *http.Request, namespace stri
 		return false
 	}
 	setHeader(w, "Vary", "Origin")
-	if !h.gate.Welcomes(origin, namespace) {
+	if len(origin) > maxEchoed || !h.gate.Welcomes(origin, namespace) {
 		return true
 	}
 	setHeader(w, "Access-Control-Allow-Origin", origin)
@@ -118,8 +121,13 @@ func isPreflight(r *http.Request) bool {
 
 // answerPreflight lets a page that is welcome send any header, since only the token decides what it may do.
 func answerPreflight(w http.ResponseWriter, r *http.Request, allowed string) {
+	asked := r.Header.Get("Access-Control-Request-Headers")
+	if len(asked) > maxEchoed {
+		refuse(w, wire.Errorf(wire.CodeTooLarge, "Access-Control-Request-Headers exceeds %d bytes", maxEchoed))
+		return
+	}
 	setHeader(w, "Access-Control-Allow-Methods", allowed)
-	setHeader(w, "Access-Control-Allow-Headers", r.Header.Get("Access-Control-Request-Headers"))
+	setHeader(w, "Access-Control-Allow-Headers", asked)
 	setHeader(w, "Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 }

@@ -85,3 +85,19 @@ test("the http client keeps the url that it was given", async (t) => {
 test("the node client keeps the url that it was given", async (t) => {
   equal(await onNode(t, true), "answered");
 });
+
+test("a client with one url leaves a frozen node behind it, and stays away", async () => {
+  // The proxy takes the first three affinities that it sees to the frozen node.
+  const frozen = new Set<string | null>();
+  let silences = 0;
+  const fetch: typeof globalThis.fetch = async (_, init) => {
+    const affinity = new Headers(init?.headers).get("Berth-Affinity");
+    if (frozen.size < 3) frozen.add(affinity);
+    if (frozen.has(affinity)) return new Promise(() => silences++);
+    return Response.json({ id: "id", home: "dc", urls: [] });
+  };
+  const handle = new HttpClient({ url: "http://proxy", fetch }).actor("room", "k");
+  equal(await outcome(handle.getOrCreate()), "answered");
+  equal(await outcome(handle.getOrCreate()), "answered");
+  equal(silences, 3);
+});

@@ -1,6 +1,7 @@
 import { BerthError } from "../errors.js";
 import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
+import { Affinity } from "./affinity.js";
 import { DownNodes } from "./down.js";
 import { type Answer, type Exchange, type Http, needWhole, overFetch, overNode } from "./http.js";
 import type { NodeList } from "./node-list.js";
@@ -52,6 +53,7 @@ export class Nodes {
   readonly #forStreams: Http;
   readonly #http: Http;
   readonly #down = new DownNodes();
+  readonly #affinity = new Affinity();
   #current: string;
   /** The learned URLs among which that was chosen. */
   #chosenFrom: readonly string[] = [];
@@ -133,18 +135,23 @@ export class Nodes {
     }
     const flights: Flight[] = [{}];
     const first = this.#request(url, attempt, read, flights[0] as Flight);
-    if (this.#list.all.length === 1 || attempt.streams || attempt.left <= PATIENCE) return first;
+    if (attempt.streams || attempt.left <= PATIENCE) return first;
 
     // A copy's refusal at a fence may overtake the reply that the fence stands for. With no more patience, that could recur for ever.
     const patience = attempt.headers?.["Berth-Fence"] ? Math.max(PATIENCE, attempt.left / 2) : PATIENCE;
     let timer: ReturnType<typeof setTimeout> | undefined;
+    let over = false;
     const second = new Promise<T>((resolve) => {
-      timer = setTimeout(() => {
+      timer = setTimeout(async () => {
         this.leave(url);
+        const began = performance.now();
+        if (this.#list.all.length === 1) await this.#affinity.seek(this.#http, url);
+        const left = attempt.left - patience - (performance.now() - began);
+        if (over || left <= 0) return;
         const flight = {};
         flights.push(flight);
         const headers = attempt.calls ? { ...attempt.headers, "Berth-Attempt": "repeat" } : attempt.headers;
-        resolve(this.#request(this.url, { ...attempt, headers, left: attempt.left - patience }, read, flight));
+        resolve(this.#request(this.url, { ...attempt, headers, left }, read, flight));
       }, patience);
     });
     // A run that left nothing behind is no answer once there is a second attempt, which may run again and write.
@@ -157,6 +164,7 @@ export class Nodes {
         ? Object.assign(error as BerthError, { executed: "maybe" })
         : error;
     } finally {
+      over = true;
       clearTimeout(timer);
       if (flights.length > 1) for (const flight of flights) end(flight, "overtaken");
     }
@@ -182,10 +190,15 @@ export class Nodes {
     const timeout = Math.max(Math.floor(left - Math.min(left / 10, MAX_MARGIN)), 1);
     const abort = () => end(flight, "given up");
     const timer = setTimeout(abort, left);
+    const affinity = this.#affinity.header;
+    const leave = () => {
+      this.leave(url);
+      this.#affinity.leave(affinity);
+    };
     signal?.addEventListener("abort", abort);
     try {
       signal?.throwIfAborted();
-      const headers = { ...attempt.headers, ...traceHeaders(), "Berth-Timeout-Ms": String(timeout) };
+      const headers = { ...attempt.headers, ...affinity, ...traceHeaders(), "Berth-Timeout-Ms": String(timeout) };
       attempt.onSend?.();
       const { answer, hangUp } = (attempt.streams ? this.#forStreams : this.#http)(url + path, {
         method,
@@ -201,7 +214,7 @@ export class Nodes {
       });
       const response = await Promise.race([answer, ended]);
       this.#down.answered(url);
-      if (response.headers.get("Berth-Node-Slow")) this.leave(url);
+      if (response.headers.get("Berth-Node-Slow")) leave();
       if (response.ok) {
         flight.unsaved = response.headers.get("Berth-Unsaved") !== null;
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
@@ -218,7 +231,7 @@ export class Nodes {
       if (neverConnected(error)) this.#down.failed(url, error);
       const failure = error instanceof BerthError ? error : unanswered(url, attempt, error, flight.ended !== undefined);
       const unavailable = failure.code === "unavailable" && !failure.fence; // a fence is not the node's doing
-      if (unavailable || (failure !== error && failure.code !== "aborted")) this.leave(url);
+      if (unavailable || (failure !== error && failure.code !== "aborted")) leave();
       throw failure;
     } finally {
       clearTimeout(timer);

@@ -1,0 +1,20 @@
+# Behind the proxy, one frozen node failed half of all calls for good
+
+**How it showed.** Found by an outside test of the clients. With one node of three frozen, 120 of 220 calls by the TypeScript client over HTTP timed out, with no improvement in 110 s.
+
+**Cause.** nginx has no active health checks, and a frozen node's kernel still accepts connections. A client with one URL spent all its time on its first attempt.
+
+| Option | Why not |
+|---|---|
+| Only send the second attempt after 2 s | Both meet the frozen node one time in nine, and a call is two requests. |
+| More attempts | A slow handler looks the same, and would get them all. |
+| `least_conn` | Clients give up their sockets to a frozen node, which then has the fewest connections and attracts every request. |
+| A read timeout, with nginx's passive check | That check [shuts healthy nodes out](roll-shuts-the-proxy.md). |
+| **The proxy hashes a header that the client chooses** | Chosen. |
+
+**Fix.** The client sends `Berth-Affinity`, and changes it whenever it would have left a node. After 2 s of silence it asks `/healthz` under new values until one is answered, and sends its second attempt with that.
+A load balancer that ignores the header still gets the second attempt.
+
+**Cost.** A client with one URL now repeats a request that takes over 2 s, as one with several always did. Its HTTP requests go to one node at a time.
+
+**Tests.** "a client with one url leaves a frozen node behind it" in `sdk/typescript/test/proxy.test.ts`, and `TestBehindAProxy`.
