@@ -18,6 +18,8 @@ const (
 	maxConnections = 200_000
 	// A party may have this many however short memory is, so that probes, scrapes and operators get in.
 	fewConnections = 16
+	// Operators may have this many even beyond the node's limit, which leaves as many files again.
+	operatorsReserve = 64
 	// A connection can make a node hold about 300 KiB, counting garbage. So this keeps one subject well under 1 GiB.
 	defaultSubjectConnections = 2000
 )
@@ -26,6 +28,8 @@ const (
 type Party struct {
 	Namespace string // of their tokens
 	Hosts     bool
+	// Operators are the cluster's commands and scrapes, which are needed most when all else has filled the node.
+	Operators bool
 }
 
 // Caller is a subject within a Party. Callers with no token have no namespace, and are not told apart.
@@ -90,6 +94,7 @@ func (t *Tenants) room(c Caller) *wire.Error {
 	limits, held := t.limits(c.Namespace), t.held[c.Party]
 	forNamespace, forSubject := int(limits.GetConnections()), int(cmp.Or(limits.GetSubjectConnections(), defaultSubjectConnections))
 	switch {
+	case c.Operators && held < operatorsReserve:
 	case forNamespace != 0 && held >= forNamespace:
 		return wire.Errorf(wire.CodeOverloaded, "the namespace has all its %d connections to this node", forNamespace)
 	case c.Namespace != "" && t.byCaller[c] >= forSubject:

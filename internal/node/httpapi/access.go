@@ -26,7 +26,7 @@ const (
 func (h *handler) admit(w http.ResponseWriter, r *http.Request, route *route, t target) *auth.Pass {
 	pass, err := h.check(r, route, t)
 	if err == nil {
-		err = charge(w, r, h.gate, pass, route.upgrades && wantsSocket(r))
+		err = charge(w, r, h.gate, pass, route)
 	}
 	if err != nil {
 		refuseRoute(w, r, route, err)

@@ -134,6 +134,19 @@ func TestARevokedSubjectsConnectionStopsCounting(t *testing.T) {
 	}
 }
 
+func TestAnOperatorGetsAConnectionWhenCallersHaveAll(t *testing.T) {
+	d, admin := newDoor(t), auth.Scope{Role: auth.RoleAdmin, Namespace: auth.Everywhere}
+	call := d.request("POST "+actors+"k/call/add", "", admin)
+	if first, second := d.dial()(call), d.dial()(call); first != http.StatusOK || second != http.StatusTooManyRequests {
+		t.Fatalf("two callers get %d and %d", first, second)
+	}
+	if status := d.dial()(d.request("POST "+HoldPath, "", admin)); status != http.StatusOK {
+		t.Errorf("the operator gets %d", status)
+	}
+}
+
+func (*door) Hold(context.Context, bool, bool, string) *wire.Error { return nil }
+
 func TestABodyThatIsHeldBackDoesNotOutlastARevocation(t *testing.T) {
 	d := newDoor(t)
 	send := d.dial()

@@ -182,28 +182,30 @@ func abandoned(r *http.Request) bool {
 }
 
 // charge counts a request's connection as a caller's, or else refuses the request.
-func charge(w http.ResponseWriter, r *http.Request, gate *auth.Gate, token *auth.Pass, upgrading bool) *wire.Error {
-	c := connOf(r)
+func charge(w http.ResponseWriter, r *http.Request, gate *auth.Gate, token *auth.Pass, route *route) *wire.Error {
+	c, upgrading := connOf(r), route.upgrades && wantsSocket(r)
 	if c == nil { // the handler is not under NewServer
 		return nil
 	}
 	if c.token.Load() == token && !upgrading {
 		return nil
 	}
-	err := c.pass(gate, token, upgrading)
+	caller := token.Caller(false)
+	caller.Operators = route.need&(auth.Operate|auth.Scrape) != 0
+	err := c.pass(gate, token, caller, upgrading)
 	if err != nil {
 		setHeader(w, "Connection", "close")
 	}
 	return err
 }
 
-func (c *conn) pass(gate *auth.Gate, token *auth.Pass, upgrading bool) *wire.Error {
+func (c *conn) pass(gate *auth.Gate, token *auth.Pass, to limit.Caller, upgrading bool) *wire.Error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return wire.Errorf(wire.CodeUnavailable, "the connection has closed")
 	}
-	if to, last := token.Caller(false), c.caller.Load(); last == nil || *last != to {
+	if last := c.caller.Load(); last == nil || *last != to {
 		if err := c.tenants.Connect(to, last); err != nil {
 			return err
 		}

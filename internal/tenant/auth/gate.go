@@ -202,6 +202,9 @@ func unauthenticated(format string, args ...any) *wire.Error {
 // Only those who would be let in learn that a namespace does not exist; and anyone at a node with open namespaces, who has most likely mistyped.
 func (g *Gate) Admit(p *Pass, right Right, namespace, name, key string) *wire.Error {
 	err := g.count(p.Need(right, namespace, name, key))
+	if err == nil && right == Locate { // which a tenant has, and so could keep its namespace's connections with
+		return g.RetryableIfStale(g.Blocked(p, p.namespace))
+	}
 	if right == Public || right&overCluster != 0 {
 		return err
 	}

@@ -26,6 +26,8 @@ func TestWhomAnOperatorHasStopped(t *testing.T) {
 	o.namespaces.Learn(&wire.Namespace{Name: "acme", Version: 2, RevokedSubjects: []string{"eve", "mallory"}})
 	want("mallory", browser, Call, wire.CodeRevoked)
 	want("mallory", backend, Destroy, wire.CodeRevoked)
+	want("mallory", browser, Locate, wire.CodeRevoked)
+	want("ann", browser, Locate, "")
 	want("ann", browser, Call, "")
 	want("", backend, Call, "")
 	want("mallory", operator, Call, "")
@@ -37,6 +39,8 @@ func TestWhomAnOperatorHasStopped(t *testing.T) {
 	want("", operator, Call, wire.CodeSuspended)
 	want("", operator, Inspect, "")
 	want("", operator, Destroy, "")
+	want("ann", browser, Locate, wire.CodeSuspended)
+	want("", operator, Locate, "")
 
 	if _, err := o.Check(o.sign(o.operator, strings.Repeat("x", wire.MaxSubject+1), browser, time.Hour)); err == nil {
 		t.Error("a subject that is too long to revoke was accepted")
