@@ -52,9 +52,7 @@ func (w *world) takeOutput(m *wire.Tailed) {
 		r.ended = r.ended || m.Error.Code == wire.CodeNotFound
 		return
 	}
-	for _, e := range r.output.Take(m) {
-		w.inspectOutput(r, e)
-	}
+	r.output.Take(m, func(e stream.Event) { w.inspectOutput(r, e) })
 	if r.ended = r.output.Outcome != nil; r.ended {
 		w.inspectOutcome(r, r.output.Outcome)
 	} else if r.output.Stalled {

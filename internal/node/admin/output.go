@@ -15,6 +15,8 @@ const (
 	maxUnread = 64 << 20
 	// unreadOverhead is about what a frame takes beside its batches.
 	unreadOverhead = 256
+	// maxDecoded bounds the events that one reader holds decoded, at about 150 bytes each beside their data.
+	maxDecoded = 64
 	// While that room is full, a reader that takes this long over what it was given is hung up on. It goes on from its last event.
 	stalledAfter = 2 * time.Second
 	// A home that has shown a reader nothing for this long may have been declared lost.
@@ -186,10 +188,17 @@ func (r *outputReader) find(left time.Duration) bool {
 
 func (r *outputReader) take(frames []*wire.Tailed, show func([]stream.Event)) {
 	var events []stream.Event
+	gather := func(e stream.Event) {
+		if events = append(events, e); len(events) == maxDecoded {
+			show(events)
+			events = nil
+		}
+	}
 	heard := false
 	for _, m := range frames {
 		if m.Error == nil {
-			events, heard, r.refusal = append(events, r.output.Take(m)...), true, nil
+			r.output.Take(m, gather)
+			heard, r.refusal = true, nil
 		} else {
 			r.refused(m.Error)
 		}

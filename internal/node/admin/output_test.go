@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // crowd has readers take a page each, until they hold all the room that there is.
@@ -53,5 +56,27 @@ func TestStalledReadersMakeRoomForOthers(t *testing.T) {
 	}
 	if !getsAFrame(b, now) {
 		t.Fatal("stalled readers shut out another")
+	}
+}
+
+func TestAStalledReaderHoldsLittleMoreThanItIsChargedFor(t *testing.T) {
+	const count = 1 << 20
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	batch := wire.Marshal(&wire.Output{Generation: 1, Events: slices.Repeat([]*wire.OutputEvent{{Data: []byte("a")}}, count)})
+	r := &outputReader{output: stream.ResumeOutput(stream.Position{})}
+	before, held, shown := live(), 0, 0
+	r.take([]*wire.Tailed{{Batches: [][]byte{batch}}}, func(events []stream.Event) {
+		if shown == 0 {
+			held = live() - before
+		}
+		shown += len(events)
+	})
+	if shown != count || held > 4*len(batch) {
+		t.Errorf("it showed %d events, and held %d bytes for a frame of %d", shown, held, len(batch))
 	}
 }

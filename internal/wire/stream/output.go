@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"berth.dev/berth/internal/wire"
 )
 
@@ -42,7 +44,7 @@ type Output struct {
 	next  uint64 // batch
 	early []*wire.Tailed
 
-	// Outcome is set once every event has been returned.
+	// Outcome is set once every event has been visited.
 	Outcome *wire.TaskOutcome
 	// Stalled means that nothing more comes before the next Ask.
 	Stalled bool
@@ -58,14 +60,15 @@ func (o *Output) Ask(m *wire.Tail) *wire.Tail {
 	return m
 }
 
-// Take returns the new events that a frame without an error has brought.
-func (o *Output) Take(m *wire.Tailed) (events []Event) {
+// Take visits the new events that a frame without an error has brought. It decodes one at a time, since small events take
+// forty times their encoded size, and a visit may have to wait for a slow reader.
+func (o *Output) Take(m *wire.Tailed, visit func(Event)) {
 	if m.LostGeneration != 0 {
-		if m.LostGeneration != o.seen.Generation {
-			return nil
+		if m.LostGeneration == o.seen.Generation {
+			*o = Output{Stalled: true}
+			visit(Event{})
 		}
-		*o = Output{Stalled: true}
-		return []Event{{}}
+		return
 	}
 	if m.From <= o.next || len(o.early) < maxEarly {
 		o.early = append(o.early, m)
@@ -75,34 +78,49 @@ func (o *Output) Take(m *wire.Tailed) (events []Event) {
 		if i < 0 {
 			break
 		}
-		events = o.add(events, o.early[i])
+		o.add(o.early[i], visit)
 		o.early = slices.Delete(o.early, i, i+1)
 	}
-	return events
 }
 
-func (o *Output) add(events []Event, m *wire.Tailed) []Event {
+func (o *Output) add(m *wire.Tailed, visit func(Event)) {
 	known := o.next - m.From
 	if known > uint64(len(m.Batches)) || !o.continuedBy(m) {
-		return events
+		return
 	}
 	for _, saved := range m.Batches[known:] {
-		var batch wire.Output
-		if batch.UnmarshalVT(saved) != nil || batch.Generation == 0 || batch.Generation != wire.OutputGeneration(saved) {
+		if readable := o.addBatch(saved, visit); !readable {
 			o.Outcome = &wire.TaskOutcome{Error: wire.Errorf(wire.CodeActorError, "the task's output was saved in a form that cannot be read")}
-			return events
-		}
-		if o.seen.Generation == 0 || o.seen.Batch != o.next {
-			o.seen = Position{Generation: batch.Generation, Batch: o.next}
-		}
-		for o.next++; o.seen.Events < len(batch.Events); {
-			o.seen.Events++
-			events = append(events, Event{o.seen, batch.Events[o.seen.Events-1]})
+			return
 		}
 	}
 	// If a batch is missing for good, to ask again at once would never end.
 	o.Outcome, o.Stalled = m.Outcome, o.Stalled || m.Paused && len(m.Batches) > 0
-	return events
+}
+
+// addBatch takes an encoded wire.Output, field by field.
+func (o *Output) addBatch(saved []byte, visit func(Event)) (readable bool) {
+	generation := wire.OutputGeneration(saved)
+	if generation == 0 {
+		return false
+	}
+	if o.seen.Generation == 0 || o.seen.Batch != o.next {
+		o.seen = Position{Generation: generation, Batch: o.next}
+	}
+	o.next++
+	for events := 0; len(saved) > 0; {
+		field := wire.Output{Generation: generation}
+		_, _, length := protowire.ConsumeField(saved)
+		if length < 0 || field.UnmarshalVT(saved[:length]) != nil || field.Generation != generation {
+			return false
+		}
+		saved, events = saved[length:], events+len(field.Events)
+		if events > o.seen.Events {
+			o.seen.Events = events
+			visit(Event{o.seen, field.Events[0]})
+		}
+	}
+	return true
 }
 
 // continuedBy reports whether a frame is of the same history as the last batch that was seen. After a loss of state, the answer

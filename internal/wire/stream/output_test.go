@@ -38,11 +38,11 @@ func TestOutputSkipsRepeatsAndSplicesNothing(t *testing.T) {
 		after, _ := ParsePosition(c.after)
 		reader, got := ResumeOutput(after), ""
 		for _, m := range c.frames {
-			for _, e := range reader.Take(m) {
+			reader.Take(m, func(e Event) {
 				if got += string(e.GetData()); e.OutputEvent == nil {
 					got += "!"
 				}
-			}
+			})
 		}
 		if got != c.want {
 			t.Errorf("%s: read %q, want %q", name, got, c.want)
