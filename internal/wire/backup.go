@@ -11,6 +11,8 @@ const (
 	MaxSave = 8 << 20
 	// MaxRestore bounds one request of a restore. It is derived from MaxSave, so that any entry that was saved can be restored.
 	MaxRestore = MaxSave + PageBytes
+	// MaxDecodedBundle bounds the Footprint of such a request, or of a backup's record. A page of the smallest entries takes an eighth.
+	MaxDecodedBundle = 4 * MaxFrame
 
 	// entryOverhead covers what the store adds to each entry's key.
 	entryOverhead = 32

@@ -48,6 +48,18 @@ func Measure(buf []byte, limit int) (Footprint, error) {
 	return p, nil
 }
 
+// UnmarshalWithin decodes a message that came in no frame, unless its footprint would exceed limit.
+func UnmarshalWithin(m Message, buf []byte, limit int) error {
+	p := Footprint{Bytes: len(buf)}
+	if !p.add(layoutOf(m.(proto.Message).ProtoReflect().Descriptor()), buf, limit) {
+		return errors.New("it is not well-formed protobuf")
+	}
+	if p.Bytes > limit {
+		return fmt.Errorf("it would take more than %d bytes when decoded", limit)
+	}
+	return m.UnmarshalVT(buf)
+}
+
 // Parse is ParseFrame for the frame that was measured. It sets the frame's Size, and drops unknown fields: they would
 // otherwise stay in memory with the message, uncounted by every bound that looks at its known fields.
 func (p Footprint) Parse(buf []byte) (Frame, error) {

@@ -147,6 +147,20 @@ func TestAnOperatorGetsAConnectionWhenCallersHaveAll(t *testing.T) {
 
 func (*door) Hold(context.Context, bool, bool, string) *wire.Error { return nil }
 
+func (*door) Restore(context.Context, *wire.Restore) (*wire.Restored, *wire.Error) {
+	return new(wire.Restored), nil
+}
+
+func TestARestoreOfVeryManyPiecesIsNotDecoded(t *testing.T) {
+	d, admin := newDoor(t), auth.Scope{Role: auth.RoleAdmin, Namespace: auth.Everywhere}
+	piece := string(wire.Marshal(&wire.Restore{Pieces: []*wire.Piece{{}}}))
+	for pieces, want := range map[int]int{wire.MaxBundle: http.StatusOK, 1 << 20: http.StatusBadRequest} {
+		if status := d.dial()(d.request("POST "+RestorePath, strings.Repeat(piece, pieces), admin)); status != want {
+			t.Errorf("%d pieces get %d", pieces, status)
+		}
+	}
+}
+
 func TestABodyThatIsHeldBackDoesNotOutlastARevocation(t *testing.T) {
 	d := newDoor(t)
 	send := d.dial()

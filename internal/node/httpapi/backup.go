@@ -32,8 +32,8 @@ func (h *handler) serveRestore(w http.ResponseWriter, r *http.Request, _ target)
 
 func exchange[Q, A wire.Message](w http.ResponseWriter, r *http.Request, question Q, ask func(context.Context, Q) (A, *wire.Error)) {
 	body, err := readBody(w, r, wire.MaxRestore)
-	if err == nil && question.UnmarshalVT(body) != nil {
-		err = badRequest("the body is not the message that this route takes")
+	if malformed := wire.UnmarshalWithin(question, body, wire.MaxDecodedBundle); err == nil && malformed != nil {
+		err = badRequest("the body is not the message that this route takes: %v", malformed)
 	}
 	var answer A
 	if err == nil {

@@ -27,7 +27,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -41,6 +40,8 @@ import (
 const (
 	magic   = "berth backup\n"
 	version = 3
+	// maxRecord holds because each Bundle has come in one frame.
+	maxRecord = wire.MaxFrame
 )
 
 var (
@@ -68,6 +69,9 @@ func NewWriter(w io.Writer, header *wire.BackupHeader) (*Writer, error) {
 
 // Add writes an encoded Bundle that is not empty.
 func (w *Writer) Add(message []byte) error {
+	if len(message) > maxRecord {
+		return fmt.Errorf("a record of %d bytes could not be read back", len(message))
+	}
 	if err := errors.Join(w.write(order.AppendUint64(nil, uint64(len(message)))), w.write(message)); err != nil {
 		return err
 	}
@@ -109,7 +113,7 @@ func NewReader(r io.Reader) (*Reader, error) {
 		return nil, fmt.Errorf("the backup has format %d, and this berth reads %d: use the one that wrote it", order.Uint32(start[len(magic):]), version)
 	}
 	header, err := in.record()
-	if err == nil && (len(header) == 0 || in.Header.UnmarshalVT(header) != nil) {
+	if err == nil && (len(header) == 0 || wire.UnmarshalWithin(in.Header, header, wire.MaxDecodedBundle) != nil) {
 		err = errDamaged
 	}
 	return in, err
@@ -123,7 +127,7 @@ func (r *Reader) nextRecord() (*wire.Bundle, error) {
 		return nil, err
 	case len(message) > 0:
 		bundle := new(wire.Bundle)
-		if bundle.UnmarshalVT(message) != nil {
+		if wire.UnmarshalWithin(bundle, message, wire.MaxDecodedBundle) != nil {
 			return nil, errDamaged
 		}
 		return bundle, nil
@@ -141,7 +145,10 @@ func (r *Reader) record() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	message, err := r.read(int(min(order.Uint64(length), math.MaxInt)))
+	if order.Uint64(length) > maxRecord {
+		return nil, errDamaged
+	}
+	message, err := r.read(int(order.Uint64(length)))
 	if err != nil {
 		return nil, err
 	}

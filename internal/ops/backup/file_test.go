@@ -79,3 +79,24 @@ func TestARefusalSaysWhy(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOddRecordIsRefusedBeforeItTakesMemory(t *testing.T) {
+	file, at := sample(t)
+	file[at[0]] ^= 1
+	rest := bytes.NewReader(append(file, make([]byte, 1<<20)...))
+	r, _ := NewReader(rest)
+	if _, err := r.Next(); !errors.Is(err, errDamaged) || rest.Len() < 1<<20 {
+		t.Errorf("after a damaged length, %d bytes were left unread: %v", rest.Len(), err)
+	}
+
+	var out bytes.Buffer
+	w, _ := NewWriter(&out, &wire.BackupHeader{Cluster: "c"})
+	empty := wire.Marshal(&wire.Bundle{Actors: []*wire.ActorState{{}}})
+	if err := w.Add(bytes.Repeat(empty, 1<<20)); err != nil {
+		t.Fatal(err)
+	}
+	r, _ = NewReader(&out)
+	if _, err := r.nextRecord(); !errors.Is(err, errDamaged) {
+		t.Errorf("a record of a million empty actors: %v", err)
+	}
+}
