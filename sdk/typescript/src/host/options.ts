@@ -4,6 +4,7 @@ import { hostname } from "node:os";
 import { createSecureContext, type SecureContext } from "node:tls";
 import { type TokenSource, Tokens } from "../token.js";
 import { parseAddress } from "./connection.js";
+import { escaping } from "./log.js";
 import { chooseBudget, chooseCache } from "./memory.js";
 
 /** How soon a token under a new key replaces one that has long to live, in milliseconds. */
@@ -125,7 +126,7 @@ export function settle(options: ServeOptions): Settings {
     memory,
     cache: chooseCache(options.cache, process.env.BERTH_HOST_CACHE, memory),
     ready: options.ready ?? (() => {}),
-    log: options.log ?? console,
+    log: escaping(options.log ?? console),
   };
 }
 

@@ -3,6 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import { TICK_EVERY } from "../core/host.js";
 import type { ActorDefinition } from "../definition.js";
 import { compile } from "../host/kind.js";
+import { escaping } from "../host/log.js";
 import type { Log } from "../host/options.js";
 import { FlowSchema, RingSchema } from "../wire/messages.js";
 import { TestActor } from "./actor.js";
@@ -37,7 +38,7 @@ export class TestCluster {
   #patient = true;
 
   constructor(actors: readonly ActorDefinition[], { now = Date.now(), log = console }: TestClusterOptions = {}) {
-    this.#home = new Home(compile(actors, log), Math.floor(Number(now)));
+    this.#home = new Home(compile(actors, escaping(log)), Math.floor(Number(now)));
   }
 
   actor<D extends ActorDefinition>(definition: D, key: string): TestActor<D> {
