@@ -103,6 +103,9 @@ func (s *server) relieveMemory() {
 	}
 	idleness := new(host.Idleness)
 	s.eachShard(func(core *host.Shard, now time.Duration) { core.AddIdleness(now, idleness) })
-	cutoff := idleness.Cutoff(reading.Excess())
-	s.eachShard(func(core *host.Shard, now time.Duration) { core.SleepIdle(now, cutoff) })
+	idle, working := idleness.Cutoff(reading.Excess()), idleness.WorkCutoff(reading.Overflow())
+	s.eachShard(func(core *host.Shard, now time.Duration) {
+		core.SleepIdle(now, idle)
+		core.SleepWorking(now, working)
+	})
 }

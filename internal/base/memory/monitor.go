@@ -82,6 +82,14 @@ func (r Reading) Excess() float64 {
 	return 1 - float64(r.Limit/100*relievedPercent)/float64(r.Live)
 }
 
+// Overflow returns the fraction of the live memory that must be freed to end Exhausted pressure and stay Tight, or 0 if there is none.
+func (r Reading) Overflow() float64 {
+	if r.Pressure < Exhausted {
+		return 0
+	}
+	return 1 - float64(r.Limit/100*(tightPercent+exhaustedPercent)/2)/float64(r.Live)
+}
+
 func pressureOf(live, limit int64) Pressure {
 	switch percent := 100 * live / limit; {
 	case percent >= exhaustedPercent:

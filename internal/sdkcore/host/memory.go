@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"strings"
@@ -9,6 +10,9 @@ import (
 
 // A host that is short of memory puts its least recently used actors to sleep. Its shards have no lock in common, so
 // each adds its actors to one Idleness, which gives a cutoff that each then applies.
+//
+// An actor whose task is at work is rung again at once, and starts its step anew. So its sleep frees nothing unless the host
+// stays full, and it is stopped only as a last resort. See journal/bugs/tasks-evict-each-other-for-ever.md.
 
 const (
 	// actorOverhead is about what an awake actor takes besides its state.
@@ -21,6 +25,12 @@ const (
 type Idleness struct {
 	idle           [64 << idleBits]int64
 	total, leaving int64
+	working        []workingActor
+}
+
+type workingActor struct {
+	since time.Duration
+	bytes int64
 }
 
 // bucketOf keeps the highest bits of a time, as a floating-point number does. A longer time never has a lower bucket.
@@ -51,6 +61,21 @@ func (h *Idleness) Cutoff(fraction float64) time.Duration {
 	return 0
 }
 
+// WorkCutoff returns the time after which an actor must have begun its work to be stopped, so that a fraction of the actors'
+// memory is freed with that of all the idle ones. It always spares the first, so that some work is finished.
+func (h *Idleness) WorkCutoff(fraction float64) time.Duration {
+	wanted := int64(fraction*float64(h.total)) - h.leaving
+	for _, bytes := range h.idle {
+		wanted -= bytes
+	}
+	slices.SortFunc(h.working, func(a, b workingActor) int { return cmp.Compare(a.since, b.since) })
+	cutoff := never
+	for i := len(h.working) - 1; i > 0 && wanted > 0; i-- {
+		wanted, cutoff = wanted-h.working[i].bytes, h.working[i-1].since
+	}
+	return cutoff
+}
+
 // AddIdleness adds the shard's actors to a histogram.
 func (s *Shard) AddIdleness(now time.Duration, h *Idleness) {
 	for _, a := range s.actors {
@@ -62,18 +87,29 @@ func (s *Shard) AddIdleness(now time.Duration, h *Idleness) {
 		switch {
 		case a.phase > serving || a.phase == serving && a.sleepAfter == 0:
 			h.leaving += bytes
+		case a.tasks.keepAwake():
+			h.working = append(h.working, workingActor{a.tasks.since, bytes})
 		case a.work == nil:
-			h.idle[bucketOf(a.idleFor(now))] += bytes
+			h.idle[bucketOf(now-a.lastUsed)] += bytes
 		}
 	}
 }
 
 // SleepIdle has the actors that have been idle for so long go to sleep at the next Tick, as if their time had come.
 func (s *Shard) SleepIdle(now, idle time.Duration) {
+	s.sleepSoon(now, func(a *actor) bool { return !a.tasks.keepAwake() && now-a.lastUsed >= idle })
+}
+
+// SleepWorking does the same to the actors that have been at work since after a time.
+func (s *Shard) SleepWorking(now, after time.Duration) {
+	s.sleepSoon(now, func(a *actor) bool { return a.tasks.keepAwake() && a.tasks.since > after })
+}
+
+func (s *Shard) sleepSoon(now time.Duration, chosen func(*actor) bool) {
 	s.setTime(now)
 	var due []*actor
 	for _, a := range s.actors {
-		if a.phase == serving && a.work == nil && a.idleFor(now) >= idle {
+		if a.phase == serving && a.work == nil && chosen(a) {
 			due = append(due, a)
 		}
 	}
@@ -87,11 +123,3 @@ func (s *Shard) SleepIdle(now, idle time.Duration) {
 func (s *Shard) outOfMemory() bool { return s.cfg.OutOfMemory != nil && s.cfg.OutOfMemory() }
 
 func (s *Shard) shortOfMemory() bool { return s.cfg.ShortOfMemory != nil && s.cfg.ShortOfMemory() }
-
-// idleFor counts a task's work as use, or a host that is short of memory would interrupt that before it put any idle actor to sleep.
-func (a *actor) idleFor(now time.Duration) time.Duration {
-	if a.tasks.keepAwake() {
-		return 0
-	}
-	return now - a.lastUsed
-}

@@ -60,3 +60,29 @@ func TestAHostThatRunsOutOfMemoryGivesUpALoad(t *testing.T) {
 	s.hear(nodeA, s.state())
 	s.want("load g5", "#1 stale_route", "stopped g5")
 }
+
+func TestTasksAtWorkAreStoppedLastAndNeverAll(t *testing.T) {
+	p := newPlayer()
+	p.playAll("tasks; wake; call 1; start a; return; saved")
+	task := &wire.Entry{Key: []byte(wire.TaskKey(taskID("a"))), Value: p.disk[wire.TaskKey(taskID("a"))]}
+	ids := []string{testID, "1", "2", "3"}
+	for _, id := range ids[1:] {
+		p.playAll("wait 1000")
+		p.hear(&wire.State{Term: 1, Session: 1, Key: "default/doc/" + id, Id: id, Generation: 1, Entries: []*wire.Entry{task}})
+	}
+	for _, c := range []struct {
+		overflow float64
+		spared   int
+	}{{0, 4}, {0.2, 3}, {1, 1}} {
+		var idleness Idleness
+		p.shard.AddIdleness(p.now, &idleness)
+		p.shard.SleepIdle(p.now, idleness.Cutoff(0.3))
+		p.shard.SleepWorking(p.now, idleness.WorkCutoff(c.overflow))
+		p.playAll("wait 100")
+		for i, id := range ids {
+			if a := p.shard.actors[id]; (a != nil && a.phase == serving) != (i < c.spared) {
+				t.Fatalf("an overflow of %v should spare the first %d, and is wrong about number %d", c.overflow, c.spared, i+1)
+			}
+		}
+	}
+}

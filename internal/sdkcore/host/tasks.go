@@ -21,8 +21,9 @@ import (
 
 // tasks is all that one generation knows of its actor's tasks. It is nil until the actor has any.
 type tasks struct {
-	s *Shard
-	a *actor
+	s     *Shard
+	a     *actor
+	since time.Duration // when this generation first had any
 
 	byID   map[string]*task
 	open   []*task // in the order of their starts
@@ -82,7 +83,7 @@ type shardTasks struct {
 
 func (s *Shard) tasksOf(a *actor) *tasks {
 	if a.tasks == nil {
-		a.tasks = &tasks{s: s, a: a, byID: map[string]*task{}, turnsIn: a.latestSave()}
+		a.tasks = &tasks{s: s, a: a, since: s.now, byID: map[string]*task{}, turnsIn: a.latestSave()}
 		a.tasks.noteAlarms()
 	}
 	return a.tasks

@@ -97,6 +97,8 @@ export class Tasks {
   readonly changed = new Set<ActorTask>();
   /** Those that have calls to other actors under way. */
   readonly callers = new Set<TaskCalls>();
+  /** When this generation first had any. */
+  readonly since: number;
   /** The Save that holds all that a handler has written. */
   turnsIn: number;
   /** The latest time that both the home's clock and the host's have reached. */
@@ -118,6 +120,7 @@ export class Tasks {
   #savedDue = 0n;
 
   constructor(readonly actor: Actor) {
+    this.since = actor.shard.host.now();
     this.turnsIn = actor.storage.latest;
     if (actor.phase !== "loading") this.#noteAlarms();
   }

@@ -83,6 +83,11 @@ export class Memory {
     return this.#live >= EXHAUSTED * this.limit;
   }
 
+  /** The fraction of the live memory that must be freed for the host to take calls again, and yet stay full. */
+  get overflow(): number {
+    return this.exhausted ? 1 - (((TIGHT + EXHAUSTED) / 2) * this.limit) / this.#live : 0;
+  }
+
   /** Returns the fraction of the live memory that should be freed. It is 0 until the next collection. */
   takeExcess(): number {
     const excess = this.#fresh && this.high ? 1 - (RELIEVED * this.limit) / this.#live : 0;

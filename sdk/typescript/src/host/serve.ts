@@ -159,7 +159,8 @@ class Server implements Host {
     const excess = this.#memory.takeExcess();
     this.cache.regrow();
     // The cache gives way first. The actors that have been idle longest have nothing in it, so their sleep would free little.
-    if (excess > 0 && !this.cache.shrink(excess * this.#memory.live)) sleepLeastRecentlyUsed(this.#shards, excess);
+    if (excess > 0 && !this.cache.shrink(excess * this.#memory.live))
+      sleepLeastRecentlyUsed(this.#shards, excess, this.#memory.overflow);
   }
 
   #tick(): void {
