@@ -1,7 +1,7 @@
-# One slow call of a SQL function cannot be interrupted
+# One slow call of a SQL function could not be interrupted
 
-**This bug is open.** SQLite asks whether to stop only between its instructions, and a function's call is one instruction. `instr`, `replace`, `trim` and `LIKE` can take as long as their arguments' lengths multiplied.
-In Go that holds a core, as any hung handler does. In Node.js it stops the whole host, whatever `timeLimit` says.
+SQLite asks whether to stop only between its instructions, and a function's call is one instruction. `instr`, `replace`, `trim` and `LIKE` can take as long as their arguments' lengths multiplied.
+In Go that holds a core, as any hung handler does. In Node.js it stopped the whole host, whatever `timeLimit` said.
 
 | Option | Why we did not take it |
 |---|---|
@@ -11,4 +11,6 @@ In Go that holds a core, as any hung handler does. In Node.js it stops the whole
 
 A pattern is now [limited to 1,000 bytes](sql-overflowed-the-shared-stack.md), which shortens the worst `LIKE` fiftyfold.
 
-**Test.** "a function that takes long is interrupted", in `sqlite.test.ts`, is expected to fail.
+**Fix.** In Node.js, [every loop of SQLite now checks the time](search-text-stops-a-host.md).
+
+**Test.** "a function that takes long is interrupted", in `sqlite.test.ts`.

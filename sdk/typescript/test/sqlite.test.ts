@@ -12,7 +12,6 @@ import { ActorContext } from "../src/host/context.js";
 import { DatabaseFile } from "../src/sqlite/file.js";
 import { memoryUsed } from "../src/sqlite/library.js";
 import { Home } from "../src/testing/home.js";
-import { knownBug } from "./known-bug.js";
 
 const log = { info() {}, warn() {}, error() {} };
 const patient = (...migrations: string[]) => sqlite({ migrations, timeLimit: 120_000 });
@@ -235,13 +234,29 @@ test("a small migration reads little", async (t) => {
   ok(read.mock.callCount() < 20, `${read.mock.callCount()} pages`);
 });
 
-knownBug("slow-sql-function-runs-on", /gave \[\[0\]\]/, "a function that takes long is interrupted", () =>
+test("a function that takes long is interrupted", () =>
   subject().expect(
     sqlite({ timeLimit: 1 }),
     "select instr(zeroblob(60000), cast(zeroblob(3000) || 'x' as blob))",
     "!interrupted",
-  ),
-);
+  ));
+
+test("a long search is interrupted, and changes nothing", async () => {
+  const [s, hasty] = [subject(), sqlite({ timeLimit: 20 })];
+  await s.expect(patient("create virtual table mail using fts5(body)"), "insert into mail values ('hello')", "[]");
+  const before = process.cpuUsage();
+  await s.expect(
+    hasty,
+    "insert into mail values ('hello'); select * from mail(?)",
+    "!interrupted",
+    "zz ".repeat(100_000),
+  );
+  ok(process.cpuUsage(before).user < 3e6, "it was interrupted only after its query had been parsed");
+  await s.expect(patient(), "select * from mail('hello')", '[["hello"]]');
+});
+
+test("a script of short statements is interrupted", () =>
+  subject().expect(sqlite({ timeLimit: 20 }), "select length(zeroblob(8000000) || '');".repeat(200), "!interrupted"));
 
 test("a table of 100 MB can be read and dropped when its pages are late", async (t) => {
   const s = subject();

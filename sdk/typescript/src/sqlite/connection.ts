@@ -2,6 +2,7 @@
 
 import { refusal } from "./guard.js";
 import { capi, check, native, OUT, type Pointer, wasm } from "./library.js";
+import { abandon } from "./overflow.js";
 import type { PagedFile } from "./paged.js";
 import { runScript } from "./script.js";
 import { type SqlArgument, SqlError, type SqlResult } from "./values.js";
@@ -13,6 +14,14 @@ const MAX_MEMORY = 256 << 20;
 const MAX_VALUE = 16 << 20;
 /** Bounds that of LIKE or GLOB, which recurses for each wildcard. An overflow of the stack would damage the shared heap. */
 const MAX_PATTERN = 1000;
+
+/** So many iterations of SQLite's loops pass between two looks at the time. */
+const POLL_EVERY = 20_000;
+/** The milliseconds that an overdue statement has to stop by itself, which spares the other connections. */
+const GRACE = 5;
+
+const interrupted = (): SqlError =>
+  new SqlError("the statement was interrupted at its timeLimit or its handler's deadline", "SQLITE_INTERRUPT");
 
 /** An exclusive lock spares each commit a write of the first page. Durability is Berth's job. */
 const SETTINGS = `pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
@@ -34,10 +43,18 @@ export interface Work {
 }
 
 /** Set while the program's SQL runs. */
-let guard: { readonly overdue: () => boolean; refused?: string } | undefined;
+let guard: { readonly overdue: () => boolean; refused?: string; abandonAt?: number } | undefined;
 
 // Each of these compiles a WebAssembly module, so all connections share them.
 const onProgress = wasm.installFunction("i(p)", () => Number(guard?.overdue() ?? false));
+native.poll.value = wasm.installFunction("i()", () => {
+  if (guard?.overdue()) {
+    guard.abandonAt ??= performance.now() + GRACE;
+    if (performance.now() >= guard.abandonAt) abandon(interrupted());
+  }
+  return POLL_EVERY;
+});
+native.countdown.value = POLL_EVERY;
 const authorize = wasm.installFunction("i(pipppp)", (_: Pointer, action: number, ...details: Pointer[]) => {
   const why = guard && refusal(action, (which) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "");
   if (!guard || !why) return capi.SQLITE_OK;
@@ -123,11 +140,13 @@ export class Connection {
   #runGuarded({ sql, args, overdue }: Work): SqlResult {
     guard = { overdue };
     try {
-      return runScript(this.#db, sql, args);
+      // SQLite counts instructions for each statement, so it would never ask during a script of short ones.
+      return runScript(this.#db, sql, args, () => {
+        if (overdue()) throw interrupted();
+      });
     } catch (error) {
       if (guard.refused) throw new SqlError(guard.refused, "SQLITE_AUTH");
-      if (!(error instanceof SqlError) || error.code !== "SQLITE_INTERRUPT") throw error;
-      throw new SqlError("the statement was interrupted at its timeLimit or its handler's deadline", error.code);
+      throw error instanceof SqlError && error.code === "SQLITE_INTERRUPT" ? interrupted() : error;
     } finally {
       guard = undefined;
     }

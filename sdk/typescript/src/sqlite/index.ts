@@ -74,7 +74,8 @@ export function sqlite({ migrations = [], timeLimit = 1000 }: SqliteOptions = {}
     } catch (error) {
       if (overflowed()) {
         idle.reset();
-        throw new SqlError(NESTED_TOO_DEEPLY, "SQLITE_TOOBIG");
+        const interrupted = error instanceof SqlError && error.code === "SQLITE_INTERRUPT";
+        throw interrupted ? error : new SqlError(NESTED_TOO_DEEPLY, "SQLITE_TOOBIG");
       }
       connection.close(); // its cache may have pages that the actor does not
       throw error;

@@ -1,14 +1,33 @@
 // Loads SQLite. Its own wrappers log failures and cut strings at a NUL, so statements use its C functions directly.
 
+import { readFileSync } from "node:fs";
+import { createRequire } from "node:module";
 import load from "@sqlite.org/sqlite-wasm";
+import { type Polling, withPolling } from "./polling.js";
 import { SqlError } from "./values.js";
 
-export const library = await load();
+/** What is used of it. Its types come only with those of a browser. */
+declare const WebAssembly: {
+  compile(bytes: Uint8Array): Promise<object>;
+  Module: { imports(module: object): { kind: string }[] };
+  Instance: new (module: object, imports: object) => object;
+};
+
+const file = createRequire(import.meta.url).resolve("@sqlite.org/sqlite-wasm/sqlite3.wasm");
+const compiled = await WebAssembly.compile(withPolling(readFileSync(file)));
+if (WebAssembly.Module.imports(compiled).some(({ kind }) => kind === "global"))
+  throw new Error("this build of SQLite imports globals: install the version that the SDK asks for");
+
+/** Emscripten's option, which the package's types leave out. */
+const instantiateWasm = (imports: object, done: (instance: object) => void) =>
+  done(new WebAssembly.Instance(compiled, imports));
+
+export const library = await (load as (options: object) => ReturnType<typeof load>)({ instantiateWasm });
 export const { capi, wasm } = library;
 
 export type Pointer = number;
 
-interface Functions {
+interface Functions extends Polling {
   sqlite3_prepare_v2(db: Pointer, sql: Pointer, bytes: number, statement: Pointer, rest: Pointer): number;
   sqlite3_step(statement: Pointer): number;
   sqlite3_finalize(statement: Pointer): number;

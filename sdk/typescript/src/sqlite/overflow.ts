@@ -10,14 +10,23 @@ const UNTOUCHED = Buffer.from(heap(CANARY, 2048));
 
 export const NESTED_TOO_DEEPLY = "the statement is nested too deeply";
 
+let abandoned = false;
+
+/** Leaves SQLite in the middle of its work, from a function that it has called. That damages the heap as an overflow does. */
+export function abandon(why: Error): never {
+  abandoned = true;
+  throw why;
+}
+
 /** If so, no function of SQLite's may be called until the heap has been reset. */
 export const overflowed = (): boolean =>
-  native.emscripten_stack_get_current() !== STACK_TOP || !UNTOUCHED.equals(heap(CANARY, UNTOUCHED.length));
+  abandoned || native.emscripten_stack_get_current() !== STACK_TOP || !UNTOUCHED.equals(heap(CANARY, UNTOUCHED.length));
 
 /** Returns a way to put the heap back as it is now, since to load SQLite again could not be done synchronously. */
 export function snapshot(): () => void {
   const saved = wasm.heap8u().slice();
   return () => {
+    abandoned = false;
     wasm.heap8u().set(saved);
     native._emscripten_stack_restore(STACK_TOP);
     native.sqlite3_randomness(0, 0); // or random() would repeat itself

@@ -12,19 +12,20 @@ const [MAX_RESULT, VALUE_OVERHEAD] = [32 << 20, 32];
 const misuse = (message: string) => new SqlError(message, "SQLITE_MISUSE");
 
 /** Runs each statement to its end. */
-export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[]): SqlResult {
+export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[], between?: () => void): SqlResult {
   if (typeof sql !== "string" || !isWellFormed(sql)) throw misuse("the SQL must be a string of whole characters");
   if (sql.includes("\0")) throw misuse("the SQL has a NUL character, at which SQLite would stop reading");
   const result: SqlResult = { columns: [], rows: [], changes: 0, lastInsertRowId: 0 };
   const [text, bytes] = copyIn(sql);
   let used = 0;
   try {
-    for (let at = text; at < text + bytes; ) {
+    for (let at = text, begun = 0; at < text + bytes; ) {
       check(db, native.sqlite3_prepare_v2(db, at, -1, OUT, SECOND_OUT));
       const statement = wasm.peek32(OUT);
       at = wasm.peek32(SECOND_OUT);
       if (!statement) continue;
       try {
+        if (begun++ > 0) between?.();
         const count = native.sqlite3_bind_parameter_count(statement);
         if (used + count > args.length) throw misuse(`the SQL has more parameters than its ${args.length} arguments`);
         for (let i = 1; i <= count; i++) check(db, bind(statement, i, args[used++]));
