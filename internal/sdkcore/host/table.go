@@ -199,11 +199,15 @@ type writes struct {
 	table
 	size     int
 	keyBytes int // the part of that which is not values
+	emptied  *emptied
 }
 
 func (w *writes) set(key string, value []byte) {
 	w.expect(usualWrites)
 	old, replaced := w.put(key, value)
+	if value != nil {
+		w.emptied.fill(key)
+	}
 	w.size += len(value) - len(old)
 	if !replaced {
 		w.size += len(key) + entryOverhead
@@ -215,6 +219,7 @@ func (w *writes) set(key string, value []byte) {
 func (w *writes) absorb(later *writes) {
 	if w.empty() {
 		*w = *later
+		w.emptied = nil
 	} else {
 		for key, value := range later.all() {
 			w.set(key, value)
@@ -230,7 +235,7 @@ func (w *writes) seekOver(under *table, from string) (key string, value []byte, 
 
 // firstOver is seekOver for a range that has an end.
 func (w *writes) firstOver(under *table, r Range) (key string, value []byte, ok bool) {
-	for r.From < r.To && !r.Reverse {
+	for r = w.emptied.skip(r); r.From < r.To && !r.Reverse; r = w.emptied.skip(r) {
 		old, exists := under.ceiling(r.From)
 		own, written := w.ceiling(r.From)
 		switch {
@@ -239,9 +244,9 @@ func (w *writes) firstOver(under *table, r Range) (key string, value []byte, ok 
 		case own.value != nil:
 			return own.key, own.value, own.key < r.To
 		}
-		r.From = own.key + "\x00"
+		w.emptied = w.emptied.with(r.From, min(own.key+"\x00", r.To))
 	}
-	for r.From < r.To {
+	for ; r.From < r.To; r = w.emptied.skip(r) {
 		old, exists := under.before(r.To)
 		own, written := w.before(r.To)
 		switch {
@@ -250,7 +255,7 @@ func (w *writes) firstOver(under *table, r Range) (key string, value []byte, ok 
 		case own.value != nil:
 			return own.key, own.value, own.key >= r.From
 		}
-		r.To = own.key
+		w.emptied = w.emptied.with(max(own.key, r.From), r.To)
 	}
 	return "", nil, false
 }
