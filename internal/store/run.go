@@ -14,6 +14,8 @@ import (
 const (
 	// sizeEvery is how often the shards' sizes are estimated.
 	sizeEvery = 2 * time.Second
+	// endSyncEvery bounds the writes before a power cut in which damage to the log could pass for a torn write.
+	endSyncEvery = time.Second
 	// failedStopTimeout is how long a store whose disk has failed may take to stop, before it ends the process.
 	failedStopTimeout = time.Minute
 )
@@ -31,6 +33,7 @@ func (s *Store) Run(ctx context.Context) error {
 	s.workers.Go(func() { s.reclaim(background) })
 	s.workers.Go(func() { s.measureFiles(background) })
 	s.workers.Go(func() { s.sizeShards(background) })
+	s.workers.Go(func() { s.syncLogEnd(background) })
 	s.node.Every(background, tickInterval, func() { s.post(input{call: func() { s.ticked = true }}) })
 	<-s.over
 	s.noteHandedOver() // if the disk has failed, there is nothing to wait for
@@ -150,6 +153,20 @@ func (s *Store) sizeShards(ctx context.Context) {
 		case <-wakeup.After(sizeEvery):
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// syncLogEnd keeps the note of the log's end durable, until ctx ends. No commit waits for that.
+func (s *Store) syncLogEnd(ctx context.Context) {
+	for {
+		select {
+		case <-wakeup.After(endSyncEvery):
+		case <-ctx.Done():
+			return
+		}
+		if err := s.node.log.SyncEnd(); err != nil {
+			s.fail(fmt.Errorf("syncing the note of the log's end: %w", err))
 		}
 	}
 }

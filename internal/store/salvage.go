@@ -47,9 +47,11 @@ func Salvage(fs vfs.FS, folder string, visit func(Salvaged) error) error {
 	if len(missing.Files) > 0 {
 		errs = append(errs, disk.Corruptf("these files are missing, or of the wrong size: %s", strings.Join(missing.Files, ", ")))
 	}
-	log, err := raftlog.Open(d, d.Shards, defaultLimits.segmentBytes)
+	log, err := raftlog.OpenWhatIsLeft(d, d.Shards, defaultLimits.segmentBytes)
 	if err != nil {
 		log, errs = nil, append(errs, fmt.Errorf("the latest writes are left out, since the log cannot be read: %w", err))
+	} else if err := log.CheckEnd(); err != nil {
+		errs = append(errs, fmt.Errorf("the latest writes are left out: %w", err))
 	}
 	for i := range d.Shards {
 		if shard := wire.Shard(i); d.Copy == nil || d.Copy.Shard == shard {

@@ -4,6 +4,7 @@
 //	lock                held while the store is open
 //	store/label         the format and the owner, with a checksum
 //	store/log/          package raftlog
+//	store/end           the number of the log's last write
 //	store/state/        package state
 //	store/incoming/     snapshots that are still arriving
 //	scratch/            a store that is being made

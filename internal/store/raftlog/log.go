@@ -4,13 +4,16 @@
 // The log is a row of numbered segment files, each a row of frames. A frame is one
 // write: it starts on a block of its own, has a checksum, and is synced before the
 // next is begun. So a crash can tear only the last, and a bad frame anywhere else is
-// corruption. Memory holds where each entry is, and the entries not yet applied.
+// corruption. So is a bad last frame that is known to have been synced (end.go).
+// Memory holds where each entry is, and the entries not yet applied.
 //
 // A Log belongs to one goroutine. Write.Run, Read.Run, MakeBlank and RemoveSurplus wait for the disk, and may run on others.
 package raftlog
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
 
 	"berth.dev/berth/internal/store/disk"
@@ -50,6 +53,7 @@ type Log struct {
 	segmentBytes int
 	shards       []*Shard
 	files        files
+	end          endFile
 
 	// The frame being filled, and where it will go.
 	frame    []byte
@@ -108,6 +112,7 @@ func (l *Log) beginFrame() {
 // Write is one frame on its way to the disk.
 type Write struct {
 	files    *files
+	end      *endFile
 	frame    []byte
 	sequence uint64
 	segment  uint32
@@ -124,7 +129,7 @@ func (l *Log) Cut() *Write {
 	if !l.Due() {
 		return nil
 	}
-	w := &Write{files: &l.files, frame: l.frame, sequence: l.sequence, segment: l.segment, offset: l.offset, oldest: l.oldest}
+	w := &Write{files: &l.files, end: &l.end, frame: l.frame, sequence: l.sequence, segment: l.segment, offset: l.offset, oldest: l.oldest}
 	w.unmarked, l.marked = !l.marked, true
 	l.released = l.oldest
 	l.offset += wholeBlocks(len(l.frame))
@@ -147,6 +152,9 @@ func (w *Write) Run() error {
 		if err := w.files.disk.MarkUsed(); err != nil {
 			return err
 		}
+	}
+	if err := w.end.note(w.sequence); err != nil {
+		return fmt.Errorf("noting the end of the log: %w", err)
 	}
 	// Not before now: it may be this frame that supersedes what the old segments hold.
 	w.files.release(w.oldest)
@@ -188,4 +196,4 @@ func (l *Log) Release() {
 }
 
 // Close closes the log, dropping whatever has not been written.
-func (l *Log) Close() error { return l.files.close() }
+func (l *Log) Close() error { return errors.Join(l.files.close(), l.end.close()) }

@@ -81,6 +81,7 @@ func damage(t *testing.T, l *Log, n int) {
 func TestTornTailIsDropped(t *testing.T) {
 	l := newLog(t)
 	write(t, l, 1, 1, 6)
+	must(t, l.end.note(5)) // the sixth write never ended
 	damage(t, l, 5)
 	l, err := reopen(t, l, Position{})
 	must(t, err)
@@ -91,7 +92,7 @@ func TestTornTailIsDropped(t *testing.T) {
 }
 
 func TestDamageElsewhereIsCorruption(t *testing.T) {
-	for n := range 9 {
+	for n := range 10 {
 		l := newLog(t)
 		write(t, l, 1, 1, 10)
 		damage(t, l, n)
@@ -102,7 +103,7 @@ func TestDamageElsewhereIsCorruption(t *testing.T) {
 }
 
 func TestMissingSegmentIsCorruption(t *testing.T) {
-	for segment := range uint32(2) {
+	for segment := range uint32(3) {
 		l := newLog(t)
 		write(t, l, 1, 1, 10)
 		must(t, l.disk.FS.Remove(segmentPath(l.disk, segment)))

@@ -13,11 +13,20 @@ import (
 
 // Open reads the log back. Each shard that is used must then Resume.
 func Open(d *disk.Disk, shards, segmentBytes int) (*Log, error) {
+	l, err := OpenWhatIsLeft(d, shards, segmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	return l, l.CheckEnd()
+}
+
+// OpenWhatIsLeft is Open without CheckEnd.
+func OpenWhatIsLeft(d *disk.Disk, shards, segmentBytes int) (*Log, error) {
 	segments, err := listSegments(d)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{disk: d, segmentBytes: segmentBytes, files: files{disk: d, segmentBytes: segmentBytes, segments: segments}}
+	l := &Log{disk: d, segmentBytes: segmentBytes, files: files{disk: d, segmentBytes: segmentBytes, segments: segments}, end: endFile{disk: d}}
 	for id := range shards {
 		l.shards = append(l.shards, &Shard{log: l, id: wire.Shard(id)})
 	}

@@ -1,0 +1,16 @@
+# A log that had lost its end passed for one with a torn write
+
+**How it showed.** An outside test of the store killed a lone node and its host, and cut, zeroed or removed the newest file of the log. The node started without 90 of 100 acknowledged writes, and said that all was well.
+
+**Cause.** Only a later frame gave damage away. Nothing outside the log said how long it had been.
+
+**Fix.** After each sync, and before anything is acknowledged, the frame's number is written to `store/end` (`store/raftlog/end.go`). A log that is shorter is corrupt. That file is synced once a second, off the path of commits.
+After a kill it is exact. After a power cut it may be a second behind, and damage to that second alone cannot be told from a tear. A salvage still reads what is left of such a log, and says that it is not all.
+
+**Options that lost.** Noting only the newest segment misses a cut inside it. Syncing the note with each write doubles the time of a commit.
+Refusing a length that is not whole blocks would refuse what a full disk leaves on a file system with smaller ones.
+
+**Tests.** `TestDamageToTheEndOfTheLogIsCorruption`, `TestDamageElsewhereIsCorruption`, `TestMissingSegmentIsCorruption`.
+
+**Cost.** A write of 12 bytes to the kernel's cache for each sync, and one more sync a second. Earlier releases ignore the file and leave it behind the log, which is harmless.
+A replica of three with such damage is now set aside and refilled, where it used to count as an old disk.
