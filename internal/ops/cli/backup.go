@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"berth.dev/berth/internal/base/durable"
 	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
@@ -73,8 +74,10 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		file := s.Out
 		s.Out = s.Notes
 		err = take(file)
-	} else {
+	} else if path, err = durable.FileAt(path); err == nil {
 		path, err = s.writeFile(ctx, path, take, name)
+	} else if errors.Is(err, durable.ErrNotRegular) {
+		err = fmt.Errorf("%w; to write to the standard output, use -", err)
 	}
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
@@ -216,12 +219,10 @@ func (s *Session) nameFor(ctx context.Context, path string, taker *backup.Taker)
 	}
 	info, err := os.Stat(path)
 	switch {
-	case errors.Is(err, os.ErrNotExist), err == nil && info.Mode().IsRegular() && info.Size() == 0: // as mktemp leaves it
+	case errors.Is(err, os.ErrNotExist), err == nil && info.Size() == 0: // as mktemp leaves it
 		return path, nil, nil
 	case err != nil:
 		return "", nil, err
-	case !info.Mode().IsRegular():
-		return "", nil, fmt.Errorf("%q is not a regular file; to write to the standard output, use -", path)
 	}
 	file, err := os.Open(path)
 	if err != nil {

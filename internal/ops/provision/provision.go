@@ -57,6 +57,9 @@ func Atomically(dir string, fill func(draft string) error) error {
 	if err != nil {
 		return err
 	}
+	if linked, err := filepath.EvalSymlinks(dir); err == nil {
+		dir = linked
+	}
 	if err := os.MkdirAll(filepath.Dir(dir), 0o700); err != nil {
 		return err
 	}
