@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -82,6 +83,30 @@ func TestAnAdditionIsAcknowledgedOnlyOnceNoNodeCanDenyIt(t *testing.T) {
 		}
 		if _, err := newDefiner(1, 0).Define(t.Context(), &wire.Namespace{Name: "acme", Version: 1}); !err.GetMaybe() {
 			t.Errorf("a create that only a minority has saved is answered with %v", err)
+		}
+	})
+}
+
+func TestAFullRecordDoesNotKeepAnOperatorFromStoppingCallers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newDefiner(3, 0)
+		record := &wire.Namespace{Name: "acme", Version: 1, Origins: []string{strings.Repeat("x", wire.MaxNamespaceBytes)}}
+		record.Origins[0] = record.Origins[0][record.SizeVT()-wire.MaxNamespaceBytes:]
+		for _, step := range []struct {
+			name string
+			edit func()
+			code string
+		}{
+			{"filling it", func() {}, ""},
+			{"a suspension", func() { record.Suspended = true }, ""},
+			{"a revocation", func() { record.RevokedSubjects = []string{"mallory"} }, ""},
+			{"another origin", func() { record.Origins = append(record.Origins, "*") }, wire.CodeTooLarge},
+		} {
+			step.edit()
+			if _, err := a.Define(t.Context(), record.CloneVT()); err.GetCode() != step.code {
+				t.Fatalf("%s is answered with %v", step.name, err)
+			}
+			record.Version++
 		}
 	})
 }

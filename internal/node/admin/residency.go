@@ -22,7 +22,8 @@ func (a *Admin) completeResidency(record *wire.Namespace) *wire.Error {
 		record.Datacenters, record.DatacentersVersion = last.GetDatacenters(), last.GetDatacentersVersion()
 	}
 	within := wire.Within(record.Datacenters)
-	if within.Len() == 1 && record.Standby == wire.StandbyOn && len(a.cluster().Datacenters) > 1 {
+	// A cluster that has grown may have such a record already, and that must not keep an operator from stopping its callers.
+	if (changes || record.Standby != last.GetStandby()) && within.Len() == 1 && record.Standby == wire.StandbyOn && len(a.cluster().Datacenters) > 1 {
 		return wire.Errorf(wire.CodeBadRequest, "the standby needs a second datacenter, and the state of %s could be only in %s: "+
 			"name another, or turn the standby off", record.Name, a.cluster().List(within))
 	}

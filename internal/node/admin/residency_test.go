@@ -17,14 +17,15 @@ func TestARecordCarriesItsDatacentersOn(t *testing.T) {
 		last, asked, want *wire.Namespace
 		code              string
 	}{
-		"an older client leaves it out":  {2, record(4, on, 3, 2), record(5, on, 0, 0), record(5, on, 3, 2), ""},
-		"the same list is no change":     {2, record(4, on, 3, 2), record(5, on, 3, 5), record(5, on, 3, 2), ""},
-		"a repeat is the same record":    {2, record(5, on, 3, 5), record(5, on, 3, 5), record(5, on, 3, 5), ""},
-		"an empty list clears it":        {2, record(4, on, 3, 2), record(5, on, 0, 5), record(5, on, 0, 5), ""},
-		"one leaves no room for a copy":  {2, record(4, on, 3, 2), record(5, on, 1, 5), nil, wire.CodeBadRequest},
-		"nor can the standby come later": {2, record(4, off, 1, 2), record(5, on, 0, 0), nil, wire.CodeBadRequest},
-		"no list before the upgrade":     {1, record(4, 0, 0, 0), record(5, 0, 3, 5), nil, wire.CodeNotUpgraded},
-		"and no trace of an empty one":   {1, record(4, 0, 0, 0), record(5, 0, 0, 5), record(5, 0, 0, 0), ""},
+		"an older client leaves it out":   {2, record(4, on, 3, 2), record(5, on, 0, 0), record(5, on, 3, 2), ""},
+		"the same list is no change":      {2, record(4, on, 3, 2), record(5, on, 3, 5), record(5, on, 3, 2), ""},
+		"a repeat is the same record":     {2, record(5, on, 3, 5), record(5, on, 3, 5), record(5, on, 3, 5), ""},
+		"an empty list clears it":         {2, record(4, on, 3, 2), record(5, on, 0, 5), record(5, on, 0, 5), ""},
+		"one leaves no room for a copy":   {2, record(4, on, 3, 2), record(5, on, 1, 5), nil, wire.CodeBadRequest},
+		"nor can the standby come later":  {2, record(4, off, 1, 2), record(5, on, 0, 0), nil, wire.CodeBadRequest},
+		"but a cluster may grow round it": {2, record(4, on, 1, 2), record(5, on, 0, 0), record(5, on, 1, 2), ""},
+		"no list before the upgrade":      {1, record(4, 0, 0, 0), record(5, 0, 3, 5), nil, wire.CodeNotUpgraded},
+		"and no trace of an empty one":    {1, record(4, 0, 0, 0), record(5, 0, 0, 5), record(5, 0, 0, 0), ""},
 	} {
 		a := knowing(c.cluster, []*wire.Namespace{c.last}, nil)
 		a.cfg.Cluster.Datacenters = make([]cluster.Datacenter, 3)

@@ -81,7 +81,7 @@ func notHeardYet() *wire.Error {
 
 func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t target) {
 	var want Namespace
-	if err := readObject(w, r, &want, 2*wire.MaxNamespaceBytes); err != nil {
+	if err := readObject(w, r, &want, 8*wire.MaxNamespaceBytes); err != nil { // JSON may spell one byte as six
 		refuse(w, err)
 		return
 	}
