@@ -79,8 +79,8 @@ func (l *Leader) onRestore(from wire.Addr, m *wire.Restore) {
 	}
 	verdicts := make([]*wire.Verdict, len(m.Pieces))
 	finished := l.awaitAll(len(m.Pieces), func() {
-		for _, v := range verdicts { // copied, since a verdict that comes later is not covered by this proof of the lead
-			answer.Verdicts = append(answer.Verdicts, cmp.Or(v, new(wire.Verdict)))
+		for i, v := range verdicts { // copied, since a verdict that comes later is not covered by this proof of the lead
+			answer.Verdicts = append(answer.Verdicts, cmp.Or(v, &wire.Verdict{SwappedPages: l.home.SwappedPages(m.Pieces[i].Key)}))
 		}
 		l.t.Confirm(func() { l.t.SendNow(from, answer) })
 	})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 const halfRestoredPages = 4
@@ -62,8 +61,16 @@ func newHalfFilledStage(t *testing.T) (*backupStage, homeBackup) {
 }
 
 func TestAnEvacuationTakesTheEmptyCopyOfAHalfRestoredActor(t *testing.T) {
-	knownbug.Expect(t, "half-a-state-pins-its-copy", "the former standby keeps its copy")
 	s, _ := newHalfFilledStage(t)
+	if holder := s.evacuateStandby(); s.leaders[holder].holder.HasCopy(savedKey) {
+		t.Fatal("not evacuated: the former standby keeps its copy")
+	}
+}
+
+func TestAnEvacuationTakesThatCopyThoughTheRestoresLeaderIsGone(t *testing.T) {
+	s, file := newHalfFilledStage(t)
+	s.homeRestore(file, 2, 3)
+	s.changeLeader(dcA)
 	if holder := s.evacuateStandby(); s.leaders[holder].holder.HasCopy(savedKey) {
 		t.Fatal("not evacuated: the former standby keeps its copy")
 	}

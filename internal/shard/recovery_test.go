@@ -786,6 +786,7 @@ func TestAnActorWithHalfAStateNeverPassesForOneThatSavedNothing(t *testing.T) {
 	s.run(copyTime)
 	s.wipe()
 	s.homeRestore(file, 1, 3)
+	s.changeLeader(0) // one that gives the restore up erases its pages
 	s.run(receiptsExpire)
 	if len(s.stored(savedKey)) == 0 {
 		t.Fatal("the restore wrote nothing")

@@ -17,6 +17,17 @@ func count(is bool) int {
 	return 0
 }
 
+// AsOfLastWrite returns what says how new a copy is, given the revision that names it. The traits may be nil.
+func (t *CopyTraits) AsOfLastWrite(revision *Revision) *Revision {
+	return cmp.Or(t.GetWritten(), revision)
+}
+
+// CompareAge orders two copies by their last writes, and then by their revisions. Nil comes first.
+func (r *CopyRecord) CompareAge(other *CopyRecord) int {
+	a, b := r.GetRevision(), other.GetRevision()
+	return cmp.Or(r.GetTraits().AsOfLastWrite(a).Compare(other.GetTraits().AsOfLastWrite(b)), a.Compare(b))
+}
+
 // HasState reports whether a record, which may be nil, is of a copy that has entries to give.
 func (r *CopyRecord) HasState() bool { return r.GetRevision() != nil && !r.Released }
 

@@ -178,6 +178,7 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 		held := g.data.copyContents(r)
 		g.noteKeptState(r, held)
 		g.inspectExact(r.Id, r.Revision, held)
+		g.inspectLastWrite(r, held)
 		var due uint64
 		if value, _ := (&disk{held}).Get([]byte(wire.DueKey)); len(value) == 8 {
 			due = lead.ParseNumber(value)
@@ -193,6 +194,16 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 		c := states.Copy{ID: r.Id, Number: old.Copy}
 		named[c] = true
 		g.inspectExact(r.Id, old.Revision, g.data.contents(c))
+	}
+}
+
+// inspectLastWrite requires that a copy which ranks as an earlier state has no later write.
+func (g *group) inspectLastWrite(r *wire.CopyRecord, held contents) {
+	if written := r.Traits.GetWritten(); written != nil {
+		was, _ := (&disk{g.w.revisions[revisedAt(r.Id, written)]}).handlersValue("", counterKey)
+		if is, _ := (&disk{held}).handlersValue("", counterKey); !bytes.Equal(was, is) {
+			g.w.failf("wrong copy: %s ranks {%v} of %s as {%v}, and it has been written since", g.dc.name, r.Revision, r.Id, written)
+		}
 	}
 }
 

@@ -31,10 +31,6 @@ func (d *disk) staged(prefix string) (writes []*wire.Entry) {
 	return writes
 }
 
-func onlyStaged(state contents) bool {
-	return len(state) > 0 && !slices.ContainsFunc(state, func(e entry) bool { return !wire.IsJournalPart(&wire.Entry{Key: []byte(e.key)}) })
-}
-
 // journalGrowth returns how much larger a state will be once its committed journal is in place and gone.
 func (d *disk) journalGrowth(prefix string) (growth int64) {
 	writes := d.journaled(prefix)

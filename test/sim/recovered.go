@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,10 +36,10 @@ func (d *disk) lossLife() (life uint32) {
 	return life
 }
 
-// unrecovered reports whether an actor of this disk's home has lost state, and has had no new number since.
+// unrecovered reports whether an actor of this disk's home has lost state, and has neither written nor been renumbered since.
 func (d *disk) unrecovered(b *wire.Binding) bool {
 	last, _ := d.Get(states.LastKey(b.Id))
-	return d.precedesRecovery(b, states.ParseNumber(last))
+	return d.precedesRecovery(b, states.ParseWritten(last))
 }
 
 func (d *disk) precedesRecovery(b *wire.Binding, n states.SaveNumber) bool {
@@ -97,7 +98,7 @@ func (t *term) inspectWithheld(body wire.Message) {
 // unrecoveredActor is one just before a commit that may end its recovery.
 type unrecoveredActor struct {
 	binding  *wire.Binding
-	own      *wire.Revision
+	own      *wire.CopyRecord // stands for its state
 	swapping bool
 }
 
@@ -108,7 +109,11 @@ func (g *group) beforeCommit(batch kv.Batch) (actors []unrecoveredActor) {
 	}
 	for _, e := range g.data.table(lead.Bindings) {
 		if b := g.own(e.key[1:]); b != nil && g.data.unrecovered(b) {
-			actors = append(actors, unrecoveredActor{b, g.data.revision(b), g.data.swapping(b.Key)})
+			own := &wire.CopyRecord{Revision: g.data.revision(b)}
+			if last, _ := g.data.Get(states.LastKey(b.Id)); own.Revision != nil {
+				own.Traits = &wire.CopyTraits{Written: states.ParseWritten(last).Revision(b)}
+			}
+			actors = append(actors, unrecoveredActor{b, own, g.data.swapping(b.Key)})
 		}
 	}
 	return actors
@@ -128,26 +133,27 @@ func (g *group) inspectRecoveries(actors []unrecoveredActor) {
 // inspectEarlierRecovery is for a swap that a later loss has overtaken. Its end leaves the actor unrecovered, with the time of its copy.
 func (g *group) inspectEarlierRecovery(b *wire.Binding) {
 	note := recordOf[wire.Restoration](g.data, lead.States, statePrefix(b)+wire.RestorationKey)
-	if mark, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey)); marked && note.GetNewestCopy() {
-		g.w.inspectRecoveredTime(b, note.Revision, g.data.contents(states.Of(b)), lead.ParseNumber(mark))
+	if mark, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey)); marked && note.GetRecoveredFrom() != nil {
+		g.w.inspectRecoveredTime(b, note.RecoveredFrom, g.data.contents(states.Of(b)), lead.ParseNumber(mark))
 	}
 }
 
-func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
-	w, newest := g.w, own
+func (g *group) inspectRecovery(b *wire.Binding, had *wire.CopyRecord) {
+	w, own, best := g.w, had.Revision, had
 	for _, dc := range w.datacenters {
 		if g.failoverSpares(b, dc) {
 			continue // it may have writes that were never answered. requireWritesUntil sees to the rest
 		}
 		r := dc.groups[g.shard].data.copyRecord(b.Key)
-		if r.HasState() && r.Id == b.Id && !dc.damaged && r.Revision.Compare(newest) > 0 && len(w.revisions[revisedAt(b.Id, r.Revision)]) > 0 {
-			newest = r.Revision
+		if r.HasState() && r.Id == b.Id && !dc.damaged && r.CompareAge(best) > 0 && len(w.revisions[revisedAt(b.Id, r.Revision)]) > 0 {
+			best = r
 		}
 	}
+	newest := best.Revision
 	var note wire.Restoration
 	g.data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
-	if !note.NewestCopy || g.data.revision(b) == nil {
-		if newest.Compare(own) > 0 && w.beganWithStandby() {
+	if !note.NewestCopy && note.RecoveredFrom == nil || g.data.revision(b) == nil {
+		if best != had && w.beganWithStandby() {
 			w.failf("not recovered: %s goes on with {%v} of %s, though some datacenter has {%v}", g.dc.name, own, b.Id, newest)
 		}
 		return
@@ -156,12 +162,10 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 		w.admin.adopted = map[string]bool{}
 	}
 	// A declaration accepts the loss of that home, and no later loss.
-	w.admin.adopted[b.Id] = b.Adoption != nil && g.data.lossLife() <= b.HomeLife
-	taken := note.Revision
-	if taken.Compare(own) < 0 { // it has kept its own, whose note may name the state before an earlier loss
-		taken = own
-	}
-	if taken.Compare(newest) < 0 {
+	declared := b.Adoption != nil && (!b.Adoption.Undeclared || b.Adoption.HomeLife < g.data.firstLife(b.Adoption.Home))
+	w.admin.adopted[b.Id] = (declared || w.admin.adopted[b.Id]) && g.data.lossLife() <= b.HomeLife
+	taken := cmp.Or(note.RecoveredFrom, own)
+	if taken.Compare(newest) < 0 || best != had && taken.Compare(own) == 0 {
 		w.failf("not recovered: %s takes {%v} of %s, though some datacenter has {%v}", g.dc.name, taken, b.Id, newest)
 	}
 	mark, marked := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
@@ -171,9 +175,11 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 		state, want = withoutConnections(state), withoutConnections(want)
 	}
 	if b.Adoption.GetFailoverLease() != 0 && len(w.revisions[revisedAt(b.Id, taken)]) == 0 { // an age says that it has lost nothing
-		state = slices.DeleteFunc(state, func(e entry) bool { return e.key == string(wire.AgeKey) })
-	} else if b.Adoption.GetFailoverLease() != 0 && !marked && onlyStaged(want) { // and must, if nothing else counts
-		want = slices.Concat(contents{{key: string(wire.AgeKey), value: make([]byte, 8)}}, want)
+		state = slices.DeleteFunc(state, isAge)
+	} else if b.Adoption.GetFailoverLease() != 0 && !slices.ContainsFunc(want, isAge) && (!marked || slices.ContainsFunc(state, isAge)) {
+		aged := &disk{want} // and a complete copy must get one, since its actor may delete all else
+		aged.write(kv.Put, []byte{wire.AgeKey}, make([]byte, 8))
+		want = aged.entries
 	}
 	if difference := w.comparable(b.Id, taken, state).differs(w.comparable(b.Id, taken, want)); difference != "" {
 		w.failf("wrong recovery: %s takes {%v} of %s, and %s", g.dc.name, taken, b.Id, difference)
@@ -190,6 +196,8 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 		w.inspectRecoveredTime(b, taken, state, lead.ParseNumber(mark))
 	}
 }
+
+func isAge(e entry) bool { return e.key == string(wire.AgeKey) }
 
 func withoutMark(state contents) contents {
 	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key == wire.OlderKey })

@@ -319,10 +319,10 @@ func (r *bundleReader) addBlank(b *wire.Binding) {
 // cursor's range, so it begins again if a Save has committed meanwhile. The state could otherwise pass for the one before it.
 func (r *bundleReader) open(read *reading, b *wire.Binding) *wire.Revision {
 	for tries := 1; ; tries++ {
-		last := r.h.states.StoredLast(b.Id)
+		last, written := r.h.states.StoredNumbers(b.Id)
 		read.cursor = r.h.states.Cursor(states.Of(b))
 		if tries == maxOpenings || r.h.states.StoredLast(b.Id) == last {
-			return last.Revision(b) // at worst, it leaves out only Saves that came after the backup began
+			return written.Revision(b) // at worst, it leaves out only Saves that came after the backup began
 		}
 		read.cursor.Close()
 	}

@@ -261,6 +261,9 @@ func (h *Home) nudge(c *change) {
 		h.finish(c, func() {
 			c.fail(wire.Errorf(wire.CodeUnavailable, "gave up waiting for the actor's host or for other datacenters"))
 		})
+		if c.restore != nil {
+			h.EraseAbandonedRestore(c.Binding.Key)
+		}
 		return
 	}
 	h.t.Timers.Set(&c.resend, h.t.Now+resendEvery)

@@ -113,6 +113,23 @@ func (k *FailoverKinds) onceCopied(c *change, next func()) {
 	})
 }
 
+// onceRestoreIsCopied holds back every verdict that says "restored" until no failover can undo that. A repeat has to wait too:
+// its first try may have been given up, or its leader deposed, before the copy was made.
+func (k *FailoverKinds) onceRestoreIsCopied(b *wire.Binding, done func(wire.Verdict_Kind)) func(wire.Verdict_Kind) {
+	return func(verdict wire.Verdict_Kind) {
+		if b.FailoverLease == 0 || verdict != wire.Verdict_RESTORED && verdict != wire.Verdict_RESTORED_BEFORE {
+			done(verdict)
+			return
+		}
+		k.h.Replicated.onceCopied(b, func(copied bool) {
+			if !copied || k.h.dir.Failover.NeedLease(b) != nil { // a failover ends the wait too, with no copy
+				verdict = startAgain
+			}
+			done(verdict)
+		})
+	}
+}
+
 // place is Home.place for an actor that fails over.
 func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
 	kind := wire.KindOf(b.Key)

@@ -99,8 +99,8 @@ type actor struct {
 
 	beforeSaves states.Known // the number of its state, while saved is 0
 
-	changed bool // its note says that it has written since it lost its state, so noteSave has no more to do
-	afresh  bool // it was woken with no state, and an operator has accepted that
+	note   *wire.Restoration // as of its last Save, or nil
+	afresh bool              // it was woken with no state, and an operator has accepted that
 
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
 	placedEarly bool // its generation was durable before it was started
@@ -473,7 +473,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.swaps.offerToKeep(old, next, last)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt, last.size)
-		} else if !h.Keep(old, next, h.states.Own(old), last.stoppedAt, last.hostVersion) {
+		} else if !h.Keep(old, next, h.states.Own(old, last.size), last.stoppedAt, last.hostVersion) {
 			h.states.Erase(states.Of(old))
 		}
 		h.states.ForgetLast(old.Id)

@@ -23,7 +23,7 @@ func importVerdict(h *Home, r *Restore) wire.Verdict_Kind {
 		return startAgain
 	case note.Afresh:
 		return wire.Verdict_WRITTEN_SINCE
-	case note.Token == r.Token:
+	case restoredBy(note, r.Token):
 		return wire.Verdict_RESTORED
 	}
 	return wire.Verdict_RESTORED_BEFORE

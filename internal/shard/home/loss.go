@@ -223,18 +223,24 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	h.states.Put(states.Of(b), wire.OlderKey, []byte(lead.Number(mark)))
 	// Even state from a backup is now what a loss left, since the actor may have gone on from it in the time that was lost.
 	note := &wire.Restoration{WrittenUntil: writtenUntil, AsOf: mark, LostLives: livesOfLosses(h.losses, b)}
-	note.Revision = h.states.Last(b.Id).Revision(b)
-	if was := h.states.Note(states.Of(b)); unchanged(was) { // it is as old as it was
-		note.Revision = was.Revision
-		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(mark, was.AsOf), was.Afresh
-		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
-	}
+	note.Revision = h.states.Written(b.Id).Revision(b)
+	inherit(note, h.states.Note(states.Of(b)))
 	h.states.PutNote(states.Of(b), note)
 	_, last := h.placement(b)
 	h.states.Renumber(b, last.generation)
 	// As after a restore, the actor has no connections: it may have forgotten messages that their clients have seen.
 	h.states.ErasePrefix(states.Of(b), wire.ConnectionPrefix)
 	h.outboxes.Erase(b)
+}
+
+// inherit gives the note of a new loss what still holds of the state's last note, which may be nil.
+func inherit(note, was *wire.Restoration) {
+	note.EarlierRestores = restoresIn(was)
+	if unchanged(was) { // it is as old as it was
+		note.Revision = was.Revision
+		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(note.AsOf, was.AsOf), was.Afresh
+		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
+	}
 }
 
 // livesToAccept names the losses whose release accepts an actor's state. Restored state needs none.

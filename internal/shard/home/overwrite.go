@@ -11,11 +11,7 @@ import (
 
 // mayOverwrite is false once that very restore has finished, or a late repeat would undo what the actor has written since.
 func (h *Home) mayOverwrite(r *Restore) bool {
-	if !r.Overwrite {
-		return false
-	}
-	note := h.states.Note(states.Of(r.Binding))
-	return note.Token != r.Token || note.Partial
+	return r.Overwrite && !restoredBy(h.states.Note(states.Of(r.Binding)), r.Token)
 }
 
 // beginOverwrite comes before the actor's state is erased.

@@ -3,6 +3,7 @@ package home
 import (
 	"slices"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/shard/states"
@@ -27,7 +28,7 @@ func (r recovered) Changing(key string) bool { return r.h.changes[key] != nil }
 // Unrecovered is false of an actor that was woken before its namespace had a standby.
 func (r recovered) Unrecovered(b *wire.Binding, floor uint64) bool {
 	h := r.h
-	if h.awake[b.Key] != nil || h.states.Last(b.Id).After(states.SaveNumber{Generation: floor}) {
+	if h.awake[b.Key] != nil || h.states.Written(b.Id).After(states.SaveNumber{Generation: floor}) {
 		return false
 	}
 	p, _ := h.readPlacement(b.Key)
@@ -42,6 +43,12 @@ func (r recovered) Revision(b *wire.Binding) *wire.Revision {
 	}
 	return r.h.states.Revision(b)
 }
+
+func (r recovered) Written(b *wire.Binding) *wire.Revision {
+	return r.h.states.Written(b.Id).Revision(b)
+}
+
+func (r recovered) Blank(b *wire.Binding) bool { return r.h.states.Blank(states.Of(b)) }
 
 func (r recovered) Keep(b *wire.Binding, copied, newerMayBeLost bool) {
 	h, own := r.h, states.Of(b)
@@ -78,21 +85,22 @@ type copyWriter struct {
 	swap    *swap             // nil if the pages are written in place
 	done    func()
 
-	asOf uint64    // the copy may be marked as older still
-	size wire.Size // of what is in place
-	due  []*wire.Entry
+	asOf   uint64    // the copy may be marked as older still
+	marked bool      // it is, so its actor has yet to be told of an earlier loss or restore
+	size   wire.Size // of what is in place
+	due    []*wire.Entry
 
-	parties  []string // that have connections
-	hasState bool     // beside the parts of a journal that was never committed
+	parties []string // that have connections
+	hasAge  bool
 }
 
 func (w *copyWriter) Abandon() { w.swap.abandon() }
 
 func (w *copyWriter) Write(entries []*wire.Entry, last bool) {
 	h, b := w.h, w.binding
-	w.hasState = w.hasState || slices.ContainsFunc(entries, func(e *wire.Entry) bool { return !wire.IsJournalPart(e) })
-	if w.copy.Complete && last && !w.hasState {
-		// An actor that has had another home, and has no entry that counts, is taken to have lost its state.
+	w.hasAge = w.hasAge || slices.ContainsFunc(entries, func(e *wire.Entry) bool { return e.Key[0] == wire.AgeKey })
+	if w.copy.Complete && last && !w.hasAge {
+		// An actor that has been adopted is taken to have lost its state whenever it has no entry. It may delete any but this.
 		entries = append([]*wire.Entry{{Key: []byte{wire.AgeKey}, Value: []byte(lead.Number(0))}}, entries...)
 	}
 	if !w.copy.Complete { // the hook for lost state stands for their close hooks
@@ -113,8 +121,10 @@ func (w *copyWriter) Write(entries []*wire.Entry, last bool) {
 		case key == wire.DueKey:
 			w.due = slices.Clone(entries[i : i+1])
 		case key == wire.OlderKey && len(e.Value) == timeLength:
-			w.asOf, w.copy.Complete = min(w.asOf, max(1, lead.ParseNumber(e.Value))), false
-			w.copy.NewerMayBeLost = true // the note of that earlier loss was not copied
+			w.asOf, w.marked, w.copy.NewerMayBeLost = min(w.asOf, max(1, lead.ParseNumber(e.Value))), true, true
+			if w.copy.Complete && w.copy.Traits.GetNote() == nil { // an earlier release sent it. It may be restored state, which no release would accept
+				w.copy.Complete, w.copy.Accepted = false, true
+			}
 		}
 	}
 	if last {
@@ -133,18 +143,39 @@ func withPartyOf(parties []string, connection string) []string {
 	return parties
 }
 
+// note goes on from the one that came with the copy. A complete copy has met no loss, so it keeps that, as it would in a move.
+func (w *copyWriter) note() *wire.Restoration {
+	h, b, was := w.h, w.binding, w.copy.Traits.GetNote()
+	note := &wire.Restoration{
+		Revision: w.copy.Traits.AsOfLastWrite(w.copy.Revision), WrittenUntil: w.copy.WrittenUntil, AsOf: w.asOf,
+		LostLives: livesOfLosses(h.losses, b), NewestCopy: true, NewerMayBeLost: w.copy.NewerMayBeLost,
+	}
+	switch {
+	case w.copy.Complete && was != nil:
+		note = was.CloneVT()
+	case w.copy.Complete: // no hook is told, and no backup may replace it
+		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), w.copy.Revision
+	default:
+		inherit(note, was)
+		// A declaration accepts the loss of that home, and no earlier one.
+		note.Accepted = w.copy.Accepted && (!w.marked || was == nil || was.Accepted)
+		if a := directory.Adoption(b); a.GetUndeclared() && !w.copy.Accepted && lossLife(h.losses) <= b.HomeLife {
+			note.LostLives = wire.MergeLives(note.LostLives, h.lossBehind(a))
+		}
+	}
+	note.RecoveredFrom = w.copy.Revision
+	return note
+}
+
 func (w *copyWriter) finish() {
 	h, b, own := w.h, w.binding, states.Of(w.binding)
 	h.countSave() // or a host that loads this state would be no witness of its loss
-	note := &wire.Restoration{
-		Revision: w.copy.Revision, WrittenUntil: w.copy.WrittenUntil, AsOf: w.asOf,
-		LostLives: livesOfLosses(h.losses, b), Accepted: w.copy.Accepted, NewestCopy: true, NewerMayBeLost: w.copy.NewerMayBeLost,
-	}
-	if w.copy.Complete { // no hook is told, and no backup may replace it
-		note.AsOf, note.Accepted, note.ChangedAt, note.ChangedIn = 0, false, wire.Millis(h.t.Wall()), w.copy.Revision
-	} else if w.swap != nil {
+	note := w.note()
+	switch {
+	case w.copy.Complete:
+	case w.swap != nil:
 		w.swap.stage(olderMark(w.asOf))
-	} else {
+	default:
 		h.states.Put(own, wire.OlderKey, []byte(lead.Number(w.asOf)))
 	}
 	// The placement says that the state needs no mark, which would have the date of the disks that were lost.

@@ -75,6 +75,7 @@ func (h *Home) Restore(r Restore) {
 		return
 	}
 	h.markIfOlder(r.Binding)
+	r.Done = h.Failover.onceRestoreIsCopied(r.Binding, r.Done)
 	c := h.changes[r.Key]
 	switch {
 	case c != nil && (c.restore == nil || c.Token != r.Token):
@@ -145,7 +146,7 @@ func (h *Home) whyNotRestorable(b *wire.Binding, token uint64, offered dated) wi
 	order := compare(offered, dated{note.Revision, note.WrittenUntil})
 	toChange := compare(offered, dated{note.ChangedIn, note.ChangedAt})
 	switch {
-	case note.Token == token && !note.Partial: // a repeat of a later page does not say how old the state is
+	case restoredBy(note, token): // a repeat of a later page does not say how old the state is
 		return wire.Verdict_RESTORED
 	case order == unordered || order == after && toChange == unordered:
 		return wire.Verdict_UNORDERED
@@ -160,28 +161,50 @@ func (h *Home) whyNotRestorable(b *wire.Binding, token uint64, offered dated) wi
 	return wire.Verdict_RESTORED_BEFORE
 }
 
+// maxEarlierRestores allows for a few commands that are repeating their questions at once.
+const maxEarlierRestores = 4
+
+// restoredBy reports whether a restore has taken effect, though a loss or another restore may have come since.
+func restoredBy(note *wire.Restoration, token uint64) bool {
+	return !note.Partial && (note.Token == token || slices.Contains(note.EarlierRestores, token))
+}
+
+// restoresIn returns the EarlierRestores of the note that is to replace one.
+func restoresIn(note *wire.Restoration) []uint64 {
+	earlier := note.GetEarlierRestores()
+	if note.GetToken() == 0 || note.Partial {
+		return earlier
+	}
+	return append(slices.Clone(earlier[max(0, len(earlier)+1-maxEarlierRestores):]), note.Token)
+}
+
 // unchanged reports whether a note says that its actor has written nothing since a loss or a restore.
-func unchanged(note *wire.Restoration) bool { return note.AsOf != 0 }
+func unchanged(note *wire.Restoration) bool { return note.GetAsOf() != 0 }
 
 // noteSave comes before a Save is written, and records the first write of an actor that has lost its state.
 // A read, or a hook that changes nothing, also leads to a Save, which must not shut a backup out.
 func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
 	b := a.binding
-	if a.changed || !h.stateLost(b) {
+	if a.note != nil && !unchanged(a.note) || !h.stateLost(b) {
 		return
 	}
 	note, blank := h.states.Note(states.Of(b)), h.states.Blank(states.Of(b))
 	if blank {
 		note = &wire.Restoration{AsOf: 1, Afresh: true}
 	}
-	changes := unchanged(note) && (slices.ContainsFunc(entries, isWrite) || cancelsTask(h.states, b, entries)) && !slices.ContainsFunc(entries, wire.IsJournalPart)
+	changes := unchanged(note) && writes(h.states, b, entries) && !slices.ContainsFunc(entries, wire.IsJournalPart)
 	if changes {
 		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), h.lastSave(a).Revision(b)
 	}
 	if blank || changes {
 		h.states.PutNote(states.Of(b), note)
 	}
-	a.changed = !unchanged(note)
+	a.note = note
+}
+
+// writes reports whether a Save has more than its host's bookkeeping.
+func writes(table *states.Table, b *wire.Binding, entries []*wire.Entry) bool {
+	return slices.ContainsFunc(entries, isWrite) || cancelsTask(table, b, entries)
 }
 
 // isWrite reports whether an entry of a Save is a handler's doing, and not only its host's bookkeeping.
@@ -234,8 +257,9 @@ func (h *Home) fill(c *change) {
 		in.answer(startAgain)
 		return
 	case r.Page == 0:
-		in.partial = &wire.Restoration{Token: r.Token, Partial: true}
-		if was := h.states.Note(states.Of(b)); was.Replacing || !h.states.Blank(states.Of(b)) && !was.Afresh {
+		was := h.states.Note(states.Of(b))
+		in.partial = &wire.Restoration{Token: r.Token, Partial: true, EarlierRestores: restoresIn(was)}
+		if was.Replacing || !h.states.Blank(states.Of(b)) && !was.Afresh {
 			h.t.Note("let a restore replace older state")
 			in.partial.Replacing = true
 			in.partial.WrittenUntil, in.partial.Revision = was.WrittenUntil, was.Revision // or an older backup could finish the job
@@ -269,6 +293,7 @@ func (h *Home) fill(c *change) {
 	if r.Last {
 		h.countSave() // or a host that loads this state would be no witness of its loss
 		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.offered.time, Revision: in.offered.revision, AsOf: in.asOf, Accepted: true}
+		note.EarlierRestores = in.partial.EarlierRestores
 		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
 			h.stampWrite()
 			note.WrittenUntil, note.Revision = max(note.WrittenUntil, h.t.Progress.WrittenUntil), h.overwriteRevision(b)
@@ -310,9 +335,7 @@ func (h *Home) endRestore(c *change) {
 	if h.changes[c.Binding.Key] != c { // a new version of the key has ended it during its swap
 		return
 	}
-	h.afterWrites(c, func() {
-		h.Failover.onceCopied(c, func() { h.finish(c, func() { c.restore.answer(wire.Verdict_RESTORED) }) })
-	})
+	h.afterWrites(c, func() { h.finish(c, func() { c.restore.answer(wire.Verdict_RESTORED) }) })
 }
 
 func olderMark(asOf uint64) *wire.Entry {
@@ -327,6 +350,15 @@ func (h *Home) erasePartial(b *wire.Binding) bool {
 		h.eraseForRestore(b)
 	}
 	return partial
+}
+
+// EraseAbandonedRestore erases the pages of a restore that has stopped. Half a state has no revision, so no standby could catch up on it.
+func (h *Home) EraseAbandonedRestore(key string) {
+	b := h.dir.Binding(key)
+	if h.dir.Owns(b) && h.stateLost(b) && h.states.Note(states.Of(b)).Partial && h.changes[key] == nil && !h.Recovery.Awaits(b) && !h.halfReplaced(b) {
+		h.markIfOlder(b)
+		h.erasePartial(b)
+	}
 }
 
 // eraseForRestore erases all that a restore can write.

@@ -11,6 +11,7 @@ import (
 // A restore must know which of two states of an actor is the later, and wall clocks may be wrong. So it goes by their revisions.
 // A state's revision is the number of the Save that made it. Generations rise through moves, adoptions and losses of data, so
 // those numbers do too. State that a loss has left or a restore has given keeps its revision, in its note, until the actor changes it.
+// The note goes wherever the state does: in a move, and with each copy.
 //
 // Times still order the files and notes of older builds, which have no revision.
 
@@ -29,6 +30,15 @@ const (
 	after
 	unordered
 )
+
+// lastWrite returns states.Save.Written. While a datacenter has yet to answer a rejoin, the disks may have gone back, and that one may
+// have newer state. A read can lead to a Save too, whose number must not outrank that state, nor a backup of it.
+func lastWrite(h *Home, b *wire.Binding, entries []*wire.Entry) *wire.Revision {
+	if _, unsurveyed := h.dir.Unsurveyed(); !unsurveyed || h.t.ClusterVersion() < wire.Version3 || writes(h.states, b, entries) {
+		return nil
+	}
+	return h.states.Written(b.Id).Revision(b)
+}
 
 // overwriteRevision is above that of every state that a stopped actor has had, and below that of its next Save.
 // It follows countSave, so the beat tells apart two overwrites between which the actor has not run.

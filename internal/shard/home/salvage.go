@@ -99,7 +99,14 @@ func (s *Salvage) readSetAside(key, id string, old *wire.CopySetAside, add func(
 		return add(s.omission(key, "a file that lists copies is missing"))
 	}
 	origin := &wire.CopyOrigin{BeganAt: max(1, old.CompleteUntil), HostVersion: old.Traits.GetHostVersion()}
-	return s.read(&wire.Binding{Key: key, Id: id, Generation: old.Copy}, old.Revision, origin, add)
+	revision := old.Traits.AsOfLastWrite(old.Revision)
+	if note := old.Traits.GetNote(); unchanged(note) {
+		if note.Afresh { // as in reading.hasNothing
+			return nil
+		}
+		revision = note.Revision
+	}
+	return s.read(&wire.Binding{Key: key, Id: id, Generation: old.Copy}, revision, origin, add)
 }
 
 // readArrival reads what a move has copied here, if that is whole. The others may have decided the move without this datacenter,
@@ -127,7 +134,8 @@ func (s *Salvage) revision(b *wire.Binding) *wire.Revision {
 	if s.doubtful(key, kv.PrefixEnd(key)) {
 		return nil
 	}
-	return s.h.states.StoredLast(b.Id).Revision(b)
+	_, written := s.h.states.StoredNumbers(b.Id)
+	return written.Revision(b)
 }
 
 func (s *Salvage) omission(key, reason string) *wire.Bundle {

@@ -88,12 +88,12 @@ func (all *swaps) committed(key string) bool {
 	return s != nil && s.record.Committed
 }
 
-// SwappedPages returns how far an actor's state has been copied into place, or 0 if that is not under way.
+// SwappedPages returns how far an actor's state has been copied into place, or else to the standby, or 0 if neither is under way.
 func (h *Home) SwappedPages(key string) uint64 {
 	if s := h.swaps.byKey[key]; s != nil {
 		return s.record.Pages
 	}
-	return 0
+	return h.Replicated.Standby.SentPages(key)
 }
 
 func (s *swap) staged() states.Copy { return states.Copy{ID: s.record.Id, Number: s.record.Copy} }
@@ -122,6 +122,7 @@ func (s *swap) erase() {
 	h := s.all.h
 	h.states.Erase(s.staged())
 	h.states.Delete(s.staged(), wire.DueKey)
+	h.states.Delete(s.staged(), wire.RestorationKey)
 	h.t.Delete(lead.Swaps, s.key)
 	s.cleared = true
 }
@@ -130,7 +131,7 @@ func (s *swap) erase() {
 func (s *swap) commit(b *wire.Binding, partial, final *wire.Restoration, done func()) {
 	h := s.all.h
 	h.t.Note("committed a staged state")
-	s.stage(&wire.Entry{Key: []byte(wire.RestorationKey), Value: wire.Marshal(final)})
+	h.states.PutNote(s.staged(), final)
 	h.eraseReplaced(b)
 	h.states.PutNote(states.Of(b), partial)
 	h.resizeAsleep(b.Key, wire.Size{})

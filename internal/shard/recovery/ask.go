@@ -18,8 +18,9 @@ const (
 // search is what the datacenters have said of one actor.
 type search struct {
 	query    *wire.CopyQuery
-	off      bool   // the standby was, under the setting in the query
-	answered uint32 // a bit for each datacenter, this one included
+	own      *wire.CopyRecord // stands for the state that the actor has, or is nil
+	off      bool             // the standby was, under the setting in the query
+	answered uint32           // a bit for each datacenter, this one included
 	evidence evidence
 
 	best          *wire.Found   // the copy with the highest revision, or nil
@@ -96,7 +97,7 @@ func (r *Recoverer) ask(batch []*job) {
 			continue
 		}
 		if j.search.query == nil {
-			j.search.query, j.search.off = r.queryFor(j.binding), !r.t.StandbyOf(wire.NamespaceOf(j.binding.Key)).On
+			j.search = r.searchFor(j.binding)
 		}
 		missing := r.mustAnswer(j.binding) &^ j.search.answered
 		for dc := range queries {
@@ -128,12 +129,17 @@ func (r *Recoverer) termNonce() uint64 {
 	return r.nonce
 }
 
-func (r *Recoverer) queryFor(b *wire.Binding) *wire.CopyQuery {
+func (r *Recoverer) searchFor(b *wire.Binding) search {
 	source, _ := r.source(b)
-	return &wire.CopyQuery{
-		Binding: b, Home: source.Home, HomeLife: source.HomeLife, Arrival: source.Generation,
-		Setting: r.t.StandbyOf(wire.NamespaceOf(b.Key)).Version, Has: r.home.Revision(b),
+	setting := r.t.StandbyOf(wire.NamespaceOf(b.Key))
+	s := search{off: !setting.On, query: &wire.CopyQuery{
+		Binding: b, Home: source.Home, HomeLife: source.HomeLife, Arrival: source.Generation, Setting: setting.Version,
+	}}
+	if revision := r.home.Revision(b); revision != nil {
+		s.query.Has = r.home.Written(b)
+		s.own = &wire.CopyRecord{Revision: revision, Traits: &wire.CopyTraits{Written: s.query.Has}}
 	}
+	return s
 }
 
 func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
@@ -158,7 +164,7 @@ func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
 	}
 }
 
-// consider keeps the higher of two copies. Two of one revision are the same state, so what either holder knows of it is true.
+// consider keeps the newer of two copies. Two of one revision are the same state, so what either holder knows of it is true.
 // But one may have receipts that the other lacks.
 func (s *search) consider(from wire.DC, found *wire.Found, now time.Duration, local bool) {
 	savedBy := now - time.Duration(found.UnchangedMs)*time.Millisecond
@@ -166,7 +172,7 @@ func (s *search) consider(from wire.DC, found *wire.Found, now time.Duration, lo
 	if found.UnusableMs > 0 {
 		usableAt = now + time.Duration(found.UnusableMs)*time.Millisecond
 	}
-	switch order := found.Record.Revision.Compare(s.best.GetRecord().GetRevision()); {
+	switch order := found.Record.CompareAge(s.best.GetRecord()); {
 	case order > 0:
 		s.best, s.holder, s.savedBy, s.completeUntil = found, from, savedBy, found.Record.CompleteUntil
 		s.usableAt = usableAt
@@ -208,14 +214,15 @@ func (r *Recoverer) choose(j *job) {
 		s.seeded = 0
 	}
 	doubted := !complete && (s.newerMayBeLost(source) || r.dir.Failover.Upset(source.Home, source.HomeLife))
+	declared := adopted && (!source.Undeclared || r.dir.DeclaredSince(source))
 	usableAt := min(s.usableAt, s.savedBy+wire.BriefReceiptLife) // another holder may have had that revision for longer
 	switch {
 	case s.best == nil && own == nil && (complete || source.Generation == 0 && !s.released && s.seeded > 0 && b.Import == nil):
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
 		r.t.Note("recovered an actor that had no state")
-		empty := Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted, Complete: complete}
+		empty := Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: declared, Complete: complete}
 		r.home.Replace(b, empty, true, func() { r.commit(j) }).Write(nil, true)
-	case s.best == nil || s.best.Record.Revision.Compare(own) <= 0:
+	case s.best == nil || s.best.Record.CompareAge(s.own) <= 0 && !r.arrivedBlank(b, s):
 		r.keep(j, s.best != nil, doubted)
 	case r.t.Now < usableAt:
 		r.t.Note("put off a recovery until receipts had expired")
@@ -227,7 +234,7 @@ func (r *Recoverer) choose(j *job) {
 	default:
 		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
 		j.fetch = fetch{holder: s.holder, beside: own != nil, copy: Copy{
-			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: adopted, Complete: complete,
+			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: declared, Complete: complete,
 			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted,
 		}}
 		best := s.best
@@ -242,6 +249,12 @@ func (r *Recoverer) choose(j *job) {
 		}
 	}
 	r.t.FlushIfFull()
+}
+
+// arrivedBlank reports whether an actor came here with no state, and the best copy shows that it has saved none since. It takes
+// that copy, since a blank state that is merely kept looks like one that was lost.
+func (r *Recoverer) arrivedBlank(b *wire.Binding, s *search) bool {
+	return s.best.Record.CompareAge(s.own) == 0 && s.own.Revision.Seq == 0 && !b.StateLost && r.home.Blank(b)
 }
 
 func (r *Recoverer) keep(j *job, copied, newerMayBeLost bool) {

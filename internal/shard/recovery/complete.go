@@ -85,7 +85,7 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 		return false // some standby has had a newer one
 	}
 	// With no copy it has answered no write, unless an earlier loss took its state. One that was being imported must not start empty.
-	if best == nil && (len(b.LostLives) > 0 || b.Import != nil) {
+	if best == nil && (len(b.LostLives) > 0 && source.StateLost || b.Import != nil) {
 		return false
 	}
 	// Nothing is copied while the standby is off. So if it has ever been, the home must have sent its state again since.

@@ -48,6 +48,10 @@ type Home interface {
 	Unrecovered(b *wire.Binding, floor uint64) bool
 	// Revision returns that of the actor's own state, or nil if it has none.
 	Revision(b *wire.Binding) *wire.Revision
+	// Written returns that revision as of the actor's last write.
+	Written(b *wire.Binding) *wire.Revision
+	// Blank reports whether that state has no entries.
+	Blank(b *wire.Binding) bool
 	// Keep ends a recovery with the state that the actor has, if any. Copied says that another datacenter has that too, or older.
 	Keep(b *wire.Binding, copied, newerMayBeLost bool)
 	// Replace returns the writer of a state that is to take the place of the actor's own. It calls done once that is in place.

@@ -40,7 +40,8 @@ func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneratio
 	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration && directory.Adoption(next) == nil
 	// An empty copy, with the lowest revision of all, shows that an actor had saved nothing. Otherwise it would be held for a restore.
 	neverSaved := sawMove && old.Generation == 0 && !next.StateLost
-	if h.states.Note(own).Partial || last == (states.SaveNumber{}) && h.states.Revision(old) == nil && !neverSaved {
+	note := h.states.Note(own)
+	if note.Partial || last == (states.SaveNumber{}) && h.states.Revision(old) == nil && !neverSaved {
 		return false
 	}
 	revision := last.Revision(old)
@@ -69,7 +70,13 @@ func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneratio
 	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)
 	// This home may just have confirmed that very revision, to release an earlier copy here. That must not release this one.
 	r.Beat, r.MayHaveReceipts = h.t.OwnBeat(), true
-	r.Traits, r.ChangedAt, r.Setting = &wire.CopyTraits{HostVersion: hostVersion}, h.records.age(), max(r.Setting, setting.Version)
+	r.Traits, r.ChangedAt, r.Setting = &wire.CopyTraits{HostVersion: hostVersion, StateBytes: state.StateBytes}, h.records.age(), max(r.Setting, setting.Version)
+	if note.SizeVT() > 0 {
+		r.Traits.Note = note
+	}
+	if written := h.states.Written(old.Id); own == states.Of(old) && written != last {
+		r.Traits.Written = written.Revision(old)
+	}
 	if sawMove && last.Generation < next.Generation { // or else it has been marked since it was sent
 		r.MovedAs = next.Generation
 	}

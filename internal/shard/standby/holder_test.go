@@ -260,7 +260,7 @@ func TestAnOldHomeKeepsWhatIsCopiedEvenOverAReleasedRecord(t *testing.T) {
 	r.commit()
 	r.moveTo(homeDC, 2)
 	r.binding.LeftAt = []uint64{4000}
-	if r.learn(); !r.Keep(old, r.binding, r.states.Own(old), 2, 0) {
+	if r.learn(); !r.Keep(old, r.binding, r.states.Own(old, wire.Size{}), 2, 0) {
 		t.Fatal("lost state: the old home erases what may be the only copy outside the new one")
 	}
 	r.holds(last, "ua=1")
@@ -281,7 +281,7 @@ func TestAReleaseFromBeforeAMoveLeavesTheOldHomeItsCopy(t *testing.T) {
 	r.commit()
 	r.moveTo(homeDC, 2)
 	r.learn()
-	r.Keep(old, r.binding, r.states.Own(old), 2, 0)
+	r.Keep(old, r.binding, r.states.Own(old, wire.Size{}), 2, 0)
 	r.Holder.release([]*wire.CopyVersion{confirmed})
 	r.commit()
 	r.holds(last, "ua=1")

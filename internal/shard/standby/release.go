@@ -14,6 +14,9 @@ import (
 // Releaser is a home's answer to the holders of spare copies. It lets one go only once the present standby has acknowledged
 // the actor's state anew. What the standby said earlier does not count: it may have been the one to release its copy since.
 type Releaser struct {
+	// Asked is told the key of each copy that a holder asks about.
+	Asked func(key string)
+
 	t      *lead.Term
 	dir    *directory.Directory
 	sender *Senders
@@ -34,6 +37,7 @@ func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Senders, local 
 // OnSpare takes a holder's question. It leaves out what cannot be released yet, and the holder asks again.
 func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
 	for _, spare := range m.Copies[:min(len(m.Copies), MaxSpares)] {
+		r.Asked(spare.Key)
 		setting := r.t.StandbyOf(wire.NamespaceOf(spare.Key))
 		off := setting.Known && !setting.On
 		if standby, has := r.sender.Standby(spare.Key); !off && (!has || standby == holder) {

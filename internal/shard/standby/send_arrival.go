@@ -69,6 +69,6 @@ func (h *Holder) rebase(o offer, r *wire.CopyRecord) {
 	arrived := states.SaveNumber{Generation: r.MovedAs}.Revision(&wire.Binding{Generation: r.MovedAs})
 	if r.HasState() && r.Revision.Arrival < r.MovedAs && arrived.Compare(o.Base) == 0 {
 		h.t.Note("took deltas for the copy that it kept when a move stopped its actor")
-		r.Revision, r.Beat, r.MovedAs = arrived, 0, 0
+		r.Revision, r.Beat, r.MovedAs, r.Traits.Written = arrived, 0, 0, nil
 	}
 }

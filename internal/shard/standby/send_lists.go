@@ -116,7 +116,7 @@ func (c *changes) fill(o *outbound, u *upload) bool {
 	u.read = len(c.keys) == 0
 	u.cursor.Seek([]byte(wire.RestorationKey))
 	open := u.cursor.Each(func(key, value []byte) bool {
-		u.partial = states.IsPartial(key, value)
+		u.readNote(key, value)
 		return false
 	})
 	// If the same keys come up again and again, the whole state is less.

@@ -45,13 +45,16 @@ func (c Copy) Under(b *wire.Binding) *wire.Binding {
 
 // Whole says where an actor's state is, and what its number is.
 type Whole struct {
-	Copy   Copy
-	Number SaveNumber
-	Gone   bool // some of it has been erased, so only the number is of use
+	Copy       Copy
+	Number     SaveNumber
+	StateBytes int64 // as in Save
+	Gone       bool  // some of it has been erased, so only the number is of use
 }
 
 // Own returns the state that a binding's home runs from.
-func (s *Table) Own(b *wire.Binding) Whole { return Whole{Copy: Of(b), Number: s.Last(b.Id)} }
+func (s *Table) Own(b *wire.Binding, size wire.Size) Whole {
+	return Whole{Copy: Of(b), Number: s.Last(b.Id), StateBytes: size.State}
+}
 
 func (c Copy) prefix() string { return c.ID + lead.Number(c.Number) }
 
