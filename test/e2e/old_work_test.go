@@ -69,10 +69,9 @@ func TestWorkUnderWayGoesOnAfterAnUpgrade(t *testing.T) {
 	})
 	t.Run("from its copy", func(t *testing.T) {
 		resumeWork(t, usWest, func(w *oldWorld) {
-			w.awaitCopied(usEast)
-			w.must(w.Lose(w.ctx, usEast))
-			w.rollSingleNodes(binary, everywhere[1:]...)
-			w.declareLostOnceSilent(usEast)
+			w.rollSingleNodes(binary, everywhere...)
+			w.awaitCopied(usEast) // no actor has run meanwhile, so the standby keeps the copies that the release made
+			w.lose(usEast)
 		})
 	})
 }
