@@ -23,7 +23,7 @@ func TestAFloorIsSavedBeforeALinkIsUsedAndEndsLinksWithOldNodes(t *testing.T) {
 	}
 	isRaised := func(neighbour int) bool {
 		label, _ := os.ReadFile(filepath.Join(cfg.Data, "../..", cfg.Cluster.Node(wire.NodeAddr(0, neighbour)).Name, "data/store/label"))
-		return strings.Contains(string(label), `"format":7`)
+		return strings.Contains(string(label), `"format":6`)
 	}
 	var (
 		upgraded, usedSince atomic.Bool

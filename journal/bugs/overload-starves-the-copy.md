@@ -12,7 +12,7 @@ Saves that found no place in the queue needed a scan, which came last and waited
 ## The copy's share
 
 - While a Save is overdue, the sender has half of the time that passes, congested or not.
-- The scan then has half of that, and a quarter of the queue's places beyond its room. Keeping places free for it failed: a busy actor is never caught up, so it never leaves.
+- The scan then has half of that, and a quarter of the queue's places. Only keeping those free failed: a busy actor is never caught up, so it never leaves. Letting the scan exceed the queue's room broke its bound in a cut. So an actor that has had one acknowledgement makes way.
 - A small state whose Saves are dropped is sent whole, with no probe first.
 
 `TestBusyActorsDoNotKeepAMissedSaveFromBeingCopied` and `TestOverdueSavesGetMoreOfTheLeadersTime`, in `internal/shard`, fail without these.

@@ -69,6 +69,11 @@ func (s *sender) hasOverdueSave() bool {
 	return false
 }
 
-// hasPlaceForScans reports whether a scan may queue an actor however full the queue is. Busy actors keep their places, and newer
-// Saves take each that comes free, so a Save that had found none would otherwise never be copied.
-func (s *sender) hasPlaceForScans() bool { return s.behind && s.main.checking < s.main.maxActors()/4 }
+// keptForScans returns how many more of the queue's places only a scan may have. Busy actors would keep theirs, and newer
+// Saves would take each that came free, so a Save that had found none would never be copied.
+func (s *sender) keptForScans() int {
+	if !s.behind || len(s.scans.active) == 0 {
+		return 0
+	}
+	return max(0, s.main.maxActors()/4-s.main.checking)
+}
