@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
 )
@@ -202,25 +203,33 @@ func TestARestoreSucceedsOnlyOnceNoFailoverCanUndoIt(t *testing.T) {
 	}
 }
 
+// goBackUnwitnessed has A forget what only its standby has heard of, and rejoin while that is cut off.
+func (s *failoverStage) goBackUnwitnessed(forgotten func()) (standby wire.DC) {
+	standby = s.standbyOf(dcA)
+	pair := quorum.Of(dcA, standby)
+	s.drops = func(f wire.Frame) bool { return pair.Has(f.From.DC()) != pair.Has(f.To.DC()) }
+	s.run(time.Second)
+	old := s.copyDisk(dcA)
+	forgotten()
+	s.restartHosts()
+	s.leadOn(s.T, dcA, old.data, true)
+	s.cut[standby], s.drops = true, nil
+	s.run(3 * prologue)
+	return standby
+}
+
 func TestAReadOnOldDisksOutranksNoNewerState(t *testing.T) {
 	for _, source := range []string{"copy", "copy, though the read was copied too", "backup"} {
 		t.Run(source, func(t *testing.T) {
 			s := newLocalStage(t)
-			standby := s.standbyOf(dcA)
-			s.drops = func(f wire.Frame) bool {
-				return (f.From.DC() == dcA || f.From.DC() == standby) != (f.To.DC() == dcA || f.To.DC() == standby)
-			}
-			s.run(time.Second)
-			old := s.copyDisk(dcA)
-			if alone := s.drops; source == "backup" {
-				s.drops = func(f wire.Frame) bool { _, deltas := f.Body.(*wire.Deltas); return deltas || alone(f) }
-			}
-			s.put("two")
-			file := s.homeBackUp()
-			s.restartHosts()
-			s.leadOn(t, dcA, old.data, true)
-			s.cut[standby], s.drops = true, nil
-			s.run(3 * prologue)
+			var file homeBackup
+			standby := s.goBackUnwitnessed(func() {
+				if alone := s.drops; source == "backup" {
+					s.drops = func(f wire.Frame) bool { _, deltas := f.Body.(*wire.Deltas); return deltas || alone(f) }
+				}
+				s.put("two")
+				file = s.homeBackUp()
+			})
 			h := s.call(dcA)
 			if s.read(h); s.reportedLoss(dcA) {
 				t.Fatal("the loss has had a witness")

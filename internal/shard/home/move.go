@@ -225,6 +225,9 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved.PastLosses = wire.MergeLives(moved.PastLosses, livesOfLosses(h.losses, c.Binding))
 	moved.UntoldFailover = untoldFailover(h, c.Binding)
 	moved.Adoption, moved.FailoverLease = nil, h.dir.Failover.LeaseAfter(c.Binding, c.Target)
+	if r := h.states.Last(moved.Id).Revision(c.Binding); moved.Generation > r.Generation+states.LargestContinuation { // or holders would set their copies aside
+		moved.Descent = &wire.Descent{Arrival: r.Arrival, Generation: r.Generation, Seq: r.Seq, MovedAs: moved.Generation}
+	}
 	moved.NoteDeparture(h.t.DC(), h.t.Wall())
 	h.propose(c, moved)
 }

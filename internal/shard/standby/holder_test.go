@@ -306,6 +306,14 @@ func TestACopyThatMayHaveLostWritesIsSetAsideForAWeek(t *testing.T) {
 	r.stores(0)
 }
 
+func TestNoCopyThatIsSetAsideMakesWayForLaterOnes(t *testing.T) {
+	r := newHolderRig(t)
+	for life := range uint64(12) {
+		r.expect(taken, r.delta(nil, r.at(1+life*1e9, 1), "ua=1"))
+	}
+	r.stores(12)
+}
+
 func TestOnlyAChangeRestartsTheWaitForBriefReceipts(t *testing.T) {
 	r := newHolderRig(t)
 	r.expect(taken, r.delta(nil, r.at(1, 1), "ua=1"))
