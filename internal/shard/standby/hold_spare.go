@@ -80,6 +80,7 @@ func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneratio
 	if sawMove && last.Generation < next.Generation { // or else it has been marked since it was sent
 		r.MovedAs = next.Generation
 	}
+	noteDescent(r, next.Descent)
 	if sawMove && int(old.Home) < len(next.LeftAt) {
 		r.CompleteUntil = next.LeftAt[old.Home]
 	}
