@@ -147,11 +147,13 @@ func (w *world) awaitRounds(alive []*datacenter) {
 	w.agents.keys = append(w.agents.keys, sentries...)
 }
 
-// owesRound leaves out a sentry that has no alarm after a loss of state, since no alarm is promised to outlive that.
+// owesRound leaves out a sentry that a loss has left with no alarm, while its backup may yet be restored.
 func (d *disk) owesRound(key string, since uint64) bool {
 	b := d.binding(key)
 	prefix := string(lead.States) + statePrefix(b)
-	if _, due := d.Get([]byte(prefix + wire.DueKey)); !due && (b.StateLost || b.HomeLife < d.progress().IntactSince) {
+	note := recordOf[wire.Restoration](d, lead.States, statePrefix(b)+wire.RestorationKey)
+	awaitsBackup := d.blank(statePrefix(b)) || note.GetPartial() || note.GetAsOf() != 0 && !d.binding("/hold").Releases(note.LostLives)
+	if _, due := d.Get([]byte(prefix + wire.DueKey)); !due && (b.StateLost || b.HomeLife < d.progress().IntactSince) && awaitsBackup {
 		return false
 	}
 	last, ran := d.Get([]byte(prefix + string(wire.UserPrefix) + roundNote))

@@ -21,7 +21,11 @@ type standbyChange struct {
 
 // setStandby turns the standby on or off. Each node hears of that within spread.
 func (w *world) setStandby(on bool, spread time.Duration) {
-	w.publish(&wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(on), StandbyVersion: uint64(len(w.standbySetting.changes) + 1)}, spread)
+	record := &wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(on)}
+	if on || w.standbyNow().EverOn() { // as a node numbers it
+		record.StandbyVersion = uint64(len(w.standbySetting.changes) + 1)
+	}
+	w.publish(record, spread)
 }
 
 // publish makes the next version of the namespace's record, with the present list of datacenters.

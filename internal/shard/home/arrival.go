@@ -3,6 +3,7 @@ package home
 import (
 	"slices"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
@@ -106,8 +107,11 @@ func whole(arrival *wire.Arrival) bool { return arrival.HasLastPage && len(arriv
 // A move is proposed only once every page is durable here, so the disks have gone back. The old home may be the only
 // witness of that, and may be silent or lost. The actor would then start afresh without being told.
 func (h *Home) lacksCopy(b *wire.Binding) bool {
-	arrival, moved := h.arrivals[b.Key], b.Generation > 0
-	return h.dir.Owns(b) && moved && !h.stateLost(b) && (!names(b, arrival) || !whole(arrival))
+	arrival, moved := h.arrivals[b.Key], b.Generation > 0 && directory.Adoption(b) == nil
+	if h.t.ClusterVersion() < wire.Version2 { // only this shows an adoption by release 0.1.0
+		moved = moved && !b.StateLost
+	}
+	return h.dir.Owns(b) && moved && b.HomeLife >= h.t.Progress.IntactSince && (!names(b, arrival) || !whole(arrival))
 }
 
 // settleArrival keeps a copy if the key's next version names it, and otherwise erases it.

@@ -304,7 +304,7 @@ func (r *bundleReader) add(b *wire.Binding) {
 		held := lost && r.holds.Cover(b) && !read.hasNothing()
 		if held || read.note.Replacing {
 			r.omit(b, wire.AwaitsRestore)
-		} else if !lost && b.Import == nil { // any other lacks state that it should have
+		} else if !lost && b.Import == nil || read.hasNothing() { // any other lacks state that it should have
 			r.addBlank(b)
 		}
 	}

@@ -493,7 +493,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.wakeAgain()
 	}
 	h.settleArrival(old, next)
-	if !stays {
+	if !stays && directory.Adoption(next) == nil {
 		h.schedules.list(next)
 	}
 	if c := h.changes[next.Key]; c != nil {

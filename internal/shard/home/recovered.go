@@ -61,6 +61,7 @@ func (r recovered) Keep(b *wire.Binding, copied, newerMayBeLost bool) {
 	_, last := h.placement(b)
 	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: last.hostVersion}, last.size)
 	h.states.Renumber(b, last.generation)
+	h.schedules.list(b)
 }
 
 func (r recovered) Swapping(key string) bool { return r.h.swaps.committed(key) }
@@ -189,6 +190,7 @@ func (w *copyWriter) finish() {
 	}
 	h.states.PutNote(own, note)
 	h.saveAlarm(b, w.due)
+	h.schedules.list(b)
 	if len(w.parties) > 0 {
 		h.outboxes.Abandon(b, w.parties)
 	}

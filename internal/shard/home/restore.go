@@ -191,6 +191,7 @@ func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
 	note, blank := h.states.Note(states.Of(b)), h.states.Blank(states.Of(b))
 	if blank {
 		note = &wire.Restoration{AsOf: 1, Afresh: true}
+		h.schedules.list(b)
 	}
 	changes := unchanged(note) && writes(h.states, b, entries) && !slices.ContainsFunc(entries, wire.IsJournalPart)
 	if changes {
@@ -297,7 +298,9 @@ func (h *Home) fill(c *change) {
 		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
 			h.stampWrite()
 			note.WrittenUntil, note.Revision = max(note.WrittenUntil, h.t.Progress.WrittenUntil), h.overwriteRevision(b)
-		} else if r.Import { // likewise, and the backup's revision is another actor's
+		} else if r.Import && everLostState(b, h.t.Progress.IntactSince, h.losses) { // it may be a repeat, and is older than any backup of this actor
+			note.Revision = new(wire.Revision)
+		} else if r.Import { // it is a write too, and the backup's revision is another actor's
 			h.stampWrite()
 			note.WrittenUntil, note.Revision = h.t.Progress.WrittenUntil, h.states.Last(b.Id).Revision(b)
 		} else { // another file may be newer, and the actor's next home would know of no loss for which to keep that
@@ -326,6 +329,7 @@ func (h *Home) fill(c *change) {
 		return
 	}
 	h.saveAlarm(b, in.due)
+	h.schedules.list(b)
 	h.endRestore(c)
 }
 

@@ -277,13 +277,13 @@ func (h *Home) lineUp(l listing) {
 func (h *Home) ring(r *ring) {
 	key, now := r.listing.key(), wire.Millis(h.t.Wall())
 	b, c := h.dir.Binding(key), h.changes[key]
-	starts := r.listing.due() == 0 && h.dir.Owns(b) && h.schedules.mayNeedStart(b)
+	starts := r.listing.due() == 0 && h.dir.Owns(b) && h.schedules.mayNeedStart(b) && !h.schedules.leftBlank(b)
 	switch {
 	case r.tries == maxTries || r.listing.due() > now || h.dir.Waiting() != nil:
 		h.giveUp(r)
 	case !h.dir.Owns(b) || h.listingOf(b) != r.listing && !starts:
 		h.unlist(r.listing) // its deletion has yet to commit, or this home was declared lost
-	case h.alarmsWait(key):
+	case h.alarmsWait(key), starts && h.schedules.awaitsState(b):
 		h.giveUp(r)
 	case h.dir.InFlight(key) || c != nil && c.stage >= stopping:
 		h.t.Note("held an alarm for a change")
@@ -306,6 +306,9 @@ func (h *Home) ring(r *ring) {
 		h.t.Note(event.RangAlarm)
 		r.generation = route.Generation
 		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now, StartsSchedules: starts}
+		if starts && h.olderTime(b) != 0 { // a host starts none before the hook for lost state has run
+			m.StartsSchedules, m.TellsOfLoss = false, true
+		}
 		h.OncePlaced(key, func() { h.t.SendNow(route.Host, m) })
 		h.tryAgain(r)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -32,14 +33,29 @@ func (k *scheduledKinds) count(methods []string, programs int) {
 }
 
 // mayNeedStart reports whether an actor has no alarm though its kind has schedules. With no host to say so it goes by the catalog.
-// It leaves out an actor that has lost its state, whose hooks could shut out a backup.
 func (k *scheduledKinds) mayNeedStart(b *wire.Binding) bool {
 	h, kind := k.h, wire.KindOf(b.Key)
 	scheduled := k.hosts[kind] > 0 || len(h.byKind.of(kind)) == 0 && h.dir.NeedMethod(h.t.DC(), b.Key, wire.MethodSchedules) == nil
-	return scheduled && !h.stateLost(b) && h.listingOf(b) == ""
+	return scheduled && h.listingOf(b) == ""
 }
 
-// list is called for each actor that is created here, or moves here, which it may do before its first wake.
+// awaitsState reports whether an actor may yet get newer state from a copy or a backup. A schedule's alarm is a write, and would shut that out.
+func (k *scheduledKinds) awaitsState(b *wire.Binding) bool {
+	h := k.h
+	if !h.stateLost(b) {
+		return false
+	}
+	note := h.states.Note(states.Of(b))
+	return h.Recovery.Awaits(b) || h.states.Blank(states.Of(b)) || unchanged(note) && !h.dir.Holds().Decided.Releases(note.LostLives)
+}
+
+// leftBlank reports whether an actor has lost all its state, and nothing is giving it any. Whatever does will list it again.
+func (k *scheduledKinds) leftBlank(b *wire.Binding) bool {
+	h := k.h
+	return h.stateLost(b) && h.changes[b.Key] == nil && h.awake[b.Key] == nil && !h.Recovery.Awaits(b) && h.states.Blank(states.Of(b))
+}
+
+// list is called whenever an actor gets its state here: by a create, a move, a recovery or a restore, or by starting afresh.
 func (k *scheduledKinds) list(b *wire.Binding) {
 	if h := k.h; h.dir.Owns(b) && k.mayNeedStart(b) {
 		l := startListing(b.Key)

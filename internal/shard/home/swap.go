@@ -224,6 +224,7 @@ func (s *swap) finish() {
 	h.t.Note("swapped a staged state into place")
 	h.states.PutNote(states.Of(b), h.states.Note(s.staged()))
 	h.listAlarm(b)
+	h.schedules.list(b)
 	var parties []string
 	h.states.Scan(states.Of(b), string(wire.ConnectionPrefix), nil, func(connection, _ []byte) bool {
 		parties = withPartyOf(parties, string(connection))
