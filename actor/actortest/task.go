@@ -49,16 +49,20 @@ func (a *Actor) Output(id string) (output []string) {
 
 // runTasks lets every task run until it waits or has ended, and reports whether they all have.
 func (h *Host) runTasks() (rested bool) {
+	var lately, paused bool
 	for giveUp := time.Now().Add(stepPatience); time.Now().Before(giveUp); {
 		h.settle(func() {})
-		h.host.Do(func(core *host.Shard, _ time.Duration) { rested = !core.TasksAtWork() && !core.Busy() })
-		if rested {
+		h.host.Do(func(core *host.Shard, _ time.Duration) {
+			rested, lately = !core.TasksAtWork(0) && !core.Busy(), core.TasksAtWork(host.TickEvery)
+		})
+		if rested && (paused || !lately) { // one goroutine may be on its way to a step, while the others' steps wait
 			return true
 		}
 		select {
 		case <-h.stirred:
-			giveUp = time.Now().Add(stepPatience)
+			giveUp, paused = time.Now().Add(stepPatience), false
 		case <-time.After(time.Millisecond): // a step that is replayed sends no frame
+			paused = rested
 		}
 	}
 	return false

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"berth.dev/berth/actor"
@@ -133,7 +134,10 @@ func TestAHandlerCancelsAStepThatIsUnderWay(t *testing.T) {
 	wantLog(t, a, "cancelled task_cancelled")
 }
 
-func TestATaskWaitsForOtherActorsTasks(t *testing.T) {
+// In a bubble, the host's clock waits for a task's goroutines however busy the machine is.
+func TestATaskWaitsForOtherActorsTasks(t *testing.T) { synctest.Test(t, waitForOtherActorsTasks) }
+
+func waitForOtherActorsTasks(t *testing.T) {
 	h, a, _ := workerWith(t, func(t *job, in string) (string, error) {
 		if in != "top" {
 			return strings.ToUpper(in), t.Sleep("think", 3*time.Hour)

@@ -399,13 +399,14 @@ func (k *tasks) keepAwake() bool {
 	return k != nil && k.serving() && k.needHost()
 }
 
-// TasksAtWork reports whether any task does more than wait. It looks at every actor, and is meant for tests.
-func (s *Shard) TasksAtWork() bool {
+// TasksAtWork reports whether any task does more than wait, or has done within some time. It looks at every actor, and is meant for tests.
+func (s *Shard) TasksAtWork(within time.Duration) bool {
+	atWork := func(t *task) bool { return t.run != nil && (!t.run.onlyWaits() || s.now < t.run.activeAt+within) }
 	if s.tasks.runs == 0 {
 		return false
 	}
 	for _, a := range s.actors {
-		if a.tasks != nil && slices.ContainsFunc(a.tasks.open, func(t *task) bool { return t.run != nil && !t.run.onlyWaits() }) {
+		if a.tasks != nil && slices.ContainsFunc(a.tasks.open, atWork) {
 			return true
 		}
 	}
