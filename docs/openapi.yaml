@@ -244,9 +244,9 @@ paths:
 
         | Event | Data |
         |---|---|
-        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. |
+        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. So does what follows a `/` in the `id`, percent-encoded, once `berth upgrade finish` has run. |
         | `retry` | `{"step", "discard"}`: that step runs again, and its last `discard` events are void. |
-        | `reset` | All events so far are void, because the actor has lost state. The output starts again. |
+        | `reset` | All events so far are void, because the actor has lost state or was imported. The output starts again. |
         | `result`, or `result-base64` | What the task returned. It is the last. |
         | `problem` | A Problem, and the last. If it is retryable, ask again from the last `id`. |
       parameters:

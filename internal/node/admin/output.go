@@ -195,6 +195,10 @@ func (r *outputReader) take(frames []*wire.Tailed, show func([]stream.Event)) {
 		}
 	}
 	if heard {
+		upgraded := r.a.cfg.Versions().Active >= wire.Version3
+		for i := range events {
+			events[i].NamesStep = upgraded
+		}
 		show(events)
 		r.heardAt = time.Now() // only now, since the reader may be slow
 	}

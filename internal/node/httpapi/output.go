@@ -83,7 +83,7 @@ func (e *eventWriter) output(event stream.Event) {
 		e.data("reset", []byte("{}"))
 		return
 	}
-	fields := "id: " + event.Position.String() + "\n"
+	fields := "id: " + event.ID() + "\n"
 	if wire.ValidStepName(event.Step) { // a host may have saved anything
 		fields += "step: " + event.Step + "\n"
 	}

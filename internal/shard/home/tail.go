@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type follower struct {
 	key, id, task string
 	next, follows uint64 // the next batch, and the generation of the one before
 	window        int
+	salt          uint64 // see batch
 	expiry        timer.Timer
 }
 
@@ -58,6 +60,9 @@ func (k *Tails) Tail(node wire.Addr, b *wire.Binding, m *wire.Tail) {
 		return
 	}
 	f := &follower{readerName: readerName{node, m.Seq}, key: m.Key, id: b.Id, task: m.Task, window: tailWindow}
+	if b.Import != nil {
+		f.salt = wire.HashKey(b.Id) | 1<<63
+	}
 	k.drop(k.byName[f.readerName])
 	answer := k.read(b, m, f)
 	k.readsAt[namespace] = max(k.readsAt[namespace], t.Now) + time.Duration(answer.SizeVT())*time.Second/tailBytesPerSecond
@@ -87,7 +92,7 @@ func (k *Tails) read(b *wire.Binding, m *wire.Tail, f *follower) *wire.Tailed {
 	if record == nil {
 		return &wire.Tailed{Error: wire.NoSuchTask()}
 	}
-	if m.SeenGeneration != 0 && wire.OutputGeneration(stored(wire.OutputKey(m.Task, m.SeenBatch))) != m.SeenGeneration {
+	if m.SeenGeneration != 0 && wire.OutputGeneration(f.batch(m.SeenBatch, stored)) != m.SeenGeneration {
 		return &wire.Tailed{LostGeneration: m.SeenGeneration}
 	}
 	f.next, f.follows = m.From, m.SeenGeneration
@@ -103,11 +108,23 @@ func parseTask(saved []byte) *wire.TaskRecord {
 	return record
 }
 
+// batch returns one from among some entries, as readers get it. They know an event by its batch's number and generation.
+// An imported actor starts its generations again, so one of its batches could pass for another that its source saved after the backup.
+func (f *follower) batch(number uint64, entry func(key string) []byte) []byte {
+	saved := entry(wire.OutputKey(f.task, number))
+	generation := wire.OutputGeneration(saved)
+	if f.salt == 0 || generation == 0 {
+		return saved
+	}
+	_, length := binary.Uvarint(saved[1:])
+	return append(binary.AppendUvarint(saved[:1:1], generation^f.salt), saved[1+length:]...)
+}
+
 // take returns the follower's next batches, from among some entries.
 func (f *follower) take(record *wire.TaskRecord, entry func(key string) []byte) *wire.Tailed {
 	m := &wire.Tailed{From: f.next, Follows: f.follows}
 	for ; f.next < record.Batches && f.window > 0; f.next++ {
-		batch := entry(wire.OutputKey(f.task, f.next))
+		batch := f.batch(f.next, entry)
 		if batch == nil {
 			break
 		}

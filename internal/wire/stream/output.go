@@ -2,7 +2,9 @@ package stream
 
 import (
 	"fmt"
+	"net/url"
 	"slices"
+	"strings"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -19,21 +21,32 @@ type Position struct {
 	Events            int // of its batch, up to and with itself
 }
 
-// String returns the event's ID.
+// String returns the start of the event's ID.
 func (p Position) String() string {
 	return fmt.Sprintf("%d-%d-%d", p.Generation, p.Batch, p.Events)
 }
 
-// ParsePosition undoes String.
-func ParsePosition(id string) (p Position, ok bool) {
+// ParsePosition takes an event's ID.
+func ParsePosition(whole string) (p Position, ok bool) {
+	id, _, _ := strings.Cut(whole, "/")
 	_, _ = fmt.Sscanf(id, "%d-%d-%d", &p.Generation, &p.Batch, &p.Events) // what does not read back is refused
-	return p, id == "" || id == Start || p.String() == id && p.Generation != 0 && p.Events >= 0
+	return p, whole == "" || id == Start || p.String() == id && p.Generation != 0 && p.Events >= 0
 }
 
 // Event is one of a task's output. If it has no OutputEvent, all earlier ones were lost with the actor's state, and the output starts again.
 type Event struct {
 	Position
 	*wire.OutputEvent
+	// NamesStep is set once every node takes such an ID back.
+	NamesStep bool
+}
+
+// ID ends with the event's step, since an EventSource shows a page no field but the ID and the data.
+func (e Event) ID() string {
+	if !e.NamesStep || !wire.ValidStepName(e.GetStep()) {
+		return e.Position.String()
+	}
+	return e.Position.String() + "/" + strings.ReplaceAll(url.QueryEscape(e.Step), "+", "%20")
 }
 
 // Output is the reading end of a task's output. It makes one sequence of frames that may be lost, late or repeated.
@@ -97,7 +110,7 @@ func (o *Output) add(events []Event, m *wire.Tailed) []Event {
 		}
 		for o.next++; o.seen.Events < len(batch.Events); {
 			o.seen.Events++
-			events = append(events, Event{o.seen, batch.Events[o.seen.Events-1]})
+			events = append(events, Event{Position: o.seen, OutputEvent: batch.Events[o.seen.Events-1]})
 		}
 	}
 	// If a batch is missing for good, to ask again at once would never end.

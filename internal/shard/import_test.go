@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"testing"
+
+	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
+)
+
+func (s *backupStage) wantImport(claim bool, want wire.Verdict_Kind) {
+	s.Helper()
+	var got *wire.Verdict
+	offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { got = v })
+	offer.Import, offer.Claim = true, claim
+	for m, left := offer.Next(), 2*savedPages; m != nil && left > 0; m, left = offer.Next(), left-1 {
+		offer.Take(s.ask(0, m).(*wire.Restored).Verdicts)
+	}
+	if got.GetKind() != want {
+		s.Fatalf("wrong verdict: {%v}, and not %v", got, want)
+	}
+}
+
+func TestAClaimedActorIsHeldUntilItHasItsState(t *testing.T) {
+	s := newBackupStage(t)
+	s.change(wire.Op_DESTROY)
+	s.wantImport(true, wire.Verdict_CLAIMED)
+	if s.call(0) != nil {
+		t.Fatal("it runs with no state")
+	}
+	s.wantImport(false, wire.Verdict_RESTORED)
+	if s.call(0) == nil {
+		t.Fatal("it is still held")
+	}
+}
+
+// The imported actor may have saved this batch itself, in a generation of the same number.
+func TestAReaderStartsAgainAfterAnImport(t *testing.T) {
+	s := newBackupStage(t)
+	batch := wire.Marshal(&wire.Output{Generation: 1, Events: []*wire.OutputEvent{{Data: []byte("one")}}})
+	s.saveEntries(taskEntry(&wire.TaskRecord{Batches: 1}), &wire.Entry{Key: []byte(wire.OutputKey(savedTask, 0)), Value: batch})
+	s.header, s.bundle = s.backUp(0, func() {})
+	reader, seen := stream.ResumeOutput(stream.Position{}), ""
+	read := func() {
+		for _, e := range reader.Take(s.ask(0, reader.Ask(&wire.Tail{Seq: 1, Key: savedKey, Id: s.latest().Id, Task: savedTask})).(*wire.Tailed)) {
+			seen += "[" + string(e.GetData()) + "]"
+		}
+	}
+	read()
+	s.change(wire.Op_DESTROY)
+	s.wantImport(false, wire.Verdict_RESTORED)
+	for range 3 {
+		read()
+	}
+	if seen != "[one][][one]" {
+		t.Errorf("the reader has had %s; want its event, a reset, and the event", seen)
+	}
+}
