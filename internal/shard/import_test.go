@@ -42,9 +42,8 @@ func TestAReaderStartsAgainAfterAnImport(t *testing.T) {
 	s.header, s.bundle = s.backUp(0, func() {})
 	reader, seen := stream.ResumeOutput(stream.Position{}), ""
 	read := func() {
-		for _, e := range reader.Take(s.ask(0, reader.Ask(&wire.Tail{Seq: 1, Key: savedKey, Id: s.latest().Id, Task: savedTask})).(*wire.Tailed)) {
-			seen += "[" + string(e.GetData()) + "]"
-		}
+		m := s.ask(0, reader.Ask(&wire.Tail{Seq: 1, Key: savedKey, Id: s.latest().Id, Task: savedTask})).(*wire.Tailed)
+		reader.Take(m, func(e stream.Event) { seen += "[" + string(e.GetData()) + "]" })
 	}
 	read()
 	s.change(wire.Op_DESTROY)
