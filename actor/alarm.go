@@ -79,10 +79,6 @@ func (c *Context) Alarm(name string) (alarm Alarm, ok bool) {
 	if isSchedule(name) {
 		return Alarm{}, false
 	}
-	return c.alarm(name)
-}
-
-func (c *Context) alarm(name string) (alarm Alarm, ok bool) {
 	c.read(func(call *host.Call) {
 		if saved := c.shard.core.Alarm(call, name); saved != nil {
 			alarm, ok = newAlarm(name, saved), true

@@ -55,13 +55,14 @@ func (all Schedules[S]) before(onWake func(*Context, *S) error) func(*Context, *
 	names := slices.Sorted(maps.Keys(all))
 	return func(ctx *Context, state *S) error {
 		for _, name := range names {
-			set, _ := ctx.alarm(host.SchedulePrefix + name)
-			next, err := all[name].times(name).OnWake(ctx.Now(), set.At, set.Payload)
+			var set *wire.Alarm
+			ctx.read(func(call *host.Call) { set = ctx.shard.core.Alarm(call, host.SchedulePrefix+name) })
+			next, err := all[name].times(name).OnWake(ctx.Now(), set)
 			if err != nil {
 				return err
 			}
-			if !next.IsZero() {
-				ctx.setSchedule(name, next, set.Payload)
+			if next != nil {
+				ctx.setSchedule(name, next)
 			}
 		}
 		if onWake == nil {
@@ -78,14 +79,14 @@ func (all Schedules[S]) ring(ctx *Context, state *S, alarm Alarm) error {
 	if !ok {
 		return nil
 	}
-	next, payload, err := schedule.times(name).OnRun(ctx.Now(), alarm.At)
+	next, err := schedule.times(name).OnRun(ctx.Now(), alarm.At)
 	if err != nil {
 		return err
 	}
-	ctx.setSchedule(name, next, payload)
+	ctx.setSchedule(name, next)
 	return schedule.Run(ctx, state, alarm.At)
 }
 
-func (c *Context) setSchedule(name string, at time.Time, payload []byte) {
-	c.write("SetAlarm", func(call *host.Call) { c.shard.core.SetAlarm(call, host.SchedulePrefix+name, at, payload) })
+func (c *Context) setSchedule(name string, next *host.NextRun) {
+	c.write("SetAlarm", func(call *host.Call) { c.shard.core.SetSchedule(call, name, next) })
 }

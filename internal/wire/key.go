@@ -22,6 +22,9 @@ const (
 // MaxChain bounds how many actors may wait, each for the next, for one call.
 const MaxChain = 16
 
+// NamedBodyLength is that of each of Family.Bodies.
+const NamedBodyLength = 40
+
 // MethodDestroy is listed among a host's methods for each kind that has a hook for being destroyed. Nobody can call it.
 const MethodDestroy = "$destroy"
 

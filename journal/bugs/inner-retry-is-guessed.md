@@ -36,3 +36,17 @@ Giving a call an ID changes its key. To give the first ID the number 0 would bri
 
 **Attacked.** Both hosts were read for retries after `"maybe"` and for second runs, and no new fault was found. The replaced tests had dropped identical calls that are under way at once, and in Go the call after an answer.
 `TestOnlyAnAnswerOfItsTargetLetsTheSameCallFollow` and `inner-call.test.ts` have them again. [Naming a call in a deploy](naming-a-call-repeats-it.md) is now a known issue.
+
+## One ID, another body
+
+An outside test of the known issues showed it on real processes. A handler made one call with an ID, whose body held the time. Its host died, the request succeeded, and the account was charged twice.
+
+**The fix.** The key still names the body, so that saved receipts match and no call gets [another body's reply](inner-call-wrong-receipt.md). A named call now also carries a hash of all but its body (`Family.bodies`), and passes it down.
+Whoever writes leaves a mark of that, and refuses another body with `idempotency_key_reused` and `"maybe"`. Each refusal renews the mark, or an alarm would get through after ten minutes.
+To refuse two bodies at the caller too was left out: it would also refuse reads, and a second try with a lower amount.
+
+A loop that has no ID, and goes on until it likes an answer, stays as it was. Its calls are as much other work as those of a loop that counts.
+
+**The tests.** `TestANamedCallWithAnotherBodyIsRefusedForAsLongAsItIsRepeated` and `repeated-work.test.ts`.
+
+**The cost.** 72 more bytes of marks for each named call in a chain. A program that uses one ID for several bodies now gets an error.

@@ -71,13 +71,8 @@ func (h *host) runSentry(c *hosting.Call, shard *hosting.Shard) {
 	case hosting.HookRestore:
 		c.Put(counterKey, result{count: uint32(w.Uint64())}.encode())
 	case hosting.HookWake:
-		var setFor time.Time
-		set := shard.Alarm(c, roundAlarm)
-		if set != nil {
-			setFor = time.UnixMilli(int64(set.At))
-		}
-		if next, _ := rounds.OnWake(h.wall(), setFor, set.GetPayload()); !next.IsZero() {
-			shard.SetAlarm(c, roundAlarm, next, set.GetPayload())
+		if next, _ := rounds.OnWake(h.wall(), shard.Alarm(c, roundAlarm)); next != nil {
+			shard.SetSchedule(c, rounds.Name, next)
 		}
 	default:
 		if name, alarm := c.Ringing(); name == roundAlarm && c.Kind().Schedules {
@@ -94,22 +89,22 @@ func (h *host) runSentry(c *hosting.Call, shard *hosting.Shard) {
 
 func (h *host) runRound(c *hosting.Call, shard *hosting.Shard, due time.Time) {
 	w, now := h.w, h.wall()
-	next, payload, _ := rounds.OnRun(now, due)
+	next, _ := rounds.OnRun(now, due)
 	last, again := c.Get(roundNote)
 	switch {
 	case due.After(genesis.Add(w.now)):
 		w.failf("early run: the schedule of %s was due at %v", c.Request.Id, due.Sub(genesis))
 	case again && order.Uint64(last) >= wire.Millis(due):
 		w.failf("ran twice: the schedule of %s has already had its run of %v", c.Request.Id, due.Sub(genesis))
-	case !next.After(now):
+	case !next.At.After(now):
 		w.failf("burst: the schedule of %s goes on to a run that it has missed", c.Request.Id)
 	case now.Sub(due) >= roundEvery:
 		w.note("sim: a schedule missed a run")
-	case next.Sub(due) != roundEvery:
-		w.failf("drift: the schedule of %s goes on after %v", c.Request.Id, next.Sub(due))
+	case next.At.Sub(due) != roundEvery:
+		w.failf("drift: the schedule of %s goes on after %v", c.Request.Id, next.At.Sub(due))
 	}
 	c.Put(roundNote, order.AppendUint64(nil, wire.Millis(due)))
-	shard.SetAlarm(c, roundAlarm, next, payload)
+	shard.SetSchedule(c, rounds.Name, next)
 }
 
 // dismissSentries requires a further run of each, before and after a deploy, and leaves them to be destroyed with the agents.

@@ -104,6 +104,7 @@ func (a *Admin) ReadOutput(ctx context.Context, key, task string, after stream.P
 		return nil, err
 	}
 	r := &outputReader{a: a, key: key, task: task, seq: a.lastSeq.Add(1), lookup: wire.Op_LOOKUP, output: stream.ResumeOutput(after), heardAt: time.Now()}
+	r.namesSteps = a.cfg.Versions().Active >= wire.Version3
 	in, closeInbox := a.outputs.open(r.seq, key, hangUp)
 	defer closeInbox()
 	r.again = time.NewTimer(maxWait)
@@ -127,6 +128,8 @@ func (a *Admin) ReadOutput(ctx context.Context, key, task string, after stream.P
 
 // outputReader is one ReadOutput under way.
 type outputReader struct {
+	namesSteps bool // see stream.Event
+
 	a         *Admin
 	key, task string
 	seq       uint64
@@ -188,9 +191,8 @@ func (r *outputReader) find(left time.Duration) bool {
 
 func (r *outputReader) take(frames []*wire.Tailed, show func([]stream.Event)) {
 	var events []stream.Event
-	upgraded := r.a.cfg.Versions().Active >= wire.Version3
 	gather := func(e stream.Event) {
-		e.NamesStep = upgraded
+		e.NamesStep = r.namesSteps
 		if events = append(events, e); len(events) == maxDecoded {
 			show(events)
 			events = nil

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -83,7 +85,7 @@ func (e *eventWriter) output(event stream.Event) {
 		e.data("reset", []byte("{}"))
 		return
 	}
-	fields := "id: " + event.ID() + "\n"
+	fields := "id: " + eventID(event) + "\n"
 	if wire.ValidStepName(event.Step) { // a host may have saved anything
 		fields += "step: " + event.Step + "\n"
 	}
@@ -92,4 +94,12 @@ func (e *eventWriter) output(event stream.Event) {
 	} else {
 		e.data("", event.Data)
 	}
+}
+
+// eventID ends with the event's step, since an EventSource shows a page no field but the ID and the data.
+func eventID(e stream.Event) string {
+	if !e.NamesStep || !wire.ValidStepName(e.Step) {
+		return e.Position.String()
+	}
+	return e.Position.String() + "/" + strings.ReplaceAll(url.QueryEscape(e.Step), "+", "%20")
 }

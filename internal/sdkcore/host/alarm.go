@@ -24,8 +24,8 @@ const (
 	MaxAlarmPayload = 16 << 10
 )
 
-// An alarm whose hook fails is put off, for twice as long each time.
-const firstBackOff, longestBackOff = time.Second, 10 * time.Minute
+// Work that fails is put off, for twice as long each time. Two of the longest waits must end before the receipts of its calls do.
+const firstBackOff, longestBackOff = time.Second, 4 * time.Minute
 
 // alarms are by name, and none is ever changed in place. Among writes, nil is a deletion.
 type alarms map[string]*wire.Alarm
@@ -115,10 +115,15 @@ func (s *Shard) AlarmNames(c *Call) []string {
 
 // SetAlarm sets an alarm, if the call succeeds. The payload must not be changed afterwards.
 func (s *Shard) SetAlarm(c *Call, name string, at time.Time, payload []byte) {
-	s.alarmsSet++
-	due := wire.Millis(at.Add(time.Millisecond - 1))
-	s.writeAlarm(c, name, &wire.Alarm{Due: due, At: due, Payload: payload, Token: fmt.Sprint(c.actor.generation, ".", s.alarmsSet)})
+	s.writeAlarm(c, name, s.newAlarm(c, at, payload))
 }
+
+func (s *Shard) newAlarm(c *Call, at time.Time, payload []byte) *wire.Alarm {
+	s.alarmsSet++
+	return &wire.Alarm{Due: roundedUp(at), At: roundedUp(at), Payload: payload, Token: fmt.Sprint(c.actor.generation, ".", s.alarmsSet)}
+}
+
+func roundedUp(t time.Time) uint64 { return wire.Millis(t.Add(time.Millisecond - 1)) }
 
 // CancelAlarm removes an alarm, if the call succeeds.
 func (s *Shard) CancelAlarm(c *Call, name string) {
@@ -196,7 +201,7 @@ func (s *Shard) putOff(c *Call, err *wire.Error) {
 		return
 	}
 	name, old := c.Ringing()
-	wait := min(firstBackOff<<min(old.Failures, 20), longestBackOff)
+	wait := backOff(old.Failures + 1)
 	later := &wire.Alarm{Due: wire.Millis(s.cfg.Wall().Add(wait)), At: old.At, Payload: old.Payload, Token: old.Token, Failures: old.Failures + 1}
 	later.SetError(err.Detail)
 	s.commitAlarms(c.actor, alarms{name: later})

@@ -108,7 +108,7 @@ func TestAFailingHookBacksOff(t *testing.T) {
 	s.finish("ok")
 	s.ack()
 	s.skip()
-	for i, seconds := range []time.Duration{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 600, 600} {
+	for i, seconds := range []time.Duration{1, 2, 4, 8, 16, 32, 64, 128, 240, 240, 240, 240} {
 		s.ring(math.MaxUint64)
 		s.write("n=1")
 		s.set("y", 0)

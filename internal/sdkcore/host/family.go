@@ -3,6 +3,8 @@ package host
 import (
 	"cmp"
 	"crypto/sha256"
+	"iter"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,18 +17,24 @@ import (
 // Without that, a handler that ran on both sides of the deploy that names its call would write twice.
 //
 // A family is known by the key of its first call with no ID. Nearly every call is that one, and sends and saves nothing more.
+//
+// Another body changes a call's key too. The target refuses that if the call has an ID, or comes of one that has.
 
 // innerKeyLength tells the keys of actors' calls from those of clients, which a node has made shorter.
 const innerKeyLength = 2 * sha256.Size
 
+// nameLength is how much of one of Family.Bodies stands for a named call whatever its body.
+const nameLength = 24
+
 // familyOf returns that of a new call, or nil if the call's own key stands for it. which is as identify returned it.
-func (from callOrigin) familyOf(to callIdentity, which string) *wire.Family {
+func (from callOrigin) familyOf(to callIdentity, which, key string) *wire.Family {
 	if from.family == nil && which == "0" {
 		return nil
 	}
-	family := &wire.Family{Key: from.actor.innerKey(cmp.Or(from.family.GetKey(), from.key), to, "0"), Named: from.family.GetNamed() << 1}
+	family := &wire.Family{Key: from.actor.innerKey(cmp.Or(from.family.GetKey(), from.key), to, "0"), Named: from.family.GetNamed() << 1, Bodies: from.family.GetBodies()}
 	if which[0] == '=' {
-		family.Named |= 1
+		name := from.actor.innerKey(from.key, callIdentity{key: to.key, method: to.method}, which)[:nameLength]
+		family.Named, family.Bodies = family.Named|1, family.Bodies+(name + key)[:wire.NamedBodyLength]
 	}
 	return family
 }
@@ -39,47 +47,85 @@ func namingMark(family string, named uint32) string {
 	return namedMark(family) + "/" + strconv.FormatUint(uint64(named), 10)
 }
 
-// namedOtherwise reports whether a call of this one's family has written, and was not named as this one is.
-func (c *Call) namedOtherwise(now time.Duration) bool {
+// bodyMark says that a named call has written, or led to a write. Given all of one of Family.Bodies, it says with which body.
+func bodyMark(body []byte) string { return "#" + string(body) }
+
+func bodiesOf(family *wire.Family) iter.Seq[[]byte] {
+	bodies := family.GetBodies()
+	return slices.Chunk([]byte(bodies[len(bodies)%wire.NamedBodyLength:]), wire.NamedBodyLength)
+}
+
+const (
+	namedOtherwise = "an identical call has taken effect, and only one of the two has an ID, so Berth cannot tell whether this one repeats it and has not run it: ask the actor what it has done"
+	anotherBody    = "a call with this ID has taken effect with another body, so this one has not run: send the same body in every run, with no time or random number in it, and give other work another ID"
+)
+
+// mayBeDone refuses a call whose work may have been done.
+func mayBeDone(detail string) *wire.Error {
+	return &wire.Error{Code: wire.CodeKeyReused, Detail: detail, Maybe: true}
+}
+
+// clash finds whether a call has written that may be the same work as this one, under another key. The mark stands for that call.
+func (c *Call) clash(now time.Duration) (mark, detail string) {
 	m, a := c.Request, c.actor
-	if len(m.IdempotencyKey) != innerKeyLength {
-		return false
-	}
 	has := func(key string) bool {
 		_, saved := a.receipts.find(key, now)
 		unsaved := a.work.pending.get(key)
 		return saved || unsaved != nil && unsaved.effect || a.work.backlog.marks[key]
 	}
-	family, named := cmp.Or(m.Family.GetKey(), m.IdempotencyKey), m.Family.GetNamed()
-	if named == 0 {
-		return has(namedMark(family))
+	switch family, named := cmp.Or(m.Family.GetKey(), m.IdempotencyKey), m.Family.GetNamed(); {
+	case named != 0 && (has(family) || has(namingMark(family, 0))):
+		return namingMark(family, 0), namedOtherwise
+	case has(namedMark(family)) && (named == 0 || !has(namingMark(family, named))):
+		return namedMark(family), namedOtherwise
 	}
-	return has(family) || has(namingMark(family, 0)) || has(namedMark(family)) && !has(namingMark(family, named))
+	for body := range bodiesOf(m.Family) {
+		if mark := bodyMark(body[:nameLength]); has(mark) && !has(bodyMark(body)) {
+			return mark, anotherBody
+		}
+	}
+	return "", ""
 }
 
-// errNamedOtherwise says "maybe" because the call that has written may be this one's work, or other work.
-func errNamedOtherwise() *wire.Error {
-	return &wire.Error{
-		Code: wire.CodeKeyReused, Maybe: true,
-		Detail: "an identical call has taken effect, and only one of the two has an ID, so Berth cannot tell whether this one repeats it and has not run it: ask the actor what it has done",
+// refuseClash settles the first queued call if it clashes with another, and reports whether it does.
+func (s *Shard) refuseClash(c *Call) bool {
+	if len(c.Request.IdempotencyKey) != innerKeyLength {
+		return false
 	}
+	mark, detail := c.clash(s.now)
+	if mark == "" {
+		return false
+	}
+	if found, _ := c.actor.receipts.find(mark, s.now); s.wantsRenewal(c, found) {
+		c.actor.work.backlog.addMarks(kept, mark)
+	}
+	s.hold(c.actor.work.queued.pop(), nil, mayBeDone(detail))
+	s.flush(c.actor)
+	return true
 }
 
-// addMarks saves those of a call that wrote. They last as long as the call's own receipt.
-func (b *backlog) addMarks(family *wire.Family, class int) {
+// marksOf returns those that a call leaves if it writes. They last as long as its own receipt.
+func marksOf(family *wire.Family) []string {
 	if family == nil {
-		return
+		return nil
 	}
-	keys := []string{namingMark(family.Key, family.Named)}
+	marks := []string{namingMark(family.Key, family.Named)}
 	if family.Named != 0 {
-		keys = append(keys, namedMark(family.Key))
+		marks = append(marks, namedMark(family.Key))
 	}
-	if b.marks == nil {
-		b.marks = map[string]bool{}
+	for body := range bodiesOf(family) {
+		marks = append(marks, bodyMark(body[:nameLength]), bodyMark(body))
 	}
-	for _, key := range keys {
-		b.marks[key] = true
-		b.writers[class] = append(b.writers[class], &Call{Request: &wire.Request{IdempotencyKey: key}})
-		b.receiptBytes += receiptSize(key, nil)
+	return marks
+}
+
+func (b *backlog) addMarks(class int, marks ...string) {
+	for _, mark := range marks {
+		if b.marks == nil {
+			b.marks = map[string]bool{}
+		}
+		b.marks[mark] = true
+		b.writers[class] = append(b.writers[class], &Call{Request: &wire.Request{IdempotencyKey: mark}})
+		b.receiptBytes += receiptSize(mark, nil)
 	}
 }

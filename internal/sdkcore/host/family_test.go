@@ -143,7 +143,7 @@ func TestWhatMarksAddToASave(t *testing.T) {
 	if family := lastOfChain(t, "->-").Family; family != nil {
 		t.Errorf("a first call with no ID has the family %v", family)
 	}
-	for chain, most := range map[string]int64{"- -": 32, "A": 64, "A>B>C": 64} {
+	for chain, most := range map[string]int64{"- -": 32, "A": 130, "A>B>C": 130 + 2*72} {
 		if added := saved(chain) - saved("-"); added > most {
 			t.Errorf("the call %q leaves %d bytes of marks; want at most %d", chain, added, most)
 		}

@@ -1,9 +1,27 @@
 package host
 
-import "berth.dev/berth/internal/wire"
+import (
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
 
 // A repeat of a call that has a receipt waits, out of the way of other calls, while the home reads its slot.
 // That slot is saved: until it is, the first call is still pending, and the repeat joins it.
+
+// renewAfter is how much of a kept receipt's life may pass before a repeat saves it anew.
+const renewAfter = 30 * time.Second
+
+// wantsRenewal reports whether a receipt or a mark that another actor's call has found is to be saved anew.
+// Berth repeats some work without end, and the first repeat after the receipt had expired would take effect again.
+func (s *Shard) wantsRenewal(c *Call, found slotUse) bool {
+	return c.mayRecur() && found.expires-s.now < receiptLife[kept]-renewAfter && c.actor.work.backlog.size() < maxBacklog && !s.shortOfRoom(c.actor)
+}
+
+// mayRecur reports whether an actor has made the call, and may make it again much later.
+func (c *Call) mayRecur() bool {
+	return c.Request.KeepReceipt && len(c.Request.IdempotencyKey) == innerKeyLength
+}
 
 func (s *Shard) recall(c *Call) {
 	a, w := c.actor, c.actor.work
@@ -54,6 +72,9 @@ func (s *Shard) onRecalled(m *wire.Recalled) {
 		}
 		delete(a.work.recalls, sl.number)
 		if first.idempotencyKey == c.Request.IdempotencyKey {
+			if s.wantsRenewal(c, c.receipt) {
+				a.work.backlog.addReceipt(c, first.reply)
+			}
 			s.hold(c, first.reply, nil)
 		} else {
 			c.effect = false // the receipt is another call's

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -13,6 +15,9 @@ const SchedulePrefix = "$schedule:"
 
 // afterLastRun is the time of the alarm of a schedule that has had its last run. The alarm stays for the sake of its payload.
 var afterLastRun = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
+
+// jitterSamples is how many answers of a schedule's function show how much they differ.
+const jitterSamples = 32
 
 // Schedule works out the times of an alarm that is set again with the writes of each of its runs.
 // It calls the program's own code, so a handler uses it, and never a Shard.
@@ -31,31 +36,65 @@ func (s Schedule) After(after time.Time) (time.Time, error) {
 	return next, nil
 }
 
-// OnWake takes the alarm's time, which is zero if it is missing, and its payload. It returns when to set it for, with that same
-// payload, if it is missing or is later than a deploy now wants it. Otherwise it returns the zero time.
-func (s Schedule) OnWake(now, setFor time.Time, payload []byte) (time.Time, error) {
-	// The payload is when the last run was due. A clock that is behind would otherwise ask for that run again.
-	if ran, err := strconv.ParseInt(string(payload), 10, 64); err == nil && ran > now.UnixMilli() {
-		now = time.UnixMilli(ran).In(now.Location())
-	}
-	next, err := s.After(now)
-	if !setFor.IsZero() && setFor.Sub(next) < time.Millisecond {
-		next = time.Time{}
-	}
-	return next, err
+// NextRun is what a schedule's alarm is to be set to.
+type NextRun struct {
+	At      time.Time
+	from    time.Time // what Next was asked
+	payload []byte    // when the last run was due
 }
 
-// OnRun returns the time and the payload of the alarm that follows the run which was due at some time.
-func (s Schedule) OnRun(now, due time.Time) (next time.Time, payload []byte, err error) {
+// SetSchedule is SetAlarm for a schedule.
+func (s *Shard) SetSchedule(c *Call, name string, next *NextRun) {
+	alarm := s.newAlarm(c, next.At, next.payload)
+	alarm.CountedFrom = roundedUp(next.from)
+	s.writeAlarm(c, SchedulePrefix+name, alarm)
+}
+
+// OnWake takes the schedule's alarm, and returns nil unless that is missing, or is later than a deploy now wants it.
+func (s Schedule) OnWake(now time.Time, set *wire.Alarm) (*NextRun, error) {
+	local := func(ms uint64) time.Time { return time.UnixMilli(int64(ms)).In(now.Location()) }
+	ran, _ := strconv.ParseUint(string(set.GetPayload()), 10, 63) // 0 before the first run
+	// Only another answer to the same question shows a deploy. Asked afresh, as in the hour that repeats when summer time ends,
+	// an unchanged Next may give an earlier time than it did.
+	if from := cmp.Or(set.GetCountedFrom(), ran); from != 0 && from <= roundedUp(now) && !s.nowEarlier(local(from), local(set.At)) {
+		return nil, nil
+	}
+	if ran > wire.Millis(now) { // a clock that is behind would ask for that run again
+		now = local(ran)
+	}
+	next, err := s.After(now)
+	if err != nil || next.IsZero() || set != nil && roundedUp(next) >= set.At {
+		return nil, err
+	}
+	return &NextRun{next, now, set.GetPayload()}, nil
+}
+
+// nowEarlier reports whether Next no longer gives as late a time as it did. One with jitter must fall short by more than its answers differ.
+func (s Schedule) nowEarlier(after, gave time.Time) bool {
+	earliest, latest := uint64(math.MaxUint64), uint64(0)
+	for range jitterSamples {
+		next := s.Next(after)
+		earliest, latest = min(earliest, roundedUp(next)), max(latest, roundedUp(next))
+		if !next.After(after) || 2*latest-earliest >= wire.Millis(gave) {
+			return false
+		}
+	}
+	return true
+}
+
+// OnRun returns what follows the run which was due at some time.
+func (s Schedule) OnRun(now, due time.Time) (*NextRun, error) {
 	// Counting from the time that was due keeps an interval from drifting. A cron library may go by its argument's zone.
-	next, err = s.After(due.In(now.Location()))
+	from := due.In(now.Location())
+	next, err := s.After(from)
 	if err == nil && !next.IsZero() && !next.After(now) {
+		from = now
 		next, err = s.After(now)
 	}
 	if next.IsZero() {
 		next = afterLastRun
 	}
-	return next, strconv.AppendInt(nil, due.UnixMilli(), 10), err
+	return &NextRun{next, from, strconv.AppendInt(nil, due.UnixMilli(), 10)}, err
 }
 
 // startSchedules goes by way of an alarm, so that a hook for waking which fails, or kills its host, is put off as an alarm's is.

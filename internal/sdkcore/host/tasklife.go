@@ -32,7 +32,7 @@ const (
 	unknownTaskWait = 10 * time.Second
 	// A task or an alarm has kept failing after so many tries. The status says so for longer than any back-off.
 	keptFailing = 3
-	failingFor  = longestBackOff + time.Minute
+	failingFor  = 11 * time.Minute
 )
 
 // TaskDriver is a Driver whose kinds may have tasks.

@@ -23,6 +23,8 @@ const (
 	idleAfter = 500 * time.Millisecond
 	// askAgainWithin bounds the wait after a question about another task has gone unanswered.
 	askAgainWithin = 10 * time.Second
+	// askEvery bounds it otherwise.
+	askEvery = 10 * time.Minute
 )
 
 type pendingEvent struct {
@@ -172,7 +174,7 @@ func (st *Step) askAfterTask() {
 			return
 		}
 		st.whenRoom(func() {
-			again := min(max(time.Duration(k.after(0)-min(st.saved.Since, k.after(0)))*time.Millisecond, firstBackOff), longestBackOff)
+			again := min(max(time.Duration(k.after(0)-min(st.saved.Since, k.after(0)))*time.Millisecond, firstBackOff), askEvery)
 			outcome := outcomeOf(reply)
 			if outcome.GetEnded() && outcome.Error == nil {
 				outcome.Error = r.task.checkValue("the other task's result", outcome.Result, 0)

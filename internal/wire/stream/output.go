@@ -2,7 +2,6 @@ package stream
 
 import (
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -39,16 +38,8 @@ func ParsePosition(whole string) (p Position, ok bool) {
 type Event struct {
 	Position
 	*wire.OutputEvent
-	// NamesStep is set once every node takes such an ID back.
+	// NamesStep has its ID end with a slash and its step. It is set once every node takes such an ID back.
 	NamesStep bool
-}
-
-// ID ends with the event's step, since an EventSource shows a page no field but the ID and the data.
-func (e Event) ID() string {
-	if !e.NamesStep || !wire.ValidStepName(e.GetStep()) {
-		return e.Position.String()
-	}
-	return e.Position.String() + "/" + strings.ReplaceAll(url.QueryEscape(e.Step), "+", "%20")
 }
 
 // Output is the reading end of a task's output. It makes one sequence of frames that may be lost, late or repeated.

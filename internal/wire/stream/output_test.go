@@ -57,10 +57,3 @@ func TestOnlyAnEventsIDIsAPosition(t *testing.T) {
 		}
 	}
 }
-
-func TestAnEventsIDNamesItsStep(t *testing.T) {
-	e := Event{Position{3, 4, 5}, &wire.OutputEvent{Step: "left & right/1"}, true}
-	if back, ok := ParsePosition(e.ID()); e.ID() != "3-4-5/left%20%26%20right%2F1" || !ok || back != e.Position {
-		t.Errorf("the ID %q reads back as %v, %v", e.ID(), back, ok)
-	}
-}

@@ -3,9 +3,13 @@
 import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
-import { actor } from "../src/index.js";
+import { actor, type Context } from "../src/index.js";
+import { TestCluster } from "../src/testing/index.js";
 import * as wire from "../src/wire/messages.js";
 import { Story } from "./story.js";
+
+const [MINUTE, HOUR] = [60_000, 3_600_000];
+const log = { info() {}, warn() {}, error() {} };
 
 const wallet = actor({
   name: "wallet",
@@ -38,4 +42,83 @@ test("an imported alarm keeps its calls' keys to itself", async () => {
   }
   equal(keys[0]?.length, 64);
   deepEqual([keys[1] === keys[0], keys[2] === keys[0]], [true, false]);
+});
+
+test("a close hook's call asks for a receipt that is kept", async () => {
+  const story = await Story.awake(actor({ name: "room", onMessage() {}, onClose: (c) => charge(c, 1) }));
+  await story.socket({ kind: wire.SocketEvent_Kind.CONNECT });
+  await story.saved(1);
+  await story.socket({ kind: wire.SocketEvent_Kind.CLOSE });
+  equal((await innerCall(story))?.keepReceipt, true);
+});
+
+test("in the test kit, a close hook's call is not taken for the connect's", async () => {
+  const room = actor({ name: "room", onConnect: (c) => charge(c, 1), onMessage() {}, onClose: (c) => charge(c, 1) });
+  const cluster = new TestCluster([wallet, room]);
+  await (await cluster.actor(room, "a").connect()).close();
+  equal(cluster.actor(wallet, "ann").state.total, 2);
+});
+
+type Handler = Pick<Context<unknown>, "actor" | "now">;
+
+async function charge(c: Pick<Handler, "actor">, cents: number, id?: string): Promise<void> {
+  await c.actor<Wallet>("wallet", "ann").call.charge(cents, { id });
+}
+
+/** It writes nothing itself. */
+const relay = actor({ name: "relay", methods: { charge: (c, cents: number) => charge(c, cents) } });
+const throughRelay = (c: Handler, cents: number, id?: string) =>
+  c.actor<typeof relay>("relay", "r").call.charge(cents, { id });
+
+/** Starts an alarm at the time 0 that pays, and then fails for the first hour. */
+async function failingAlarm(pay: (c: Handler) => Promise<unknown>) {
+  const invoice = actor({
+    name: "invoice",
+    methods: { issue: (c) => c.alarms.set("due", c.now()) },
+    async onAlarm(c) {
+      await pay(c);
+      if (c.now() < HOUR) throw new Error("the mail is down");
+    },
+  });
+  const cluster = new TestCluster([wallet, relay, invoice], { now: 0, log });
+  await cluster.actor(invoice, "a").call.issue();
+  await cluster.advance(HOUR + 10 * MINUTE);
+  return { total: cluster.actor(wallet, "ann").state.total, done: cluster.actor(invoice, "a").alarms.length === 0 };
+}
+
+for (const [how, pay] of Object.entries({ directly: charge, "through a relay": throughRelay })) {
+  test(`an alarm that keeps failing charges once, ${how}`, async () => {
+    deepEqual(await failingAlarm((c) => pay(c, 1)), { total: 1, done: true });
+    deepEqual(await failingAlarm((c) => pay(c, 1, "due")), { total: 1, done: true });
+  });
+
+  test(`a named call with another body is refused for as long as it is repeated, ${how}`, async () => {
+    deepEqual(await failingAlarm((c) => pay(c, 1 + c.now(), "due")), { total: 1, done: false });
+  });
+}
+
+test("only a deploy brings a schedule's run forward", async () => {
+  let answers = 0;
+  const unchanged = {
+    "earlier if asked later": (after: number) => (after < 2 * MINUTE ? 10 * HOUR : after + HOUR),
+    "with jitter": (after: number) => after + 10 * HOUR + (++answers % 3) * HOUR,
+  };
+  for (let [name, next] of Object.entries(unchanged)) {
+    const plan = actor({
+      name: "plan",
+      methods: { read() {} },
+      schedules: { bill: { next: (after) => next(after), run() {} } },
+    });
+    const cluster = new TestCluster([plan], { now: MINUTE });
+    const a = cluster.actor(plan, "a");
+    const dueAfterWake = async () => {
+      await a.call.read();
+      await cluster.advance(MINUTE);
+      return a.alarms[0]?.at;
+    };
+    const due = await dueAfterWake();
+    deepEqual([await dueAfterWake(), await dueAfterWake(), await dueAfterWake()], [due, due, due], name);
+    next = (after) => after + HOUR;
+    equal(await dueAfterWake(), 5 * MINUTE + HOUR, name);
+  }
 });

@@ -2,7 +2,7 @@
 
 import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
-import { actor, type TaskContext, TerminalError } from "../src/index.js";
+import { actor, type TaskContext, TerminalError, taskEvent } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
 
 const HOUR = 3_600_000;
@@ -54,4 +54,19 @@ test("the code of a try that has failed begins no more steps", async () => {
   );
   await cluster.advance(5000);
   equal(task()?.result, "in try 2");
+});
+
+test("a later run catches the failure that the first run caught", async () => {
+  const { cluster, a } = await started(async (t) => {
+    const book = (name: string, timeout: number) => t.waitForEvent(name, taskEvent("booked"), { timeout });
+    const hotel = async () => {
+      for (const name of ["search", "compare", "choose"]) await t.step(name, () => {});
+      await book("hotel", 1000);
+    };
+    const failed = await Promise.all([book("flight", 2000), hotel()]).catch(({ step }) => step);
+    await t.transact(`refund ${failed}`, (c) => c.state.lines.push(failed));
+    await t.sleep("rest", HOUR);
+  });
+  await cluster.advance(2 * HOUR);
+  deepEqual(a.state.lines, ["hotel"]);
 });

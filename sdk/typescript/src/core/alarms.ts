@@ -6,7 +6,7 @@ import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, fromText, toArray } from "./bytes.js";
 import { type Host, NO_REPLY } from "./host.js";
 import { type Entries, scan } from "./table.js";
-import { KEPT_FAILING } from "./task.js";
+import { backOff, KEPT_FAILING } from "./task.js";
 import type { Task, Turn } from "./turn.js";
 
 /** Starts the key of each alarm's entry. */
@@ -20,8 +20,6 @@ const MAX_NAME = 256;
 const MAX_PAYLOAD = 16 << 10;
 /** What an alarm may have beside its payload, in bytes. A home counts any more, and so would find the actor's size understated. */
 const MAX_FIELDS = 128;
-const FIRST_RETRY = 1000;
-const LONGEST_RETRY = 600_000;
 
 export interface NamedAlarm {
   /** Another language's name need not be UTF-8, so this cannot be made again from it. */
@@ -58,14 +56,14 @@ export function listAlarms(entries: Entries): NamedAlarm[] {
   return byName.sort((a, b) => Number(a.saved.due - b.saved.due));
 }
 
-export function setAlarm(turn: Turn, name: string, time: number, payload: Uint8Array): void {
+export function setAlarm(turn: Turn, name: string, time: number, payload: Uint8Array, countedFrom = 0n): void {
   const [key, at] = [keyOf(name), BigInt(Math.max(Math.ceil(time), 0))];
   turn.limit("the bytes of an alarm's name", key.length - 1, MAX_NAME);
   turn.limit("the bytes of an alarm's payload", payload.length, MAX_PAYLOAD);
   if (turn.draft.get(key) === undefined)
     turn.limit("an actor's alarms", [...scan(turn.draft, ALARM)].length + 1, MAX_ALARMS);
   const token = `${turn.actor.generation}.${++turn.actor.alarmsSet}`;
-  turn.write(key, encode(create(AlarmSchema, { due: at, at, payload, token })));
+  turn.write(key, encode(create(AlarmSchema, { due: at, at, payload, token, countedFrom })));
 }
 
 export function cancelAlarm(turn: Turn, name: string): void {
@@ -103,7 +101,7 @@ export function alarmTask(entries: Entries, ring: Ring, host: Host): Task | unde
     },
     recover: (turn, { detail }) => {
       if (saved.failures + 1 >= KEPT_FAILING) turn.actor.shard.tasks.noteFailing(turn.actor.key, true);
-      const due = BigInt(Math.floor(host.wall()) + Math.min(FIRST_RETRY * 2 ** saved.failures, LONGEST_RETRY));
+      const due = BigInt(Math.floor(host.wall()) + backOff(saved.failures + 1));
       turn.write(key, encode(withError({ ...saved, due, failures: saved.failures + 1 }, detail)));
       return NO_REPLY;
     },

@@ -5,10 +5,11 @@ import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/me
 import type { Actor } from "./actor.js";
 import { toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
-import { NAMED_OTHERWISE } from "./family.js";
+import { MayBeDone } from "./family.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
 import { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
+import { wantsRenewal } from "./renewal.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
 import type { Transaction } from "./submit.js";
@@ -129,6 +130,8 @@ export class Calls {
       if (!receipt) return true;
       this.#recalls?.slots.delete(slot.number);
       call.wrote = receipt.idempotencyKey === call.idempotencyKey;
+      if (call.wrote && wantsRenewal(this.#actor, call.request, call.idempotencyKey))
+        this.#actor.storage.addReceipt(call, receipt.reply);
       this.hold(call, call.wrote ? receipt.reply : KEY_REUSED);
       return false;
     });
@@ -167,7 +170,7 @@ export class Calls {
       const now = this.#now();
       if (!call.stream?.end(call.outcome)) {
         for (const attempt of call.attempts)
-          this.#answer(attempt, call.outcome, call.outcome === NAMED_OTHERWISE, call, now);
+          this.#answer(attempt, call.outcome, call.outcome instanceof MayBeDone, call, now);
       }
       this.#held.shift();
       this.#forget(call, now);

@@ -4,14 +4,28 @@
 // Without that, a handler that ran on both sides of the deploy that names its call would write twice.
 //
 // A family is known by the key of its first call with no ID. Nearly every call is that one, and sends and saves nothing more.
+//
+// Another body changes a call's key too. The target refuses that if the call has an ID, or comes of one that has.
 
 import type { Request } from "../wire/messages.js";
 import { type Bytes, fromText } from "./bytes.js";
 import { Failure } from "./host.js";
 
-/** It is sent with "maybe", because the call that has written may be this one's work, or other work. */
-export const NAMED_OTHERWISE = new Failure(
-  "idempotency_key_reused",
+/** The characters of one of `Family.bodies`, and those of them that stand for the call whatever its body. */
+const [BODY_LENGTH, NAME_LENGTH] = [40, 24];
+const EACH_BODY = new RegExp(`.{${BODY_LENGTH}}`, "g");
+
+/** It is sent with "maybe", because the call's work may have been done. */
+export class MayBeDone extends Failure {
+  constructor(detail: string) {
+    super("idempotency_key_reused", detail);
+  }
+}
+
+const ANOTHER_BODY = new MayBeDone(
+  "a call with this ID has taken effect with another body, so this one has not run: send the same body in every run, with no time or random number in it, and give other work another ID",
+);
+const NAMED_OTHERWISE = new MayBeDone(
   "an identical call has taken effect, and only one of the two has an ID, so Berth cannot tell whether this one repeats it and has not run it: ask the actor what it has done",
 );
 
@@ -23,16 +37,35 @@ const namedMark = (family: string): string => `=${family.slice(0, 24)}`;
 /** Says that a call of a family has written, and exactly which calls of its chain had IDs. */
 const namingMark = (family: string, named: number): string => `${namedMark(family)}/${named}`;
 
+/** Says that a named call has written, or led to a write. Given all of one of `Family.bodies`, it says with which body. */
+const bodyMark = (body: string): string => `#${body}`;
+
+/** Makes one of `Family.bodies` of the keys that a named call has with no body, and with its own. */
+export const namedBody = (anyBody: string, ownBody: string): string =>
+  (anyBody.slice(0, NAME_LENGTH) + ownBody).slice(0, BODY_LENGTH);
+
+const bodiesOf = ({ family }: Request): string[] => family?.bodies.match(EACH_BODY) ?? [];
+
 /** The keys of the marks that a call leaves if it writes. */
-export function marksOf({ family }: Request): string[] {
+export function marksOf(request: Request): string[] {
+  const { family } = request;
   if (!family) return [];
-  return [namingMark(family.key, family.named), ...(family.named ? [namedMark(family.key)] : [])];
+  const bodies = bodiesOf(request).flatMap((body) => [bodyMark(body.slice(0, NAME_LENGTH)), bodyMark(body)]);
+  return [namingMark(family.key, family.named), ...(family.named ? [namedMark(family.key)] : []), ...bodies];
 }
 
-/** Whether a call of this one's family has written, and was not named as this one is. */
-export function namedOtherwise(request: Request, remembers: (key: Bytes) => boolean): boolean {
+/** Finds whether a call has written that may be the same work as this one, under another key. The mark stands for that call. */
+export function clashOf(
+  request: Request,
+  remembers: (key: Bytes) => boolean,
+): [mark: string, refusal: Failure] | undefined {
   const has = (key: string) => remembers(fromText(key));
   const { key, named } = request.family ?? { key: request.idempotencyKey, named: 0 };
-  if (named === 0) return has(namedMark(key));
-  return has(key) || has(namingMark(key, 0)) || (has(namedMark(key)) && !has(namingMark(key, named)));
+  if (named !== 0 && (has(key) || has(namingMark(key, 0)))) return [namingMark(key, 0), NAMED_OTHERWISE];
+  if (has(namedMark(key)) && (named === 0 || !has(namingMark(key, named)))) return [namedMark(key), NAMED_OTHERWISE];
+  for (const body of bodiesOf(request)) {
+    const mark = bodyMark(body.slice(0, NAME_LENGTH));
+    if (has(mark) && !has(bodyMark(body))) return [mark, ANOTHER_BODY];
+  }
+  return undefined;
 }

@@ -16,7 +16,8 @@ import {
   withoutFingerprint,
 } from "./slots.js";
 
-const LIFE = [30_000, 600_000] as const;
+/** By class. */
+export const LIFE = [30_000, 600_000] as const;
 /** Expired slots are left to be overwritten, up to this many. */
 const SPARE_SLOTS = 8;
 const MAX_DELETES = 4096;

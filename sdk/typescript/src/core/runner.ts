@@ -1,9 +1,10 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
+import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
 import { OutOfTurn } from "./early.js";
-import { isInner, NAMED_OTHERWISE, namedOtherwise } from "./family.js";
+import { clashOf, isInner } from "./family.js";
 import {
   Failure,
   Fenced,
@@ -18,6 +19,7 @@ import {
 } from "./host.js";
 import { measureWrites } from "./keys.js";
 import { asHandler, asHost, failHost } from "./origin.js";
+import { wantsRenewal } from "./renewal.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
 import { answerTaskCall, awaitsResult, TASK_METHOD } from "./task-calls.js";
@@ -198,7 +200,12 @@ export class Runner {
     // Only now that the call has no receipt, since an earlier host may have had the method, and saved this call.
     if (!ring && !transaction && !kind.methods.has(request.method))
       return new Failure("unknown_method", `${kind.name} has no method "${request.method}"`);
-    if (isInner(request) && namedOtherwise(request, (key) => storage.remembers(key))) return NAMED_OTHERWISE;
+    const clash = isInner(request) && clashOf(request, (key) => storage.remembers(key));
+    if (clash) {
+      const [mark, refusal] = clash;
+      if (wantsRenewal(this.#actor, request, fromText(mark))) storage.addMark(request, mark);
+      return refusal;
+    }
     const fence = storage.fence(idempotencyKey, now);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);

@@ -44,7 +44,8 @@ const BETWEEN_LAST_TRIES = 1000;
 const writer = new Writer();
 
 export const earliest = (a: bigint, b: bigint): bigint => (a < b ? a : b);
-export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.max(failures - 1, 0), 600_000);
+/** Two of the longest must end before the receipts of the work's calls do. */
+export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.max(failures - 1, 0), 240_000);
 /** Whether another try would be of no use. */
 export const isFinal = ({ code }: Failure): boolean => code === "bad_request" || code === "too_large";
 /** Whether a failure is Berth's own, and will pass. Nothing is given up for such a one. */

@@ -9,6 +9,9 @@ import type { Schedule } from "../definition.js";
 /** The time of the alarm of a schedule that has had its last run. The alarm stays for the sake of its payload. */
 const NEVER = Date.UTC(9999, 11, 31);
 
+/** How many answers of a schedule's function show how much they differ. */
+const JITTER_SAMPLES = 32;
+
 export const isSchedule = (alarm: string): boolean => alarm.startsWith(SCHEDULE_PREFIX);
 
 export class Schedules<C> {
@@ -31,11 +34,17 @@ export class Schedules<C> {
   /** Sets each alarm that is missing, or is later than a deploy now wants it. */
   onWake(turn: Turn): void {
     for (const name of this.#byName.keys()) {
-      const set = getAlarm(turn.draft, SCHEDULE_PREFIX + name);
-      // The payload is when the last run was due. A clock that is behind would otherwise ask for that run again.
-      const ran = set?.saved.payload ?? NO_REPLY;
-      const next = this.#next(name, Math.max(turn.actor.shard.host.wall(), Number(view(ran).toString()) || 0));
-      if (next !== undefined && (!set || next < set.saved.at)) setAlarm(turn, SCHEDULE_PREFIX + name, next, ran);
+      const set = getAlarm(turn.draft, SCHEDULE_PREFIX + name)?.saved;
+      const payload = set?.payload ?? NO_REPLY; // when the last run was due
+      const [ran, now] = [Number(view(payload).toString()) || 0, turn.actor.shard.host.wall()];
+      // Only another answer to the same question shows a deploy. Asked afresh, as in the hour that repeats when summer time ends,
+      // an unchanged function may give an earlier time than it did.
+      const asked = Number(set?.countedFrom) || ran;
+      if (asked && asked <= Math.ceil(now) && !this.#nowEarlier(name, asked, Number(set?.at))) continue;
+      const from = Math.max(now, ran); // a clock that is behind would ask for that run again
+      const next = this.#next(name, from);
+      if (next !== undefined && (!set || next < set.at))
+        setAlarm(turn, SCHEDULE_PREFIX + name, next, payload, BigInt(Math.ceil(from)));
     }
   }
 
@@ -47,10 +56,22 @@ export class Schedules<C> {
       turn.actor.shard.host.wall(),
     ];
     // Counting from the time that was due keeps an interval from drifting.
-    let next = this.#next(name, at);
-    if (next !== undefined && next <= now) next = this.#next(name, now);
-    if (this.#byName.has(name)) setAlarm(turn, alarm.name, next ?? NEVER, Buffer.from(String(at)));
+    let [from, next] = [at, this.#next(name, at)];
+    if (next !== undefined && next <= now) [from, next] = [now, this.#next(name, now)];
+    if (this.#byName.has(name))
+      setAlarm(turn, alarm.name, next ?? NEVER, Buffer.from(String(at)), BigInt(Math.ceil(from)));
     return this.#byName.get(name)?.run(c, at);
+  }
+
+  /** Whether its function no longer gives as late a time as it did. One with jitter must fall short by more than its answers differ. */
+  #nowEarlier(name: string, after: number, gave: number): boolean {
+    let [earliest, latest] = [Number.POSITIVE_INFINITY, 0];
+    for (let i = 0; i < JITTER_SAMPLES; i++) {
+      const next = Math.ceil(Number(this.#byName.get(name)?.next(after)));
+      [earliest, latest] = [Math.min(earliest, next), Math.max(latest, next)];
+      if (!(next > after) || 2 * latest - earliest >= gave) return false;
+    }
+    return true;
   }
 
   #next(name: string, after: number): number | undefined {

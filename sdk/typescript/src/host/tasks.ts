@@ -21,6 +21,7 @@ import { decodeStored, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
 import { failureOf } from "./failure.js";
 import { isLate } from "./late.js";
+import { OutcomeOrder } from "./outcome-order.js";
 
 const ID_ALPHABET = "0123456789abcdefghjkmnpqrstvwxyz";
 const ID = new RegExp(`^[${ID_ALPHABET}]{${ID_LENGTH}}$`);
@@ -89,15 +90,15 @@ function encodeOrGiveUp(value: unknown, name: string): Uint8Array {
 
 function taskContext(run: TaskRun, program: Program): TaskContext<unknown, unknown> {
   const { actor, task } = run;
+  const outcomes = new OutcomeOrder(actor.shard.host.pacer);
   // It always decodes what was saved, so that the first run gets the same value as any later one.
   const take = async <R>(spec: Omit<StepSpec, "done">): Promise<R> => {
     if (spec.wait !== undefined && !Number.isFinite(spec.wait))
       throw new TerminalError(`the step "${spec.name}" cannot wait for ${spec.wait} ms`);
-    const outcome = await new Promise<Outcome>((done) => run.step({ ...spec, done }));
+    const outcome = await new Promise<Outcome>((resume) =>
+      run.step({ ...spec, done: (outcome, order) => outcomes.add(order, () => resume(outcome)) }),
+    );
     if (outcome instanceof Failure) throw new StepError(spec.name, outcome.code, outcome.detail);
-    // A replay of thousands of steps would otherwise keep the event loop for as long as it took.
-    const { pacer } = actor.shard.host;
-    if (pacer.spent) await new Promise<void>((resume) => pacer.later(resume));
     return decodeStored(outcome) as R;
   };
   return {

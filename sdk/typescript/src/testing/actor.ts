@@ -122,6 +122,8 @@ export class TestActor<D extends ActorDefinition> {
     const socket = new TestSocket(record, this.#home.downloads, (init) => {
       const event = create(wire.SocketEventSchema, init);
       const request = { method: SOCKET_METHOD, body: toBinary(wire.SocketEventSchema, event) };
+      // As a gateway's does, a connect has a key of its own. Its hook's calls would otherwise pass for those of the close hook.
+      if (event.kind === wire.SocketEvent_Kind.CONNECT) return this.#call({ ...request, idempotencyKey: randomUUID() });
       if (event.kind < wire.SocketEvent_Kind.DOWNLOAD) return this.#call(request);
       return this.#home.submit({ ...request, ...this.#address, id: record.id }).then(({ body }) => body);
     });

@@ -1,0 +1,17 @@
+# A later run of a task caught another failure than the first run
+
+Found by an outside test that followed up other tests' leads.
+
+**How it showed.** Both steps of a `Promise.all` failed, the second first. The task paid a refund for the one that it caught. After a reschedule it paid for the other too.
+
+**The cause.** Saved outcomes were returned in the order of asking. Go's `errgroup` has the same race.
+
+**The fix.** Each outcome is saved with its place. TypeScript returns outcomes one at a time, lowest first, and lets all microtasks run in between (`host/outcome-order.ts`). Sorting alone is not enough: a branch may have several steps, or more `await`s around one.
+The first run takes the same way, since two outcomes may come in one Save.
+
+Nothing shows when a goroutine has done all that it can. So Go orders only failures: one is returned 200 ms after the one before, less for later ones, or after 750 ms if the run never reaches that one (`actor/failures.go`).
+To order every outcome so would make a replay of 10,000 steps take minutes. To order only the failures of steps that overlapped was tried: one goroutine's step can fail before another has begun its own.
+
+**The tests.** `TestALaterRunMeetsTheSameFailureFirst` and `replay.test.ts`.
+
+**The cost.** About 4 bytes for each step. Outcomes that an earlier release saved come first, in the order of asking.
