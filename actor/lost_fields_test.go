@@ -160,6 +160,7 @@ func TestARollbackKeepsLongerArraysTwinsAndDigits(t *testing.T) {
 	saves(t, `{"Names":["","b"]}`, func(s *state) { s.T++ }, `{"Names":["","b"],"t":1}`)
 	saves(t, `{"T":2,"t":1}`, func(s *state) { s.T = 0 }, `{"T":2,"t":0}`)
 	saves(t, `{"Slots":[{"Count":1},{"Count":0,"Note":1}]}`, func(s *state) { s.Slots[0].Count = 0 }, `{"Slots":[{"Count":0},{"Count":0,"Note":1}]}`)
+	refuses(t, `{"Slots":[{"Count":1,"Note":1},{"Count":0},{"Count":0}]}`, func(s *state) { s.Slots[0].Count = 0 }, "Note")
 	const precise = `{"Points":[{"Name":"a","At":0.123456789012}]}`
 	refuses(t, precise, func(s *state) { s.Points[0].Name = "b" }, "more digits than a float32")
 	saves(t, precise, func(s *state) { s.Points[0].At = 1 }, `{"Points":[{"Name":"a","At":1}]}`)

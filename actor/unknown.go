@@ -117,11 +117,11 @@ func (l *valueLister) visit(t reflect.Type, encoded json.RawMessage, path string
 	case reflect.Slice, reflect.Array:
 		var elements []json.RawMessage
 		_ = json.Unmarshal(encoded, &elements) // bytes, or a type's own encoding, may be no array
+		if t.Kind() == reflect.Array && !codesItself(t) {
+			unknown, elements = l.visitArray(t, encoded, elements, path), elements[:min(t.Len(), len(elements))]
+		}
 		for _, element := range elements {
 			unknown = cmp.Or(unknown, l.visit(t.Elem(), element, path+"[…]", custom))
-		}
-		if t.Kind() == reflect.Array && !codesItself(t) {
-			unknown = cmp.Or(l.visitArray(t, encoded, elements, path), unknown)
 		}
 	case reflect.Float32, reflect.Float64:
 		l.visitFloat(t, string(encoded), path)

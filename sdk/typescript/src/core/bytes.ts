@@ -41,7 +41,7 @@ export const toText = (bytes: Bytes, what: string): string =>
 
 /** Another language may have saved any bytes. Node would turn bad ones into U+FFFD, so that two keys would read as one. */
 export function decodeText(bytes: Uint8Array, what: string): string {
-  if (!isUtf8(bytes)) throw new RangeError(`${what} is not UTF-8, so no string can stand for it`);
+  if (!isUtf8(bytes)) throw new Error(`${what} is not UTF-8, so no string can stand for it`);
   return view(bytes).toString();
 }
 
