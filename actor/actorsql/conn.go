@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -35,6 +35,7 @@ type conn struct {
 
 	guarded bool   // the program's SQL is running
 	refused string // why that was stopped
+	dropped bool   // it has come to a statement that drops a table
 	wrote   bool
 }
 
@@ -50,12 +51,18 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 		err = cmp.Or(f.err, err)
 	}()
 	c.handle.file, c.wrote, c.refused = f, false, ""
-	if c.sqlite == nil {
+	opens := c.sqlite == nil
+	if opens {
 		if err := c.open(); err != nil {
 			return result, err
 		}
 	}
 	c.sqlite.SetInterrupt(ctx)
+	if opens && f.stamp.fromOtherBuild() {
+		if err := c.rebuildIndexes(); err != nil {
+			return result, fmt.Errorf("rebuilding an index that another build of SQLite has filled: %w", err)
+		}
+	}
 	if err := c.migrate(f, migrations); err != nil {
 		return result, err
 	}
@@ -82,49 +89,42 @@ func (c *conn) open() (err error) {
 }
 
 func (c *conn) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
-	if why := refusal(action, first, second, schema); c.guarded && why != "" {
+	c.dropped = c.dropped || action == sqlite3.AUTH_DROP_TABLE || action == sqlite3.AUTH_DROP_VTABLE
+	why := refusal(action, first, second, schema)
+	if action == sqlite3.AUTH_PRAGMA && c.forgetsViolations(first, second) {
+		why = "FOREIGN KEY constraint failed: defer_foreign_keys must stay on while one is broken"
+	}
+	if c.guarded && why != "" {
 		c.refused = why
 		return sqlite3.AUTH_DENY
 	}
 	return sqlite3.AUTH_OK
 }
 
-// mayDropTable matches all SQL that does, even with a comment between the two words.
-var mayDropTable = regexp.MustCompile(`(?i)\bdrop\W*(table|--|/\*)`)
-
-// migrate turns foreign keys off for a migration that drops a table. To rebuild one would otherwise delete the rows that refer to it.
-// It spares the others, since the check afterwards reads every row that has a foreign key.
-func (c *conn) migrate(f *file, migrations []string) error {
-	unchecked := false
-	for int(f.migrations) < len(migrations) {
-		migration, setup := migrations[f.migrations], "pragma defer_foreign_keys=on"
-		if mayDropTable.MatchString(migration) {
-			unchecked, setup = true, "pragma foreign_keys=off"
-		}
-		if err := c.sqlite.Exec(setup); err != nil {
-			return err
-		}
-		f.migrations++
-		if _, err := c.transact(migration, nil); err != nil {
-			return fmt.Errorf("migration %d: %w", f.migrations, err)
-		}
-		if err := c.sqlite.Exec("pragma foreign_keys=on"); err != nil {
-			return err
-		}
-		c.wrote, f.migrated = true, true
+// forgetsViolations reports whether a pragma may end the deferring of foreign keys while one is broken. SQLite would then commit that.
+func (c *conn) forgetsViolations(pragma, value string) bool {
+	if !strings.EqualFold(pragma, "defer_foreign_keys") || slices.Contains([]string{"1", "on", "true", "yes"}, strings.ToLower(value)) {
+		return false
 	}
-	if !unchecked {
-		return nil
-	}
-	broken, err := c.transact(`select "table" from pragma_foreign_key_check limit 1`, nil)
-	if err == nil && len(broken.Rows) > 0 {
-		return fmt.Errorf("the migrations break a foreign key of the table %s", broken.Rows[0][0])
-	}
-	return err
+	broken, _, err := c.sqlite.Status(sqlite3.DBSTATUS_DEFERRED_FKS, false)
+	return broken != 0 || err != nil
 }
 
 // transact runs the program's SQL.
 func (c *conn) transact(sql string, args []any) (Result, error) {
+	result, err := c.begin(sql, args)
+	switch {
+	case err != nil:
+		return result, err
+	case c.sqlite.TxnState("main") == sqlite3.TXN_WRITE:
+		c.wrote = true
+		return result, c.sqlite.Exec(commitWrites)
+	}
+	return result, c.sqlite.Exec("commit")
+}
+
+// begin is transact without the commit.
+func (c *conn) begin(sql string, args []any) (Result, error) {
 	if strings.ContainsRune(sql, 0) {
 		return Result{}, errors.New("the SQL has a NUL character, at which SQLite would stop reading")
 	}
@@ -134,16 +134,10 @@ func (c *conn) transact(sql string, args []any) (Result, error) {
 	c.guarded = true
 	result, err := runScript(c.sqlite, sql, args)
 	c.guarded = false
-	switch {
-	case err != nil && c.refused != "":
+	if err != nil && c.refused != "" {
 		return result, errors.New(c.refused)
-	case err != nil:
-		return result, err
-	case c.sqlite.TxnState("main") == sqlite3.TXN_WRITE:
-		c.wrote = true
-		return result, c.sqlite.Exec(commitWrites)
 	}
-	return result, c.sqlite.Exec("commit")
+	return result, err
 }
 
 // detach lets go of the handler, and so of its actor's state.

@@ -24,7 +24,7 @@ var (
 	errMalformed = errors.New("the database was saved in a form that this host cannot read")
 )
 
-// stamp is drawn at random for each change, so it names one content of the file. A counter would not do, since
+// stamp is drawn at random for each change, but for the name of the build, so it names one content of the file. A counter would not do, since
 // a failed handler or a restore takes the file back, and other contents would then get the same number.
 type stamp [12]byte
 
@@ -154,6 +154,7 @@ func (f *file) save() error {
 		values[pageKey(index)] = nil
 	}
 	_, _ = io.ReadFull(f.random, f.stamp[:]) // it cannot fail
+	copy(f.stamp[:], ownBuild)
 	header := append(make([]byte, 0, headerSize), f.stamp[:]...)
 	header = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(header, f.pages), uint64(f.lastRowID))
 	values[headerKey] = binary.BigEndian.AppendUint32(header, f.migrations)

@@ -3,6 +3,7 @@ package actorsql
 import (
 	"database/sql"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 // Query is [DB.Exec], but returns each row as a T. A struct takes each column in the field that is tagged `sql:"name"`, or
 // else in that of the same name, whatever its case and underscores. Any other T takes the only column.
 //
-// It fails if a column has no field, or a value does not fit. NULL fits a pointer, a []byte, an any or a [sql.Scanner].
+// It fails if a column has no field or two equally good ones, or a value does not fit. NULL fits a pointer, a []byte, an any or a [sql.Scanner].
 // The statements have then changed nothing.
 func Query[T any](ctx *actor.Context, db *DB, sql string, args ...any) (rows []T, _ error) {
 	_, err := db.exec(ctx, sql, args, func(result Result) (err error) {
@@ -59,19 +60,38 @@ func fieldsFor(row reflect.Type, columns []string) (indexes [][]int, _ error) {
 	}
 	fields := slices.DeleteFunc(reflect.VisibleFields(row), func(f reflect.StructField) bool { return !f.IsExported() })
 	for _, column := range columns {
-		i := slices.IndexFunc(fields, func(f reflect.StructField) bool {
-			if name, tagged := f.Tag.Lookup("sql"); tagged {
-				return name == column
-			}
-			return strings.EqualFold(strings.ReplaceAll(f.Name, "_", ""), strings.ReplaceAll(column, "_", ""))
-		})
+		i := bestField(fields, column)
 		if i < 0 {
-			return nil, fmt.Errorf("the column %s has no field of its own in %v", column, row)
+			return nil, fmt.Errorf("the column %s has no field of its own in %v, or has several", column, row)
 		}
 		indexes = append(indexes, fields[i].Index)
 		fields = slices.Delete(fields, i, i+1)
 	}
 	return indexes, nil
+}
+
+// bestField returns the index of the field that names a column most closely, or -1 unless there is just one.
+func bestField(fields []reflect.StructField, column string) int {
+	const nameWeight = 1 << 10 // more than any depth of embedding
+	best, least := -1, math.MaxInt
+	for i, f := range fields {
+		distance := len(f.Index)
+		switch tag, tagged := f.Tag.Lookup("sql"); {
+		case tagged && tag == column:
+		case !tagged && f.Name == column:
+			distance += nameWeight
+		case !tagged && strings.EqualFold(strings.ReplaceAll(f.Name, "_", ""), strings.ReplaceAll(column, "_", "")):
+			distance += 2 * nameWeight
+		default:
+			continue
+		}
+		if distance < least {
+			best, least = i, distance
+		} else if distance == least {
+			best = -1
+		}
+	}
+	return best
 }
 
 func assign(to reflect.Value, value any) error {
@@ -80,6 +100,7 @@ func assign(to reflect.Value, value any) error {
 	}
 	from, kind := reflect.ValueOf(value), to.Kind()
 	integer, isInteger := value.(int64)
+	holdsBytes := kind == reflect.Slice && to.Type().Elem().Kind() == reflect.Uint8 // text also converts to a []rune
 	switch {
 	case value == nil && (kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Interface):
 	case value == nil:
@@ -94,7 +115,7 @@ func assign(to reflect.Value, value any) error {
 	case isInteger && to.CanUint() && integer >= 0 && !to.OverflowUint(uint64(integer)):
 		to.SetUint(uint64(integer))
 	case to.CanFloat() && from.CanConvert(to.Type()) && from.Convert(to.Type()).Convert(from.Type()).Equal(from),
-		(kind == from.Kind() || kind == reflect.Interface || kind == reflect.Slice) && from.CanConvert(to.Type()):
+		(kind == from.Kind() || kind == reflect.Interface || holdsBytes) && from.CanConvert(to.Type()):
 		to.Set(from.Convert(to.Type()))
 	default:
 		return fmt.Errorf("its %T does not fit a %v", value, to.Type())

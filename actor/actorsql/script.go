@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
@@ -14,19 +16,24 @@ import (
 // maxResult bounds a statement's rows, in bytes, with valueOverhead more for each value.
 const maxResult, valueOverhead = 32 << 20, 32
 
+// changesRows matches the start of an INSERT, UPDATE or DELETE. After any other statement, SQLite's count of changes
+// is that of an earlier one, or of a write that full-text search has made to its own tables.
+var changesRows = regexp.MustCompile(`(?i)^([\s\v;\x{feff}]|--[^\n]*\n|/\*([^*]|\*+[^*/])*\*+/)*(insert|replace|update|delete|with)`)
+
 // runScript runs each statement to its end.
 func runScript(db *sqlite3.Conn, sql string, args []any) (result Result, _ error) {
 	given := len(args)
 	result.Rows = [][]any{}
 	for sql != "" {
-		stmt, rest, err := db.Prepare(sql)
+		stmt, rest, err := prepareFirst(db, sql)
 		if err != nil {
 			return result, err
 		}
+		text := sql[:len(sql)-len(rest)]
 		if sql = rest; stmt == nil {
 			continue
 		}
-		count, before := stmt.BindCount(), db.TotalChanges()
+		count, counts := stmt.BindCount(), !stmt.ReadOnly() && changesRows.MatchString(text)
 		if count > len(args) {
 			_ = stmt.Close() // it has not run
 			return result, fmt.Errorf("the SQL has more parameters than its %d arguments", given)
@@ -34,7 +41,7 @@ func runScript(db *sqlite3.Conn, sql string, args []any) (result Result, _ error
 		if result.Columns, result.Rows, err = runStatement(stmt, args[:count]); err != nil {
 			return result, err
 		}
-		if args = args[count:]; db.TotalChanges() != before { // or else Changes is that of an earlier statement
+		if args = args[count:]; counts {
 			result.Changes += db.Changes()
 		}
 	}
@@ -43,6 +50,20 @@ func runScript(db *sqlite3.Conn, sql string, args []any) (result Result, _ error
 	}
 	result.LastInsertRowID = db.LastInsertRowID()
 	return result, nil
+}
+
+// prepareFirst gives SQLite only the start of a long script, since each Prepare copies all that it is given.
+// A statement is whole if SQLite has stopped before the end of that.
+func prepareFirst(db *sqlite3.Conn, sql string) (_ *sqlite3.Stmt, rest string, _ error) {
+	for size := 1 << 10; size < len(sql); size *= 4 {
+		end := strings.LastIndexByte(sql[:size], ';') + 1
+		stmt, tail, err := db.Prepare(sql[:end] + ";")
+		if err == nil && tail != "" && len(tail) <= end {
+			return stmt, sql[end+1-len(tail):], nil
+		}
+		_ = stmt.Close() // it has not run
+	}
+	return db.Prepare(sql)
 }
 
 func runStatement(stmt *sqlite3.Stmt, args []any) (columns []string, rows [][]any, _ error) {
