@@ -34,6 +34,14 @@ export function checkBytes(value: unknown, name: string): Uint8Array {
   throw new TypeError(`${name} must be a Uint8Array`);
 }
 
+/** Returns a text message as it is, unless it would arrive as another. */
+export function checkText(message: string): string {
+  if (isWellFormed(message)) return message;
+  throw new TypeError("a text message cannot hold half of a surrogate pair: cut it between whole characters");
+}
+
 /** Returns a message that its sender can no longer change. */
 export const copyMessage = (message: unknown): string | Uint8Array =>
-  typeof message === "string" ? message : new Uint8Array(checkBytes(message, "a message that is not a string"));
+  typeof message === "string"
+    ? checkText(message)
+    : new Uint8Array(checkBytes(message, "a message that is not a string"));

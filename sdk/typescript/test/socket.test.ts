@@ -1,7 +1,12 @@
-import { deepEqual, equal, notEqual } from "node:assert/strict";
+import { deepEqual, equal, notEqual, throws } from "node:assert/strict";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { WebSocket, WebSocketServer } from "ws";
 import { Client, type SocketOptions } from "../src/client/index.js";
+import { Client as NodeClient } from "../src/framed/index.js";
+import { encodeMessage } from "../src/host/sockets.js";
 
 /** Connects through two nodes that answer no handshake by themselves, and nothing else either if they are frozen. */
 function connecting(t: TestContext, frozen: boolean, options: SocketOptions = {}) {
@@ -180,3 +185,48 @@ test("a close that comes after the actor's is not confirmed by it", async (t) =>
     });
   }
 });
+
+test("only a node's close asks for a new token", async (t) => {
+  const server = await listening(t);
+  const client = new NodeClient({ url: server.url, token: () => "token" });
+  for (const code of [4001, 4401]) {
+    let connects = 0;
+    server.accept = (socket) => {
+      if (++connects === 2) socket.close(code, "\0unauthenticated: wrong room code");
+      else socket.close(connects === 1 ? 4401 : 4999, connects === 1 ? "unauthenticated: expired" : "");
+    };
+    const closed = await new Promise((onClose) => client.actor("room", "k").connect({ onClose }));
+    deepEqual(closed, { code, reason: "unauthenticated: wrong room code" });
+  }
+});
+
+test("a text arrives with its byte order mark, or is refused if UTF-8 cannot carry it", async (t) => {
+  const server = await listening(t);
+  server.accept = (socket) => socket.send("\ufeffhello");
+  // As that of Node.js 24 does.
+  class DropsMark extends WebSocket {
+    override emit(event: string, ...args: unknown[]) {
+      return super.emit(event, ...(event === "message" ? [new TextDecoder().decode(args[0] as Buffer), false] : args));
+    }
+  }
+  const own = Object.getOwnPropertyDescriptor(globalThis, "WebSocket") ?? { value: undefined };
+  Object.defineProperty(globalThis, "WebSocket", { value: DropsMark, configurable: true });
+  t.after(() => Object.defineProperty(globalThis, "WebSocket", own));
+  const message = await new Promise((onMessage) => {
+    const socket = new NodeClient({ url: server.url }).actor("room", "k").connect({ onMessage });
+    t.after(() => socket.close());
+    throws(() => socket.send("\ud83d"), /surrogate/);
+  });
+  equal(message, "\ufeffhello");
+  throws(() => encodeMessage("\ud83d"), /surrogate/);
+});
+
+/** Stands in for a node that accepts every socket. */
+async function listening(t: TestContext) {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0, handleProtocols: () => "berth.accepted" });
+  await once(server, "listening");
+  t.after(() => server.close());
+  const node = { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, accept(_: WebSocket) {} };
+  server.on("connection", (socket) => node.accept(socket));
+  return node;
+}

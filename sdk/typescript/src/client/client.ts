@@ -4,6 +4,7 @@ import { type TokenSource, Tokens } from "../token.js";
 import { ActorHandle, type ActorOptions, type Connections, idempotencyKeys } from "./handle.js";
 import { NodeList } from "./node-list.js";
 import { Nodes } from "./nodes.js";
+import type { RawConstructor } from "./socket.js";
 import type { Transport } from "./transport.js";
 
 /** However long a token lasts, its source is asked again after this many milliseconds. */
@@ -46,6 +47,7 @@ export class Client {
     this.#shared = {
       nodes,
       transport: options.fetch ? undefined : this.transport(list, token, nodes.tokens),
+      webSocket: this.webSocket(),
       pursuer: new Pursuer(),
       namespace: options.namespace ?? "default",
       timeout: options.timeout,
@@ -60,6 +62,11 @@ export class Client {
 
   /** @internal */
   protected transport(_list: NodeList, _token?: TokenSource, _tokens?: Tokens): Transport | undefined {
+    return undefined;
+  }
+
+  /** @internal */
+  protected webSocket(): RawConstructor | undefined {
     return undefined;
   }
 

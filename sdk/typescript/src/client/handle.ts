@@ -19,7 +19,7 @@ import { readParts } from "./events.js";
 import { type Answer, needWhole } from "./http.js";
 import type { Attempt, Nodes } from "./nodes.js";
 import { followOutput, type OutputEvent, type OutputOptions } from "./output.js";
-import { Socket, type SocketOptions } from "./socket.js";
+import { type RawConstructor, Socket, type SocketOptions } from "./socket.js";
 import { type Locator, locate, segment } from "./target.js";
 import type { Durability, Operation, Outcome, Transport } from "./transport.js";
 
@@ -77,6 +77,7 @@ export interface Connections {
   readonly nodes: Nodes;
   /** Where there is one, it takes all but streams and sockets. */
   readonly transport: Transport | undefined;
+  readonly webSocket: RawConstructor | undefined;
   readonly pursuer: Pursuer;
   readonly namespace: string;
   readonly timeout: number | undefined;
@@ -148,7 +149,12 @@ export class ActorHandle<D> {
   connect(options: SocketOptions = {}): Socket {
     const creates = this.#creates && !this.#options.id;
     const create = creates ? (signal: AbortSignal) => this.getOrCreate({ signal }) : undefined;
-    return new Socket(this.#shared.nodes, this.#target("/connect"), { ...this.#options, create }, options);
+    return new Socket(
+      this.#shared.nodes,
+      this.#target("/connect"),
+      { ...this.#options, create, webSocket: this.#shared.webSocket },
+      options,
+    );
   }
 
   /** Returns the key's actor, creating it if there is none. Callers that race, anywhere, get the same. */

@@ -2,9 +2,11 @@
 
 import { Client as HttpClient } from "../client/client.js";
 import type { NodeList } from "../client/node-list.js";
+import type { RawConstructor } from "../client/socket.js";
 import type { Transport } from "../client/transport.js";
 import type { TokenSource, Tokens } from "../token.js";
 import { Multiplexer } from "./multiplexer.js";
+import { WebSocket } from "./ws.js";
 
 export * from "../client/index.js";
 
@@ -14,6 +16,11 @@ const shared = new Map<string, Multiplexer>();
 const lists = new Map<string, NodeList>();
 
 export class Client extends HttpClient {
+  /** @internal */
+  protected override webSocket(): RawConstructor {
+    return WebSocket as unknown as RawConstructor; // Node.js's own drops a byte order mark from the start of a text
+  }
+
   /** @internal */
   protected override nodeList(urls: readonly string[]): NodeList {
     const fresh = super.nodeList(urls);

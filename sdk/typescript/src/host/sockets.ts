@@ -15,14 +15,14 @@ import {
   sendEphemeral,
 } from "../core/sockets.js";
 import type { Turn } from "../core/turn.js";
-import { checkBytes } from "../input.js";
+import { checkBytes, checkText } from "../input.js";
 import { decodeStored, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
 import { isLate } from "./late.js";
 
 /** A copy, since the handler may go on to change its own. */
 export const encodeMessage = (message: Message): [data: Uint8Array, text: boolean] => [
-  Buffer.from(typeof message === "string" ? message : checkBytes(message, "a message that is not a string")),
+  Buffer.from(typeof message === "string" ? checkText(message) : checkBytes(message, "a message that is not a string")),
   typeof message === "string",
 ];
 
