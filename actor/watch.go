@@ -20,7 +20,7 @@ import (
 // generation ends. The late writer may be running then, so the comparison follows no pointer and ranges over no map: that
 // could read past the end of a slice, or end the whole host. It reads only the memory that was listed when the handler returned.
 //
-// That misses a change inside a type with its own encoding. So under actortest and `berth dev`, where a program's bug had better end
+// That misses a change that only a type's own encoding can see, as one inside a closure. So under actortest and `berth dev`, where a program's bug had better end
 // its host than go unseen, the whole state is also compared with what was saved.
 type stateWatch[S any] struct {
 	state     S
@@ -57,6 +57,9 @@ func (w *stateWatch[S]) trace() {
 func (w *stateWatch[S]) start(saved []byte) {
 	if w.thorough {
 		w.saved = saved
+	}
+	if w.layout.encodesMemory {
+		addOwned(&w.footprint, &w.state, saved)
 	}
 	w.sum.Store(w.checksum())
 }
@@ -104,6 +107,18 @@ type watchedMap struct {
 	reflect.Value
 	values    []unsafe.Pointer // where its values lay. A map that grows leaves that memory, but its length changes too.
 	valueSize int
+}
+
+func watchMap(v reflect.Value) watchedMap {
+	m := watchedMap{Value: reflect.ValueOf(v.Interface()), valueSize: int(v.Type().Elem().Size())} // the map itself, and not the variable that holds it
+	if valueField != nil && m.valueSize > 0 {
+		m.values = make([]unsafe.Pointer, 0, v.Len())
+		entries := v.MapRange()
+		for address := reflect.ValueOf(entries).Elem().FieldByIndex(valueField); entries.Next(); {
+			m.values = append(m.values, address.UnsafePointer())
+		}
+	}
+	return m
 }
 
 // valueField leads to the field in which a reflect.MapIter keeps the address of the current value, since Go has no other
@@ -159,15 +174,7 @@ func (f *footprint) addMap(l *layout, v reflect.Value, depth int) {
 	if v.IsNil() || !v.CanInterface() {
 		return
 	}
-	m := watchedMap{Value: reflect.ValueOf(v.Interface()), valueSize: l.elem.size} // the map itself, and not the variable that holds it
-	if valueField != nil && m.valueSize > 0 {
-		m.values = make([]unsafe.Pointer, 0, v.Len())
-		entries := v.MapRange()
-		for address := reflect.ValueOf(entries).Elem().FieldByIndex(valueField); entries.Next(); {
-			m.values = append(m.values, address.UnsafePointer())
-		}
-	}
-	f.maps = append(f.maps, m)
+	f.maps = append(f.maps, watchMap(v))
 	if !l.elem.indirect {
 		return
 	}
@@ -185,9 +192,10 @@ type layout struct {
 	elem     *layout       // of a pointer, slice, array or map
 	fields   []fieldLayout // of a struct: those that are indirect
 
-	ownEncoding bool         // see hasOwnEncoding
-	foreign     bool         // the type is another module's and has its own encoding, so nothing in it has a place
-	places      []placeField // of a struct
+	encodesMemory bool         // see that function; only layoutOf sets it
+	ownEncoding   bool         // see hasOwnEncoding
+	foreign       bool         // the type is another module's and has its own encoding, so nothing in it has a place
+	places        []placeField // of a struct
 }
 
 type fieldLayout struct {
@@ -202,7 +210,9 @@ func layoutFor[S any]() *layout { return layoutOf(reflect.TypeFor[S]()) }
 func layoutOf(t reflect.Type) *layout {
 	known, ok := layouts.Load(t)
 	if !ok {
-		known, _ = layouts.LoadOrStore(t, newLayout(t, map[reflect.Type]*layout{}))
+		l := newLayout(t, map[reflect.Type]*layout{})
+		l.encodesMemory = encodesMemory(t, false, map[privateType]bool{})
+		known, _ = layouts.LoadOrStore(t, l)
 	}
 	return known.(*layout)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/big"
 	"runtime"
 	"strings"
 	"testing"
@@ -15,7 +16,7 @@ func lateChangeIsLogged[S any](state S, change func(*S)) bool {
 	var logged strings.Builder
 	w := &stateWatch[S]{state: state, layout: layoutFor[S](), log: slog.New(slog.NewTextHandler(&logged, nil))}
 	w.trace()
-	w.start(nil)
+	w.start(marshalOr(&w.state, nil))
 	change(&w.state)
 	w.Check()
 	return logged.Len() > 0
@@ -78,14 +79,43 @@ func lateChangesOfMap[V any](t *testing.T, size int, timely, late V) {
 	}
 }
 
-// This is exactly what a host misses unless it is asked to check the whole state, which actortest's tests cover.
-// To run a type's own encoding beside a late writer could end the host, with all its other actors.
-func TestAHostSeesATypeWithItsOwnEncodingButNotWhatThatRefersTo(t *testing.T) {
-	if !lateChangeIsLogged(firstTwo{"ann"}, func(names *firstTwo) { *names = firstTwo{"bob"} }) {
-		t.Error("the value is replaced, and nothing is logged")
+// tagged encodes its names. Its decoder also gives it the program's registry.
+type tagged struct {
+	names    map[string][]string
+	self     *tagged
+	registry map[string]int
+}
+
+var tagRegistry = map[string]int{}
+
+func (v *tagged) MarshalJSON() ([]byte, error) { return json.Marshal(v.names) }
+
+func (v *tagged) UnmarshalJSON(data []byte) error {
+	v.self, v.registry = v, tagRegistry
+	return json.Unmarshal(data, &v.names)
+}
+
+func TestEveryHostReportsALateChangeInsideATypeWithItsOwnEncoding(t *testing.T) {
+	type state struct {
+		Names firstTwo
+		Sum   *big.Int
+		Tags  map[string]*tagged
 	}
-	if lateChangeIsLogged(firstTwo{"ann"}, func(names *firstTwo) { (*names)[0] = "bob" }) {
-		t.Error("the host has looked inside it: see whether the guarantees can promise more")
+	for name, change := range map[string]func(*state){
+		"the value":          func(s *state) { s.Names = firstTwo{"bob"} },
+		"an element":         func(s *state) { s.Names[0] = "bob" },
+		"a library's memory": func(s *state) { s.Sum.Bits()[0]++ },
+		"a private map":      func(s *state) { s.Tags["a"].names["late"] = nil },
+		"a private list":     func(s *state) { s.Tags["a"].names["b"][0] = "late" },
+		"the program's":      func(*state) { tagRegistry["late"]++ },
+	} {
+		var left state
+		if err := json.Unmarshal([]byte(`{"Names":["ann"],"Sum":7,"Tags":{"a":{"b":["c"]}}}`), &left); err != nil {
+			t.Fatal(err)
+		}
+		if logged := lateChangeIsLogged(left, change); logged != (name != "the program's") {
+			t.Errorf("%s has changed, and logged is %t", name, logged)
+		}
 	}
 }
 

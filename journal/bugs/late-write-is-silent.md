@@ -14,8 +14,11 @@ That test's map was given an encoding of its own, since it would now pass withou
 **Cost.** Each call walks its maps once more, and an awake actor keeps 8 bytes for each entry. For 100 entries the time was below the noise of `BenchmarkWatch`.
 With the whole comparison, each call decodes its state once more, under its shard's lock, and a program that is writing to a map at that very moment ends with Go's own "concurrent map" error.
 
-**What remains.** A production host misses a change inside a type with its own encoding, and may miss one that replaces a map's key with another of the same value.
-Only that encoding knows which memory holds the type's value, which may be in a closure or be shared with the program. To run it beside a late writer could end the host, with all its other actors.
+**Inside such types.** Watching their memory was first left out, since it may be the program's, and to range over a map that others are changing could end the host.
+Every host now lists it too (`actor/owned.go`). The state is walked beside a fresh decoding, and whatever decodings have in common is the program's and is not entered. The later check still only hashes listed memory.
+`TestEveryHostReportsALateChangeInsideATypeWithItsOwnEncoding` failed before in four of its cases. It replaces a test that asserted the silence.
+A call decodes such a state once more, or twice if that memory has a map or further references. A `time.Time` costs nothing.
+
+**What remains.** A production host misses a change that only the type's own encoding can see, as one inside a closure or a `sync.Map`. It may miss one that replaces a map's key with another of the same value.
+To run that encoding beside a late writer could end the host, with all its other actors.
 A change that comes after the check is missed everywhere, and no later check can be the last. Such a change is never saved, and no caller was told of it, since [a transaction ends at one instant](late-change-is-saved.md).
-Watching more of the memory inside such types was weighed. It would narrow the gap and remove no class of it, so it was left out.
-`TestAHostSeesATypeWithItsOwnEncodingButNotWhatThatRefersTo` in `actor` shows exactly that much.
