@@ -366,7 +366,7 @@ paths:
     x-last-parameter-takes-slashes: true
     get:
       operationId: connectByRoom
-      summary: The same with the key last, for clients such as y-websocket that append a room to a URL. Slashes in the key need no escaping.
+      summary: The same with the key last, for clients such as y-websocket that append a room to a URL. Slashes in the key need no escaping. Behind a proxy that cleans paths, use the route above with `berth-key`, as examples/yjs/join.ts does.
       parameters:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"

@@ -69,6 +69,10 @@ func (w *world) nginxOutlastsFailures() {
 			w.Fatalf("two requests with one affinity got %q and %q", first.Body, second.Body)
 		}
 		reached[first.Body] = true
+		const room = "connect/doc/%2Fbob%2F..%2Fann//notes"
+		if got := fetch("GET", through+room, "", affinity...); !strings.HasSuffix(got.Body, " /"+room+" ") {
+			w.Fatalf("a request for %s reached a node as %q", room, got.Body)
+		}
 	}
 	if len(reached) != 2 {
 		w.Errorf("the answers were %v, and not those of two nodes", reached)
