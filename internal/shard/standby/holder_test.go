@@ -174,10 +174,13 @@ func TestALateOffErasesNothingThatALaterOnHasCopied(t *testing.T) {
 	r.setStandby(false, 2) // the next leader's node is behind
 	r.elect()
 	r.pass(time.Minute, 10)
+	r.releaseWhileOff(second.Revision, 2) // and so is the home's
 	r.stores(1)
 	r.setStandby(false, 4)
 	r.expect(wire.DeltaRefusal_SUPERSEDED, second)
-	r.pass(time.Second, 2)
+	r.pass(time.Minute, 10)
+	r.stores(1)
+	r.releaseWhileOff(second.Revision, 4)
 	r.stores(0)
 }
 
@@ -217,6 +220,12 @@ func TestAWatermarkDatesOnlyWhatItCovers(t *testing.T) {
 	dated("after the standby was off", &wire.CopyQuery{Setting: 3}, 2000, 0)
 }
 
+func (r *holderRig) releaseWhileOff(revision *wire.Revision, setting uint64) {
+	released := &wire.CopyVersion{Key: heldKey, Id: heldID, Revision: revision, Beat: r.nextFrame().Beat, OffSince: &setting}
+	r.Receive(r.binding.Home, &wire.ReleaseCopies{Copies: []*wire.CopyVersion{released}})
+	r.commit()
+}
+
 func (r *holderRig) release(revision *wire.Revision, beat uint64) {
 	r.Receive(r.binding.Home, &wire.ReleaseCopies{Copies: []*wire.CopyVersion{{Key: heldKey, Id: heldID, Revision: revision, Beat: beat}}})
 	r.commit()
@@ -251,7 +260,7 @@ func TestAnOldHomeKeepsWhatIsCopiedEvenOverAReleasedRecord(t *testing.T) {
 	r.commit()
 	r.moveTo(homeDC, 2)
 	r.binding.LeftAt = []uint64{4000}
-	if r.learn(); !r.Keep(old, r.binding, r.states.Own(old), 2, 0) {
+	if r.learn(); !r.Keep(old, r.binding, r.states.Own(old, wire.Size{}), 2, 0) {
 		t.Fatal("lost state: the old home erases what may be the only copy outside the new one")
 	}
 	r.holds(last, "ua=1")
@@ -272,7 +281,7 @@ func TestAReleaseFromBeforeAMoveLeavesTheOldHomeItsCopy(t *testing.T) {
 	r.commit()
 	r.moveTo(homeDC, 2)
 	r.learn()
-	r.Keep(old, r.binding, r.states.Own(old), 2, 0)
+	r.Keep(old, r.binding, r.states.Own(old, wire.Size{}), 2, 0)
 	r.Holder.release([]*wire.CopyVersion{confirmed})
 	r.commit()
 	r.holds(last, "ua=1")
@@ -374,7 +383,7 @@ func TestAWatermarkEndsWithTheCopiesThatAnOffErases(t *testing.T) {
 	m.Watermarks = []*wire.Watermark{{Namespace: "default", Setting: 1, Stream: 7, Beat: m.Beat, CompleteUntil: 2000}}
 	r.deliver(homeDC, m, taken)
 	r.setStandby(false, 2)
-	r.pass(time.Second, 2)
+	r.releaseWhileOff(r.at(1, 1), 2)
 	r.stores(0)
 	r.setStandby(true, 1) // neither the next leader here nor the asker has heard of that
 	r.elect()
