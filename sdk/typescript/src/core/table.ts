@@ -1,4 +1,5 @@
 import { type Bytes, successor } from "./bytes.js";
+import { Emptied } from "./emptied.js";
 
 /** Entries that can be read in order. */
 export interface Entries {
@@ -182,6 +183,7 @@ export class StateFreed extends DOMException {
 /** An actor's entries as one handler sees them: with its own writes laid over. */
 export class Draft implements Entries {
   #entries: Table<Bytes> | undefined;
+  #emptied: Emptied | undefined;
   writes: Writes | undefined;
 
   constructor(base: Table<Bytes>) {
@@ -190,7 +192,7 @@ export class Draft implements Entries {
 
   /** From now on every read throws, even in a scan that has begun. Any answer would be wrong. */
   drop(): void {
-    this.#entries = this.writes = undefined;
+    this.#entries = this.#emptied = this.writes = undefined;
   }
 
   emptied(): Draft {
@@ -217,19 +219,22 @@ export class Draft implements Entries {
     if (!this.#entries) return;
     this.writes ??= new Writes();
     this.writes.set(key, value);
+    if (value !== null) this.#emptied?.fill(key);
   }
 
   /** Returns the entry at which the reading of a range starts, with the writes laid over some entries. */
-  first({ from, to, reverse }: Range, under: Reversible = this.#base): [key: Bytes, value: Bytes] | undefined {
-    for (let [start, end] = [from, to]; ; ) {
+  first(range: Range, under: Reversible = this.#base): [key: Bytes, value: Bytes] | undefined {
+    for (;;) {
+      const { from: start, to: end, reverse } = this.#emptied?.skip(range) ?? range;
       const old = reverse ? under.before(end) : under.ceiling(start);
       const own = reverse ? this.writes?.before(end) : this.writes?.ceiling(start);
       const key = own === undefined || (old !== undefined && old < own !== reverse) ? old : own;
       if (key === undefined || key < start || key >= end) return undefined;
       const value = key === own ? this.writes?.get(key) : under.get(key);
       if (value !== null) return [key, value as Bytes];
-      if (reverse) end = key;
-      else start = successor(key);
+      this.#emptied ??= new Emptied(new Table());
+      if (reverse) this.#emptied.add(key, range.to);
+      else this.#emptied.add(range.from, successor(key));
     }
   }
 
