@@ -6,6 +6,7 @@ import { Decoder, Encoder } from "../wire/frame.js";
 import type { Page, ReadPage } from "../wire/messages.js";
 import { BlockingBudget } from "./blocking.js";
 import { now } from "./clock.js";
+import { moduleUrl } from "./module-url.js";
 
 /** More than a page with the largest value. */
 const PAGE_ROOM = 3 << 20;
@@ -55,7 +56,7 @@ export class BlockingReader {
     try {
       // It must not load the modules that the program's options name.
       const options = { workerData: this.#shared, execArgv: [], env: {}, resourceLimits: THREAD_LIMITS };
-      this.#thread = new Worker(new URL("./reader-thread.js", import.meta.url), options);
+      this.#thread = new Worker(new URL("./reader-thread.js", moduleUrl(import.meta.url)), options);
       this.#thread.on("error", lose).unref();
     } catch (error) {
       lose(error);

@@ -16,6 +16,7 @@ import { now } from "./clock.js";
 import { runUntilEnded } from "./ending.js";
 import { compile } from "./kind.js";
 import { Links } from "./links.js";
+import { loading } from "./loading.js";
 import { Memory } from "./memory.js";
 import { type ServeOptions, type Settings, settle } from "./options.js";
 import { pausedTime } from "./paused-time.js";
@@ -37,6 +38,7 @@ const HEAP_PER_RECEIPT = 512;
  */
 export async function serve(actors: readonly ActorDefinition[], options: ServeOptions = {}): Promise<void> {
   const settings = settle(options);
+  if (loading) await loading;
   const server = new Server(settings, compile(actors, settings.log));
   containHandlerErrors(settings.log);
   await runUntilEnded(options.signal, settings.log, () => server.leave());

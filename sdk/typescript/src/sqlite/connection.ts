@@ -1,7 +1,7 @@
 // The twin of actor/actorsql/conn.go.
 
 import { refusal } from "./guard.js";
-import { capi, check, native, OUT, type Pointer, wasm } from "./library.js";
+import { capi, check, loaded, native, OUT, type Pointer, wasm } from "./library.js";
 import { abandon } from "./overflow.js";
 import type { PagedFile } from "./paged.js";
 import { runScript } from "./script.js";
@@ -46,20 +46,25 @@ export interface Work {
 let guard: { readonly overdue: () => boolean; refused?: string; abandonAt?: number } | undefined;
 
 // Each of these compiles a WebAssembly module, so all connections share them.
-const onProgress = wasm.installFunction("i(p)", () => Number(guard?.overdue() ?? false));
-native.poll.value = wasm.installFunction("i()", () => {
-  if (guard?.overdue()) {
-    guard.abandonAt ??= performance.now() + GRACE;
-    if (performance.now() >= guard.abandonAt) abandon(interrupted());
-  }
-  return POLL_EVERY;
-});
-native.countdown.value = POLL_EVERY;
-const authorize = wasm.installFunction("i(pipppp)", (_: Pointer, action: number, ...details: Pointer[]) => {
-  const why = guard && refusal(action, (which) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "");
-  if (!guard || !why) return capi.SQLITE_OK;
-  guard.refused = why;
-  return capi.SQLITE_DENY;
+let onProgress: Pointer;
+let authorize: Pointer;
+
+void loaded.then(() => {
+  onProgress = wasm.installFunction("i(p)", () => Number(guard?.overdue() ?? false));
+  native.poll.value = wasm.installFunction("i()", () => {
+    if (guard?.overdue()) {
+      guard.abandonAt ??= performance.now() + GRACE;
+      if (performance.now() >= guard.abandonAt) abandon(interrupted());
+    }
+    return POLL_EVERY;
+  });
+  native.countdown.value = POLL_EVERY;
+  authorize = wasm.installFunction("i(pipppp)", (_: Pointer, action: number, ...details: Pointer[]) => {
+    const why = guard && refusal(action, (which) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "");
+    if (!guard || !why) return capi.SQLITE_OK;
+    guard.refused = why;
+    return capi.SQLITE_DENY;
+  });
 });
 
 /** A connection to one actor's database, which opens on first use. After any error it must be closed. */

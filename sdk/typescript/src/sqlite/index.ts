@@ -1,5 +1,6 @@
 // @berth/sdk/sqlite gives each actor a SQLite database. It needs the package @sqlite.org/sqlite-wasm. See docs/sql.md.
 
+import "#sqlite-loaded";
 import type { Context } from "../context.js";
 import { ActorContext } from "../host/context.js";
 import { DatabaseFile } from "./file.js";

@@ -2,7 +2,9 @@
 
 import { readFileSync } from "node:fs";
 import { createRequire } from "node:module";
-import load from "@sqlite.org/sqlite-wasm";
+import type init from "@sqlite.org/sqlite-wasm";
+import { loadBeforeHosting } from "../host/loading.js";
+import { moduleUrl } from "../host/module-url.js";
 import { type Polling, withPolling } from "./polling.js";
 import { SqlError } from "./values.js";
 
@@ -13,17 +15,35 @@ declare const WebAssembly: {
   Instance: new (module: object, imports: object) => object;
 };
 
-const file = createRequire(import.meta.url).resolve("@sqlite.org/sqlite-wasm/sqlite3.wasm");
-const compiled = await WebAssembly.compile(withPolling(readFileSync(file)));
-if (WebAssembly.Module.imports(compiled).some(({ kind }) => kind === "global"))
-  throw new Error("this build of SQLite imports globals: install the version that the SDK asks for");
+type Library = Awaited<ReturnType<typeof init>>;
 
-/** Emscripten's option, which the package's types leave out. */
-const instantiateWasm = (imports: object, done: (instance: object) => void) =>
-  done(new WebAssembly.Instance(compiled, imports));
+// These are set by the time that `loaded` resolves.
+export let library: Library;
+export let capi: Library["capi"];
+export let wasm: Library["wasm"];
+export let native: Functions;
+/** Where a C function leaves up to two results. They must be read before the next is called. */
+export let [OUT, SECOND_OUT] = [0, 0];
 
-export const library = await (load as (options: object) => ReturnType<typeof load>)({ instantiateWasm });
-export const { capi, wasm } = library;
+/** The callbacks that modules add as they are imported run before any handler. */
+export const loaded = load();
+loadBeforeHosting(loaded);
+
+async function load(): Promise<void> {
+  const file = createRequire(moduleUrl(import.meta.url)).resolve("@sqlite.org/sqlite-wasm/sqlite3.wasm");
+  const compiled = await WebAssembly.compile(withPolling(readFileSync(file)));
+  if (WebAssembly.Module.imports(compiled).some(({ kind }) => kind === "global"))
+    throw new Error("this build of SQLite imports globals: install the version that the SDK asks for");
+  // The package's types leave out Emscripten's options.
+  const start = (await import("@sqlite.org/sqlite-wasm")).default as (options: object) => Promise<Library>;
+  library = await start({
+    instantiateWasm: (imports: object, done: (instance: object) => void) =>
+      done(new WebAssembly.Instance(compiled, imports)),
+  });
+  ({ capi, wasm } = library);
+  native = wasm.exports as Functions;
+  [OUT, SECOND_OUT] = [wasm.alloc(8), wasm.alloc(8)];
+}
 
 export type Pointer = number;
 
@@ -57,11 +77,6 @@ interface Functions extends Polling {
   emscripten_stack_get_current(): Pointer;
   _emscripten_stack_restore(to: Pointer): void;
 }
-
-export const native = wasm.exports as Functions;
-
-/** Where a C function leaves up to two results. They must be read before the next is called. */
-export const [OUT, SECOND_OUT] = [wasm.alloc(8), wasm.alloc(8)];
 
 /** A view of SQLite's heap, which lasts until that next grows. */
 export const heap = (at: Pointer, bytes: number): Buffer => Buffer.from(wasm.heap8u().buffer, at, bytes);

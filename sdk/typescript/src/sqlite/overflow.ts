@@ -1,12 +1,17 @@
 // A statement that recurses too deeply damages the heap that all connections share. Either an exception passes through
 // SQLite, or its own stack, which has no guard, runs into its static data. See journal/bugs/sql-overflowed-the-shared-stack.md.
 
-import { heap, native, wasm } from "./library.js";
+import { heap, loaded, native, type Pointer, wasm } from "./library.js";
 
-const STACK_TOP = native.emscripten_stack_get_current();
-/** The stack has 512 KiB, and grows downwards. Nothing else writes here. */
-const CANARY = STACK_TOP - (480 << 10);
-const UNTOUCHED = Buffer.from(heap(CANARY, 2048));
+let stackTop: Pointer;
+let canary: Pointer;
+let untouched: Buffer;
+
+void loaded.then(() => {
+  stackTop = native.emscripten_stack_get_current();
+  canary = stackTop - (480 << 10); // the stack has 512 KiB, and grows downwards. Nothing else writes here.
+  untouched = Buffer.from(heap(canary, 2048));
+});
 
 export const NESTED_TOO_DEEPLY = "the statement is nested too deeply";
 
@@ -20,7 +25,7 @@ export function abandon(why: Error): never {
 
 /** If so, no function of SQLite's may be called until the heap has been reset. */
 export const overflowed = (): boolean =>
-  abandoned || native.emscripten_stack_get_current() !== STACK_TOP || !UNTOUCHED.equals(heap(CANARY, UNTOUCHED.length));
+  abandoned || native.emscripten_stack_get_current() !== stackTop || !untouched.equals(heap(canary, untouched.length));
 
 /** Returns a way to put the heap back as it is now, since to load SQLite again could not be done synchronously. */
 export function snapshot(): () => void {
@@ -28,7 +33,7 @@ export function snapshot(): () => void {
   return () => {
     abandoned = false;
     wasm.heap8u().set(saved);
-    native._emscripten_stack_restore(STACK_TOP);
+    native._emscripten_stack_restore(stackTop);
     native.sqlite3_randomness(0, 0); // or random() would repeat itself
   };
 }

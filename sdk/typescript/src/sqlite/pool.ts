@@ -1,5 +1,5 @@
 import { Connection } from "./connection.js";
-import { memoryUsed } from "./library.js";
+import { loaded, memoryUsed } from "./library.js";
 import { snapshot } from "./overflow.js";
 
 /** A process keeps connections open up to so many bytes in all. */
@@ -9,7 +9,13 @@ const MAX_IDLE_MEMORY = 32 << 20;
 export class Pool {
   /** By their actors' IDs, the least recently used first. Each has the stamp of the file that its cache is of. */
   readonly #kept = new Map<string, { stamp: string; connection: Connection }>();
-  readonly #restoreHeap = snapshot();
+  #restoreHeap = () => {};
+
+  constructor() {
+    void loaded.then(() => {
+      this.#restoreHeap = snapshot();
+    });
+  }
 
   /** Ends every connection, whether or not it is in use, without SQLite's help. */
   reset(): void {

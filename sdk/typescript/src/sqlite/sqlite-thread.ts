@@ -3,6 +3,7 @@
 import { parentPort, workerData } from "node:worker_threads";
 import { type Bytes, fromArray } from "../core/bytes.js";
 import { Connection } from "./connection.js";
+import { loaded } from "./library.js";
 import { NESTED_TOO_DEEPLY, overflowed } from "./overflow.js";
 import { PAGE_SIZE, PagedFile } from "./paged.js";
 import type { Order, Report, Shared } from "./thread.js";
@@ -51,4 +52,4 @@ parentPort?.on("message", ({ state, ...statement }: Order) => {
   }
   connection.close();
 });
-parentPort?.postMessage("ready");
+void loaded.then(() => parentPort?.postMessage("ready"));

@@ -5,6 +5,7 @@ import { on, once } from "node:events";
 import { Worker } from "node:worker_threads";
 import { asHost } from "../core/origin.js";
 import { MAX_WRITTEN_VALUES } from "../core/turn.js";
+import { moduleUrl } from "../host/module-url.js";
 import type { DatabaseFile } from "./file.js";
 import { type FileState, PAGE_SIZE } from "./paged.js";
 import { type SqlArgument, SqlError, type SqlResult } from "./values.js";
@@ -139,7 +140,7 @@ function start() {
     maxWritten: MAX_WRITTEN_VALUES,
   };
   // It must not load the modules that the program's options name.
-  const worker = new Worker(new URL("./sqlite-thread.js", import.meta.url), {
+  const worker = new Worker(new URL("./sqlite-thread.js", moduleUrl(import.meta.url)), {
     workerData: shared,
     execArgv: [],
     env: {},

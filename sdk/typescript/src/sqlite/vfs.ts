@@ -1,6 +1,6 @@
 // The only file system that a connection has. It has one file: that of the statement which is running.
 
-import { capi, heap, library, wasm } from "./library.js";
+import { capi, heap, library, loaded, wasm } from "./library.js";
 import { PAGE_SIZE, type PagedFile } from "./paged.js";
 
 export const VFS_NAME = "berth";
@@ -38,46 +38,49 @@ function attempt<Code>(operation: (file: PagedFile) => Code) {
 
 const ok = (_?: unknown) => capi.SQLITE_OK;
 
-const io = new capi.sqlite3_io_methods();
-const vfs = new capi.sqlite3_vfs();
-const standard = new capi.sqlite3_vfs(capi.sqlite3_vfs_find(null as never)) as unknown as Record<string, unknown>;
-const { $xRandomness, $xCurrentTime, $xCurrentTimeInt64, $szOsFile } = standard;
-Object.assign(io, { $iVersion: 1 });
-Object.assign(vfs, { $iVersion: 2, $mxPathname: 64, $szOsFile, $xRandomness, $xCurrentTime, $xCurrentTimeInt64 });
+void loaded.then(() => {
+  const io = new capi.sqlite3_io_methods();
+  const vfs = new capi.sqlite3_vfs();
+  const standard = new capi.sqlite3_vfs(capi.sqlite3_vfs_find(null as never)) as unknown as Record<string, unknown>;
+  const { $xRandomness, $xCurrentTime, $xCurrentTimeInt64, $szOsFile } = standard;
+  Object.assign(io, { $iVersion: 1 });
+  Object.assign(vfs, { $iVersion: 2, $mxPathname: 64, $szOsFile, $xRandomness, $xCurrentTime, $xCurrentTimeInt64 });
 
-library.vfs.installVfs({
-  io: {
-    struct: io,
-    methods: {
-      xRead: (_, into, bytes, at) =>
-        attempt((file) => (file.read(heap(into, bytes), Number(at)) ? ok() : capi.SQLITE_IOERR_SHORT_READ)),
-      xWrite: (_, from, bytes, at) => attempt((file) => ok(file.write(heap(from, bytes), Number(at)))),
-      xTruncate: (_, size) => attempt((file) => ok(file.truncate(Number(size)))),
-      xFileSize: (_, out) => attempt((file) => ok(heap(out, 8).writeBigInt64LE(BigInt(file.state.pages * PAGE_SIZE)))),
-      xCheckReservedLock: (_, out) => ok(wasm.poke32(out, 0)),
-      xFileControl: () => capi.SQLITE_NOTFOUND,
-      xSectorSize: () => PAGE_SIZE as never,
-      xDeviceCharacteristics: () => 0,
-      xClose: () => ok(),
-      xSync: () => ok(),
-      xLock: () => ok(),
-      xUnlock: () => ok(),
-    },
-  },
-  vfs: {
-    struct: vfs,
-    name: VFS_NAME,
-    methods: {
-      xOpen(_, _name, file, flags, outFlags) {
-        const isDatabase = (flags & capi.SQLITE_OPEN_MAIN_DB) !== 0;
-        wasm.poke32(file, isDatabase ? io.pointer : 0);
-        if (outFlags) wasm.poke32(outFlags, flags);
-        return isDatabase ? ok() : capi.SQLITE_CANTOPEN;
+  library.vfs.installVfs({
+    io: {
+      struct: io,
+      methods: {
+        xRead: (_, into, bytes, at) =>
+          attempt((file) => (file.read(heap(into, bytes), Number(at)) ? ok() : capi.SQLITE_IOERR_SHORT_READ)),
+        xWrite: (_, from, bytes, at) => attempt((file) => ok(file.write(heap(from, bytes), Number(at)))),
+        xTruncate: (_, size) => attempt((file) => ok(file.truncate(Number(size)))),
+        xFileSize: (_, out) =>
+          attempt((file) => ok(heap(out, 8).writeBigInt64LE(BigInt(file.state.pages * PAGE_SIZE)))),
+        xCheckReservedLock: (_, out) => ok(wasm.poke32(out, 0)),
+        xFileControl: () => capi.SQLITE_NOTFOUND,
+        xSectorSize: () => PAGE_SIZE as never,
+        xDeviceCharacteristics: () => 0,
+        xClose: () => ok(),
+        xSync: () => ok(),
+        xLock: () => ok(),
+        xUnlock: () => ok(),
       },
-      xAccess: (_, _name, _flags, out) => ok(wasm.poke32(out, 0)),
-      xFullPathname: (_, name, bytes, out) => ok(wasm.cstrncpy(out, name, bytes)),
-      xDelete: () => ok(),
-      xGetLastError: () => ok(),
     },
-  },
+    vfs: {
+      struct: vfs,
+      name: VFS_NAME,
+      methods: {
+        xOpen(_, _name, file, flags, outFlags) {
+          const isDatabase = (flags & capi.SQLITE_OPEN_MAIN_DB) !== 0;
+          wasm.poke32(file, isDatabase ? io.pointer : 0);
+          if (outFlags) wasm.poke32(outFlags, flags);
+          return isDatabase ? ok() : capi.SQLITE_CANTOPEN;
+        },
+        xAccess: (_, _name, _flags, out) => ok(wasm.poke32(out, 0)),
+        xFullPathname: (_, name, bytes, out) => ok(wasm.cstrncpy(out, name, bytes)),
+        xDelete: () => ok(),
+        xGetLastError: () => ok(),
+      },
+    },
+  });
 });

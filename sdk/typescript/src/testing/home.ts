@@ -9,6 +9,7 @@ import { Pacer } from "../core/pacer.js";
 import { Shard } from "../core/shard.js";
 import { SOCKET_METHOD } from "../core/sockets.js";
 import { OUTPUT } from "../core/task.js";
+import { loading } from "../host/loading.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
 import * as wire from "../wire/messages.js";
 import { leaveOutKeys, readPage } from "./pages.js";
@@ -162,6 +163,7 @@ export class Home implements Host {
 
   /** Gets a request answered, as a gateway does. */
   async submit(init: MessageInitShape<typeof wire.RequestSchema>, seq = this.nextSeq()): Promise<wire.Reply> {
+    if (loading) await loading;
     const request = create(wire.RequestSchema, init);
     const refuse = (code: string, detail: string) => create(wire.ReplySchema, { error: { code, detail } });
     const name = request.key.split("/", 2).join("/");
