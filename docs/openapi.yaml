@@ -713,6 +713,7 @@ paths:
               required: [voters]
               properties:
                 voters: {type: array, items: {type: string}, description: Two to five names.}
+                begun: {type: boolean, description: "As in the last answer. The request is then refused as `conflict` if another command has named other voters since."}
       responses:
         "200":
           description: How far the change has come.
@@ -1006,6 +1007,8 @@ components:
       properties:
         name: {type: string}
         cancel: {type: boolean}
+        begun: {type: boolean, description: "Set in an answer. A request with it changes nothing, and is refused as `conflict` if another command has undone the first."}
+        emptied: {type: boolean, description: "In the answer to such a request: every shard has decided that it has no actor there."}
     VotersProgress:
       type: object
       required: [voters, shards, shards_done]
@@ -1014,6 +1017,7 @@ components:
         shards: {type: integer}
         shards_done: {type: integer, description: Those of which every datacenter that is not lost knows that they have these voters alone.}
         waiting_for: {type: array, items: {type: string}, description: The datacenters that the other shards wait for.}
+        begun: {type: boolean, description: The first shard has taken up the voters that the request named.}
     Namespace:
       type: object
       properties:

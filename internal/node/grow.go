@@ -28,8 +28,8 @@ func (n *node) Retire(ctx context.Context, name string, begun bool) (waiting str
 }
 
 // ChangeVoters implements httpapi.Growth.
-func (n *node) ChangeVoters(ctx context.Context, names []string) (*status.VotersProgress, *wire.Error) {
-	return n.admin.ChangeVoters(ctx, names)
+func (n *node) ChangeVoters(ctx context.Context, names []string, begun bool) (*status.VotersProgress, *wire.Error) {
+	return n.admin.ChangeVoters(ctx, names, begun)
 }
 
 // sendRosterAhead puts the roster on a connection before any frame that could name an added datacenter. A node that has come

@@ -11,5 +11,7 @@ func (l *Leader) onEvacuate(from wire.Addr, m *wire.Evacuate) {
 	default:
 		err = l.dir.Closure.Change(m)
 	}
-	l.t.Send(from, &wire.Evacuating{Seq: m.Seq, Error: err, Closure: l.dir.Closure.Record()})
+	l.dir.Closure.OnceCurrent(err, func(err *wire.Error) {
+		l.t.Send(from, &wire.Evacuating{Seq: m.Seq, Error: err, Closure: l.dir.Closure.Record(), Current: err == nil})
+	})
 }

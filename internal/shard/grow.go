@@ -52,7 +52,15 @@ func (l *Leader) onChangeVoters(from wire.Addr, m *wire.ChangeVoters) {
 	if err == nil {
 		err = voters.Change(quorum.Set(m.Voters), m.Version)
 	}
-	l.t.Send(from, &wire.VotersChanged{Seq: m.Seq, Error: err, Voting: voters.Record(), Awaited: uint32(voters.Awaited())})
+	answer := func(err *wire.Error) {
+		peers := l.t.Cluster.Everyone() &^ quorum.Set(l.dir.Lost()).With(l.t.DC())
+		l.t.Send(from, &wire.VotersChanged{Seq: m.Seq, Error: err, Voting: voters.Record(), Awaited: uint32(voters.Awaited()), Peers: uint32(peers)})
+	}
+	if m.Voters == 0 {
+		answer(err)
+	} else {
+		voters.OnceCurrent(err, answer)
+	}
 }
 
 // tellGrowth gives the leader's own node what the first shard has decided of datacenters and voters, once that is durable.

@@ -12,10 +12,7 @@ func (l *Leader) onDefine(from wire.Addr, m *wire.Define) {
 		answer(directory.Result{Err: err})
 		return
 	}
-	if m.Decided {
-		l.dir.Learn(m.Binding)
-	}
-	l.dir.Define(m.Binding, l.t.Now+askLife, answer)
+	l.dir.Define(m, l.t.Now+askLife, answer)
 }
 
 // onCensus tells a node which namespaces there are, unless it knows them all.

@@ -33,7 +33,9 @@ type Evacuate struct {
 	// The only version of the shard's Closure that it may replace, so that a late repeat undoes nothing.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// With close, which must name one datacenter: take the next step toward retiring it.
-	Retire        bool `protobuf:"varint,210,opt,name=retire,proto3" json:"retire,omitempty"`
+	Retire bool `protobuf:"varint,210,opt,name=retire,proto3" json:"retire,omitempty"`
+	// Decide a next version even if this one says what is wanted. No claim that an earlier command left undecided can follow that.
+	Renew         bool `protobuf:"varint,5,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,11 +105,20 @@ func (x *Evacuate) GetRetire() bool {
 	return false
 }
 
+func (x *Evacuate) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
 type Evacuating struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Closure       *Closure               `protobuf:"bytes,3,opt,name=closure,proto3" json:"closure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seq     uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Error   *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Closure *Closure               `protobuf:"bytes,3,opt,name=closure,proto3" json:"closure,omitempty"`
+	// A majority has confirmed the record. A leader that does not say so ignores renew.
+	Current       bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +172,13 @@ func (x *Evacuating) GetClosure() *Closure {
 		return x.Closure
 	}
 	return nil
+}
+
+func (x *Evacuating) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
 }
 
 // EvacuationReport says what a shard of a closed datacenter has left, as of its last count.
@@ -264,18 +282,20 @@ var File_berth_v1_evacuation_proto protoreflect.FileDescriptor
 
 const file_berth_v1_evacuation_proto_rawDesc = "" +
 	"\n" +
-	"\x19berth/v1/evacuation.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/roster.proto\"y\n" +
+	"\x19berth/v1/evacuation.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/roster.proto\"\x8f\x01\n" +
 	"\bEvacuate\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\rR\x05close\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\rR\x04open\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x17\n" +
-	"\x06retire\x18\xd2\x01 \x01(\bR\x06retire\"r\n" +
+	"\x06retire\x18\xd2\x01 \x01(\bR\x06retire\x12\x14\n" +
+	"\x05renew\x18\x05 \x01(\bR\x05renew\"\x8c\x01\n" +
 	"\n" +
 	"Evacuating\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
-	"\aclosure\x18\x03 \x01(\v2\x11.berth.v1.ClosureR\aclosure\"\xc5\x01\n" +
+	"\aclosure\x18\x03 \x01(\v2\x11.berth.v1.ClosureR\aclosure\x12\x18\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xc5\x01\n" +
 	"\x10EvacuationReport\x12\x1a\n" +
 	"\bcounting\x18\x01 \x01(\bR\bcounting\x12\x16\n" +
 	"\x06actors\x18\x02 \x01(\x04R\x06actors\x12\x16\n" +

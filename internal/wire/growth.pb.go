@@ -209,7 +209,7 @@ func (x *Amended) GetRoster() *Roster {
 type ChangeVoters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	// A bit for each datacenter. With none, it only asks.
+	// A bit for each datacenter. With none, it only asks what the leader knows. Otherwise a majority confirms the answer.
 	Voters uint32 `protobuf:"varint,2,opt,name=voters,proto3" json:"voters,omitempty"`
 	// The only version of the shard's Voting that it may replace, so that a late repeat undoes nothing.
 	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
@@ -274,7 +274,9 @@ type VotersChanged struct {
 	Error  *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Voting *Voting                `protobuf:"bytes,3,opt,name=voting,proto3" json:"voting,omitempty"`
 	// A bit for each datacenter that has yet to learn that version, or to pass its barrier.
-	Awaited       uint32 `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited uint32 `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// A bit for each other datacenter that is not lost.
+	Peers         uint32 `protobuf:"varint,5,opt,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *VotersChanged) GetAwaited() uint32 {
 	return 0
 }
 
+func (x *VotersChanged) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return 0
+}
+
 var File_berth_v1_growth_proto protoreflect.FileDescriptor
 
 const file_berth_v1_growth_proto_rawDesc = "" +
@@ -357,12 +366,13 @@ const file_berth_v1_growth_proto_rawDesc = "" +
 	"\fChangeVoters\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06voters\x18\x02 \x01(\rR\x06voters\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8c\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa2\x01\n" +
 	"\rVotersChanged\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12(\n" +
 	"\x06voting\x18\x03 \x01(\v2\x10.berth.v1.VotingR\x06voting\x12\x18\n" +
-	"\aawaited\x18\x04 \x01(\rR\aawaitedB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\aawaited\x18\x04 \x01(\rR\aawaited\x12\x14\n" +
+	"\x05peers\x18\x05 \x01(\rR\x05peersB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_growth_proto_rawDescOnce sync.Once

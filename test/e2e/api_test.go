@@ -246,6 +246,10 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	w.until("the status has an evacuation", func() bool {
 		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"evacuation"`)
 	})
+	w.until("the datacenter is emptied", func() bool {
+		_, text := a.try(node, "POST /v1/admin/evacuate", `{"name": "us-west", "begun": true}`)
+		return strings.Contains(string(text), `"emptied"`)
+	})
 	w.isolate(usWest)
 	w.until("the status has a datacenter that is unconfirmed", func() bool {
 		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"unconfirmed"`)

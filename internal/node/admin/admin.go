@@ -17,6 +17,11 @@
 // under its own lock (node/scrape.go). A gateway has no clock, so it reports a traced request's steps to a span that
 // the node gives it (gateway/trace.go).
 //
+// # Commands that every shard decides
+//
+// Shard 0 decides first, which puts rival commands in order, and every record is read from a majority (closure.go, voters.go).
+// A request that says that its command has begun never goes against a later command. The reasons: journal/commands.md.
+//
 // # Upgrades
 //
 // Each node keeps two numbers in its disk's label, and takes the highest that it hears of (node/versions.go). Its floor
@@ -29,6 +34,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -179,6 +185,17 @@ func askNoting[A answer](ctx context.Context, a *Admin, to wire.Addr, shard wire
 			again.Reset(backoff)
 		}
 	}
+}
+
+// inShards does something in each of a range of shards at once, and returns the first one's error.
+func inShards(from, to int, do func(wire.Shard) *wire.Error) *wire.Error {
+	errs := make([]*wire.Error, to)
+	var doing sync.WaitGroup
+	for shard := from; shard < to; shard++ {
+		doing.Go(func() { errs[shard] = do(wire.Shard(shard)) })
+	}
+	doing.Wait()
+	return cmp.Or(errs...)
 }
 
 // admit counts in a request about a key or a prefix, or about none, unless its namespace has too many. Call leave at its end.

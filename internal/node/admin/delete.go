@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,11 +40,8 @@ func (a *Admin) DeleteNamespace(ctx context.Context, name string) (waiting strin
 }
 
 func (a *Admin) decideDeletion(ctx context.Context, name string) *wire.Error {
-	if err := a.NeedVersion(wire.Version2, "deleting a namespace"); err != nil {
+	if err := cmp.Or(a.NeedVersion(wire.Version2, "deleting a namespace"), a.needNamespaces()); err != nil {
 		return err
-	}
-	if !a.cfg.Namespaces.Complete() {
-		return wire.Errorf(wire.CodeUnavailable, "the node has yet to hear which namespaces there are")
 	}
 	deciding, cancel := context.WithTimeout(ctx, timeout-pollTimeout)
 	defer cancel()

@@ -1,10 +1,8 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/wire"
@@ -12,63 +10,65 @@ import (
 
 // Evacuate returns once every shard has decided that a datacenter is closed, or with cancel, that it is open.
 // A closed one then empties itself, and the status says how far it has come. Repeating it does no harm.
-func (a *Admin) Evacuate(ctx context.Context, name string, cancel bool) *wire.Error {
+// With begun it changes nothing, is refused if another command has undone this one, and reports whether every shard is emptied.
+func (a *Admin) Evacuate(ctx context.Context, name string, cancel, begun bool) (empty bool, _ *wire.Error) {
 	c := a.cluster()
 	dc, known := c.DC(name)
 	if !known || c.Retired(dc) {
-		return wire.Errorf(wire.CodeBadRequest, "this cluster has no datacenter %.64q", name)
+		return false, wire.Errorf(wire.CodeBadRequest, "this cluster has no datacenter %.64q", name)
 	}
-	want := &wire.Evacuate{Open: 1 << dc}
-	if !cancel {
-		if err := cmp.Or(a.NeedVersion(wire.Version2, "an evacuation"), a.needOtherHomes(dc)); err != nil {
-			return err
-		}
-		want = &wire.Evacuate{Close: 1 << dc}
+	tooEarly := a.NeedVersion(wire.Version2, "an evacuation")
+	if tooEarly != nil && !cancel {
+		return false, tooEarly
 	}
 	ctx, stop := context.WithTimeout(ctx, timeout-pollTimeout)
 	defer stop()
-	decided := func(c *wire.Closure) bool { return c.GetClosed()&(want.Close|want.Open) == want.Close }
-	errs := make([]*wire.Error, c.Shards)
-	var asking sync.WaitGroup
-	for shard := range errs {
-		asking.Go(func() { errs[shard] = a.decideClosure(ctx, wire.Shard(shard), want, decided) })
+	met := func(c *wire.Closure) bool { return closed(c, dc) != cancel }
+	if !cancel && !begun {
+		return false, a.changeClosures(ctx, closureChange{&wire.Evacuate{Close: 1 << dc, Renew: true}, met},
+			func(first *wire.Closure) *wire.Error { return a.needOtherHomes(dc, first) })
 	}
-	asking.Wait()
-	err := cmp.Or(errs...)
-	if err != nil {
-		err.Maybe = true // other shards may have decided
+	switch records, err := a.readClosures(ctx); {
+	case err != nil:
+		return false, err
+	case !cancel && !records.all(closed, dc):
+		return false, wire.Errorf(wire.CodeConflict, "the evacuation of %s has been cancelled", name)
+	case !cancel:
+		return records.all(emptied, dc), nil
+	case records.any(retired, dc):
+		return false, wire.Errorf(wire.CodeBadRequest, "some shards have retired %s already: finish that with `berth dc retire %[1]s`", name)
+	case begun && records.any(closed, dc):
+		return false, wire.Errorf(wire.CodeConflict, "another command has begun to evacuate %s again", name)
+	case begun:
+		return false, nil
 	}
-	return err
+	return false, a.changeClosures(ctx, closureChange{&wire.Evacuate{Open: 1 << dc, Renew: tooEarly == nil}, met},
+		func(*wire.Closure) *wire.Error { return nil })
 }
 
-func (a *Admin) decideClosure(ctx context.Context, shard wire.Shard, want *wire.Evacuate, decided func(*wire.Closure) bool) *wire.Error {
-	for version := uint64(0); ; {
-		now, err := askLeader[*wire.Evacuating](ctx, a, a.cfg.Self.DC(), shard, func(seq uint64) wire.Message {
-			return &wire.Evacuate{Seq: seq, Close: want.Close, Open: want.Open, Retire: want.Retire, Version: version}
-		})
-		if err != nil || decided(now.Closure) {
-			return err
-		}
-		if now.Closure.GetVersion() == version && !pause(ctx, backoff) {
-			return wire.Errorf(wire.CodeUnavailable, "the voters of shard %d have yet to agree", shard)
-		}
-		version = now.Closure.GetVersion()
+// needNamespaces keeps a node that has just started from taking it that there are none.
+func (a *Admin) needNamespaces() *wire.Error {
+	if !a.cfg.Namespaces.Complete() {
+		return wire.Errorf(wire.CodeUnavailable, "the node has yet to hear which namespaces there are")
 	}
+	return nil
 }
 
-// needOtherHomes refuses to close a datacenter if creates would then fail: those of a namespace that may be nowhere else, or of
-// a kind whose hosts are all there.
-func (a *Admin) needOtherHomes(closing wire.DC) *wire.Error {
-	c, now, name := a.cluster(), a.Status(), a.name(closing)
-	if now.Named(name).Evacuation != nil {
+// needOtherHomes refuses to close a datacenter, beside those that a record closes, if creates would then fail: those of a namespace
+// that may be nowhere else, or of a kind whose hosts are all there.
+func (a *Admin) needOtherHomes(closing wire.DC, record *wire.Closure) *wire.Error {
+	if closed(record, closing) {
 		return nil
 	}
+	if err := a.needNamespaces(); err != nil {
+		return err
+	}
+	c, now, name := a.cluster(), a.Status(), a.name(closing)
 	if now.Named(name).State == status.Lost {
 		return wire.Errorf(wire.CodeBadRequest, "%s has been declared lost, so the others take over its actors by themselves", name)
 	}
 	open := c.Those(func(dc wire.DC) bool {
-		d := now.Named(a.name(dc))
-		return dc != closing && !c.Retired(dc) && d.State != status.Lost && d.Evacuation == nil
+		return dc != closing && !c.Retired(dc) && now.Named(a.name(dc)).State != status.Lost && !closed(record, dc)
 	})
 	if open == 0 {
 		return wire.Errorf(wire.CodeBadRequest, "no other datacenter is left to take the actors of %s", name)

@@ -3,10 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
-	"slices"
-	"sync"
 
-	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/wire"
 )
@@ -25,10 +22,10 @@ func (a *Admin) Retire(ctx context.Context, name string, begun bool) (waiting st
 	case dc == a.cfg.Self.DC():
 		return "", wire.Errorf(wire.CodeBadRequest, "this node is in %s: ask one of a datacenter that stays", name)
 	}
-	if err := cmp.Or(a.NeedVersion(wire.Version2, "retiring a datacenter"), a.mayRetire(dc)); err != nil {
+	if err := cmp.Or(a.NeedVersion(wire.Version2, "retiring a datacenter"), a.needNamespaces(), a.needUnlisted(dc)); err != nil {
 		return "", err
 	}
-	ctx, stop := context.WithTimeout(ctx, timeout-2*pollTimeout)
+	ctx, stop := context.WithTimeout(ctx, timeout-pollTimeout)
 	defer stop()
 	// Every shard has the datacenter as leaving before any is asked to retire it. That comes last in the first shard, since the
 	// roster then removes the nodes, without which no other shard could finish.
@@ -57,17 +54,14 @@ func (a *Admin) Retire(ctx context.Context, name string, begun bool) (waiting st
 	return "", err
 }
 
-func (a *Admin) mayRetire(dc wire.DC) *wire.Error {
+func (a *Admin) needUnlisted(dc wire.DC) *wire.Error {
 	settings := a.cfg.Namespaces.StandbySettings()
 	for _, namespace := range settings.EverListed() {
 		if within := settings.Of(namespace).Within; within != 0 && within.Allows(dc) {
 			return wire.Errorf(wire.CodeBadRequest, "%s lists %s: first name others with `berth namespace set %[1]s --datacenters`", namespace, a.name(dc))
 		}
 	}
-	if a.Status().Named(a.name(dc)).State == status.Lost {
-		return nil
-	}
-	return a.needOtherHomes(dc)
+	return nil
 }
 
 // needEmptyAndVoteless has the shards take the last step together, so that until then an operator can call it all off.
@@ -83,22 +77,25 @@ func (a *Admin) needEmptyAndVoteless(dc wire.DC) *wire.Error {
 	return nil
 }
 
-func leaving(c *wire.Closure, dc wire.DC) bool { return quorum.Set(c.GetLeaving()).Has(dc) }
-
-func retired(c *wire.Closure, dc wire.DC) bool { return quorum.Set(c.Retired()).Has(dc) }
+func retiring(dc wire.DC, until func(*wire.Closure, wire.DC) bool) closureChange {
+	return closureChange{&wire.Evacuate{Close: 1 << dc, Retire: true}, func(c *wire.Closure) bool { return until(c, dc) }}
+}
 
 func (a *Admin) beginToRetire(ctx context.Context, dc wire.DC) *wire.Error {
-	_, err := a.askToRetire(ctx, dc, 0, a.cluster().Shards, func(c *wire.Closure) bool { return leaving(c, dc) })
-	return err
+	return a.changeClosures(ctx, retiring(dc, leaving), func(first *wire.Closure) *wire.Error {
+		if a.Status().Named(a.name(dc)).State == status.Lost {
+			return nil
+		}
+		return a.needOtherHomes(dc, first)
+	})
 }
 
 // needNotCancelled overrides a cancellation that came too late for some shard, and has failed for that reason.
 func (a *Admin) needNotCancelled(ctx context.Context, dc wire.DC) *wire.Error {
-	records, err := a.askToRetire(ctx, dc, 0, a.cluster().Shards, func(*wire.Closure) bool { return true })
-	switch {
-	case err != nil || !slices.ContainsFunc(records, func(c *wire.Closure) bool { return !leaving(c, dc) }):
+	switch records, err := a.readClosures(ctx); {
+	case err != nil || records.all(leaving, dc):
 		return err
-	case slices.ContainsFunc(records, func(c *wire.Closure) bool { return retired(c, dc) }):
+	case records.any(retired, dc):
 		return a.beginToRetire(ctx, dc)
 	}
 	return wire.Errorf(wire.CodeBadRequest, "the retirement of %s has been cancelled", a.name(dc))
@@ -106,26 +103,12 @@ func (a *Admin) needNotCancelled(ctx context.Context, dc wire.DC) *wire.Error {
 
 // retireInShards returns once each of a range of shards has taken the last step.
 func (a *Admin) retireInShards(ctx context.Context, dc wire.DC, from, to int) *wire.Error {
-	cancelled := func(c *wire.Closure) bool { return !leaving(c, dc) }
-	records, err := a.askToRetire(ctx, dc, from, to, func(c *wire.Closure) bool { return retired(c, dc) || cancelled(c) })
-	if err == nil && slices.ContainsFunc(records, cancelled) {
-		return wire.Errorf(wire.CodeConflict, "somebody is cancelling it")
-	}
-	return err
-}
-
-// askToRetire has each of a range of shards take steps until its record is far enough, and returns those records.
-func (a *Admin) askToRetire(ctx context.Context, dc wire.DC, from, to int, farEnough func(*wire.Closure) bool) ([]*wire.Closure, *wire.Error) {
-	records, errs := make([]*wire.Closure, to), make([]*wire.Error, to)
-	var asking sync.WaitGroup
-	for shard := from; shard < to; shard++ {
-		asking.Go(func() {
-			errs[shard] = a.decideClosure(ctx, wire.Shard(shard), &wire.Evacuate{Close: 1 << dc, Retire: true}, func(c *wire.Closure) bool {
-				records[shard] = c
-				return farEnough(c)
-			})
+	return inShards(from, to, func(shard wire.Shard) *wire.Error {
+		return a.changeClosure(ctx, shard, retiring(dc, retired), func(c *wire.Closure) *wire.Error {
+			if !leaving(c, dc) {
+				return wire.Errorf(wire.CodeConflict, "somebody is cancelling it")
+			}
+			return nil
 		})
-	}
-	asking.Wait()
-	return records[from:], cmp.Or(errs...)
+	})
 }

@@ -62,12 +62,12 @@ func (b *hostileBackend) AddDatacenter(context.Context, *wire.AddDatacenter) (*c
 	return nil, b.refuse(operated)
 }
 
-func (b *hostileBackend) ChangeVoters(context.Context, []string) (*status.VotersProgress, *wire.Error) {
+func (b *hostileBackend) ChangeVoters(context.Context, []string, bool) (*status.VotersProgress, *wire.Error) {
 	return nil, b.refuse(operated)
 }
 
-func (b *hostileBackend) Evacuate(context.Context, string, bool) *wire.Error {
-	return b.refuse(operated)
+func (b *hostileBackend) Evacuate(context.Context, string, bool, bool) (bool, *wire.Error) {
+	return false, b.refuse(operated)
 }
 
 func (b *hostileBackend) Amend(context.Context, *wire.Amend) (*cluster.Cluster, *wire.Error) {

@@ -28,7 +28,7 @@ type Growth interface {
 	// SureOfDatacenters reports whether the node knows of every addition that has been acknowledged. Ask it before Cluster.
 	SureOfDatacenters() bool
 	// ChangeVoters only asks if names is nil.
-	ChangeVoters(ctx context.Context, names []string) (*status.VotersProgress, *wire.Error)
+	ChangeVoters(ctx context.Context, names []string, begun bool) (*status.VotersProgress, *wire.Error)
 }
 
 // NewDatacenter is a datacenter that is to be added.
@@ -49,6 +49,8 @@ func DescribeDatacenter(name string, nodes []cluster.Node) NewDatacenter {
 // Voters names the datacenters that are to vote.
 type Voters struct {
 	Voters []string `json:"voters"`
+	// Begun is as in the last answer. This request is then refused if another command has named other voters since.
+	Begun bool `json:"begun,omitempty"`
 }
 
 func (h *handler) serveAddDatacenter(w http.ResponseWriter, r *http.Request, _ target) {
@@ -66,7 +68,7 @@ func (h *handler) serveAddDatacenter(w http.ResponseWriter, r *http.Request, _ t
 }
 
 func (h *handler) serveVoters(w http.ResponseWriter, r *http.Request, _ target) {
-	progress, err := h.backend.ChangeVoters(r.Context(), nil)
+	progress, err := h.backend.ChangeVoters(r.Context(), nil, false)
 	answerJSON(w, progress, err)
 }
 
@@ -76,7 +78,7 @@ func (h *handler) serveChangeVoters(w http.ResponseWriter, r *http.Request, _ ta
 		refuse(w, err)
 		return
 	}
-	progress, err := h.backend.ChangeVoters(r.Context(), append([]string{}, v.Voters...))
+	progress, err := h.backend.ChangeVoters(r.Context(), append([]string{}, v.Voters...), v.Begun)
 	answerJSON(w, progress, err)
 }
 

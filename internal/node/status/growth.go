@@ -18,6 +18,8 @@ type VotersProgress struct {
 	// ShardsDone counts those of which every datacenter that is not lost knows that they have these voters alone.
 	ShardsDone int      `json:"shards_done"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Begun says that the first shard has taken up the voters that a request named.
+	Begun bool `json:"begun,omitempty"`
 }
 
 func (a *assembly) anyLeader(match func(*wire.LeaderReport) bool) bool {

@@ -3,25 +3,29 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/node/status"
+)
+
+const (
+	// askAgainAfter is long, since a node logs each request.
+	askAgainAfter   = 5 * time.Second
+	awaitingReports = "Waiting for the shards to report"
 )
 
 // Evacuate returns once a datacenter is home to no actor, and holds no copy that another could hold.
 func (s *Session) Evacuate(ctx context.Context, dc string) error {
 	var last *status.Evacuation
 	err := s.followEvacuation(ctx, httpapi.Evacuate{Name: dc}, func(d status.Datacenter) (string, error) {
-		switch was := last; {
-		case d.Evacuation == nil && was == nil:
-			return "Waiting for the shards to report", nil
-		case d.Evacuation == nil:
-			return "", fmt.Errorf("the evacuation of %s has been cancelled", dc)
-		case d.State == status.Lost && !d.Evacuation.Done:
-			return "", fmt.Errorf("%s has been declared lost, so the others take over its actors by themselves", dc)
-		}
-		if last = d.Evacuation; last.Done {
+		switch last = d.Evacuation; {
+		case last == nil:
+			return awaitingReports, nil
+		case last.Done:
 			return "", nil
+		case d.State == status.Lost:
+			return "", fmt.Errorf("%s has been declared lost, so the others take over its actors by themselves", dc)
 		}
 		return last.Progress, nil
 	})
@@ -52,20 +56,26 @@ func (s *Session) CancelEvacuation(ctx context.Context, dc string) error {
 	return err
 }
 
-// followEvacuation makes its request only until that succeeds. A repeat could undo another operator's.
+// followEvacuation makes its request only until that succeeds, since a repeat could undo another operator's. From then on it asks
+// whether the request still stands. A status cannot say that: its reports may be old, or missing.
 func (s *Session) followEvacuation(ctx context.Context, e httpapi.Evacuate, lacks func(status.Datacenter) (string, error)) error {
-	decided := false
+	decided, askAt := false, time.Now()
 	return s.follow(ctx, func() (string, error) {
-		if !decided {
-			if err := s.postJSON(ctx, httpapi.EvacuatePath, e, new(httpapi.Evacuate)); err != nil {
+		var answer httpapi.Evacuating
+		if !decided || e.Begun && !time.Now().Before(askAt) {
+			if err := s.postJSON(ctx, httpapi.EvacuatePath, e, &answer); err != nil {
 				return "", err
 			}
-			decided = true
+			decided, e.Begun, askAt = true, answer.Begun, time.Now().Add(askAgainAfter)
 		}
 		c, err := s.Cluster(ctx)
 		if err != nil {
 			return "", err
 		}
-		return lacks(c.Named(e.Name))
+		lacking, err := lacks(c.Named(e.Name))
+		if lacking == "" && e.Begun && !e.Cancel && !answer.Emptied { // a node of an earlier release does not say Begun
+			lacking, askAt = awaitingReports, time.Now()
+		}
+		return lacking, err
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/dev"
 	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/internal/wire"
 )
 
 const growthPoll = 250 * time.Millisecond
@@ -116,11 +117,13 @@ func (s *Session) lacksToServe(c *status.Status, name string) string {
 // ChangeVoters returns once every datacenter that is not lost knows that these vote, and no others.
 func (s *Session) ChangeVoters(ctx context.Context, names []string) error {
 	var p status.VotersProgress
+	request := httpapi.Voters{Voters: names}
 	err := s.follow(ctx, func() (string, error) {
 		p = status.VotersProgress{}
-		if err := s.postJSON(ctx, httpapi.VotersPath, httpapi.Voters{Voters: names}, &p); err != nil || p.ShardsDone == p.Shards {
+		if err := s.postJSON(ctx, httpapi.VotersPath, request, &p); err != nil || p.ShardsDone == p.Shards {
 			return "", err
 		}
+		request.Begun = p.Begun
 		lacking := fmt.Sprintf("%d of %d shards have the new voters", p.ShardsDone, p.Shards)
 		if len(p.WaitingFor) > 0 {
 			lacking += ". The rest wait for " + strings.Join(p.WaitingFor, ", ")
@@ -153,7 +156,9 @@ func (s *Session) follow(ctx context.Context, step func() (lacking string, _ err
 	for {
 		lacking, err := step()
 		if problem, ok := errors.AsType[*Problem](err); ok && problem.Retryable {
-			lacking = "Waiting: " + problem.Detail
+			if lacking = "Waiting: " + problem.Detail; problem.Code == wire.CodeNoMajority {
+				lacking += ". If only that datacenter is cut off, ask another"
+			}
 		} else if err != nil || lacking == "" {
 			return err
 		}

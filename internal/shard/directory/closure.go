@@ -35,6 +35,11 @@ func (c *Closure) adopt(record *wire.Closure) {
 // Record returns the last version that is known here, or nil.
 func (c *Closure) Record() *wire.Closure { return c.record }
 
+// OnceCurrent calls answer with the refusal, if there is one, or else once a majority has confirmed Record, or cannot.
+func (c *Closure) OnceCurrent(refusal *wire.Error, answer func(*wire.Error)) {
+	c.d.onceCurrent(closedKey, refusal, answer)
+}
+
 // Any reports whether some datacenter is closed.
 func (c *Closure) Any() bool { return c.record.GetClosed() != 0 }
 
@@ -67,11 +72,11 @@ func (c *Closure) Standbys(home wire.DC, within wire.Within) quorum.Set {
 func (c *Closure) Change(m *wire.Evacuate) *wire.Error {
 	closed := (c.record.GetClosed() | m.Close) &^ m.Open
 	switch everyone := c.d.t.Cluster.Everyone(); {
-	case m.Version != c.record.GetVersion() || closed == c.record.GetClosed():
+	case m.Version != c.record.GetVersion() || closed == c.record.GetClosed() && !m.Renew:
 		return nil
 	case m.Open&c.record.Retired() != 0:
 		return wire.Errorf(wire.CodeBadRequest, "that datacenter has been retired, at least in shard %d: finish that with `berth dc retire`", c.d.t.Shard)
-	case m.Close != 0 && everyone&^quorum.Set(closed|c.d.Lost()) == 0:
+	case closed&^c.record.GetClosed() != 0 && everyone&^quorum.Set(closed|c.d.Lost()) == 0:
 		return wire.Errorf(wire.CodeBadRequest, "no other datacenter is left to take the actors")
 	}
 	return c.propose(func(next *wire.Closure) {

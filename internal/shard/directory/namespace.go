@@ -54,9 +54,16 @@ func (d *Directory) Census(m *wire.Census) *wire.Namespaces {
 
 // Define proposes a version of a namespace's record, if it is the next. Once that version
 // is decided, for this claim or another, it calls done as a Query does, with the latest.
-func (d *Directory) Define(claim *wire.Binding, expires time.Duration, done func(Result)) {
+func (d *Directory) Define(m *wire.Define, expires time.Duration, done func(Result)) {
+	claim := m.Binding
+	if m.Decided {
+		d.Learn(claim)
+	}
 	q := &Query{Key: claim.Key, Need: Routine, Version: claim.Version, Done: done, Expires: expires}
 	last := d.Binding(claim.Key)
+	if claim.Version <= last.GetVersion() && !m.Decided { // a repeat must not be confirmed by a record that has been replaced
+		q.Need = Authoritative
+	}
 	if claim.Version == last.GetVersion()+1 && !d.InFlight(claim.Key) && !last.GetNamespace().GetDeleted() {
 		if err := d.NeedMajority(); err != nil {
 			q.fail(err)

@@ -77,3 +77,13 @@ func (d *Directory) count(from wire.DC, m *wire.ReadResult) {
 		d.advance(q)
 	}
 }
+
+// onceCurrent answers an operator's command with its refusal, or else once a majority has confirmed this shard's copy of a record.
+// A datacenter that is cut off would otherwise say that what is wanted is so already.
+func (d *Directory) onceCurrent(key string, refusal *wire.Error, answer func(*wire.Error)) {
+	if refusal != nil {
+		answer(refusal)
+		return
+	}
+	d.Resolve(&Query{Key: key, Need: Authoritative, Expires: d.t.Now + wire.MaxTimeout, Done: func(r Result) { answer(r.Err) }})
+}

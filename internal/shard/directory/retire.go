@@ -29,6 +29,8 @@ func (c *Closure) Retire(m *wire.Evacuate) *wire.Error {
 		return wire.Errorf(wire.CodeConflict, "%s has a vote in shard %d", d.name(dc), d.t.Shard)
 	case !c.Emptied(dc) && !d.lost(p):
 		return wire.Errorf(wire.CodeConflict, "%s may have actors of shard %d", d.name(dc), d.t.Shard)
+	case d.silent() != 0:
+		return wire.Errorf(wire.CodeConflict, "%s", d.needEveryone().Detail)
 	case !c.Sealed(): // it may have been given a vote by a datacenter that had yet to hear that it is leaving
 		return wire.Errorf(wire.CodeConflict, "shard %d has yet to hear from every datacenter", d.t.Shard)
 	}

@@ -40,6 +40,11 @@ func (v *Voters) adopt(r *wire.Roster) {
 // Record returns the last version that is known here.
 func (v *Voters) Record() *wire.Voting { return v.record }
 
+// OnceCurrent is as for a Closure.
+func (v *Voters) OnceCurrent(refusal *wire.Error, answer func(*wire.Error)) {
+	v.d.onceCurrent(votersKey, refusal, answer)
+}
+
 // Change proposes the next step toward a set of voters, if version is that of the record. The asker sees the outcome when it asks again.
 func (v *Voters) Change(wanted quorum.Set, version uint64) *wire.Error {
 	d, now := v.d, v.d.consensus.Voters
