@@ -139,7 +139,7 @@ func TestACommandThatSucceedsHasDoneWhatItSays(t *testing.T) {
 			o.must(dcA, c)
 			time.Sleep(time.Second)
 			o.setCut(dcA, true)
-			<-o.begin(dcB, aWhile, opposite.run)
+			o.Log(<-o.begin(dcB, aWhile, opposite.run))
 			o.throughAHeal(dcA, dcA, c)
 		})
 		for _, at := range moments(pair.lasts) {
@@ -150,12 +150,12 @@ func TestACommandThatSucceedsHasDoneWhatItSays(t *testing.T) {
 					ended := o.begin(dcB, time.Second, opposite.run)
 					time.Sleep(at - tick)
 					o.setCut(dcB, true)
-					<-ended
+					o.Log(<-ended)
 					o.throughAHeal(dcA, dcB, c)
 				})
 			}
 			story(fmt.Sprint("interrupted at ", at), func(o *operated) {
-				<-o.begin(dcA, at, c.run)
+				o.Log(<-o.begin(dcA, at, c.run))
 				time.Sleep(time.Second)
 				if o.must(dcB, c); !o.holds(c) {
 					o.Fatal("the repeat succeeded, and does not hold")
@@ -167,7 +167,8 @@ func TestACommandThatSucceedsHasDoneWhatItSays(t *testing.T) {
 				}
 			})
 			story(fmt.Sprint("with the opposite at ", at), func(o *operated) {
-				if one, other := o.race(c, opposite, at); (one || other) && !(other && o.holds(opposite) || one && o.holds(c)) {
+				one, other := o.race(c, opposite, at)
+				if kept := other && o.holds(opposite) || one && o.holds(c); (one || other) && !kept {
 					o.Fatal("no command that succeeded holds")
 				}
 			})
