@@ -1206,6 +1206,8 @@ components:
                   copies_left: {type: integer}
                   copies_kept: {type: integer, description: Those that no other datacenter may hold.}
                   copies_set_aside: {type: integer, description: "Those that only `berth backup salvage` reads."}
+                  counting: {type: boolean, description: Some shard has yet to give its counts.}
+                  retiring: {type: boolean, description: Some shard has begun to retire it.}
                   progress: {type: string, description: "The same for people, with whatever is in the way."}
               failover:
                 type: object

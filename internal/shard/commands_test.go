@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/cli"
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -179,9 +182,58 @@ func TestACommandThatSucceedsHasDoneWhatItSays(t *testing.T) {
 func TestOfTwoEvacuationsThatWouldLeaveAKindNoHomeOneIsRefused(t *testing.T) {
 	for _, lead := range moments(firstRequest) {
 		operate(t, func(o *operated) {
+			o.scarce = true
 			if one, other := o.race(evacuating(dcC), evacuating(dcD), lead); one == other {
 				o.Fatalf("%v apart, the first and the second succeeded: %v", lead, one)
 			}
 		})
 	}
+}
+
+func TestTwoVotersAreRetiredAtOnce(t *testing.T) {
+	for _, lead := range moments(longestCommand) {
+		operate(t, func(o *operated) {
+			if one, other := o.race(retiring(dcC), retiring(dcD), lead); !one || !other {
+				o.Fatalf("%v apart, one has failed", lead)
+			}
+		})
+	}
+}
+
+// inShard does something to one shard's leader in a, as a command would that is then interrupted.
+func (o *operated) inShard(shard int, do func(*directory.Directory) *wire.Error) {
+	o.Helper()
+	o.mu.Lock()
+	err := do(o.shards[shard].leaders[dcA].dir)
+	if o.mu.Unlock(); err != nil {
+		o.Fatal(err)
+	}
+	time.Sleep(aWhile)
+}
+
+func TestARetirementTakesAVoteThatOnlySomeShardsStillGive(t *testing.T) {
+	operate(t, func(o *operated) {
+		o.inShard(0, func(d *directory.Directory) *wire.Error { return d.Voters.Change(quorum.Of(dcA, dcB, dcC), 0) })
+		o.must(dcA, retiring(dcD))
+	})
+}
+
+func TestADatacenterThatOnlySomeShardsHaveRetiredIsNotLost(t *testing.T) {
+	operate(t, func(o *operated) {
+		o.must(dcA, voting("abc"))
+		for _, shard := range []int{0, 1, 1} {
+			o.inShard(shard, func(d *directory.Directory) *wire.Error {
+				return d.Closure.Retire(&wire.Evacuate{Close: 1 << dcD, Retire: true, Version: d.Closure.Record().GetVersion()})
+			})
+		}
+		o.setCut(dcD, true)
+		if state := o.nodes[dcA].Status().Named("d").State; state != status.Unreachable {
+			o.Errorf("d is %s", state)
+		}
+		if cancel := cancelling(dcD); o.succeeded(cancel, o.begin(dcA, commandLimit, cancel.run)) || !o.holds(evacuating(dcD)) {
+			o.Error("a cancellation that is too late must change nothing")
+		}
+		o.setCut(dcD, false)
+		o.must(dcA, retiring(dcD))
+	})
 }

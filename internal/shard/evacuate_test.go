@@ -117,3 +117,28 @@ func TestARetirementWaitsForAnActorThatCannotLeave(t *testing.T) {
 		t.Fatalf("a should be retired, and c have its actor: {%v}, {%v}", dir.Closure.Record(), dir.Binding(savedKey))
 	}
 }
+
+func TestAnEmptiedDatacenterCountsTheCopiesThatItTakesLater(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.ask(dcA, &wire.Evacuate{Close: 1<<dcB | 1<<dcC})
+	s.run(10 * time.Second)
+	s.setStandby(true)
+	s.run(10 * time.Second)
+	if r := s.leaders[dcB].evacuator.Report(); !s.leaders[dcB].holder.HasCopy(savedKey) || r.Kept != 1 || r.Counting {
+		t.Fatalf("b should have a copy, and count it: {%v}", r)
+	}
+}
+
+func TestARepeatedDefinitionIsNotConfirmedFromAReplacedRecord(t *testing.T) {
+	s := newBackupStage(t)
+	suspend := &wire.Define{Binding: (&wire.Namespace{Name: "acme", Version: 1, Suspended: true}).Claim()}
+	s.ask(dcA, suspend)
+	s.run(time.Second)
+	s.cut[dcA] = true
+	s.ask(dcB, &wire.Define{Binding: (&wire.Namespace{Name: "acme", Version: 2}).Claim()})
+	s.run(5 * time.Second)
+	if answer := s.ask(dcA, suspend).(*wire.Defined); answer.Error.GetCode() != wire.CodeNoMajority {
+		t.Fatalf("a answers {%v}", answer)
+	}
+}

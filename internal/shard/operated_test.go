@@ -32,6 +32,7 @@ type operated struct {
 
 	mu     sync.Mutex
 	shards []*stage
+	scarce bool // some kind has hosts only in c and d
 }
 
 type operatedNode struct {
@@ -44,7 +45,7 @@ type operatedNode struct {
 	token           string
 }
 
-// operate runs a story in four datacenters, of which only c and d have hosts for one kind.
+// operate runs a story in four datacenters.
 func operate(t *testing.T, story func(*operated)) {
 	t.Helper()
 	routeInMemory()
@@ -200,7 +201,7 @@ func (n *operatedNode) report() *wire.Report {
 	n.o.mu.Lock()
 	defer n.o.mu.Unlock()
 	r := new(wire.Report)
-	if n.dc >= dcC {
+	if n.o.scarce && n.dc >= dcC {
 		r.Hosts = []*wire.HostReport{{Name: strconv.Itoa(int(n.dc)), Kinds: []string{"default/scarce"}}}
 	}
 	for shard, s := range n.o.shards {

@@ -6,6 +6,6 @@
 
 **Fix.** Only a majority's record says that it is cancelled (`ops/cli/evacuate.go: followEvacuation`). See [the rule](../commands.md).
 
-**Test.** `TestACommandThatSucceedsHasDoneWhatItSays`.
+**Test.** `TestAStatusWithNoLeaderDoesNotEndAnEvacuation`.
 
 **Cost.** The fields `begun` and `emptied`.

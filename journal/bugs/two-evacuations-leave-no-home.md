@@ -6,6 +6,6 @@
 
 **Fix.** The check is of shard 0's record, and the proposal replaces only that version (`node/admin/closure.go: changeClosure`). A node that has yet to hear of the namespaces refuses, where it used to see no lists.
 
-**Test.** `TestACommandThatSucceedsHasDoneWhatItSays`.
+**Test.** `TestOfTwoEvacuationsThatWouldLeaveAKindNoHomeOneIsRefused`.
 
 **Cost.** None.

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -30,7 +31,7 @@ func Assemble(c *cluster.Cluster, self wire.Addr, now time.Time, reports map[wir
 	}
 	for dc := range wire.DC(len(c.Datacenters)) {
 		a.Datacenters = append(a.Datacenters, Datacenter{Name: a.dcName(dc), State: a.stateOf(dc), Rebalancing: a.reached(dc) && a.rebalancing(dc)})
-		a.Datacenters[dc].Voter, a.Datacenters[dc].Joining = c.Voters().All().Has(dc), a.joining(dc)
+		a.Datacenters[dc].Voter, a.Datacenters[dc].Joining = a.votes(dc), a.joining(dc)
 		a.Datacenters[dc].CopiedUntil, a.Datacenters[dc].Standby = a.copiedUntil(dc), a.standby(dc)
 		a.Datacenters[dc].Evacuation = a.evacuation(dc)
 		a.Datacenters[dc].Failover = a.failover(dc)
@@ -79,12 +80,39 @@ func (a *assembly) stateOf(dc wire.DC) string {
 	if a.reached(dc) {
 		return OK // until a problem says otherwise
 	}
-	for _, report := range a.reports {
-		if slices.ContainsFunc(report.Leaders, func(l *wire.LeaderReport) bool { return l.Lost&(1<<dc) != 0 }) {
-			return Lost
-		}
+	if a.declaredLost(dc) {
+		return Lost
 	}
 	return Unreachable
+}
+
+// declaredLost needs the word of every shard that has reported. One shard's may be from a declaration or a retirement that was
+// interrupted, and the datacenter may then come back.
+func (a *assembly) declaredLost(dc wire.DC) bool {
+	lostIn := map[uint32]bool{}
+	for _, report := range a.reports {
+		for _, l := range report.Leaders {
+			lostIn[l.Shard] = lostIn[l.Shard] || l.Lost&(1<<dc) != 0
+		}
+	}
+	return len(lostIn) > 0 && !slices.Contains(slices.Collect(maps.Values(lostIn)), false)
+}
+
+// latest returns the highest version of each shard's record that any leader knows.
+func latest[R interface {
+	comparable
+	GetVersion() uint64
+}](a *assembly, record func(*wire.LeaderReport) R) []R {
+	var none R
+	records := make([]R, a.cluster.Shards)
+	for _, report := range a.reports {
+		for _, l := range report.Leaders {
+			if int(l.Shard) < len(records) && record(l) != none && record(l).GetVersion() >= records[l.Shard].GetVersion() {
+				records[l.Shard] = record(l)
+			}
+		}
+	}
+	return records
 }
 
 func (a *assembly) link(one, other wire.DC) Link {

@@ -18,6 +18,10 @@ type Evacuation struct {
 	// These stay: the copies that no other datacenter may hold, and those that are set aside.
 	CopiesKept     uint64 `json:"copies_kept"`
 	CopiesSetAside uint64 `json:"copies_set_aside"`
+	// Counting says that some shard has yet to give its counts.
+	Counting bool `json:"counting"`
+	// Retiring says that some shard has begun to retire the datacenter.
+	Retiring bool `json:"retiring"`
 	// Progress says all that, and what is in the way, in a sentence or two.
 	Progress string `json:"progress"`
 }
@@ -28,7 +32,8 @@ func (a *assembly) evacuation(dc wire.DC) *Evacuation {
 		return nil
 	}
 	e, closed := new(Evacuation), 0
-	for _, record := range a.latestClosures() {
+	for _, record := range latest(a, (*wire.LeaderReport).GetClosure) {
+		e.Retiring = e.Retiring || quorum.Set(record.GetLeaving()).Has(dc)
 		if quorum.Set(record.GetClosed()).Has(dc) {
 			closed++
 		}
@@ -45,6 +50,7 @@ func (a *assembly) evacuation(dc wire.DC) *Evacuation {
 		r := leader.GetEvacuation()
 		e.ActorsLeft, e.CopiesLeft = e.ActorsLeft+r.GetActors(), e.CopiesLeft+r.GetCopies()
 		e.CopiesKept, e.CopiesSetAside = e.CopiesKept+r.GetKept(), e.CopiesSetAside+r.GetSetAside()
+		e.Counting = e.Counting || r.GetCounting() && leader.Waiting == ""
 		counting, awaited, obstacle = counting || r == nil || r.Counting, awaited|quorum.Set(r.GetAwaited()), cmp.Or(obstacle, r.GetObstacle())
 	}
 	name := a.dcName(dc)
@@ -67,23 +73,12 @@ func (a *assembly) evacuation(dc wire.DC) *Evacuation {
 	return e
 }
 
-// latestClosures returns the highest version of each shard's record that any leader knows.
-func (a *assembly) latestClosures() []*wire.Closure {
-	latest := make([]*wire.Closure, a.cluster.Shards)
-	for _, report := range a.reports {
-		for _, l := range report.Leaders {
-			if int(l.Shard) < len(latest) && l.Closure.GetVersion() > latest[l.Shard].GetVersion() {
-				latest[l.Shard] = l.Closure
-			}
-		}
-	}
-	return latest
-}
-
 func (a *assembly) diagnoseEvacuations() {
 	for _, d := range a.Datacenters {
 		switch e := d.Evacuation; {
 		case e == nil || d.State == Lost:
+		case e.Retiring:
+			a.report(Warning, d.Name, e.Progress+". Its retirement has begun.", fmt.Sprintf("`berth dc retire %s` sees that through.", d.Name))
 		case e.Done:
 			a.report(Warning, d.Name, e.Progress+".", fmt.Sprintf("`berth dc evacuate %s --cancel` lets it take actors again.", d.Name))
 		default:

@@ -31,6 +31,12 @@ func (a *assembly) anyLeader(match func(*wire.LeaderReport) bool) bool {
 	return false
 }
 
+// votes is true while any shard counts the datacenter. The roster has only the first one's voters.
+func (a *assembly) votes(dc wire.DC) bool {
+	counts := func(v *wire.Voting) bool { return quorum.Set(v.GetVoters() | v.GetNext()).Has(dc) }
+	return a.cluster.Voters().All().Has(dc) || slices.ContainsFunc(latest(a, (*wire.LeaderReport).GetVoting), counts)
+}
+
 // joining does not go by a shard that waits, since that may have yet to learn what the others have heard.
 func (a *assembly) joining(dc wire.DC) bool {
 	return a.anyLeader(func(l *wire.LeaderReport) bool { return l.Waiting == "" && quorum.Set(l.Joining&^l.Lost).Has(dc) })

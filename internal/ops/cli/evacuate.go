@@ -20,7 +20,7 @@ func (s *Session) Evacuate(ctx context.Context, dc string) error {
 	var last *status.Evacuation
 	err := s.followEvacuation(ctx, httpapi.Evacuate{Name: dc}, func(d status.Datacenter) (string, error) {
 		switch last = d.Evacuation; {
-		case last == nil:
+		case last == nil || last.Done && last.Counting:
 			return awaitingReports, nil
 		case last.Done:
 			return "", nil

@@ -3,19 +3,27 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/dev"
 	"berth.dev/berth/internal/ops/provision"
 )
 
+// maxRefusedVoters outlasts the age of a status.
+const maxRefusedVoters = 5
+
 // Retire returns once a datacenter has been emptied, has lost its vote, and is out of the cluster for good.
 func (s *Session) Retire(ctx context.Context, dc string) error {
 	s.except = dc
-	var setAside uint64
+	var (
+		setAside uint64
+		refusals int
+	)
 	request := httpapi.Retire{Name: dc}
 	err := s.follow(ctx, func() (string, error) {
 		var p httpapi.Progress
@@ -29,7 +37,10 @@ func (s *Session) Retire(ctx context.Context, dc string) error {
 			setAside = max(setAside, d.Evacuation.CopiesSetAside)
 		}
 		if empty := d.State == status.Lost || d.Evacuation != nil && d.Evacuation.Done; err == nil && empty && d.Voter {
-			err = s.takeVote(ctx, &c, dc)
+			// The voters were chosen from a status. Another command may since have named others, or begun to retire one of them.
+			if err = s.takeVote(ctx, &c, dc); errors.As(err, new(*Problem)) && refusals < maxRefusedVoters {
+				refusals, err = refusals+1, nil
+			}
 		}
 		return "Waiting: " + p.Waiting, err
 	})
@@ -58,9 +69,12 @@ func (s *Session) takeVote(ctx context.Context, c *status.Status, dc string) err
 }
 
 // votersWithout gives a datacenter's vote to the one that is nearest to the other voters, if there is any that could vote.
-// So it does with the vote of any that is lost, since no new set may have one.
+// So it does with the vote of any that is lost or being retired, since no new set may have one.
 func votersWithout(c *status.Status, voters []string, dc string) []string {
-	next := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool { return voter == dc || c.Named(voter).State == status.Lost })
+	next := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
+		d := c.Named(voter)
+		return voter == dc || d.State == status.Lost || d.Evacuation != nil && d.Evacuation.Retiring
+	})
 	distance := map[string]float64{}
 	for _, l := range c.Links {
 		if slices.Contains(next, l.A) {
@@ -77,5 +91,5 @@ func votersWithout(c *status.Status, voters []string, dc string) []string {
 		}
 	}
 	slices.SortStableFunc(others, func(a, b string) int { return cmp.Compare(distance[a], distance[b]) })
-	return append(next, others[:min(len(others), len(voters)-len(next))]...)
+	return append(next, others[:min(len(others), max(0, min(len(voters), quorum.MaxVoters)-len(next)))]...)
 }

@@ -77,6 +77,7 @@ type Evacuator struct {
 
 	found, left counts
 	counted     bool
+	outdated    bool // something has come since the last pass began
 	beganAt     time.Duration
 	rest        time.Duration
 }
@@ -89,15 +90,16 @@ func Open(t *lead.Term, dir *directory.Directory, keeper *residency.Keeper, hold
 		if dir.Closure.Leaving(t.DC()) {
 			e.sealedAt = 0 // the pass may be past it
 		}
+		e.start()
 	}
 	e.start()
 	return e
 }
 
-// start counts even in an emptied datacenter, for the report.
+// start has another pass begin, even in an emptied datacenter, for the report.
 func (e *Evacuator) start() {
-	if !e.running && e.dir.Closure.Closed(e.t.DC()) {
-		e.running, e.startedAt = true, e.t.Now
+	if e.outdated = true; !e.running && e.dir.Closure.Closed(e.t.DC()) {
+		e.running, e.counted, e.startedAt = true, false, e.t.Now
 		e.t.Timers.Set(&e.step, e.t.Now)
 	}
 }
@@ -137,7 +139,7 @@ func (e *Evacuator) takeStep() {
 		return
 	case !e.dir.Serving(), e.t.Now < e.startedAt+hearWithin && e.dir.Closure.Awaited() != 0:
 		wait = shortestRest
-	case e.phase == resting && e.counted && e.left.actors+e.left.copies == 0 && e.dir.Closure.Emptied(here):
+	case e.phase == resting && e.counted && !e.outdated && e.left.actors+e.left.copies == 0 && e.dir.Closure.Emptied(here):
 		e.running = false
 		return
 	case e.phase == resting:
@@ -154,7 +156,7 @@ func (e *Evacuator) takeStep() {
 
 func (e *Evacuator) begin() {
 	e.phase, e.from, e.found, e.sealedAt, e.beganAt = committing, nil, counts{}, 0, e.t.Now
-	if e.dir.Closure.Sealed() {
+	if e.outdated = false; e.dir.Closure.Sealed() {
 		e.sealedAt = e.dir.Closure.Record().Version
 	}
 	e.t.Then(func() { e.phase = countingActors }) // a pass reads only what is durable
