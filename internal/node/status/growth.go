@@ -18,6 +18,8 @@ type VotersProgress struct {
 	// ShardsDone counts those of which every datacenter that is not lost knows that they have these voters alone.
 	ShardsDone int      `json:"shards_done"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Begun says that the first shard has taken up the voters that a request named.
+	Begun bool `json:"begun,omitempty"`
 }
 
 func (a *assembly) anyLeader(match func(*wire.LeaderReport) bool) bool {
@@ -27,6 +29,12 @@ func (a *assembly) anyLeader(match func(*wire.LeaderReport) bool) bool {
 		}
 	}
 	return false
+}
+
+// votes is true while any shard counts the datacenter. The roster has only the first one's voters.
+func (a *assembly) votes(dc wire.DC) bool {
+	counts := func(v *wire.Voting) bool { return quorum.Set(v.GetVoters() | v.GetNext()).Has(dc) }
+	return a.cluster.Voters().All().Has(dc) || slices.ContainsFunc(latest(a, (*wire.LeaderReport).GetVoting), counts)
 }
 
 // joining does not go by a shard that waits, since that may have yet to learn what the others have heard.
