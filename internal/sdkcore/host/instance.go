@@ -100,6 +100,7 @@ func errInstanceEnded() *wire.Error {
 // Submit is Shard.Submit, for a transaction whose failure ends the instance.
 func (i *Instance) Submit(now time.Duration, t *Transaction) {
 	i.open = nil
+	i.noteWrite()
 	done := t.Done
 	t.Done = func(reply []byte, err *wire.Error) {
 		if err != nil {
@@ -125,6 +126,9 @@ func (i *Instance) Send(now time.Duration, send Send) {
 		i.advance(now)
 		return
 	}
+	if !send.Ephemeral {
+		i.noteWrite()
+	}
 	b, isNew := i.open, i.open == nil || i.open.bytes+size > maxBatchBytes
 	if isNew {
 		b = new(batch)
@@ -133,6 +137,13 @@ func (i *Instance) Send(now time.Duration, send Send) {
 	i.open, i.queued = b, i.queued+size
 	if isNew {
 		i.submit(now, &Transaction{Handler: b, Done: func(_ []byte, err *wire.Error) { i.settle(b, err) }})
+	}
+}
+
+// noteWrite earns the running call a receipt if it may be what queues a write, or its repeat would queue another.
+func (i *Instance) noteWrite() {
+	if w := i.actor.work; w != nil && w.running != nil && w.running.Request.IdempotencyKey != "" && !i.ended && i.shard.usesLocals(i.actor) {
+		w.running.queuedWrites = true
 	}
 }
 

@@ -34,12 +34,17 @@ func (s *Shard) Keep(c *Call, key, value any, drop func()) bool {
 // settleLocals drops all of the locals or none, since one may hold another, as a view holds its document.
 // A document that was kept would have what a failed call did through the view, and a view that was kept would have the old document.
 func (s *Shard) settleLocals(a *actor, failed bool) {
-	if failed && slices.ContainsFunc(s.locals[a], func(l *local) bool { return l.used }) {
+	if failed && s.usesLocals(a) {
 		s.dropLocals(a)
 	}
 	for _, l := range s.locals[a] {
 		l.used = false
 	}
+}
+
+// usesLocals reports whether the running handler has got a local, or the instance.
+func (s *Shard) usesLocals(a *actor) bool {
+	return slices.ContainsFunc(s.locals[a], func(l *local) bool { return l.used })
 }
 
 func (s *Shard) dropLocals(a *actor) {

@@ -66,12 +66,12 @@ func (s *Shard) onRecalled(m *wire.Recalled) {
 	sl.each(func(key, reply []byte) { saved[wire.WithoutFingerprint(string(key))] = savedCall{string(key), reply} })
 	a.work.recalling.filter(func(c *Call) bool {
 		// An answer that is late, or from a deposed leader, may show the slot's last use, even with this key in it.
-		first, found := saved[wire.WithoutFingerprint(c.Request.IdempotencyKey)]
+		first, found := saved[wire.WithoutFingerprint(c.receiptKey())]
 		if !found || c.receipt.expires != sl.expires(a.receipts) {
 			return true
 		}
 		delete(a.work.recalls, sl.number)
-		if first.idempotencyKey == c.Request.IdempotencyKey {
+		if first.idempotencyKey == c.receiptKey() {
 			if s.wantsRenewal(c, c.receipt) {
 				a.work.backlog.addReceipt(c, first.reply)
 			}

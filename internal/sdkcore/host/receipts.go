@@ -235,3 +235,8 @@ func (s *Shard) ShareReceipts(inAll int) (own int) {
 	s.receiptsElsewhere, s.receiptsShared = inAll-s.receiptsShared, s.receipts
 	return s.receipts
 }
+
+// receiptsAreTooMany reports whether an actor may have no more. It can so take only half of what the others leave.
+func (s *Shard) receiptsAreTooMany(a *actor) bool {
+	return s.receipts+s.receiptsElsewhere+a.receipts.count() >= maxReceipts
+}

@@ -122,3 +122,47 @@ test("only a deploy brings a schedule's run forward", async () => {
     equal(await dueAfterWake(), 5 * MINUTE + HOUR, name);
   }
 });
+
+test("a repeat of a call that changed nothing undoes no later write, and a repeated read is fresh", async () => {
+  const doc = actor({
+    name: "doc",
+    state: { title: "" },
+    methods: { set: (c, title: string) => (c.state.title = title), get: (c) => c.state.title },
+  });
+  for (const [draft, reply] of [
+    ["draft", "draft"],
+    ["long".repeat(300), "idempotency_key_reused"],
+  ] as const) {
+    const a = new TestCluster([doc]).actor(doc, "a");
+    const [set, get] = [
+      () => a.call.set(draft, { idempotencyKey: "ann" }),
+      () => a.call.get(undefined, { idempotencyKey: "ann" }),
+    ];
+    await a.call.set(draft);
+    await set().then(get);
+    await a.call.set("final");
+    a.crash();
+    deepEqual([await set().catch(({ code }) => code), await get()], [reply, "final"]);
+  }
+});
+
+test("a repeat of a call that wrote through its instance does not", async () => {
+  const game = actor({
+    name: "game",
+    state: { goals: 0 },
+    boundSockets: true,
+    onMessage() {},
+    methods: { score: (c) => void c.instance.transact((c) => c.state.goals++) },
+  });
+  const cluster = new TestCluster([game]);
+  for (let i = 0; i < 2; i++) await cluster.actor(game, "a").call.score(undefined, { idempotencyKey: "goal" });
+  await cluster.advance(100);
+  equal(cluster.actor(game, "a").state.goals, 1);
+});
+
+test("a stream's call asks for a receipt that is kept", async () => {
+  const story = await Story.awake(actor({ name: "talk", methods: { say: (c) => charge(c, 1) } }));
+  await story.call("say", { stream: true });
+  await story.flow({ seq: 1n });
+  equal((await innerCall(story))?.keepReceipt, true);
+});

@@ -27,6 +27,8 @@ export class Call {
   stream: Stream | undefined;
   /** Where the reply is, if it repeats a call that wrote. */
   receipt: Slot | undefined;
+  /** And under which key. */
+  receiptKey: Bytes;
 
   outcome: Outcome = NO_REPLY;
   /** It wrote, now or in an earlier attempt. */
@@ -51,7 +53,7 @@ export class Call {
     readonly request: Request,
     public expires: number,
   ) {
-    this.idempotencyKey = fromText(request.idempotencyKey);
+    this.idempotencyKey = this.receiptKey = fromText(request.idempotencyKey);
     this.repeat = request.repeat;
     this.fence = request.fence;
   }

@@ -125,11 +125,11 @@ export class Calls {
     this.#recalling.retain((call) => {
       // An answer that is late, or from a deposed leader, may show the slot's last use, even with this key in it.
       if (call.receipt?.number !== slot.number || call.receipt.savedAt !== slot.savedAt) return true;
-      const key = withoutFingerprint(call.idempotencyKey);
+      const key = withoutFingerprint(call.receiptKey);
       const receipt = slot.receipts.find(({ idempotencyKey }) => withoutFingerprint(idempotencyKey) === key);
       if (!receipt) return true;
       this.#recalls?.slots.delete(slot.number);
-      call.wrote = receipt.idempotencyKey === call.idempotencyKey;
+      call.wrote = receipt.idempotencyKey === call.receiptKey;
       if (call.wrote && wantsRenewal(this.#actor, call.request, call.idempotencyKey))
         this.#actor.storage.addReceipt(call, receipt.reply);
       this.hold(call, call.wrote ? receipt.reply : KEY_REUSED);

@@ -2,7 +2,7 @@ import type { Actor } from "./actor.js";
 import { MAX_EPHEMERAL_WAITING } from "./ephemeral.js";
 import { Failure, NO_REPLY, type Outcome } from "./host.js";
 import { MAX_LARGE_SENDS } from "./large.js";
-import { asHost } from "./origin.js";
+import { asHost, currentOrigin } from "./origin.js";
 import { listUnbound, loseFrom, sleepEndsSockets } from "./sockets.js";
 import type { Transaction } from "./submit.js";
 import { type Task, Turn } from "./turn.js";
@@ -61,6 +61,7 @@ export class Instance {
   /** Queues a transaction whose failure ends the instance. */
   submit({ task, done }: Transaction): void {
     this.#open = undefined;
+    this.#noteWrite();
     this.#submit({
       task,
       answer: () => {
@@ -85,6 +86,7 @@ export class Instance {
       this.#advanceSoon();
       return;
     }
+    if (!send.ephemeral) this.#noteWrite();
     const size = (send.bytes ?? 0) + SEND_OVERHEAD * (1 + (send.exceptions ?? 0));
     const open = this.#open && this.#open.bytes + size <= MAX_BATCH ? this.#open : undefined;
     const batch = open ?? { sends: [], bytes: 0, reliable: false };
@@ -106,6 +108,12 @@ export class Instance {
     if (this.ended) return;
     this.ended = true;
     this.onEnd?.();
+  }
+
+  /** Earns the running call a receipt if that is what queues a write, or its repeat would queue another. */
+  #noteWrite(): void {
+    const { turn } = this.#actor.runner;
+    if (turn?.call?.idempotencyKey && turn === currentOrigin() && !this.ended) turn.queuedWrites = true;
   }
 
   #submit(transaction: Transaction): void {

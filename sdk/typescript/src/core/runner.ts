@@ -1,5 +1,6 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
+import { ANSWERED, markAnswer, recallAnswer, wasAnswered } from "./answered.js";
 import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
@@ -342,18 +343,18 @@ export class Runner {
       this.#actor.sleepAfter = turn.sleepAfter ?? this.#actor.sleepAfter;
       turn.commit(outcome);
       if (call) call.wrote = turn.wrote;
+      if (call && !call.wrote) markAnswer(this.#actor, call, outcome);
     }
     turn.draft = draft; // a handler that runs on goes on from its own writes
-    if (call) calls.hold(call, outcome);
+    if (call && !(outcome === ANSWERED && recallAnswer(this.#actor, call))) calls.hold(call, outcome);
     else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, turn);
     if (storage.tasks) storage.tasks.turnsIn = storage.latest;
   }
 
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {
     if (returned instanceof Failure) return returned;
-    const { shard, storage } = this.#actor;
-    // One actor can so take only half of what the others leave.
-    if (wrote && call?.idempotencyKey && shard.host.receipts.left <= (storage.receipts?.count ?? 0)) {
+    if (wrote && call && wasAnswered(this.#actor, call)) return ANSWERED;
+    if (wrote && call?.idempotencyKey && this.#actor.storage.receiptsAreTooMany) {
       return new Failure("overloaded", "this actor's host remembers too many recent writes");
     }
     return tooLarge("the bytes of a reply", returned.length, MAX_BODY);

@@ -51,6 +51,7 @@ export class TestActor<D extends ActorDefinition> {
     this.#call({
       ...sent,
       idempotencyKey: this.#scopedKey(ownKeyOf(options ?? {}) ?? randomUUID(), sent.method, sent.body),
+      keepReceipt: options?.idempotencyKey !== undefined,
     });
   readonly call: Calls<D, TestCallOptions> = callStubs(this.#send);
   readonly callEncoded: CallEncoded<D, TestCallOptions> = encodedCaller<D, TestCallOptions>(this.#send);
@@ -239,9 +240,14 @@ export class TestActor<D extends ActorDefinition> {
     return `${JSON.stringify([this.#subject, idempotencyKey])}\0${fingerprint}`;
   }
 
-  async #call(request: { method: string; body: Uint8Array; idempotencyKey?: string }): Promise<Uint8Array> {
+  async #call(request: {
+    method: string;
+    body: Uint8Array;
+    idempotencyKey?: string;
+    keepReceipt?: boolean;
+  }): Promise<Uint8Array> {
     this.#own.count++;
-    const reply = await this.#home.submit({ ...request, ...this.#address, keepReceipt: true });
+    const reply = await this.#home.submit({ ...request, ...this.#address });
     await this.#home.delivered();
     this.#own.count--;
     return outcome(reply);

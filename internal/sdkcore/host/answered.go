@@ -1,0 +1,73 @@
+package host
+
+import (
+	"strings"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A call that assigns what is there already writes nothing, and so looks like a read. Repeated after another's write, it would undo that.
+// So a success that wrote nothing leaves a mark with its reply, if its caller chose its key. A repeat still runs, and a read gets a
+// fresh answer. But one that would write saves nothing, and gets the first reply.
+
+// maxKeptReply bounds a reply that is saved though its own call has no receipt there.
+const maxKeptReply = 1 << 10
+
+// answerMarks returns the key of that mark, and of the one that stands for it if the reply is too long.
+// As a fence's does, each has the fingerprint in the part that is looked up.
+func answerMarks(idempotencyKey string) (withReply, without string) {
+	withReply = "?" + strings.ReplaceAll(idempotencyKey, "\x00", "?")
+	return withReply, "?" + withReply
+}
+
+func (c *Call) hasCallersKey() bool {
+	m := c.Request
+	return m.KeepReceipt && m.IdempotencyKey != "" && !c.mayRecur() && !m.Stream
+}
+
+// receiptKey is the key under which the call's first reply is saved.
+func (c *Call) receiptKey() string {
+	if !c.recallsAnswer {
+		return c.Request.IdempotencyKey
+	}
+	mark, _ := answerMarks(c.Request.IdempotencyKey)
+	return mark
+}
+
+// wasAnswered reports whether a call has one of those marks.
+func (s *Shard) wasAnswered(c *Call) bool {
+	if !c.hasCallersKey() {
+		return false
+	}
+	withReply, without := answerMarks(c.Request.IdempotencyKey)
+	_, short := c.actor.receipts.find(withReply, s.now)
+	_, long := c.actor.receipts.find(without, s.now)
+	return short || long
+}
+
+var errAnswered = wire.Errorf(wire.CodeKeyReused,
+	"a request with this idempotency key has succeeded without changing anything, so this repeat may change nothing either, and the first reply was too long to keep")
+
+// recallAnswer has the first reply read for a call that has failed with errAnswered, and reports whether that was kept.
+func (s *Shard) recallAnswer(c *Call) bool {
+	mark, _ := answerMarks(c.Request.IdempotencyKey)
+	if c.receipt, c.recallsAnswer = c.actor.receipts.find(mark, s.now); c.recallsAnswer {
+		c.writes = writes{}
+		c.actor.work.recalling.push(c)
+		s.recall(c)
+	}
+	return c.recallsAnswer
+}
+
+// markAnswer follows a success. Reads must go on while room is short, so those leave no mark.
+func (s *Shard) markAnswer(c *Call, reply []byte) {
+	a := c.actor
+	if c.effect || !c.hasCallersKey() || s.shortOfRoom(a) || s.receiptsAreTooMany(a) || s.wasAnswered(c) {
+		return
+	}
+	mark, without := answerMarks(c.Request.IdempotencyKey)
+	if len(reply) > maxKeptReply {
+		mark, reply = without, nil
+	}
+	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)
+}

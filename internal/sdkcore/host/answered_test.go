@@ -1,0 +1,46 @@
+package host
+
+import (
+	"strings"
+	"testing"
+
+	"berth.dev/berth/internal/wire"
+)
+
+func TestARepeatOfACallThatChangedNothingUndoesNoLaterWrite(t *testing.T) {
+	for first, want := range map[string]string{"draft": "#3 draft", strings.Repeat("long", 300): "#3 idempotency_key_reused"} {
+		s := awakeStory(t)
+		call := func() {
+			m := s.request("ann")
+			m.KeepReceipt = true
+			s.hear(nodeA, m)
+		}
+		call()
+		if s.finish(first); s.save != nil {
+			s.ack()
+		}
+		s.restart()
+		call()
+		s.finish("a fresh read")
+		call()
+		s.finish("again", "title=draft")
+		s.renew() // and the home answers any Recall
+		s.want("run ann", "#2 a fresh read", "run ann", want)
+	}
+}
+
+func TestARepeatOfACallThatWroteThroughItsInstanceDoesNotRun(t *testing.T) {
+	s := awakeStory(t)
+	s.kind.BoundSockets = true
+	s.call("goal")
+	instance := s.running.Instance()
+	instance.UsedBy(s.running)
+	instance.Submit(s.now, &Transaction{Done: func([]byte, *wire.Error) {}})
+	s.finish("scored")
+	s.finish("", "goals=1")
+	s.ack()
+	s.ack()
+	s.skip()
+	s.call("goal")
+	s.want("#2 scored")
+}

@@ -1,0 +1,52 @@
+// A call that assigns what is there already writes nothing, and so looks like a read. Repeated after another's write, it would undo that.
+// So a success that wrote nothing leaves a mark with its reply, if its caller chose its key. A repeat still runs, and a read gets a
+// fresh answer. But one that would write saves nothing, and gets the first reply.
+
+import type { Actor } from "./actor.js";
+import { type Bytes, toArray } from "./bytes.js";
+import type { Call } from "./call.js";
+import { Failure } from "./host.js";
+import { mayRecur } from "./renewal.js";
+
+/** Bounds a reply that is saved though its own call has no receipt there. */
+export const MAX_KEPT_REPLY = 1024;
+
+export const ANSWERED = new Failure(
+  "idempotency_key_reused",
+  "a request with this idempotency key has succeeded without changing anything, so this repeat may change nothing either, and the first reply was too long to keep",
+);
+
+/** As a fence's key does, it has the fingerprint in the part that is looked up. The mark of a mark stands for it if the reply is too long. */
+const markOf = (idempotencyKey: Bytes): Bytes => `?${idempotencyKey.replaceAll("\0", "?")}` as Bytes;
+
+const hasCallersKey = ({ request }: Call): boolean =>
+  request.keepReceipt && request.idempotencyKey !== "" && !mayRecur(request) && !request.stream;
+
+export function wasAnswered({ storage }: Actor, call: Call): boolean {
+  if (!hasCallersKey(call)) return false;
+  const mark = markOf(call.idempotencyKey);
+  return storage.remembers(mark) || storage.remembers(markOf(mark));
+}
+
+/** Has the first reply read for a call that has failed with ANSWERED, and reports whether that was kept. */
+export function recallAnswer({ storage, calls, shard }: Actor, call: Call): boolean {
+  call.receiptKey = markOf(call.idempotencyKey);
+  call.receipt = storage.receipts?.find(call.receiptKey, shard.host.now());
+  if (call.receipt) calls.recall(call);
+  return call.receipt !== undefined;
+}
+
+/** Follows a success that wrote nothing. Reads must go on while room is short, so those leave no mark. */
+export function markAnswer(actor: Actor, call: Call, reply: Uint8Array): void {
+  const { storage, shard } = actor;
+  if (
+    !hasCallersKey(call) ||
+    shard.quotas.shortOfRoom(actor.key) ||
+    storage.receiptsAreTooMany ||
+    wasAnswered(actor, call)
+  )
+    return;
+  const mark = markOf(call.idempotencyKey);
+  if (reply.length > MAX_KEPT_REPLY) storage.addMark(call.request, toArray(markOf(mark)).toString());
+  else storage.addMark(call.request, toArray(mark).toString(), reply);
+}
