@@ -6,7 +6,7 @@ Found by an outside test of tasks.
 
 **The cause.** Such a code marks an error as Node's own. Only `BadRequest` was exempt from that test.
 
-**The fix.** One predicate in `host/failure.ts` names both.
+**The fix.** One predicate in `host/failure.ts` knows both, by a mark that other copies of the SDK share. With two copies in one program, `instanceof` missed them too.
 
 **The tests.** `replay.test.ts`.
 

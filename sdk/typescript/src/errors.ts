@@ -103,7 +103,15 @@ export class BerthError extends Error {
   }
 }
 
+/** @internal Marks an error that no further try would change. A program may have two copies of the SDK, and `instanceof` knows only one. */
+export const FINAL = Symbol.for("berth.final");
+
 /** Thrown by a handler, it fails the call with `bad_request`. Its own other errors are an `actor_error`. */
 export class BadRequest extends Error {
   override readonly name = "BadRequest";
+
+  /** @internal */
+  get [FINAL](): boolean {
+    return true;
+  }
 }

@@ -1,6 +1,7 @@
 // What tasks, and the handlers that start them, see. src/host/tasks.ts has the implementation, and docs/tasks.md is the guide.
 
 import type { Context } from "./context.js";
+import { FINAL } from "./errors.js";
 
 type Awaitable<T> = T | Promise<T>;
 
@@ -126,6 +127,11 @@ export interface StepContext {
 /** Thrown by a step or a task, it says that no further try would change anything. */
 export class TerminalError extends Error {
   override readonly name: string = "TerminalError";
+
+  /** @internal */
+  get [FINAL](): boolean {
+    return true;
+  }
 }
 
 /** The saved outcome of a step that has failed for good. A task may catch it and go on. Otherwise the task fails. */

@@ -70,3 +70,12 @@ test("a later run catches the failure that the first run caught", async () => {
   await cluster.advance(2 * HOUR);
   deepEqual(a.state.lines, ["hotel"]);
 });
+
+test("a TerminalError of another copy of the SDK is not tried again", async () => {
+  const copy = await import(new URL("../src/tasks.js?copy", import.meta.url).href);
+  const { cluster, task } = await started((t) =>
+    t.step("charge", () => Promise.reject(new copy.TerminalError("declined"))),
+  );
+  await cluster.advance(0);
+  equal(task()?.status, "failed");
+});

@@ -1,8 +1,7 @@
 // What is said of an error that the program has thrown.
 
 import { Failure } from "../core/host.js";
-import { BadRequest } from "../errors.js";
-import { TerminalError } from "../tasks.js";
+import { FINAL } from "../errors.js";
 
 const MAX_DETAIL = 1000;
 /** What the language and its built-in functions throw. */
@@ -11,7 +10,7 @@ const NODE_CODE = /^(ERR_|HPE_|UND_ERR_|(ABORT_ERR|ECONNRESET|MODULE_NOT_FOUND)$
 /** All that a caller hears of an unexpected exception. Nobody chose its text for callers, so that may hold secrets. */
 const PANIC_DETAIL = "the handler failed unexpectedly: see its host's log";
 
-const isFinal = (error: unknown): boolean => error instanceof BadRequest || error instanceof TerminalError;
+const isFinal = (error: unknown): boolean => error instanceof Error && FINAL in error;
 
 export function failureOf(error: unknown): Failure {
   if (isUnexpected(error)) return new Failure("actor_panic", PANIC_DETAIL);
