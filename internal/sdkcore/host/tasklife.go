@@ -175,10 +175,10 @@ func (k *tasks) drop() {
 	for _, t := range k.open {
 		k.abort(t)
 	}
-	for _, calls := range k.callers {
+	for _, calls := range k.callers.all {
 		k.s.dropOutcalls(calls)
 	}
-	k.forSave, k.forRoom, k.forTurn, k.callers = nil, nil, nil, nil
+	k.forSave, k.forRoom, k.forTurn, k.callers = nil, nil, nil, stepCalls{}
 }
 
 // interruptTasks stops the tasks of a host that is cut off, which would otherwise go on working, and paying, for nothing.

@@ -34,10 +34,10 @@ type tasks struct {
 	changed []*task
 	swept   int
 
-	forSave []waiter    // see onceSaved
-	forRoom []func()    // see whenRoom
-	forTurn []func()    // see betweenTurns
-	callers []*outcalls // that may have calls under way
+	forSave []waiter // see onceSaved
+	forRoom []func() // see whenRoom
+	forTurn []func() // see betweenTurns
+	callers stepCalls
 
 	reader valueReader
 
@@ -361,7 +361,7 @@ func (k *tasks) serving() bool { return k.a.phase == serving && !k.halted && !k.
 
 // quiet reports whether the tasks need no ticks.
 func (k *tasks) quiet() bool {
-	return k == nil || len(k.forSave)+len(k.forRoom)+len(k.forTurn)+len(k.callers) == 0 && k.reader.page == nil
+	return k == nil || len(k.forSave)+len(k.forRoom)+len(k.forTurn)+len(k.callers.all) == 0 && k.reader.page == nil
 }
 
 // noteTurn is called when a handler may have seen every write so far.

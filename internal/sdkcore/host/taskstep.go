@@ -331,18 +331,3 @@ func (s *Shard) CallFromStep(now time.Duration, try *Try, key, method string, bo
 		s.addOutcall(r.k.caller(&try.calls), from, "", key, method, body, nil, done)
 	})
 }
-
-// caller has some calls pursued until they have ended.
-func (k *tasks) caller(calls *outcalls) *outcalls {
-	if !slices.Contains(k.callers, calls) {
-		k.callers = append(k.callers, calls)
-	}
-	return calls
-}
-
-func (k *tasks) pursueCalls() {
-	for _, calls := range k.callers {
-		k.s.pursue(calls)
-	}
-	k.callers = slices.DeleteFunc(k.callers, func(calls *outcalls) bool { return len(calls.waiting) == 0 })
-}

@@ -12,7 +12,7 @@ import type { Actor } from "./actor.js";
 import { listAlarms } from "./alarms.js";
 import { type Bytes, fromArray } from "./bytes.js";
 import { entry } from "./entry.js";
-import { Failure } from "./host.js";
+import { Failure, TICK_EVERY } from "./host.js";
 import { Queue } from "./queue.js";
 import type { Shard } from "./shard.js";
 import { ActorTask, earliest, ID_LENGTH, NEVER, TASK, TASK_VALUE } from "./task.js";
@@ -30,6 +30,8 @@ const LEASE_GONE = 3150;
 /** The status names an actor whose task has kept failing for longer than any back-off. */
 const FAILING_FOR = 660_000;
 const MAX_FAILING = 5;
+/** With more steps than this in calls, only a tick looks at them all. */
+const FEW_CALLERS = 16;
 
 const WENT_BACK = new Failure("state_lost", "the actor went back to an older state while the task was unfinished");
 
@@ -114,6 +116,7 @@ export class Tasks {
   #forRoom = new Queue<() => void>();
   #forTurn = new Queue<() => void>();
   #swept = 0;
+  #pumpedAt = 0;
   /** When to see whether the runs that only wait still do. */
   #idleAt = 0n;
   #alarmDue = NEVER;
@@ -203,7 +206,7 @@ export class Tasks {
   advance(lookedAt: boolean): boolean {
     const swept = this.#swept;
     let progressed = false;
-    for (const calls of this.callers) this.actor.shard.outgoing.pump(calls);
+    this.#pumpCalls();
     for (let next = this.#next(lookedAt); next; next = this.#next(lookedAt)) {
       next();
       progressed = true;
@@ -263,6 +266,14 @@ export class Tasks {
     const [key, value] = [Buffer.from("d"), Buffer.alloc(8)];
     value.writeBigUInt64BE(due);
     entries.push(entry(key, due === NEVER ? null : value));
+  }
+
+  /** There can be 16,384 callers, each with events of its own. To visit them all at each event would outlast the host's lease. */
+  #pumpCalls(): void {
+    const { host, outgoing } = this.actor.shard;
+    if (this.callers.size > FEW_CALLERS && host.now() < this.#pumpedAt + TICK_EVERY / 2) return;
+    for (const calls of this.callers) outgoing.pump(calls);
+    if (this.callers.size > FEW_CALLERS) this.#pumpedAt = host.now();
   }
 
   #next(lookedAt: boolean): (() => void) | undefined {
