@@ -109,7 +109,11 @@ type TaskRecord struct {
 	// How long a run must last, in milliseconds, to show that this task is not what killed its last hosts. A finished step resets it.
 	Probation uint64 `protobuf:"varint,17,opt,name=probation,proto3" json:"probation,omitempty"`
 	// The highest StepRecord.order.
-	Outcomes      uint32 `protobuf:"varint,30,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes uint32 `protobuf:"varint,30,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The steps whose code was under way, as runs after the first try have noted them: the first 8 characters of each one's key.
+	Suspects []string `protobuf:"bytes,40,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// How many runs in a row of the hook for its end have begun and not returned.
+	HookRuns      uint32 `protobuf:"varint,41,opt,name=hook_runs,json=hookRuns,proto3" json:"hook_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +270,20 @@ func (x *TaskRecord) GetProbation() uint64 {
 func (x *TaskRecord) GetOutcomes() uint32 {
 	if x != nil {
 		return x.Outcomes
+	}
+	return 0
+}
+
+func (x *TaskRecord) GetSuspects() []string {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *TaskRecord) GetHookRuns() uint32 {
+	if x != nil {
+		return x.HookRuns
 	}
 	return 0
 }
@@ -976,7 +994,7 @@ var File_berth_v1_task_proto protoreflect.FileDescriptor
 
 const file_berth_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/task.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"\xec\x04\n" +
+	"\x13berth/v1/task.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"\xa5\x05\n" +
 	"\n" +
 	"TaskRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
@@ -998,7 +1016,9 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\aexpired\x18\x0f \x01(\bR\aexpired\x12\x15\n" +
 	"\x06ran_at\x18\x10 \x01(\x04R\x05ranAt\x12\x1c\n" +
 	"\tprobation\x18\x11 \x01(\x04R\tprobation\x12\x1a\n" +
-	"\boutcomes\x18\x1e \x01(\rR\boutcomes\"?\n" +
+	"\boutcomes\x18\x1e \x01(\rR\boutcomes\x12\x1a\n" +
+	"\bsuspects\x18( \x03(\tR\bsuspects\x12\x1b\n" +
+	"\thook_runs\x18) \x01(\rR\bhookRuns\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\n" +

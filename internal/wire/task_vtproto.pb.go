@@ -40,6 +40,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.RanAt = m.RanAt
 	r.Probation = m.Probation
 	r.Outcomes = m.Outcomes
+	r.HookRuns = m.HookRuns
 	if rhs := m.Retries; rhs != nil {
 		tmpContainer := make([]*OutputEvent, len(rhs))
 		for k, v := range rhs {
@@ -53,6 +54,11 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Waiters = tmpContainer
+	}
+	if rhs := m.Suspects; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Suspects = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -323,6 +329,24 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HookRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HookRuns))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.Suspects) > 0 {
+		for iNdEx := len(m.Suspects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Suspects[iNdEx])
+			copy(dAtA[i:], m.Suspects[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Suspects[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.Outcomes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outcomes))
@@ -1139,6 +1163,15 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Outcomes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Outcomes))
 	}
+	if len(m.Suspects) > 0 {
+		for _, s := range m.Suspects {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HookRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HookRuns))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1828,6 +1861,57 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Outcomes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspects = append(m.Suspects, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HookRuns", wireType)
+			}
+			m.HookRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HookRuns |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -16,6 +17,8 @@ const (
 	// A last try has this long to save that it has passed, before the next may kill the host.
 	betweenLastTries   = time.Second
 	longestLastTryWait = time.Hour
+	// The hook for a task's end is put off as an alarm is that has killed two hosts, and four times as long after each further one.
+	firstHookQuarantine, longestHookQuarantine = 18 * time.Second, 24 * time.Hour
 )
 
 // resume is for a task that an earlier generation was running.
@@ -46,7 +49,9 @@ func (k *tasks) quarantine(t *task, wait time.Duration) {
 // beginProbation is called as a run starts.
 func (r *TaskRun) beginProbation() {
 	if t := r.task; t.Tries > 1 {
-		t.RanAt = r.k.after(0)
+		t.RanAt, r.suspicion.notesSteps = r.k.after(0), true
+	} else {
+		t.Suspects = nil
 	}
 }
 
@@ -62,7 +67,77 @@ func (t *task) probationEnd() uint64 {
 func (r *TaskRun) checkProbation() {
 	if t := r.task; t.probationEnd() <= r.k.rungAt {
 		t.Tries, t.Error, t.RanAt, t.Probation = 1, nil, 0, 2*t.Probation
+		t.Suspects, r.suspicion = nil, suspicion{}
 		r.k.change(t)
+	}
+}
+
+// suspicion keeps one step's success from giving tries back while another may be about to kill the host again.
+type suspicion struct {
+	notesSteps bool     // the run is not the task's first try, so each step is saved as a suspect before its code starts
+	progressed bool     // a step has finished
+	awaited    []string // the suspects at that time. Later ones do not count, or steps that overlap would never clear the task.
+}
+
+func (st *Step) suspectID() string { return st.key()[:8] }
+
+// suspect precedes the Save that a step's try waits for.
+func (st *Step) suspect() {
+	if r, t := st.run, st.run.task; r.suspicion.notesSteps && !slices.Contains(t.Suspects, st.suspectID()) {
+		t.Suspects = append(t.Suspects, st.suspectID())
+		r.k.change(t)
+	}
+}
+
+// clear follows the end of a step's try. Its caller saves the task's record.
+func (st *Step) clear() {
+	if t := st.run.task; len(t.Suspects) > 0 {
+		id := st.suspectID()
+		t.Suspects = slices.DeleteFunc(t.Suspects, func(other string) bool { return other == id })
+	}
+}
+
+// noteProgress is called when a step has finished.
+func (r *TaskRun) noteProgress() {
+	s, t := &r.suspicion, r.task
+	if !s.progressed {
+		s.progressed, s.awaited = true, slices.Clone(t.Suspects)
+	}
+	for len(s.awaited) > 0 && !slices.Contains(t.Suspects, s.awaited[0]) {
+		s.awaited = s.awaited[1:]
+	}
+	if t.Error = nil; len(s.awaited) == 0 {
+		t.Tries, t.RanAt, t.Probation = 1, 0, 0
+	}
+}
+
+// acquit is called when the task's function has returned, and so has killed no host.
+func (r *TaskRun) acquit() {
+	if r.task.Suspects = nil; r.suspicion.progressed && len(r.suspicion.awaited) > 0 {
+		r.noteProgress()
+	}
+}
+
+// admitHook counts a run of the hook for a task's end before it starts, or puts it off if it has kept losing its hosts.
+// The home cannot do that, since the Ring that leads to the hook has been answered by then.
+func (k *tasks) admitHook(t *task) bool {
+	k.change(t)
+	if t.Due == 0 && t.HookRuns >= 2 {
+		t.Due = k.after(min(firstHookQuarantine<<(2*min(t.HookRuns-2, 8)), longestHookQuarantine))
+		k.s.noteFailing(k.a.key, true)
+		return false
+	}
+	t.Due, t.HookRuns = 0, t.HookRuns+1
+	return true
+}
+
+// excuseHooks is for a stop in good order, which may come before a hook has had its turn.
+func (k *tasks) excuseHooks() {
+	for _, t := range k.open {
+		if t.hooking && t.HookRuns > 0 {
+			t.HookRuns--
+			k.change(t)
+		}
 	}
 }
 

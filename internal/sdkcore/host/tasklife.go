@@ -49,14 +49,15 @@ type TaskRun struct {
 	Generation        uint64
 	Kind              *Kind
 
-	k        *tasks
-	task     *task
-	over     bool
-	onEnd    func()
-	names    map[string]int // of the steps that it has begun: the place of each in that order, or 0 if it may be begun again
-	begun    int
-	steps    []*Step // that are not done
-	activeAt time.Duration
+	k         *tasks
+	task      *task
+	over      bool
+	onEnd     func()
+	names     map[string]int // of the steps that it has begun: the place of each in that order, or 0 if it may be begun again
+	begun     int
+	steps     []*Step // that are not done
+	activeAt  time.Duration
+	suspicion suspicion
 
 	voided       bool     // see voidEarlier
 	failures     []uint32 // the orders of the steps that have failed for good, sorted; nil until rank needs them
@@ -162,6 +163,7 @@ func (k *tasks) stop() {
 	if k != nil {
 		k.halted = true
 		k.interrupt()
+		k.excuseHooks()
 		k.drop()
 	}
 }
@@ -207,6 +209,7 @@ func (r *TaskRun) finish(result []byte, err *wire.Error) {
 		err = k.mayGrow(len(result))
 	}
 	r.voidEarlier()
+	r.acquit()
 	k.abort(t)
 	if err != nil && t.Tries >= keptFailing {
 		k.s.noteFailing(k.a.key, true)
@@ -262,14 +265,16 @@ func (k *tasks) windUp(t *task) {
 		return
 	}
 	told := func() {
-		t.HookOwed, t.Due, t.Tries = false, 0, 0
+		t.HookOwed, t.Due, t.Tries, t.HookRuns = false, 0, 0, 0
 		k.change(t)
 	}
 	if k.a.kind.TaskEnds == nil { // a deploy has removed it
 		told()
 		return
 	}
-	t.hooking = true
+	if t.hooking = k.admitHook(t); !t.hooking {
+		return
+	}
 	k.onceSaved(func() {
 		k.s.submit(k.a, &Transaction{
 			Handler: k.a.kind.TaskEnds(t.info()),
@@ -281,7 +286,7 @@ func (k *tasks) windUp(t *task) {
 			Done: func(_ []byte, err *wire.Error) {
 				if t.hooking = false; err != nil && !k.halted {
 					t.Tries++
-					t.Due = k.after(backOff(t.Tries))
+					t.Due, t.HookRuns = k.after(backOff(t.Tries)), 0
 					k.change(t)
 					if t.Tries >= keptFailing {
 						k.s.noteFailing(k.a.key, true)

@@ -163,14 +163,19 @@ func (st *Step) proceed() {
 		st.wait(st.saved.Due)
 	default:
 		st.voidOutput()
+		st.suspect()
 		k.onceSaved(st.run.unlessOver(st.execute))
 	}
 }
 
+// key is the same in every try, on any host.
+func (st *Step) key() string {
+	sum := sha256.Sum256([]byte(st.run.task.Key + "/" + st.Name))
+	return hex.EncodeToString(sum[:16])
+}
+
 func (st *Step) execute() {
-	r := st.run
-	sum := sha256.Sum256([]byte(r.task.Key + "/" + st.Name))
-	key := hex.EncodeToString(sum[:16])
+	r, key := st.run, st.key()
 	if st.Run != nil {
 		st.freeNames()
 		st.try = &Try{Key: key, Failures: int(st.saved.Failures), step: st}
@@ -258,6 +263,7 @@ func passing(err *wire.Error) bool {
 // takes the same path in every run.
 func (st *Step) fail(err *wire.Error) {
 	k, t := st.run.k, st.run.task
+	st.clear()
 	if st.saved.Failures++; st.saved.Failures >= keptFailing {
 		k.s.noteFailing(k.a.key, true)
 	}
@@ -293,7 +299,8 @@ func (st *Step) record(value []byte, err *wire.Error) {
 	st.saved = wire.StepRecord{Done: true, Value: value, Error: err, Order: t.Outcomes}
 	st.run.noteOutcome(&st.saved)
 	st.put()
-	t.Tries, t.Error, t.RanAt, t.Probation = 1, nil, 0, 0
+	st.clear()
+	st.run.noteProgress()
 	t.Retries = slices.DeleteFunc(t.Retries, st.emitted)
 	k.change(t)
 }

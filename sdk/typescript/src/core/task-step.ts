@@ -3,7 +3,6 @@
 // A run stays in memory while its steps wait. Once it has done nothing else for a while, its record says when the first wait ends,
 // and it no longer needs a host. The actor may then sleep, which ends the run. Whatever ends the wait starts another.
 
-import { createHash } from "node:crypto";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { isWellFormed } from "../input.js";
 import { newOutputEvent } from "../wire/generated/codec.js";
@@ -26,6 +25,7 @@ import {
   toError,
 } from "./task.js";
 import { callTask, outcomeOf, TaskCalls } from "./task-calls.js";
+import { Suspicion } from "./task-suspects.js";
 import { taskWritesOf } from "./task-turn.js";
 import type { Tasks } from "./tasks.js";
 import type { Job, Turn } from "./turn.js";
@@ -76,6 +76,7 @@ export class TaskRun implements Origin {
   over = false;
   uncaughtErrors = 0;
   activeAt: number;
+  readonly suspicion: Suspicion;
   /** The code of one of these may run on, as the rest of a `Promise.all` does. */
   readonly failedTries = new WeakSet<Origin>();
   /** So many steps. */
@@ -86,6 +87,7 @@ export class TaskRun implements Origin {
 
   constructor(readonly task: ActorTask) {
     this.actor = task.all.actor;
+    this.suspicion = new Suspicion(task);
     this.activeAt = this.actor.shard.host.now();
   }
 
@@ -323,6 +325,7 @@ export class Step {
    */
   fail(failure: Failure): void {
     const failures = ++this.#saved.failures;
+    this.run.suspicion.clear(this.spec.name);
     if (failures >= KEPT_FAILING) this.#task.noteFailing(true);
     if (isPassing(failure)) this.#saved.passingFailures++;
     if (isFinal(failure) || (failures - this.#saved.passingFailures >= this.#task.maxTries && !isPassing(failure))) {
@@ -361,6 +364,7 @@ export class Step {
       this.run.voidEarlier();
       const retry = this.#takeRetry();
       if (retry) this.#task.emit(retry);
+      this.run.suspicion.suspect(this.spec.name);
       this.#tasks.onceSaved(this.run.unlessOver(() => this.#execute()));
     }
   }
@@ -373,7 +377,7 @@ export class Step {
 
   #execute(): void {
     const { run, spec } = this;
-    const key = createHash("sha256").update(`${this.#task.record.key}/${spec.name}`).digest("hex").slice(0, 32);
+    const key = this.#task.keyOf(spec.name);
     if (!spec.transaction) {
       if (this.#triedAt) run.freeNames(this.#triedAt);
       this.#triedAt = run.begun;
@@ -416,7 +420,8 @@ export class Step {
     });
     this.#put();
     this.#takeRetry();
-    Object.assign(record, { tries: 1, error: undefined, ranAt: 0n, probation: 0n });
+    this.run.suspicion.clear(this.spec.name);
+    this.run.suspicion.noteProgress();
     this.#task.change();
   }
 

@@ -1,5 +1,6 @@
 // One task: its record and values, its runs' starts and ends, and its output.
 
+import { createHash } from "node:crypto";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Writer } from "../wire/fields.js";
 import { codecs, newError, newOutput } from "../wire/generated/codec.js";
@@ -40,6 +41,8 @@ const LONGEST_PROBATION = 300_000;
 const LONGEST_SCATTER = 60_000;
 /** A last try has this long to save that it has passed, before the next may kill the host. */
 const BETWEEN_LAST_TRIES = 1000;
+/** The hook for a task's end is put off as an alarm is that has killed two hosts, and four times as long after each further one. */
+const [FIRST_HOOK_QUARANTINE, LONGEST_HOOK_QUARANTINE] = [18_000, 86_400_000];
 
 const writer = new Writer();
 
@@ -122,6 +125,11 @@ export class ActorTask {
     return this.all.actor.kind?.tasks.tries ?? 0;
   }
 
+  /** Returns a step's key, which is the same in every try, on any host. */
+  keyOf(step: string): string {
+    return createHash("sha256").update(`${this.record.key}/${step}`).digest("hex").slice(0, 32);
+  }
+
   /** Whether its values are in memory. If not, it has them read. */
   hasValues(): boolean {
     this.unread?.want();
@@ -177,8 +185,8 @@ export class ActorTask {
       this.noteFailing(true);
       return;
     }
-    const run = new TaskRun(this);
     if (++record.tries > 1) record.ranAt = all.after(0);
+    const run = new TaskRun(this);
     this.run = run;
     shard.tasks.running.add(this);
     const launch = () => all.serving && all.onceSaved(run.unlessOver(() => kind.tasks.run(run)));
@@ -204,7 +212,9 @@ export class ActorTask {
   /** It doubles the next probation, or a task that only takes longer to kill its hosts would never run out of tries. */
   checkProbation(): void {
     if (this.probationEnd > this.all.rungAt) return;
-    Object.assign(this.record, { tries: 1, error: undefined, ranAt: 0n, probation: 2n * this.record.probation });
+    const probation = 2n * this.record.probation;
+    this.run?.suspicion.acquit();
+    Object.assign(this.record, { tries: 1, error: undefined, ranAt: 0n, probation });
     this.change();
   }
 
@@ -236,6 +246,7 @@ export class ActorTask {
     const { all, record } = this;
     const outcome = returned instanceof Failure ? returned : (this.#checkResult(returned) ?? returned);
     this.run?.voidEarlier();
+    this.run?.suspicion.acquit();
     this.abort();
     if (outcome instanceof Failure && record.tries >= KEPT_FAILING) this.noteFailing(true);
     if (!(outcome instanceof Failure)) {
@@ -269,19 +280,21 @@ export class ActorTask {
     this.#tellWaiters();
     if (!record.hookOwed || this.#hooking || record.due > all.rungAt) return;
     const told = () => {
-      Object.assign(record, { hookOwed: false, due: 0n, tries: 0 });
+      Object.assign(record, { hookOwed: false, due: 0n, tries: 0, hookRuns: 0 });
       this.change();
     };
     const onEnd = all.actor.kind?.tasks.onEnd;
-    this.#hooking = onEnd !== undefined;
     if (!onEnd) {
       told(); // a deploy has removed it
       return;
     }
+    this.#hooking = this.#admitHook();
+    if (!this.#hooking) return;
     const done = (outcome: Outcome) => {
       this.#hooking = false;
       if (!(outcome instanceof Failure) || all.halted) return;
       record.due = all.after(backOff(++record.tries));
+      record.hookRuns = 0;
       this.change();
       if (record.tries >= KEPT_FAILING) this.noteFailing(true);
     };
@@ -290,6 +303,13 @@ export class ActorTask {
     all.onceSaved(() =>
       all.actor.calls.admitTransaction({ task: { job, record: (turn) => taskWritesOf(turn).add(0, told) }, done }),
     );
+  }
+
+  /** Is for a stop in good order, which may come before its hook has had its turn. */
+  excuseHook(): void {
+    if (!this.#hooking || this.record.hookRuns === 0) return;
+    this.record.hookRuns--;
+    this.change();
   }
 
   deliverEvent(name: string, payload: Uint8Array): void {
@@ -450,6 +470,24 @@ export class ActorTask {
       const share = ((this.id.charCodeAt(tries % ID_LENGTH) % 16) + 1) / 16;
       this.#quarantine(Math.max(backOff(tries), Math.min(4 * probation, LONGEST_SCATTER)) * share);
     }
+  }
+
+  /**
+   * Counts a run of the hook for its end before that starts, or puts it off if it has kept losing its hosts.
+   * The home cannot do that, since the Ring that leads to the hook has been answered by then.
+   */
+  #admitHook(): boolean {
+    const { record } = this;
+    this.change();
+    if (record.due === 0n && record.hookRuns >= 2) {
+      record.due = this.all.after(
+        Math.min(FIRST_HOOK_QUARANTINE * 4 ** (record.hookRuns - 2), LONGEST_HOOK_QUARANTINE),
+      );
+      this.noteFailing(true);
+      return false;
+    }
+    Object.assign(record, { due: 0n, hookRuns: record.hookRuns + 1 });
+    return true;
   }
 
   #quarantine(wait: number): void {

@@ -238,7 +238,10 @@ export class Tasks {
   /** Hears that the generation has started to stop in good order. */
   stop(): void {
     this.halted = true;
-    for (const task of this.open) task.interrupt();
+    for (const task of this.open) {
+      task.interrupt();
+      task.excuseHook();
+    }
     this.drop();
   }
 
