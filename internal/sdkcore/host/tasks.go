@@ -139,11 +139,15 @@ func garbledTask(e *wire.Entry) bool {
 	var record wire.Message
 	switch key := e.GetKey(); {
 	case len(key) > 0 && key[0] == wire.TaskPrefix:
-		record = new(wire.TaskRecord)
+		t := new(wire.TaskRecord)
+		return t.UnmarshalVT(e.Value) != nil || max(t.Batches, t.OutputBytes) > maxCount
 	case len(key) <= idEnd || key[0] != wire.TaskValuePrefix:
 	case key[idEnd] == wire.TaskStepPrefix[0]:
 		record = new(wire.StepRecord)
 	case key[idEnd] == wire.TaskEventPrefix[0]:
+		if len(key) == idEnd+9 && binary.BigEndian.Uint64(key[idEnd+1:]) > maxCount {
+			return true
+		}
 		record = new(wire.TaskEvent)
 	}
 	return record != nil && record.UnmarshalVT(e.Value) != nil

@@ -13,7 +13,7 @@ import {
 } from "../wire/messages.js";
 import { view } from "./bytes.js";
 import { decodeJournalEntry } from "./journal.js";
-import { decodeSlotKeys, type SlotKeys } from "./slots.js";
+import { checkCount, decodeAge, decodeSlotKeys, type SlotKeys } from "./slots.js";
 
 export function garbled(entry: Entry): boolean {
   try {
@@ -36,6 +36,8 @@ export function readSlot(entry: Entry): SlotKeys | undefined {
 /** The letters are those of docs/host-protocol.md. */
 function read(entry: Entry): unknown {
   switch (String.fromCharCode(entry.key[0] ?? 0)) {
+    case "a":
+      return decodeAge(entry);
     case "b":
       return view(entry.value).readBigUInt64BE();
     case "c":
@@ -48,11 +50,14 @@ function read(entry: Entry): unknown {
       return fromBinary(OutboxSchema, entry.value);
     case "r":
       return decodeSlotKeys(entry);
-    case "t":
-      return fromBinary(TaskRecordSchema, entry.value);
+    case "t": {
+      const { batches, outputBytes } = fromBinary(TaskRecordSchema, entry.value);
+      return [batches, outputBytes].map(checkCount);
+    }
     case "v": {
       const sort = String.fromCharCode(entry.key[21] ?? 0); // after the task's ID
       if (sort === "s") return fromBinary(StepRecordSchema, entry.value);
+      if (sort === "e" && entry.key.length === 30) checkCount(view(entry.key).readBigUInt64BE(22));
       return sort === "e" && fromBinary(TaskEventSchema, entry.value);
     }
     default:

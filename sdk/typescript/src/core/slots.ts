@@ -17,6 +17,15 @@ const SLOT_CHARGE = 8 + ENTRY_CHARGE;
 /** Buffer's own methods for a bigint do arithmetic on it, and each step of that allocates. */
 const eightBytes = new DataView(new ArrayBuffer(8));
 
+const atMost = (limit: bigint) => (saved: bigint) => {
+  if (saved > limit) throw new RangeError("a saved number is too large to add to");
+  return saved;
+};
+
+/** These throw for what no actor reaches: an age of 146 years, in nanoseconds, and as high a count of anything. */
+const checkAge = atMost(1n << 62n);
+export const checkCount = atMost(1n << 48n);
+
 /** Whether a receipt lasts 30 s or, for a call with keep_receipt, 10 minutes. */
 export type ReceiptClass = 0 | 1;
 
@@ -118,7 +127,11 @@ function parseSlot(entry: Entry, visit: Visit): Omit<SavedSlot, "receipts"> | un
     const keyEnd = at;
     visit(value, keyAt, keyEnd, skipField(), at);
   }
-  return { number: Number(key.readBigUInt64BE(1)), receiptClass, savedAt: value.readBigUInt64BE(1) };
+  return {
+    number: Number(checkCount(key.readBigUInt64BE(1))),
+    receiptClass,
+    savedAt: checkAge(value.readBigUInt64BE(1)),
+  };
 }
 
 export function decodeSlot(entry: Entry): SavedSlot | undefined {
@@ -158,5 +171,7 @@ export function encodeAge(age: number): Pick<Entry, "key" | "value"> {
 }
 
 export function decodeAge({ key, value }: Entry): number | undefined {
-  return AGE_KEY.equals(key) && value.length === 8 ? toMilliseconds(view(value).readBigUInt64BE()) : undefined;
+  return AGE_KEY.equals(key) && value.length === 8
+    ? toMilliseconds(checkAge(view(value).readBigUInt64BE()))
+    : undefined;
 }
