@@ -84,7 +84,10 @@ func (i *Instance) BroadcastEphemeral(m Message, except ...Conn) {
 func (i *Instance) send(send host.Send) { i.do(func(now time.Duration) { i.core.Send(now, send) }) }
 
 func (i *Instance) do(event func(now time.Duration)) {
-	i.shard.do(func(_ *host.Shard, now time.Duration) { event(now) })
+	i.shard.do(func(_ *host.Shard, now time.Duration) {
+		i.core.Queuing(now, inHandler)
+		event(now)
+	})
 	i.shard.server.resumeTicks() // an idle host would be slow to repeat a Save
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -176,4 +177,52 @@ func TestAScheduleThatDoesNotAdvanceIsRefused(t *testing.T) {
 		Name: "stuck", OnClose: func(*actor.Context, *int, actor.Conn, int, string) error { return nil },
 		Schedules: actor.Schedules[int]{"never": {Next: actor.Every(0), Run: func(*actor.Context, *int, time.Time) error { return nil }}},
 	})
+}
+
+func TestNothingThatAFailedHandlerHasQueuedTakesEffect(t *testing.T) {
+	var instance *actor.Instance
+	var kept actor.Conn
+	for name, queue := range map[string]func(){
+		"Send":      func() { kept.Send(actor.Text("paid")) },
+		"Broadcast": func() { instance.Broadcast(actor.Text("paid")) },
+		"Submit": func() {
+			actor.Submit(instance, func(ctx *actor.Context, _ *none) error { ctx.Broadcast(actor.Text("paid")); return nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDiary(t)
+			d.BoundSockets = true
+			d.OnConnect = func(ctx *actor.Context, _ *none, conn actor.Conn, _ actor.ConnectRequest) error {
+				instance, kept = ctx.Instance(), conn
+				return nil
+			}
+			d.method("pay", func(_ *actor.Context, who string) error {
+				var timer sync.WaitGroup
+				if who == "handler" {
+					queue()
+				} else {
+					timer.Go(queue)
+				}
+				timer.Wait()
+				return errors.New("declined")
+			})
+			_, a := d.start()
+			ada := connectTo(t, a)
+			_, _ = a.Call("pay", []byte("a timer meanwhile"))
+			wantTexts(t, ada, 0, "paid")
+			_, _ = a.Call("pay", []byte("handler"))
+			wantTexts(t, ada, 1012)
+		})
+	}
+}
+
+func TestADestroyHasItsOwnCloseThoughATimerSends(t *testing.T) {
+	d := newDiary(t)
+	d.BoundSockets = true
+	d.OnConnect = func(*actor.Context, *none, actor.Conn, actor.ConnectRequest) error { return nil }
+	d.OnDestroy = func(ctx *actor.Context, _ *none) error { ctx.Instance().Broadcast(actor.Text("frame")); return nil }
+	_, a := d.start()
+	ada := connectTo(t, a)
+	a.Destroy()
+	wantTexts(t, ada, 4410)
 }

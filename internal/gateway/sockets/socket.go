@@ -14,6 +14,8 @@ const (
 	// A socket closes if its actor has taken nothing for this long, which outlasts the loss of a host and a slow move.
 	maxStall               = 20 * time.Second
 	minBackoff, maxBackoff = 10 * time.Millisecond, time.Second
+	// Its close waits this long for an actor that is only busy, as one is whose handler streams.
+	maxBusyClose = time.Hour
 	// No attempt at a call reaches a host this long after the call has failed.
 	lastEcho = wire.MaxTimeout + 3*wire.MaxFrameAge
 )
@@ -47,6 +49,7 @@ type Socket struct {
 	inFlight  int                 // calls
 	window    int
 	failed    bool // some call has, so all after it will, and no more are made until it resumes
+	busy      bool // the last to fail found no time or room at the actor
 	failures  int  // in a row
 	movedAt   time.Duration
 	retry     timer.Timer
@@ -248,7 +251,7 @@ func (k *Socket) onReply(event *wire.SocketEvent, reply *wire.Reply) {
 		k.party.remove(k)
 		return
 	case err.Retryable() || err.Code == wire.CodeOutOfOrder || closes:
-		k.failed = true
+		k.failed, k.busy = true, err.Code == wire.CodeTimeout || err.Code == wire.CodeOverloaded
 		k.upload.onRefusal(event, err)
 	default:
 		// This attempt did not reach the hook, but another still may, so the message's fate is unknown.
@@ -287,6 +290,8 @@ func (k *Socket) goBack() {
 	case len(k.unhandled) == 0:
 		k.resume()
 	case k.s.Now()-k.movedAt < maxStall,
+		// A sweep would tell the hook of a loss, in place of the client's code.
+		k.unhandled[0].Kind == wire.SocketEvent_CLOSE && k.unhandled[0].Code != wire.CloseLost && k.busy && k.s.Now()-k.movedAt < maxBusyClose,
 		// No home sweeps a party that is followed, so a close is given up only with the whole party.
 		k.unhandled[0].Kind == wire.SocketEvent_CLOSE && len(k.party.open)+k.party.connecting > 0:
 		k.s.Note("sent a socket's messages again")

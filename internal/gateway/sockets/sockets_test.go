@@ -269,3 +269,17 @@ func TestASilentActorWithBoundSocketsIsCalled(t *testing.T) {
 		}
 	}
 }
+
+// The home would otherwise sweep the connection up, and its hook would not hear the client's code.
+func TestACloseWaitsForAnActorThatIsOnlyBusy(t *testing.T) {
+	s := newStory(t)
+	s.refusal = wire.Errorf(wire.CodeTimeout, "it is behind a stream")
+	s.socket.Close(4000, "resign")
+	s.idle(5 * time.Minute)
+	if slices.Contains(s.freed, "ended") {
+		t.Fatal("the close was given up")
+	}
+	if s.idle(maxBusyClose); !slices.Contains(s.freed, "ended") {
+		t.Error("the close is kept for ever")
+	}
+}

@@ -90,6 +90,19 @@ func (c *Call) Instance() *Instance {
 // UsedBy has the instance end if a call fails, as a local that the call had got would be dropped.
 func (i *Instance) UsedBy(c *Call) { i.local.used = i.local.used || c.running() }
 
+// Queuing hears that something is about to be queued. If a handler does that, it must not outlive that handler's failure.
+func (i *Instance) Queuing(now time.Duration, inHandler func() bool) {
+	running := i.actor.work != nil && i.actor.work.running != nil
+	switch {
+	case i.ended:
+	case running:
+		i.local.used = i.local.used || inHandler()
+	case i.shard.runaways[i.actor.key] != nil && inHandler(): // it has failed already
+		i.end()
+		i.advance(now)
+	}
+}
+
 // Ended reports whether the instance takes nothing more.
 func (i *Instance) Ended() bool { return i.ended }
 
@@ -224,6 +237,8 @@ func (own *sockets) retireInstance(s *Shard, a *actor) {
 		own.instance = nil
 		own.instances++
 		s.dropLocals(a)
-		a.closeInherited()
+		if a.work.farewell < destroyOwed { // if a destroy fails, the next generation closes them
+			a.closeInherited()
+		}
 	}
 }

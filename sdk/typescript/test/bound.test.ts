@@ -52,3 +52,24 @@ test("a new socket does not get the close of the last generation's", async () =>
   const second = await lobby.connect();
   deepEqual([first.closed?.code, second.closed, second.messages], [1012, undefined, ["hello"]]);
 });
+
+test("a destroy has its own close, though a timer sends", async () => {
+  const game = actor({
+    name: "game",
+    boundSockets: true,
+    onConnect() {},
+    onDestroy: (c) => c.instance.broadcast("frame"),
+  });
+  const one = new TestCluster([game]).actor(game, "k");
+  const socket = await one.connect();
+  await one.destroy();
+  deepEqual([socket.closed?.code, socket.messages], [4410, []]);
+});
+
+test("an idle time of 0 does not close a bound socket", async () => {
+  const game = actor({ name: "game", boundSockets: true, onConnect: (c) => c.sleepAfter(0) });
+  const cluster = new TestCluster([game]);
+  const socket = await cluster.actor(game, "k").connect();
+  await cluster.advance(60_000);
+  equal(socket.closed, undefined);
+});

@@ -119,3 +119,33 @@ for (const closer of ["client", "actor", "generation"]) {
     );
   });
 }
+
+for (const how of ["send", "broadcast", "transact"]) {
+  for (const who of ["a timer", "a handler that throws", "a handler that has overrun"]) {
+    test(`a ${how} by ${who}, through what was kept, leaves only if it is no failed handler's`, async () => {
+      const { cluster, run, socket } = await start({ boundSockets: true });
+      let [queue, resume] = [() => {}, () => {}];
+      await run((c) => {
+        const [{ instance }, [kept]] = [c, [...c.connections()]];
+        queue = () => {
+          if (how === "send") kept?.send("paid");
+          else if (how === "broadcast") instance.broadcast("paid");
+          else void instance.transact((c) => c.broadcast("paid"));
+        };
+      });
+      const failed = rejects(
+        run(async () => {
+          await new Promise<void>((resolve) => (resume = resolve));
+          if (who !== "a timer") queue();
+          throw new Error("declined");
+        }),
+      );
+      await cluster.advance(who.endsWith("overrun") ? 6000 : 1);
+      if (who === "a timer") queue();
+      resume();
+      await failed;
+      await cluster.advance(1);
+      deepEqual([socket.messages, socket.closed?.code], who === "a timer" ? [["paid"], undefined] : [[], 1012]);
+    });
+  }
+}

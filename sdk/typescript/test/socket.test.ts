@@ -230,3 +230,24 @@ async function listening(t: TestContext) {
   server.on("connection", (socket) => node.accept(socket));
   return node;
 }
+
+test("what is sent before the first connection arrives whole, or is said to be missed", async (t) => {
+  const server = await listening(t);
+  for (const [count, bytes, want] of [
+    [1100, 1, [false, 1101]],
+    [50, 1 << 20, [true, 1]],
+  ] as const) {
+    let [arrived, wasMissed] = [0, false];
+    server.accept = (socket) => socket.on("message", () => arrived++);
+    const socket = new NodeClient({ url: server.url }).actor("room", "k").connect({
+      onOpen({ missed }) {
+        wasMissed = missed;
+        socket.send("last");
+        socket.close();
+      },
+    });
+    for (let i = 0; i < count; i++) socket.send(new Uint8Array(bytes));
+    await socket.closed;
+    deepEqual([wasMissed, arrived], want);
+  }
+});

@@ -2,7 +2,7 @@ import type { Actor } from "./actor.js";
 import { MAX_EPHEMERAL_WAITING } from "./ephemeral.js";
 import { Failure, NO_REPLY, type Outcome } from "./host.js";
 import { MAX_LARGE_SENDS } from "./large.js";
-import { asHost } from "./origin.js";
+import { asHost, currentOrigin } from "./origin.js";
 import { listUnbound, loseFrom, sleepEndsSockets } from "./sockets.js";
 import type { Transaction } from "./submit.js";
 import { type Task, Turn } from "./turn.js";
@@ -60,6 +60,7 @@ export class Instance {
 
   /** Queues a transaction whose failure ends the instance. */
   submit({ task, done }: Transaction): void {
+    this.#noteQueuer();
     this.#open = undefined;
     this.#submit({
       task,
@@ -77,6 +78,7 @@ export class Instance {
 
   /** Queues a send behind the actor's calls. It does nothing once the instance has ended. */
   send(send: Send): void {
+    this.#noteQueuer();
     // A socket from before the kind bound them would outlive a send that never ran. For it, any such send is late.
     if (!send.ephemeral) for (const to of this.#unbound.splice(0)) loseFrom(this.#actor, { to, except: [] });
     if (this.ended || (send.ephemeral && this.#queued >= MAX_EPHEMERAL_WAITING)) return;
@@ -106,6 +108,18 @@ export class Instance {
     if (this.ended) return;
     this.ended = true;
     this.onEnd?.();
+  }
+
+  /** What a handler queues must not outlive its failure. */
+  #noteQueuer(): void {
+    const turn = currentOrigin();
+    if (this.ended || !(turn instanceof Turn) || turn.actor !== this.#actor || turn.returned) return;
+    if (turn.over) {
+      this.end();
+      this.#advanceSoon();
+    } else {
+      this.#actor.locals?.use();
+    }
   }
 
   #submit(transaction: Transaction): void {

@@ -67,7 +67,7 @@ export class LiveSockets {
       this.#instance = undefined;
       this.instances++;
       actor.locals?.clear();
-      closeInherited(actor);
+      if (!destroying) closeInherited(actor); // a destroy has its own close. If it fails, the next generation closes them
     }
     this.ephemeral.release(actor);
   }
