@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestOnlyAMigrationThatDropsATableSkipsForeignKeyActions(t *testing.T) {
@@ -114,4 +115,9 @@ func TestAnIndexIsRebuiltIfAnotherBuildMayHaveRoundedIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATableCannotNeedAFunctionThatTypeScriptLacks(t *testing.T) {
+	knownbug.Expect(t, "language-change-locks-a-table", "want !decimal")
+	newSubject(t).expect(New(), "create table t(v check (decimal(v) is not null))", "!decimal")
 }

@@ -1,7 +1,6 @@
 package actorsql
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -11,9 +10,6 @@ import (
 var allowedPragmas = strings.Fields(`data_version defer_foreign_keys foreign_key_check foreign_key_list freelist_count
 	incremental_vacuum index_info index_list index_xinfo integrity_check optimize page_count page_size quick_check
 	table_info table_list table_xinfo user_version`)
-
-// extensionFunction matches those that only this build has. A table whose check or trigger used one could not be written in TypeScript.
-var extensionFunction = regexp.MustCompile(`^(base64|decimal|ieee754|regexpi)`)
 
 // refusal says why a program's SQL may not do something, if it may not. It must not reach outside its database, and must keep
 // nothing in its connection, which can be replaced between any two statements. Its twin is sdk/typescript/src/sqlite/guard.ts.
@@ -41,9 +37,6 @@ func refusal(action sqlite3.AuthorizerActionCode, first, second, schema string) 
 	case sqlite3.AUTH_FUNCTION:
 		if second == "changes" || second == "total_changes" {
 			return second + "() is not allowed: each statement's result has its changes"
-		}
-		if extensionFunction.MatchString(second) {
-			return second + "() is not allowed: it is an extension that the other SDK lacks"
 		}
 	default:
 	}

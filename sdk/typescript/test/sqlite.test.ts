@@ -438,3 +438,58 @@ test("a statement that overflows the stack harms no other", async () => {
   await s.expectAwaited(table, "select x from v30", "!too deeply");
   await s.expectAwaited(table, "select x from v1", "[[901]]");
 });
+
+test("only a migration that drops a table skips the actions of foreign keys", async () => {
+  const first = `create table p(id integer primary key, table_no); create table c(id unique references p on delete cascade);
+    insert into p(id) values (1); insert into c values (1)`;
+  const replace = "; delete from p; insert into p(id) values (1)";
+  for (const sql of [
+    "alter table p drop table_no",
+    "select 'drop table p'",
+    "-- drop table p\n",
+    "drop table if exists absent",
+  ]) {
+    await subject().expect(patient(first, sql + replace), "select * from c", "[]");
+    await subject().expect(
+      patient(first, `${sql}${replace}; insert or rollback into c values (1)`),
+      "select * from c",
+      "[[1]]",
+    );
+  }
+  // It fails without the actions, and must not go on to drop its table with them.
+  await subject().expect(patient(first, `${replace}; insert into c values (1); drop table p`), "select 1", "!UNIQUE");
+});
+
+test("changes counts only a statement's own rows", () =>
+  subject().handle((c) => {
+    const scripts = [
+      "create virtual table f using fts5(body)",
+      "insert into f values ('é'), (1), (3); create index i on t(v)",
+      "; /* a */ -- b\n REPLACE into f values (4); with x as (select 1) select * from f('4')",
+      "with x as (select 1) delete from f where body = 1; /* insert */ drop table f",
+    ];
+    deepEqual(
+      scripts.map((sql) => table.exec(c, sql).changes),
+      [0, 3, 1, 1],
+    );
+  }));
+
+test("an index is rebuilt if another build may have rounded it", async () => {
+  const [exact, rounded] = ["\x40\x02\0\0\0\0\0\0", "\x40\x02\0\0\0\0\0\x01"]; // 2.25
+  for (const [expression, found] of [
+    ["pow(v, 2)", "[[1]]"],
+    ["v * v", "[[0]]"],
+  ] as const) {
+    for (const expect of ["expect", "expectAwaited"] as const) {
+      const s = subject();
+      await s.handle((c) => {
+        table.exec(c, `alter table t add g as (${expression}); create index i on t(g); insert into t values (1.5)`);
+        const turn = ActorContext.turnOf(c);
+        for (const [key, value] of turn.draft.writes ?? []) {
+          turn.write(key, (key === DATABASE ? `bldx${value?.slice(4)}` : value?.replace(exact, rounded)) as Bytes);
+        }
+      });
+      await s[expect](table, "select count(*) from t indexed by i where g = 2.25", found);
+    }
+  }
+});

@@ -1,5 +1,6 @@
 // The twin of actor/actorsql/conn.go.
 
+import { rebuildIndexes } from "./build.js";
 import { refusal } from "./guard.js";
 import { capi, check, loaded, native, OUT, type Pointer, wasm } from "./library.js";
 import { abandon } from "./overflow.js";
@@ -31,7 +32,7 @@ const FORMAT = "pragma journal_mode=memory; pragma page_size=4096; pragma auto_v
 /** Each write gives back some free pages, or an actor that had reached its quota could never get below it. */
 const COMMIT_WRITES = "pragma incremental_vacuum(256); commit";
 
-/** Is true of all SQL that does, even with a comment between the two words. */
+/** Is true of all SQL that does, even with a comment between the two words, and of some that does not. */
 const mayDropTable = (sql: string) => /\bdrop\W*(table|--|\/\*)/i.test(sql);
 
 export interface Work {
@@ -44,6 +45,8 @@ export interface Work {
 
 /** Set while the program's SQL runs. */
 let guard: { readonly overdue: () => boolean; refused?: string; abandonAt?: number } | undefined;
+/** The migration that is running has come to a statement that drops a table. */
+let dropped = false;
 
 // Each of these compiles a WebAssembly module, so all connections share them.
 let onProgress: Pointer;
@@ -59,13 +62,25 @@ void loaded.then(() => {
     return POLL_EVERY;
   });
   native.countdown.value = POLL_EVERY;
-  authorize = wasm.installFunction("i(pipppp)", (_: Pointer, action: number, ...details: Pointer[]) => {
-    const why = guard && refusal(action, (which) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "");
+  authorize = wasm.installFunction("i(pipppp)", (db: Pointer, action: number, ...details: Pointer[]) => {
+    dropped ||= action === capi.SQLITE_DROP_TABLE || action === capi.SQLITE_DROP_VTABLE;
+    const why = guard && refusal(db, action, (which) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "");
     if (!guard || !why) return capi.SQLITE_OK;
     guard.refused = why;
     return capi.SQLITE_DENY;
   });
 });
+
+const REBUILDING = "rebuilding an index that another build of SQLite has filled";
+
+/** Says in an error what was being done, since that is not the statement which the program gave. */
+function naming(what: string, run: () => void): void {
+  try {
+    run();
+  } catch (error) {
+    throw error instanceof SqlError ? new SqlError(`${what}: ${error.message}`, error.code) : error;
+  }
+}
 
 /** A connection to one actor's database, which opens on first use. After any error it must be closed. */
 export class Connection {
@@ -76,7 +91,11 @@ export class Connection {
   run(work: Work): { result: SqlResult; wrote: boolean } {
     return withFile(work.file, () => {
       this.#wrote = false;
-      if (!this.#db) this.#open(work.file);
+      if (!this.#db) {
+        this.#open(work.file);
+        if (work.file.state.otherBuild)
+          naming(REBUILDING, () => rebuildIndexes((sql) => this.#transact({ ...work, sql, args: [] })));
+      }
       if (work.file.state.migrations < work.migrations.length) this.#migrate(work);
       native.sqlite3_set_last_insert_rowid(this.#db, work.file.state.lastRowId);
       return { result: this.#transact(work), wrote: this.#wrote };
@@ -98,7 +117,7 @@ export class Connection {
     capi.sqlite3_limit(db, capi.SQLITE_LIMIT_LENGTH, MAX_VALUE);
     capi.sqlite3_limit(db, capi.SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN);
     check(db, capi.sqlite3_db_config(db, capi.SQLITE_DBCONFIG_DEFENSIVE, 1, 0));
-    check(db, native.sqlite3_set_authorizer(db, authorize, 0));
+    check(db, native.sqlite3_set_authorizer(db, authorize, db));
     native.sqlite3_progress_handler(db, 100, onProgress, 0);
     this.#exec(pages === 0 ? FORMAT + SETTINGS : SETTINGS);
   }
@@ -109,20 +128,13 @@ export class Connection {
    */
   #migrate(work: Work): void {
     const migrations = work.migrations.slice(work.file.state.migrations);
+    let unchecked = false;
     for (const sql of migrations) {
-      this.#exec(mayDropTable(sql) ? "pragma foreign_keys=off" : "pragma defer_foreign_keys=on");
-      work.file.state.migrations++;
-      try {
-        this.#transact({ ...work, sql, args: [] });
-      } catch (error) {
-        if (error instanceof SqlError)
-          throw new SqlError(`migration ${work.file.state.migrations}: ${error.message}`, error.code);
-        throw error;
-      }
-      this.#exec("pragma foreign_keys=on");
+      naming(`migration ${++work.file.state.migrations}`, () => this.#runMigration({ ...work, sql, args: [] }));
+      unchecked ||= dropped;
     }
     this.#wrote = true;
-    if (!migrations.some(mayDropTable)) return;
+    if (!unchecked) return;
     const sql = 'select "table" from pragma_foreign_key_check limit 1';
     const [broken] = this.#transact({ ...work, sql, args: [] }).rows;
     if (broken) {
@@ -131,6 +143,27 @@ export class Connection {
         "SQLITE_CONSTRAINT_FOREIGNKEY",
       );
     }
+  }
+
+  /** First tries one that may drop a table without foreign keys. If SQLite then drops none, that run is undone. */
+  #runMigration(work: Work): void {
+    let firstError: unknown;
+    dropped = false;
+    if (mayDropTable(work.sql)) {
+      this.#exec("pragma foreign_keys=off; begin");
+      try {
+        this.#runGuarded(work);
+      } catch (error) {
+        if (dropped || !(error instanceof SqlError) || error.code === "SQLITE_INTERRUPT") throw error;
+        firstError = error;
+      }
+      if (!native.sqlite3_get_autocommit(this.#db)) this.#exec(dropped ? COMMIT_WRITES : "rollback");
+      this.#exec("pragma foreign_keys=on");
+      if (dropped) return;
+    }
+    this.#exec("pragma defer_foreign_keys=on");
+    this.#transact(work);
+    if (dropped && firstError) throw firstError; // the first run failed before it got that far
   }
 
   #transact(work: Work): SqlResult {

@@ -7,6 +7,7 @@ import { demand, readKey } from "../core/keys.js";
 import { Miss } from "../core/pages.js";
 import { StateFreed } from "../core/table.js";
 import { MAX_WRITTEN_VALUES, type Turn } from "../core/turn.js";
+import { fromOtherBuild, OWN_BUILD } from "./build.js";
 import { type FileState, MALFORMED, PAGE_SIZE, PagedFile } from "./paged.js";
 
 const [STAMP_SIZE, HEADER_SIZE] = [12, 28];
@@ -54,6 +55,7 @@ function stateOf(header: Bytes | undefined): FileState {
   return {
     pages: fields.readUInt32BE(12),
     lastRowId: fields.readBigInt64BE(16),
+    otherBuild: fromOtherBuild(header),
     migrations: fields.readUInt32BE(24),
     written: new Map(),
   };
@@ -102,6 +104,7 @@ export class DatabaseFile extends PagedFile {
     for (const [index, page] of written) turn.write(pageKey(index), page);
     for (let index = pages; index < this.#storedPages; index++) turn.write(pageKey(index), null);
     const header = randomFillSync(Buffer.alloc(HEADER_SIZE), 0, STAMP_SIZE);
+    header.write(OWN_BUILD);
     header.writeUInt32BE(pages, 12);
     header.writeBigInt64BE(lastRowId, 16);
     header.writeUInt32BE(migrations, 24);

@@ -65,7 +65,9 @@ interface Functions extends Polling {
   sqlite3_column_blob(statement: Pointer, i: number): Pointer;
   sqlite3_column_bytes(statement: Pointer, i: number): number;
   sqlite3_changes(db: Pointer): number;
-  sqlite3_total_changes(db: Pointer): number;
+  sqlite3_stmt_readonly(statement: Pointer): number;
+  sqlite3_get_autocommit(db: Pointer): number;
+  sqlite3_db_status(db: Pointer, what: number, current: Pointer, highest: Pointer, reset: number): number;
   sqlite3_last_insert_rowid(db: Pointer): bigint;
   sqlite3_set_last_insert_rowid(db: Pointer, id: bigint): void;
   sqlite3_txn_state(db: Pointer, schema: Pointer): number;

@@ -9,6 +9,8 @@ export interface FileState {
   /** How many it has had. */
   migrations: number;
   readonly lastRowId: bigint;
+  /** Another build of SQLite wrote it last. */
+  readonly otherBuild?: boolean;
   readonly written: Map<number, Bytes>;
 }
 

@@ -9,6 +9,12 @@ import { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./val
 /** Bounds a statement's rows, in bytes, with VALUE_OVERHEAD more for each value. */
 const [MAX_RESULT, VALUE_OVERHEAD] = [32 << 20, 32];
 
+/**
+ * The start of an INSERT, UPDATE or DELETE. After any other statement, SQLite's count of changes is that of an earlier one,
+ * or of a write that full-text search has made to its own tables.
+ */
+const CHANGES_ROWS = /^(?:[\s;]|--[^\n]*\n|\/\*(?:[^*]|\*+[^*/])*\*+\/)*(?:insert|replace|update|delete|with)/i;
+
 const misuse = (message: string) => new SqlError(message, "SQLITE_MISUSE");
 
 /** Runs each statement to its end. */
@@ -21,7 +27,7 @@ export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[]
   try {
     for (let at = text, begun = 0; at < text + bytes; ) {
       check(db, native.sqlite3_prepare_v2(db, at, -1, OUT, SECOND_OUT));
-      const statement = wasm.peek32(OUT);
+      const [statement, start] = [wasm.peek32(OUT), at];
       at = wasm.peek32(SECOND_OUT);
       if (!statement) continue;
       try {
@@ -30,6 +36,8 @@ export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[]
         if (used + count > args.length) throw misuse(`the SQL has more parameters than its ${args.length} arguments`);
         for (let i = 1; i <= count; i++) check(db, bind(statement, i, args[used++]));
         runStatement(db, statement, result);
+        if (!native.sqlite3_stmt_readonly(statement) && CHANGES_ROWS.test(heap(start, at - start).toString()))
+          result.changes += native.sqlite3_changes(db);
       } finally {
         if (!overflowed()) native.sqlite3_finalize(statement);
       }
@@ -44,7 +52,6 @@ export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[]
 }
 
 function runStatement(db: Pointer, statement: Pointer, result: SqlResult): void {
-  const before = native.sqlite3_total_changes(db);
   let code = native.sqlite3_step(statement);
   const count = native.sqlite3_column_count(statement);
   result.columns = [];
@@ -62,8 +69,6 @@ function runStatement(db: Pointer, statement: Pointer, result: SqlResult): void 
     result.rows.push(row);
   }
   if (code !== capi.SQLITE_DONE) check(db, code);
-  // Otherwise the count is that of an earlier statement.
-  if (native.sqlite3_total_changes(db) !== before) result.changes += native.sqlite3_changes(db);
 }
 
 function column(statement: Pointer, i: number): SqlValue {

@@ -1,0 +1,22 @@
+// The twin of actor/actorsql/build.go. Builds of SQLite round mathematical functions differently,
+// so an index that one has filled with their results misses rows in another.
+
+import type { SqlResult } from "./values.js";
+
+const PREFIX = "bld";
+/** Starts each stamp that this host draws. WebAssembly computes alike on every processor. */
+export const OWN_BUILD = `${PREFIX}w`;
+
+/** Is false for the stamp of an earlier release, which names no build. */
+export const fromOtherBuild = (stamp: string): boolean => stamp.startsWith(PREFIX) && !stamp.startsWith(OWN_BUILD);
+
+/** How EXPLAIN shows a call of such a function. */
+const ROUNDS = /^(a?(sin|cos|tan)h?|atan2|exp|ln|log(2|10)?|pow(er)?)\(\d\)$/;
+
+/** Makes those anew that depend on such a function. */
+export function rebuildIndexes(run: (sql: string) => SqlResult): void {
+  const indexes = run(`select format('reindex main."%w"', name) from sqlite_schema where type = 'index'`);
+  for (const [reindex] of indexes.rows) {
+    if (run(`explain ${reindex}`).rows.some((instruction) => ROUNDS.test(`${instruction[5]}`))) run(`${reindex}`);
+  }
+}
