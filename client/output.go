@@ -79,7 +79,7 @@ func (o *Output) Events() iter.Seq[OutputEvent] {
 				return
 			case ctx.Err() != nil:
 				o.ended, o.err = true, k.blame(k.cutShort(ctx))
-			case err.Retryable && time.Since(heardAt) < outputPatience, opened && err.Code == wire.CodeUnauthenticated: // its token has run out
+			case err.Retryable && err.Code != wire.CodeStaleActor && time.Since(heardAt) < outputPatience, opened && err.Code == wire.CodeUnauthenticated: // its token has run out
 				select {
 				case <-time.After(wait):
 				case <-ctx.Done():
@@ -184,6 +184,9 @@ func (o *Output) open(ctx context.Context, k *connect) (io.ReadCloser, *Error) {
 	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if o.ref.pin != "" {
+		request.Header.Set("Berth-Actor-Id", o.ref.pin)
 	}
 	once := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 		way, _, err := transport.Dial(ctx, l.address, c.tls, webHello)

@@ -253,6 +253,7 @@ paths:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/pin"
         - {name: task, in: path, required: true, schema: {type: string}, description: "The task's ID, which only a handler can give out."}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: The `id` of the last event that the reader has.}
         - {name: after, in: query, schema: {type: string}, description: "The same, if there is no such header."}

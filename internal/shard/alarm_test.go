@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	hosting "berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -92,4 +94,28 @@ func (s *alarmStage) setFor(key string, due time.Duration) {
 	b := leader.dir.Binding(key)
 	route, _ := leader.home.Wake(b, 0)
 	s.setAlarm(&host{addr: route.Host, term: leader.t.Number()}, &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation}, due)
+}
+
+// A new actor of a kind with schedules is listed under that same time, so that it starts them.
+func TestAnAlarmForTheZeroTimeOutlastsItsActorsStart(t *testing.T) {
+	s := newHomeStage(t, &hosting.Kind{SleepAfter: time.Hour, Schedules: true, Wakes: true, Alarms: true})
+	transmit := s.leaders[0].t.Transmit
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		if _, rings := f.Body.(*wire.Ring); !rings {
+			transmit(f)
+		}
+	}
+	s.handle = func(c *hosting.Call) []byte {
+		if c.Request.Method == hosting.HookWake {
+			s.core.SetAlarm(c, "at once", time.Time{}, nil)
+		}
+		return nil
+	}
+	s.begin(s.route("k"), "add")
+	s.run(2 * time.Second)
+	listed := false
+	s.leaders[0].t.Scan(lead.Alarms, "", nil, func(_, _ []byte) bool { listed = true; return false })
+	if !listed {
+		t.Error("the alarm has yet to run, and the next leader would not find it")
+	}
 }

@@ -99,11 +99,11 @@ func (b *outputInboxes) shown(in *outputInbox) {
 // It calls show with no events whenever the home has only said that there are no more yet. It follows the actor if that moves,
 // and gives up once the home has been out of reach for as long as any request may take.
 // hangUp must make a show that is stuck return. It is called from another goroutine, and must not block.
-func (a *Admin) ReadOutput(ctx context.Context, key, task string, after stream.Position, show func([]stream.Event), hangUp func()) ([]byte, *wire.Error) {
+func (a *Admin) ReadOutput(ctx context.Context, key, pin, task string, after stream.Position, show func([]stream.Event), hangUp func()) ([]byte, *wire.Error) {
 	if err := a.NeedVersion(wire.Version2, "a task's output"); err != nil {
 		return nil, err
 	}
-	r := &outputReader{a: a, key: key, task: task, seq: a.lastSeq.Add(1), lookup: wire.Op_LOOKUP, output: stream.ResumeOutput(after), heardAt: time.Now()}
+	r := &outputReader{a: a, key: key, pin: pin, task: task, seq: a.lastSeq.Add(1), lookup: wire.Op_LOOKUP, output: stream.ResumeOutput(after), heardAt: time.Now()}
 	r.namesSteps = a.cfg.Versions().Active >= wire.Version3
 	in, closeInbox := a.outputs.open(r.seq, key, hangUp)
 	defer closeInbox()
@@ -132,6 +132,7 @@ type outputReader struct {
 
 	a         *Admin
 	key, task string
+	pin       string // the one actor ID that it may reach, if it is not empty
 	seq       uint64
 	output    *stream.Output
 	lookup    wire.Op
@@ -178,11 +179,14 @@ func (r *outputReader) find(left time.Duration) bool {
 	replies := make(chan *wire.Reply, 1)
 	r.a.cfg.Submit(&wire.Request{Op: r.lookup, Key: r.key, TimeoutMs: uint32(max(1, left.Milliseconds()))}, func(reply *wire.Reply) { replies <- reply })
 	reply, routine := <-replies, r.lookup == wire.Op_LOOKUP
+	missing := reply.Error.GetCode() == wire.CodeNotFound || reply.Error == nil && r.pin != "" && reply.Id != r.pin
 	switch r.lookup = wire.Op_LOOKUP_AUTHORITATIVE; {
+	case missing && routine:
+		return r.find(left)
+	case missing && r.pin != "":
+		r.failed = wire.Errorf(wire.CodeStaleActor, "the key's actor is not %s", r.pin)
 	case reply.Error == nil:
 		r.actor = reply
-	case routine && reply.Error.Code == wire.CodeNotFound:
-		return r.find(left)
 	default:
 		r.failed = reply.Error
 	}

@@ -80,3 +80,24 @@ func TestAStalledReaderHoldsLittleMoreThanItIsChargedFor(t *testing.T) {
 		t.Errorf("it showed %d events, and held %d bytes for a frame of %d", shown, held, len(batch))
 	}
 }
+
+func TestAPinnedReaderReachesNoOtherActor(t *testing.T) {
+	gone := &wire.Reply{Error: wire.Errorf(wire.CodeNotFound, "the key has no actor")}
+	for _, c := range []struct {
+		routine, authoritative *wire.Reply
+		want                   string
+	}{
+		{&wire.Reply{Id: "pin"}, nil, ""},
+		{&wire.Reply{Id: "last"}, &wire.Reply{Id: "pin"}, ""},
+		{&wire.Reply{Id: "next"}, &wire.Reply{Id: "next"}, wire.CodeStaleActor},
+		{gone, gone, wire.CodeStaleActor},
+	} {
+		a := &Admin{cfg: Config{Submit: func(m *wire.Request, done func(*wire.Reply)) {
+			done(map[wire.Op]*wire.Reply{wire.Op_LOOKUP: c.routine, wire.Op_LOOKUP_AUTHORITATIVE: c.authoritative}[m.Op])
+		}}}
+		r := &outputReader{a: a, pin: "pin", lookup: wire.Op_LOOKUP}
+		if found := r.find(time.Second); r.failed.GetCode() != c.want || found && r.actor.Id != "pin" {
+			t.Errorf("with %v and %v it found %v, %v", c.routine, c.authoritative, r.actor, r.failed)
+		}
+	}
+}

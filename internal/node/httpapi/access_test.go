@@ -213,7 +213,7 @@ func TestWhatAnAdminDoesIsLogged(t *testing.T) {
 	}
 }
 
-func (*door) ReadOutput(context.Context, string, string, stream.Position, func([]stream.Event), func()) ([]byte, *wire.Error) {
+func (*door) ReadOutput(context.Context, string, string, string, stream.Position, func([]stream.Event), func()) ([]byte, *wire.Error) {
 	return nil, nil
 }
 

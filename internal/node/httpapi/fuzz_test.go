@@ -105,7 +105,7 @@ func (b *hostileBackend) List(_ context.Context, m *wire.List) *wire.Listed {
 	return wiretest.Spoil(b.Dice, new(wire.Listed))
 }
 
-func (b *hostileBackend) ReadOutput(_ context.Context, key, _ string, _ stream.Position, show func([]stream.Event), _ func()) ([]byte, *wire.Error) {
+func (b *hostileBackend) ReadOutput(_ context.Context, key, _, _ string, _ stream.Position, show func([]stream.Event), _ func()) ([]byte, *wire.Error) {
 	b.keys = append(b.keys, key)
 	show([]stream.Event{{}, {OutputEvent: wiretest.Spoil(b.Dice, &wire.OutputEvent{Step: "talk"})}})
 	return nil, nil

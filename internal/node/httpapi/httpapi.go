@@ -63,7 +63,7 @@ type Backend interface {
 	Define(context.Context, *wire.Namespace) (unconfirmed []string, _ *wire.Error)
 
 	// ReadOutput shows a task's events until it has ended, and returns its result. See package admin.
-	ReadOutput(ctx context.Context, key, task string, after stream.Position, show func([]stream.Event), hangUp func()) ([]byte, *wire.Error)
+	ReadOutput(ctx context.Context, key, pin, task string, after stream.Position, show func([]stream.Event), hangUp func()) ([]byte, *wire.Error)
 
 	// These three only look, and return within wire.MaxTimeout. See package admin.
 	List(context.Context, *wire.List) *wire.Listed

@@ -32,7 +32,7 @@ func (l *looks) List(_ context.Context, m *wire.List) *wire.Listed {
 	return l.listed
 }
 
-func (*looks) ReadOutput(context.Context, string, string, stream.Position, func([]stream.Event), func()) ([]byte, *wire.Error) {
+func (*looks) ReadOutput(context.Context, string, string, string, stream.Position, func([]stream.Event), func()) ([]byte, *wire.Error) {
 	return nil, nil
 }
 

@@ -28,7 +28,7 @@ func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) 
 
 	events := eventWriter{w: w, control: http.NewResponseController(w)}
 	hangUp := func() { _ = events.control.SetWriteDeadline(time.Now()) } // a writer that has none never blocks
-	result, err := h.backend.ReadOutput(ctx, key, t.task, after, func(news []stream.Event) {
+	result, err := h.backend.ReadOutput(ctx, key, r.Header.Get(headerActorID), t.task, after, func(news []stream.Event) {
 		// A node that has been frozen finds output from after a revocation that it has yet to hear of.
 		if h.gate.AwaitCurrent(ctx); ctx.Err() != nil {
 			return
@@ -71,6 +71,8 @@ func parseOutput(r *http.Request, t target) (key string, after stream.Position, 
 	switch {
 	case !ok:
 		return "", after, badRequest("Last-Event-ID or after is not the ID of an event")
+	case r.Header[headerActorID] != nil && !wire.ValidID(strings.Join(r.Header[headerActorID], ",")):
+		return "", after, badRequest("%s is not an actor's ID", headerActorID)
 	case !wire.ValidID(t.task):
 		return "", after, badRequest("%.64q is not the ID of a task", t.task)
 	}

@@ -61,7 +61,7 @@ func (k *scheduledKinds) onDueSaved(a *actor) {
 	}
 	if l := startListing(a.binding.Key); !k.knownTo(a) {
 		k.list(a.binding)
-	} else if k.h.ringer.rings[l] != nil {
+	} else if k.h.ringer.rings[l] != nil && k.h.listingOf(a.binding) != l { // an alarm for the zero time has the same listing
 		k.h.unlist(l)
 	}
 }

@@ -71,5 +71,5 @@ test("an idle time of 0 does not close a bound socket", async () => {
   const cluster = new TestCluster([game]);
   const socket = await cluster.actor(game, "k").connect();
   await cluster.advance(60_000);
-  equal(socket.closed, undefined);
+  deepEqual([socket.closed, cluster.actor(game, "k").awake], [undefined, true]);
 });

@@ -129,3 +129,17 @@ test("requests that wait for a dead node share its dials, and are served once it
   deepEqual(new Set((await Promise.all(found)).map(({ id }) => id)), new Set("a"));
   equal(whileDown, 100);
 });
+
+test("a pinned handle's output is pinned, and is not asked for again once its actor has gone", async () => {
+  const pins: unknown[] = [];
+  const fetch = async (_: unknown, init?: RequestInit) => {
+    pins.push(new Headers(init?.headers).get("Berth-Actor-Id"));
+    return Response.json(
+      { code: "stale_actor", detail: "", retryable: pins.length === 1, executed: "no" },
+      { status: 409 },
+    );
+  };
+  const output = new Client({ url: "http://a", fetch }).actor("a", "k", { id: "pin" }).output("0".repeat(20));
+  await rejects(output[Symbol.asyncIterator]().next(), { code: "stale_actor" });
+  deepEqual(pins, ["pin"]);
+});

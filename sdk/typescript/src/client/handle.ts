@@ -1,6 +1,6 @@
 import { BerthError } from "../errors.js";
 import { ownKeyOf } from "../input.js";
-import type { Errand, Pursuer } from "../retry/pursue.js";
+import { type Errand, Final, type Pursuer } from "../retry/pursue.js";
 import {
   type CallEncoded,
   type Calls,
@@ -137,10 +137,15 @@ export class ActorHandle<D> {
       const request = {
         method: "GET",
         path: this.#target(`/output/${id}?after=${encodeURIComponent(after)}`),
+        headers: this.#options.id === undefined ? undefined : { "Berth-Actor-Id": this.#options.id },
         streams: true,
       } as const;
       return pursuer.repeat(this.#limits({ signal }), (left) =>
-        nodes.send({ ...request, left: left(), signal }, async (response) => response),
+        nodes
+          .send({ ...request, left: left(), signal }, async (response) => response)
+          .catch((error) => {
+            throw error?.code === "stale_actor" ? new Final(error) : error;
+          }),
       );
     }, options);
   }

@@ -53,7 +53,7 @@ export function followOutput<Data, Result>(
         response = await open(after);
         return yield* read(response);
       } catch (error) {
-        if (!(error instanceof BerthError)) throw error;
+        if (!(error instanceof BerthError) || error.code === "stale_actor") throw error;
         if (response) heardAt = performance.now();
         const tokenRanOut = response && error.code === "unauthenticated";
         if (!(error.retryable || tokenRanOut) || performance.now() - heardAt > PATIENCE) throw error;

@@ -146,7 +146,7 @@ export class Pursuer {
 }
 
 /** Ends the attempts, though the error is retryable for whoever asked. */
-class Final {
+export class Final {
   constructor(readonly error: BerthError) {}
 }
 
