@@ -244,15 +244,16 @@ paths:
 
         | Event | Data |
         |---|---|
-        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. |
+        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. So does what follows a `/` in the `id`, percent-encoded, once `berth upgrade finish` has run. |
         | `retry` | `{"step", "discard"}`: that step runs again, and its last `discard` events are void. |
-        | `reset` | All events so far are void, because the actor has lost state. The output starts again. |
+        | `reset` | All events so far are void, because the actor has lost state or was imported. The output starts again. |
         | `result`, or `result-base64` | What the task returned. It is the last. |
         | `problem` | A Problem, and the last. If it is retryable, ask again from the last `id`. |
       parameters:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/pin"
         - {name: task, in: path, required: true, schema: {type: string}, description: "The task's ID, which only a handler can give out."}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: The `id` of the last event that the reader has.}
         - {name: after, in: query, schema: {type: string}, description: "The same, if there is no such header."}
@@ -366,7 +367,7 @@ paths:
     x-last-parameter-takes-slashes: true
     get:
       operationId: connectByRoom
-      summary: The same with the key last, for clients such as y-websocket that append a room to a URL. Slashes in the key need no escaping.
+      summary: The same with the key last, for clients such as y-websocket that append a room to a URL. Slashes in the key need no escaping. Behind a proxy that cleans paths, use the route above with `berth-key`, as examples/yjs/join.ts does.
       parameters:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
@@ -713,6 +714,7 @@ paths:
               required: [voters]
               properties:
                 voters: {type: array, items: {type: string}, description: Two to five names.}
+                begun: {type: boolean, description: "As in the last answer. The request is then refused as `conflict` if another command has named other voters since."}
       responses:
         "200":
           description: How far the change has come.
@@ -1006,6 +1008,8 @@ components:
       properties:
         name: {type: string}
         cancel: {type: boolean}
+        begun: {type: boolean, description: "Set in an answer. A request with it changes nothing, and is refused as `conflict` if another command has undone the first."}
+        emptied: {type: boolean, description: "In the answer to such a request: every shard has decided that it has no actor there."}
     VotersProgress:
       type: object
       required: [voters, shards, shards_done]
@@ -1014,6 +1018,7 @@ components:
         shards: {type: integer}
         shards_done: {type: integer, description: Those of which every datacenter that is not lost knows that they have these voters alone.}
         waiting_for: {type: array, items: {type: string}, description: The datacenters that the other shards wait for.}
+        begun: {type: boolean, description: The first shard has taken up the voters that the request named.}
     Namespace:
       type: object
       properties:
@@ -1202,6 +1207,8 @@ components:
                   copies_left: {type: integer}
                   copies_kept: {type: integer, description: Those that no other datacenter may hold.}
                   copies_set_aside: {type: integer, description: "Those that only `berth backup salvage` reads."}
+                  counting: {type: boolean, description: Some shard has yet to give its counts.}
+                  retiring: {type: boolean, description: Some shard has begun to retire it.}
                   progress: {type: string, description: "The same for people, with whatever is in the way."}
               failover:
                 type: object

@@ -62,12 +62,12 @@ func (b *hostileBackend) AddDatacenter(context.Context, *wire.AddDatacenter) (*c
 	return nil, b.refuse(operated)
 }
 
-func (b *hostileBackend) ChangeVoters(context.Context, []string) (*status.VotersProgress, *wire.Error) {
+func (b *hostileBackend) ChangeVoters(context.Context, []string, bool) (*status.VotersProgress, *wire.Error) {
 	return nil, b.refuse(operated)
 }
 
-func (b *hostileBackend) Evacuate(context.Context, string, bool) *wire.Error {
-	return b.refuse(operated)
+func (b *hostileBackend) Evacuate(context.Context, string, bool, bool) (bool, *wire.Error) {
+	return false, b.refuse(operated)
 }
 
 func (b *hostileBackend) Amend(context.Context, *wire.Amend) (*cluster.Cluster, *wire.Error) {
@@ -105,7 +105,7 @@ func (b *hostileBackend) List(_ context.Context, m *wire.List) *wire.Listed {
 	return wiretest.Spoil(b.Dice, new(wire.Listed))
 }
 
-func (b *hostileBackend) ReadOutput(_ context.Context, key, _ string, _ stream.Position, show func([]stream.Event), _ func()) ([]byte, *wire.Error) {
+func (b *hostileBackend) ReadOutput(_ context.Context, key, _, _ string, _ stream.Position, show func([]stream.Event), _ func()) ([]byte, *wire.Error) {
 	b.keys = append(b.keys, key)
 	show([]stream.Event{{}, {OutputEvent: wiretest.Spoil(b.Dice, &wire.OutputEvent{Step: "talk"})}})
 	return nil, nil

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +28,7 @@ func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) 
 
 	events := eventWriter{w: w, control: http.NewResponseController(w)}
 	hangUp := func() { _ = events.control.SetWriteDeadline(time.Now()) } // a writer that has none never blocks
-	result, err := h.backend.ReadOutput(ctx, key, t.task, after, func(news []stream.Event) {
+	result, err := h.backend.ReadOutput(ctx, key, r.Header.Get(headerActorID), t.task, after, func(news []stream.Event) {
 		// A node that has been frozen finds output from after a revocation that it has yet to hear of.
 		if h.gate.AwaitCurrent(ctx); ctx.Err() != nil {
 			return
@@ -69,6 +71,8 @@ func parseOutput(r *http.Request, t target) (key string, after stream.Position, 
 	switch {
 	case !ok:
 		return "", after, badRequest("Last-Event-ID or after is not the ID of an event")
+	case r.Header[headerActorID] != nil && !wire.ValidID(strings.Join(r.Header[headerActorID], ",")):
+		return "", after, badRequest("%s is not an actor's ID", headerActorID)
 	case !wire.ValidID(t.task):
 		return "", after, badRequest("%.64q is not the ID of a task", t.task)
 	}
@@ -83,7 +87,7 @@ func (e *eventWriter) output(event stream.Event) {
 		e.data("reset", []byte("{}"))
 		return
 	}
-	fields := "id: " + event.Position.String() + "\n"
+	fields := "id: " + eventID(event) + "\n"
 	if wire.ValidStepName(event.Step) { // a host may have saved anything
 		fields += "step: " + event.Step + "\n"
 	}
@@ -92,4 +96,12 @@ func (e *eventWriter) output(event stream.Event) {
 	} else {
 		e.data("", event.Data)
 	}
+}
+
+// eventID ends with the event's step, since an EventSource shows a page no field but the ID and the data.
+func eventID(e stream.Event) string {
+	if !e.NamesStep || !wire.ValidStepName(e.Step) {
+		return e.Position.String()
+	}
+	return e.Position.String() + "/" + strings.ReplaceAll(url.QueryEscape(e.Step), "+", "%20")
 }

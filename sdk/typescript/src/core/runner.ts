@@ -1,9 +1,11 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
+import { ANSWERED, markAnswer, recallAnswer, wasAnswered } from "./answered.js";
+import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
 import { OutOfTurn } from "./early.js";
-import { isInner, NAMED_OTHERWISE, namedOtherwise } from "./family.js";
+import { clashOf, isInner } from "./family.js";
 import {
   Failure,
   Fenced,
@@ -18,6 +20,7 @@ import {
 } from "./host.js";
 import { measureWrites } from "./keys.js";
 import { asHandler, asHost, failHost } from "./origin.js";
+import { wantsRenewal } from "./renewal.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
 import { answerTaskCall, awaitsResult, TASK_METHOD } from "./task-calls.js";
@@ -198,7 +201,12 @@ export class Runner {
     // Only now that the call has no receipt, since an earlier host may have had the method, and saved this call.
     if (!ring && !transaction && !kind.methods.has(request.method))
       return new Failure("unknown_method", `${kind.name} has no method "${request.method}"`);
-    if (isInner(request) && namedOtherwise(request, (key) => storage.remembers(key))) return NAMED_OTHERWISE;
+    const clash = isInner(request) && clashOf(request, (key) => storage.remembers(key));
+    if (clash) {
+      const [mark, refusal] = clash;
+      if (wantsRenewal(this.#actor, request, fromText(mark))) storage.addMark(request, mark);
+      return refusal;
+    }
     const fence = storage.fence(idempotencyKey, now);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
@@ -335,18 +343,18 @@ export class Runner {
       this.#actor.sleepAfter = turn.sleepAfter ?? this.#actor.sleepAfter;
       turn.commit(outcome);
       if (call) call.wrote = turn.wrote;
+      if (call && !call.wrote) markAnswer(this.#actor, call, outcome);
     }
     turn.draft = draft; // a handler that runs on goes on from its own writes
-    if (call) calls.hold(call, outcome);
+    if (call && !(outcome === ANSWERED && recallAnswer(this.#actor, call))) calls.hold(call, outcome);
     else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, turn);
     if (storage.tasks) storage.tasks.turnsIn = storage.latest;
   }
 
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {
     if (returned instanceof Failure) return returned;
-    const { shard, storage } = this.#actor;
-    // One actor can so take only half of what the others leave.
-    if (wrote && call?.idempotencyKey && shard.host.receipts.left <= (storage.receipts?.count ?? 0)) {
+    if (wrote && call && wasAnswered(this.#actor, call)) return ANSWERED;
+    if (wrote && call?.idempotencyKey && this.#actor.storage.receiptsAreTooMany) {
       return new Failure("overloaded", "this actor's host remembers too many recent writes");
     }
     return tooLarge("the bytes of a reply", returned.length, MAX_BODY);
