@@ -17,13 +17,24 @@ func (a *ask) awaitCopy(r directory.Result) {
 		a.tell(directory.Result{Err: wire.Errorf(wire.CodeStaleRoute, "the actor's state here is no longer the one that was named")})
 		return
 	}
-	l.sender.Await(r.Binding, func(_ standby.Copied, copied bool) {
-		answer := &wire.Answer{Seq: a.Seq, Done: copied}
-		if !copied { // the gateway asks again, and so learns if the actor has left
-			answer.Error = wire.Errorf(wire.CodeNotReplicated, "no other datacenter takes a copy of the actor's state")
-			answer.Error.CutOff = !l.sender.InReach(a.Key)
+	if holder, chosen := l.sender.Standby(a.Key); chosen {
+		l.dir.Promises.Expect(a.Key, holder)
+	}
+	answer := func(done bool, whyNot string, cutOff bool) {
+		m := &wire.Answer{Seq: a.Seq, Done: done}
+		if !done { // the gateway asks again, and so learns if the actor has left
+			m.Error = &wire.Error{Code: wire.CodeNotReplicated, Detail: whyNot, CutOff: cutOff}
 		}
-		l.t.SendNow(a.from, answer)
+		l.t.SendNow(a.from, m)
+	}
+	l.sender.Await(r.Binding, func(at standby.Copied, copied bool) {
+		if !copied || at.Revision == nil {
+			answer(copied, "no other datacenter takes a copy of the actor's state", !l.sender.InReach(a.Key))
+			return
+		}
+		l.dir.Promises.Name(a.Key, at.Holder, func(named bool) {
+			answer(named, "a majority of the datacenters must first hear where this kind's copies are, and is out of reach", true)
+		})
 	})
 }
 

@@ -462,7 +462,9 @@ type Surveyed struct {
 	// As in Renew, at the time of progress.
 	VotersKnown uint64 `protobuf:"varint,210,opt,name=voters_known,json=votersKnown,proto3" json:"voters_known,omitempty"`
 	// On the first page: as in that record. Before there is one, the history from which the sender has its bindings.
-	Lineage       *Lineage `protobuf:"bytes,211,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,211,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The asker's own.
+	Promises      *Promises `protobuf:"bytes,171,opt,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +618,13 @@ func (x *Surveyed) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *Surveyed) GetPromises() *Promises {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
 // Renew asks a home for a freshness lease, and acknowledges its marks.
 type Renew struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -662,7 +671,9 @@ type Renew struct {
 	Failover *FailoverNews `protobuf:"bytes,180,opt,name=failover,proto3" json:"failover,omitempty"`
 	// If not 0, the holder's standby has all that it had saved by the time that it knew of these seats and first_lives.
 	// It is the number of the holder's failover lease.
-	CopiedUnder   uint64 `protobuf:"varint,181,opt,name=copied_under,json=copiedUnder,proto3" json:"copied_under,omitempty"`
+	CopiedUnder uint64 `protobuf:"varint,181,opt,name=copied_under,json=copiedUnder,proto3" json:"copied_under,omitempty"`
+	// Until the receiver has said that it has them.
+	Promises      *Promises `protobuf:"bytes,171,opt,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +881,13 @@ func (x *Renew) GetCopiedUnder() uint64 {
 		return x.CopiedUnder
 	}
 	return 0
+}
+
+func (x *Renew) GetPromises() *Promises {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
 }
 
 // FailoverNews is the part of a Renew that concerns failover leases.
@@ -1082,8 +1100,10 @@ type Grant struct {
 	// What the sender has saved of FailoverNews.
 	FailoverHolders      uint32 `protobuf:"varint,184,opt,name=failover_holders,json=failoverHolders,proto3" json:"failover_holders,omitempty"`
 	FailoverHoldersSince uint64 `protobuf:"varint,185,opt,name=failover_holders_since,json=failoverHoldersSince,proto3" json:"failover_holders_since,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Of the holder's Promises that the sender has saved.
+	PromisesVersion uint64 `protobuf:"varint,171,opt,name=promises_version,json=promisesVersion,proto3" json:"promises_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -1231,6 +1251,13 @@ func (x *Grant) GetFailoverHolders() uint32 {
 func (x *Grant) GetFailoverHoldersSince() uint64 {
 	if x != nil {
 		return x.FailoverHoldersSince
+	}
+	return 0
+}
+
+func (x *Grant) GetPromisesVersion() uint64 {
+	if x != nil {
+		return x.PromisesVersion
 	}
 	return 0
 }
@@ -1614,7 +1641,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x14\n" +
 	"\x05paced\x18\x1b \x01(\bR\x05paced\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
-	"firstLives\"\xbb\x04\n" +
+	"firstLives\"\xec\x04\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -1633,7 +1660,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
-	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\"\xe5\x06\n" +
+	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\x12/\n" +
+	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\x96\a\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1665,7 +1693,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rmajority_trip\x18\xd4\x01 \x01(\x03R\fmajorityTrip\x12&\n" +
 	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\x123\n" +
 	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\"\n" +
-	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\"\x86\x02\n" +
+	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\x12/\n" +
+	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\x86\x02\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
@@ -1681,7 +1710,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"fails_over\x18\x03 \x01(\bR\tfailsOver\x12 \n" +
 	"\fhas_old_host\x18\x04 \x01(\bR\n" +
-	"hasOldHost\"\xae\x04\n" +
+	"hasOldHost\"\xda\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1a\n" +
@@ -1702,7 +1731,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rfailover_held\x18\xb6\x01 \x01(\x04R\ffailoverHeld\x12+\n" +
 	"\x11failover_held_for\x18\xb7\x01 \x01(\x03R\x0ffailoverHeldFor\x12*\n" +
 	"\x10failover_holders\x18\xb8\x01 \x01(\rR\x0ffailoverHolders\x125\n" +
-	"\x16failover_holders_since\x18\xb9\x01 \x01(\x04R\x14failoverHoldersSince\"\x80\x01\n" +
+	"\x16failover_holders_since\x18\xb9\x01 \x01(\x04R\x14failoverHoldersSince\x12*\n" +
+	"\x10promises_version\x18\xab\x01 \x01(\x04R\x0fpromisesVersion\"\x80\x01\n" +
 	"\bLossPoll\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1f\n" +
@@ -1772,10 +1802,11 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Progress)(nil),     // 17: berth.v1.Progress
 	(*Vote)(nil),         // 18: berth.v1.Vote
 	(*Lineage)(nil),      // 19: berth.v1.Lineage
-	(*Loss)(nil),         // 20: berth.v1.Loss
-	(*Entry)(nil),        // 21: berth.v1.Entry
-	(*CopyOrigin)(nil),   // 22: berth.v1.CopyOrigin
-	(*Error)(nil),        // 23: berth.v1.Error
+	(*Promises)(nil),     // 20: berth.v1.Promises
+	(*Loss)(nil),         // 21: berth.v1.Loss
+	(*Entry)(nil),        // 22: berth.v1.Entry
+	(*CopyOrigin)(nil),   // 23: berth.v1.CopyOrigin
+	(*Error)(nil),        // 24: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
 	15, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
@@ -1789,21 +1820,23 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	15, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
 	10, // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
 	19, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
-	16, // 11: berth.v1.Renew.seats:type_name -> berth.v1.Seat
-	9,  // 12: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	20, // 13: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
-	8,  // 14: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
-	16, // 15: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
-	16, // 16: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
-	15, // 17: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	21, // 18: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	22, // 19: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	23, // 20: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 11: berth.v1.Surveyed.promises:type_name -> berth.v1.Promises
+	16, // 12: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	9,  // 13: berth.v1.Renew.newest:type_name -> berth.v1.Newest
+	21, // 14: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
+	8,  // 15: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
+	20, // 16: berth.v1.Renew.promises:type_name -> berth.v1.Promises
+	16, // 17: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	16, // 18: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	15, // 19: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	22, // 20: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	23, // 21: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	24, // 22: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }

@@ -172,6 +172,7 @@ func (m *Surveyed) CloneVT() *Surveyed {
 	r.NextVote = m.NextVote
 	r.VotersKnown = m.VotersKnown
 	r.Lineage = m.Lineage.CloneVT()
+	r.Promises = m.Promises.CloneVT()
 	if rhs := m.Bindings; rhs != nil {
 		tmpContainer := make([]*Binding, len(rhs))
 		for k, v := range rhs {
@@ -234,6 +235,7 @@ func (m *Renew) CloneVT() *Renew {
 	r.ClosureObeyed = m.ClosureObeyed
 	r.Failover = m.Failover.CloneVT()
 	r.CopiedUnder = m.CopiedUnder
+	r.Promises = m.Promises.CloneVT()
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -341,6 +343,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.FailoverHeldFor = m.FailoverHeldFor
 	r.FailoverHolders = m.FailoverHolders
 	r.FailoverHoldersSince = m.FailoverHoldersSince
+	r.PromisesVersion = m.PromisesVersion
 	if rhs := m.Marks; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -904,6 +907,18 @@ func (m *Surveyed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Promises != nil {
+		size, err := m.Promises.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xda
+	}
 	if len(m.NextVote) > 0 {
 		i -= len(m.NextVote)
 		copy(dAtA[i:], m.NextVote)
@@ -1123,6 +1138,18 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Promises != nil {
+		size, err := m.Promises.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.WantsNewest {
 		i--
@@ -1518,6 +1545,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.PromisesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromisesVersion))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LogHead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogHead))
@@ -2119,6 +2153,10 @@ func (m *Surveyed) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Promises != nil {
+		l = m.Promises.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.VotersKnown != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersKnown))
 	}
@@ -2208,6 +2246,10 @@ func (m *Renew) SizeVT() (n int) {
 	}
 	if m.WantsNewest {
 		n += 3
+	}
+	if m.Promises != nil {
+		l = m.Promises.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Failover != nil {
 		l = m.Failover.SizeVT()
@@ -2330,6 +2372,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.LogHead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogHead))
+	}
+	if m.PromisesVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PromisesVersion))
 	}
 	if m.FailoverGranted != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverGranted))
@@ -3820,6 +3865,42 @@ func (m *Surveyed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextVote = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Promises == nil {
+				m.Promises = &Promises{}
+			}
+			if err := m.Promises.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VotersKnown", wireType)
@@ -4359,6 +4440,42 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsNewest = bool(v != 0)
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Promises == nil {
+				m.Promises = &Promises{}
+			}
+			if err := m.Promises.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Failover", wireType)
@@ -5106,6 +5223,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogHead |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromisesVersion", wireType)
+			}
+			m.PromisesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromisesVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2045,6 +2045,79 @@ func (x *Residency) GetDatacenters() uint32 {
 	return 0
 }
 
+// Promises says what a home may have answered as replicated. See internal/shard/directory/promises.go.
+type Promises struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each change. Its high half is the home's life.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A hash of each kind that has had such an answer, in order.
+	Kinds []uint32 `protobuf:"fixed32,2,rep,packed,name=kinds,proto3" json:"kinds,omitempty"`
+	// There have been too many to list.
+	AllKinds bool `protobuf:"varint,3,opt,name=all_kinds,json=allKinds,proto3" json:"all_kinds,omitempty"`
+	// A bit for each datacenter that may have the only other copy of what one showed.
+	Holders       uint32 `protobuf:"varint,4,opt,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promises) Reset() {
+	*x = Promises{}
+	mi := &file_berth_v1_record_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promises) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promises) ProtoMessage() {}
+
+func (x *Promises) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promises.ProtoReflect.Descriptor instead.
+func (*Promises) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Promises) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Promises) GetKinds() []uint32 {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Promises) GetAllKinds() bool {
+	if x != nil {
+		return x.AllKinds
+	}
+	return false
+}
+
+func (x *Promises) GetHolders() uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return 0
+}
+
 // FailoverHome is what a shard keeps about one datacenter's actors that fail over.
 type FailoverHome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2067,7 +2140,7 @@ type FailoverHome struct {
 
 func (x *FailoverHome) Reset() {
 	*x = FailoverHome{}
-	mi := &file_berth_v1_record_proto_msgTypes[21]
+	mi := &file_berth_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2152,7 @@ func (x *FailoverHome) String() string {
 func (*FailoverHome) ProtoMessage() {}
 
 func (x *FailoverHome) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[21]
+	mi := &file_berth_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2165,7 @@ func (x *FailoverHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverHome.ProtoReflect.Descriptor instead.
 func (*FailoverHome) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FailoverHome) GetActors() []*LeasedActors {
@@ -2161,7 +2234,7 @@ type LeasedActors struct {
 
 func (x *LeasedActors) Reset() {
 	*x = LeasedActors{}
-	mi := &file_berth_v1_record_proto_msgTypes[22]
+	mi := &file_berth_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2246,7 @@ func (x *LeasedActors) String() string {
 func (*LeasedActors) ProtoMessage() {}
 
 func (x *LeasedActors) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[22]
+	mi := &file_berth_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2259,7 @@ func (x *LeasedActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedActors.ProtoReflect.Descriptor instead.
 func (*LeasedActors) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeasedActors) GetLease() uint64 {
@@ -2399,7 +2472,12 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\tResidency\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03met\x18\x02 \x01(\bR\x03met\x12 \n" +
-	"\vdatacenters\x18\x03 \x01(\rR\vdatacenters\"\xaf\x02\n" +
+	"\vdatacenters\x18\x03 \x01(\rR\vdatacenters\"q\n" +
+	"\bPromises\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05kinds\x18\x02 \x03(\aR\x05kinds\x12\x1b\n" +
+	"\tall_kinds\x18\x03 \x01(\bR\ballKinds\x12\x18\n" +
+	"\aholders\x18\x04 \x01(\rR\aholders\"\xaf\x02\n" +
 	"\fFailoverHome\x12.\n" +
 	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
 	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
@@ -2426,7 +2504,7 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),       // 0: berth.v1.Record
 	(*Placement)(nil),    // 1: berth.v1.Placement
@@ -2449,15 +2527,16 @@ var file_berth_v1_record_proto_goTypes = []any{
 	(*Unsurveyed)(nil),   // 18: berth.v1.Unsurveyed
 	(*History)(nil),      // 19: berth.v1.History
 	(*Residency)(nil),    // 20: berth.v1.Residency
-	(*FailoverHome)(nil), // 21: berth.v1.FailoverHome
-	(*LeasedActors)(nil), // 22: berth.v1.LeasedActors
-	(*Binding)(nil),      // 23: berth.v1.Binding
-	(*Stay)(nil),         // 24: berth.v1.Stay
+	(*Promises)(nil),     // 21: berth.v1.Promises
+	(*FailoverHome)(nil), // 22: berth.v1.FailoverHome
+	(*LeasedActors)(nil), // 23: berth.v1.LeasedActors
+	(*Binding)(nil),      // 24: berth.v1.Binding
+	(*Stay)(nil),         // 25: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	23, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	24, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	6,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	24, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	25, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
 	8,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
 	8,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
 	17, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
@@ -2465,7 +2544,7 @@ var file_berth_v1_record_proto_depIdxs = []int32{
 	12, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
 	14, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
 	18, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	22, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
+	23, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -2485,7 +2564,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,8 +16,7 @@ import (
 //
 //   - After every commit it is in two datacenters, also during a move or a change of standby. Each datacenter that has lost
 //     data since its home and standby last had it may lower that by one.
-//   - Every handler that runs later finds it, unless two datacenters have lost data since then. If its home's disks went
-//     back, and the home rejoined without hearing from any that has it, it need only be kept.
+//   - Every handler that runs later finds it, unless two datacenters have lost data since then.
 //   - Once faults stop, a replicated call to each key succeeds.
 
 const (
@@ -42,8 +41,6 @@ type promise struct {
 	shown   result
 	setting uint64        // the version at which the standby had last been turned on or off
 	since   time.Duration // when its home and standby last had it
-	// unwitnessed says that a home whose disks went back has rejoined without any datacenter that has the state.
-	unwitnessed bool
 }
 
 // wantsReplicated draws nothing, so that the other operations of a seed stay as they are.
@@ -75,7 +72,7 @@ func (w *world) noteFound(id string, execution int, state result) {
 	r.found[uint32(execution)] = state
 	w.requireNoLossBySwitch(id, state)
 	for _, p := range r.promises {
-		if p.id == id && !p.unwitnessed && w.inForce(p) && !r.includes(state, p.shown) {
+		if p.id == id && w.inForce(p) && !r.includes(state, p.shown) {
 			w.failf("replicated write lost: %s runs on %+v, after operation %d was shown %+v", id, state, p.op.Number, p.shown)
 		}
 	}
@@ -160,23 +157,13 @@ func (w *world) inspectPromise(p *promise) {
 		return
 	}
 	var holders []*datacenter
-	setAside := false
 	for _, dc := range w.datacenters {
-		current, old := w.replicated.holds(dc.groups[p.op.key.shard], p)
-		if setAside = setAside || old; current {
+		if w.replicated.holds(dc.groups[p.op.key.shard], p) {
 			holders = append(holders, dc)
 		}
 	}
 	losers := w.losers(p)
-	for _, g := range losers {
-		heard := func(dc *datacenter) bool { return dc == g.dc || g.data.seat(dc.index).GetUnsurveyed() == nil }
-		if !p.unwitnessed && !w.plan.standby.kindsWait && len(holders) > 0 && !g.data.progress().Rejoining && !slices.ContainsFunc(holders, heard) {
-			w.note("sim: a shard rejoined without any holder of a replicated write")
-			p.unwitnessed = true
-		}
-	}
 	switch {
-	case p.unwitnessed && (setAside || len(holders) > 0):
 	case w.hasNoLag(p, holders):
 		p.since = w.now
 	case len(holders) < 2-len(losers):
@@ -200,8 +187,8 @@ func (w *world) hasNoLag(p *promise, holders []*datacenter) bool {
 	return slices.Contains(holders, standby) && record.GetStream() == stream.Number && record.GetRevision().GetArrival() == w.latest[key.name].Generation
 }
 
-// holds reports whether a datacenter has a promised state as its home or its holder, and whether it has set that aside.
-func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
+// holds reports whether a datacenter has a promised state as its home or its holder.
+func (r *replicated) holds(g *group, p *promise) (current bool) {
 	has := func(d *disk, prefix string) bool {
 		stored, _ := d.handlersValue(prefix, counterKey)
 		return r.includes(parseResult(stored), p.shown)
@@ -220,12 +207,9 @@ func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
 	}
 	record := g.data.copyRecord(p.op.key.name)
 	if record.GetId() != p.id {
-		return current, false
+		return current
 	}
-	for _, old := range record.SetAside {
-		setAside = setAside || hasCopy(states.Copy{ID: p.id, Number: old.Copy})
-	}
-	return current || record.HasState() && has(&disk{g.data.copyContents(record)}, ""), setAside
+	return current || record.HasState() && has(&disk{g.data.copyContents(record)}, "")
 }
 
 // requireReplicated comes once faults have stopped. It also tells the checker when the standby was off.

@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -27,14 +29,18 @@ func (w *world) planReplicatedKinds() {
 }
 
 // kindMayWait reports whether a replicated kind need not run while healQuorum's cuts last: its home is cut off,
-// or has rejoined without a datacenter that is.
+// or has rejoined without a datacenter that is. Any other waits only if its home has named that one as a holder.
 func (w *world) kindMayWait(k *key) bool {
 	b := w.latest[k.name]
-	if !w.plan.standby.kindsWait || !b.Live() {
+	if !w.plan.standby.used || !b.Live() {
 		return false
 	}
 	data := w.datacenters[b.Home].groups[k.shard].data
 	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+		if !w.plan.standby.kindsWait {
+			named := recordOf[wire.Promises](data, lead.Progress, "promises/"+lead.Number(uint64(b.Home))).GetHolders()
+			return w.outcasts&dc.set() != 0 && data.rejoinedWithout(dc) && quorum.Set(named).Has(dc.index)
+		}
 		return w.outcasts&dc.set() != 0 && (dc.index == b.Home || data.rejoinedWithout(dc))
 	})
 }

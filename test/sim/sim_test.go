@@ -40,7 +40,6 @@ var (
 		"erased a copy that had lost pages", "let a restore replace older state",
 		// One seed in 600 reaches this. TestNoPageLeavesAfterItsGenerationHasEnded, in package shard, always does.
 		"dropped the load of a generation that had ended",
-		"sim: a shard rejoined without any holder of a replicated write",
 	}
 	// They take more frames at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
 	neverReached = []string{

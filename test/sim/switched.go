@@ -24,7 +24,7 @@ func (w *world) noteLapsedPromises() {
 // requireNoLossBySwitch takes the state that a handler starts from.
 func (w *world) requireNoLossBySwitch(id string, state result) {
 	p := w.replicated.lapsed[id]
-	if p == nil || p.unwitnessed || w.replicated.includes(state, p.shown) {
+	if p == nil || w.replicated.includes(state, p.shown) {
 		return
 	}
 	changes := w.standbySetting.changes

@@ -107,7 +107,7 @@ type datacenter struct {
 const features = turnoverSeeds | lazySeeds | sqlSeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds | switchSeeds
+	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -199,7 +199,11 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		}
 	}
 	w.evacuation.used = seed&evacuationSeeds != 0 && w.plan.datacenters > 1
-	if w.plan.sockets = seed&^features >= SocketSeeds; w.plan.sockets {
+	number := seed &^ features
+	if w.plan.standby.used { // in any other seed that bit is part of the number
+		number &^= switchSeeds
+	}
+	if w.plan.sockets = number >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	if seed&unsavedSeeds != 0 {

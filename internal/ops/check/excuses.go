@@ -57,6 +57,23 @@ func (k *key) failedAsUncopied(op *Op) bool {
 	return op.Code == NotReplicated || op.Code == Timeout && slices.ContainsFunc(k.faults, unnoticed)
 }
 
+// mayLackAMajority reports whether the home of an operation's actor may have had none.
+func (k *key) mayLackAMajority(op *Op, c *conditions) bool {
+	for home := range k.possibleHomes(op, c).all() {
+		if !c.hasMajority(home) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveRejoined reports whether that home's nodes had ever stopped. No cut makes a shard rejoin.
+func (k *key) mayHaveRejoined(op *Op, c *conditions) bool {
+	return slices.ContainsFunc(k.faults, func(f Fault) bool {
+		return f.Nodes > 0 && f.Kind != Pause && f.In&k.possibleHomes(op, c) != 0 && f.Start <= op.Answered
+	})
+}
+
 // mayLackAStandby reports whether a replicated call may have found no second datacenter for its actor's home to copy to.
 func (k *key) mayLackAStandby(op *Op, c *conditions) bool {
 	if slices.ContainsFunc(k.faults, func(f Fault) bool { return f.Kind == NoStandby && f.during(op.Sent, op.Answered, 0) }) {

@@ -17,6 +17,8 @@ const (
 	beingRerouted verdict = "excused: a link had only just been cut"
 	reportedLoss  verdict = "excused: its home lost the actor's state"
 	recovering    verdict = "excused: its home lost the actor's state, whose recovery waited for a datacenter or for receipts to expire"
+	unnamed       verdict = "excused: it asked to be replicated, and its home had no majority to tell where the copy is"
+	noHolder      verdict = "excused: its home had restarted, and a datacenter that may hold replicated writes was out of reach"
 	noStandby     verdict = "excused: it asked to be replicated, and its home had no standby in reach"
 	quarantined   verdict = "excused: its actor was quarantined, after hosts had died during its trials"
 
@@ -68,6 +70,10 @@ func (k *key) judge(op *Op) verdict {
 		return originDown
 	case op.Has(WantsReplicated) && k.failedAsUncopied(op) && k.mayLackAStandby(op, &c):
 		return noStandby
+	case op.Code == NotReplicated && op.Has(WantsReplicated) && k.mayLackAMajority(op, &c):
+		return unnamed
+	case op.Code == NotReplicated && k.mayHaveRejoined(op, &c) && k.recoveryMayWait(op, &c):
+		return noHolder
 	case (op.Code == StaleActor || c.cutAt(c.everyone)) && k.changeUnderWay(op):
 		return changing
 	case !change && !k.failsOver && !c.hostless.Has(op.Origin) && k.whereabouts().own(op):

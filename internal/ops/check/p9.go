@@ -42,7 +42,7 @@ func (k *key) replicatedSurvives() {
 }
 
 // withinOneLoss reports whether P9 covers all that happened from one call to a later one. It does not if the standby was off,
-// if two datacenters lost data, or if disks went back and their shard may have rejoined without hearing from its standby.
+// or if two datacenters lost data.
 func (k *key) withinOneLoss(from, to *Op) bool {
 	var losers DCs
 	for i := range k.faults {
@@ -50,17 +50,9 @@ func (k *key) withinOneLoss(from, to *Op) bool {
 		if !f.during(from.Sent, to.Answered, noticing) {
 			continue
 		}
-		lost := k.stateLosers(f)
-		if losers |= lost; f.Kind == NoStandby || f.Kind == Rollback && lost != 0 && k.mayMissAWitness(f) {
+		if losers |= k.stateLosers(f); f.Kind == NoStandby {
 			return false
 		}
 	}
 	return losers.len() <= 1
-}
-
-// mayMissAWitness reports whether another datacenter may have been out of reach while those that a fault hit rejoined.
-func (k *key) mayMissAWitness(f *Fault) bool {
-	return slices.ContainsFunc(k.faults, func(o Fault) bool {
-		return (o.cuts() || o.In&^f.In != 0 && (o.Nodes > 0 || o.Kind == Lose)) && o.during(f.Start, f.End+restoring, healing)
-	})
 }

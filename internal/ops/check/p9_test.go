@@ -18,7 +18,7 @@ func TestP9(t *testing.T) {
 
 	rollback, older := fault(Rollback, 10, 20, usEast).nodes(3), read(60, a, 1).gen(2).with(Lost)
 	before.and(rollback, older).breaks(t, "a rollback takes a replicated write", P9)
-	before.and(rollback, fault(Cut, 5, 30, usWest), older).holds(t, "its standby was out of reach")
+	before.and(rollback, fault(Cut, 5, 30, usWest), older).breaks(t, "its standby was out of reach", P9)
 }
 
 func TestAReplicatedCallMayFailOnlyWithNoStandbyInReach(t *testing.T) {

@@ -32,6 +32,7 @@ type Directory struct {
 	Deletions *Deletions
 	Closure   *Closure
 	Failover  *Failover
+	Promises  *Promises
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -81,6 +82,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadLosses()
 	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)
 	d.Failover = newFailover(d)
+	d.Promises = newPromises(d)
 	d.loadNamespaces()
 	d.loadCreateFences()
 	if t.Suspect || t.Progress.Rejoining {

@@ -269,7 +269,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err := h.needMemory(); err != nil {
 			return Route{}, err
 		}
-		if err := h.Replicated.mayWake(b.Key); err != nil {
+		if err := h.Replicated.mayWake(b); err != nil {
 			return Route{}, err
 		}
 		s, err := h.place(b, last, avoid)

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"testing"
+
+	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/wire"
+)
+
+// askForCopy is a gateway's question about the reply to a replicated call.
+func (s *failoverStage) askForCopy() *wire.Answer {
+	id := s.latest().Id
+	return s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_AWAIT_COPY, Key: savedKey, Id: id, LastSave: s.leaders[dcA].states.Last(id).Encode()}).(*wire.Answer)
+}
+
+func (s *failoverStage) putReplicated(value string) {
+	s.Helper()
+	s.put(value)
+	if answer := s.askForCopy(); !answer.Done {
+		s.Fatalf("not replicated: %v", answer)
+	}
+}
+
+func TestOldDisksWaitForTheHolderOfAReplicatedWrite(t *testing.T) {
+	s := newLocalStage(t)
+	s.putReplicated("one")
+	standby := s.goBackUnwitnessed(func() { s.putReplicated("two") })
+	if answer := s.tryCall(dcA, savedKey); answer.Error.GetCode() != wire.CodeNotReplicated {
+		t.Fatalf("replicated write lost: a call gets {%v}", answer)
+	}
+	if s.backupStage.moveTo(s.anyBut()) == nil {
+		t.Fatal("replicated write lost: it has moved without it")
+	}
+	if s.create(kind+"new") == nil {
+		t.Error("an actor that is newer than the restart waits too")
+	}
+	s.cut[standby] = false
+	s.run(3 * prologue)
+	s.wantValue("two")
+}
+
+func TestARestartWaitsForNoOtherDatacenterThanAHolder(t *testing.T) {
+	for name, absent := range map[string]func(*failoverStage) wire.DC{
+		"one that never was": func(s *failoverStage) wire.DC { return s.anyBut(s.standbyOf(dcA)) },
+		"a former one":       func(s *failoverStage) wire.DC { return s.evacuateStandby() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLocalStage(t)
+			s.putReplicated("one")
+			s.cut[absent(s)] = true
+			s.restart(dcA)
+			s.run(3 * prologue)
+			s.call(dcA)
+		})
+	}
+}
+
+func TestAKindsFirstReplicatedAnswerNeedsAMajority(t *testing.T) {
+	s := newLocalStage(t)
+	pair := quorum.Of(dcA, s.standbyOf(dcA))
+	alone := func(f wire.Frame) bool { return pair.Has(f.From.DC()) != pair.Has(f.To.DC()) }
+	s.drops = alone
+	if answer := s.askForCopy(); answer.Error.GetCode() != wire.CodeNotReplicated {
+		t.Fatalf("no rejoin would hear of {%v}", answer)
+	}
+	s.drops = nil
+	s.run(prologue)
+	s.drops = alone
+	s.changeLeader(dcA)
+	if s.run(prologue); !s.askForCopy().Done {
+		t.Fatal("so does a later one")
+	}
+}
