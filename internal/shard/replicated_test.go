@@ -149,6 +149,28 @@ func TestAReplicatedKindIsRefusedWhileNoCopyCanBeMade(t *testing.T) {
 	}
 }
 
+func TestAReplicatedKindsReadsDoNotRestOnAStandbyThatIsGone(t *testing.T) {
+	t.Run("another datacenter takes a copy", func(t *testing.T) {
+		s := newReplicatedStage(t, 1)
+		s.cut[s.standbyOf(dcA)] = true
+		s.changeLeader(dcA)
+		s.attach()
+		if s.run(5 * time.Second); s.holders() == nil {
+			t.Fatal("not replicated: an awake actor's state is in one datacenter")
+		}
+	})
+	t.Run("none can", func(t *testing.T) {
+		s := newReplicatedStage(t, 1)
+		route := s.route("k")
+		s.cut[dcA] = true
+		s.run(5 * time.Second)
+		seq := s.begin(route, "get")
+		if s.run(time.Second); s.replies[seq].GetReplicated() {
+			t.Fatalf("not replicated: a read gets %v", s.replies[seq])
+		}
+	})
+}
+
 // rejoinWithoutOne has the home restart and serve again, without having heard whether one datacenter has a newer copy.
 func (s *homeStage) rejoinWithoutOne() {
 	s.cut[dcC] = true

@@ -106,11 +106,6 @@ func (w *world) recordReplicated(op *operation, reply *wire.Reply) {
 	}
 	var earlier []int
 	for i, p := range r.promises {
-		// An awake actor of a replicated kind answers reads even in a cut, so it cannot know that its standby has been destroyed.
-		if p.id == reply.Id && p.shown == shown && reply.Unsaved && w.plan.standby.kindsWait && w.inForce(p) && len(w.losers(p)) > 0 {
-			w.inspectPromise(p)
-			return
-		}
 		if p.id == reply.Id {
 			earlier = append(earlier, i)
 		}

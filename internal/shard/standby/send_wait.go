@@ -12,6 +12,8 @@ const (
 	maxWaiters = 16 << 10
 	// An actor that has gone by the detour stays in its queue for this long, so that its next Saves follow as deltas.
 	detourLife = 30 * time.Second
+	// A standby that is out of reach for this long may have been destroyed. A shorter cut stops no actor that only reads.
+	doubtAfter = 3 * time.Second
 )
 
 // Copied says that a state is on disk in another datacenter.
