@@ -87,8 +87,11 @@ func (g *Gateway) tooManyHeld() *wire.Error {
 	return g.refusal(tooManyRequests, "too many replicated calls are waiting for a second datacenter")
 }
 
-// showsState reports whether a host's final reply is its handler's. An error such as "that seat is taken" shows state too.
-func showsState(m *wire.Reply) bool { return m.Error == nil || m.Error.Code == wire.CodeActorError }
+// showsState reports whether a host's final reply is its handler's. An error such as "that seat is taken" shows state too,
+// whatever its code. A host names the state behind all that a handler has produced, unless it is of release 0.1.0.
+func showsState(m *wire.Reply) bool {
+	return len(m.LastSave) > 0 || m.Error == nil || m.Error.Code == wire.CodeActorError
+}
 
 // hold keeps a host's reply to a replicated call.
 func (g *Gateway) hold(r *request, m *wire.Reply) {

@@ -55,7 +55,7 @@ func (s *stage) holdsNothing() {
 }
 
 func TestAReplicatedReplyWaitsForItsCopy(t *testing.T) {
-	for _, err := range []*wire.Error{nil, wire.Errorf(wire.CodeActorError, "that seat is taken")} {
+	for _, err := range []*wire.Error{nil, wire.Errorf(wire.CodeActorError, "that seat is taken"), wire.Errorf(wire.CodeBadRequest, "so is that one")} {
 		s := held(t, &wire.Reply{LastSave: saveName, Error: err})
 		if ask := s.leaderAnswers(&wire.Answer{Done: true}); ask.Op != wire.Op_AWAIT_COPY || ask.Id != x || string(ask.LastSave) != string(saveName) {
 			t.Errorf("asked %v", ask)
