@@ -172,3 +172,14 @@ func TestCallersAdoptOrphansOnlyAsFastAsTheHolderKeepsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAConnectHoldsUpNoRecovery(t *testing.T) {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	receipt := receiptSlot(1, wire.BriefReceipts, wire.ConnectKeyPrefix+"k")
+	s.create(savedKey, []*wire.Entry{receipt, {Key: []byte("u"), Value: []byte("one")}})
+	s.loseHome()
+	if s.wantValue("one"); entryOf(s.stored(savedKey), string(receipt.Key)) == nil {
+		t.Fatal("a repeat of the connect would take effect again")
+	}
+}

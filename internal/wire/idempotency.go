@@ -13,6 +13,9 @@ import (
 // fingerprintSeparator comes between an idempotency key and its fingerprint.
 const fingerprintSeparator = "\x00"
 
+// ConnectKeyPrefix starts the idempotency key of a WebSocket's connect. Its receipt is always copied to the standby.
+const ConnectKeyPrefix = "$connect:"
+
 // ValidIdempotencyKey reports whether a caller may use s. A strict host could not decode a frame with invalid UTF-8.
 func ValidIdempotencyKey(s string) bool { return len(s) <= MaxIdempotencyKey && utf8.ValidString(s) }
 

@@ -66,7 +66,7 @@ func (k *Socket) connect(m *wire.Request, query string) {
 		Kind: wire.SocketEvent_CONNECT, Connection: k.id, Query: query, Datacenter: s.Cluster.Datacenters[s.Self.DC()].Name,
 	})
 	// The key is secret, or a caller could leave a receipt under it, and pass for accepted.
-	call.Home, call.NoCreate, call.IdempotencyKey = m.Home, m.NoCreate, wire.NewID(s.Random)
+	call.Home, call.NoCreate, call.IdempotencyKey = m.Home, m.NoCreate, wire.ConnectKeyPrefix+wire.NewID(s.Random)
 	call.CreateForbidden = m.CreateForbidden
 	call.Subject, call.TimeoutMs, call.TimeoutFrom = k.subject, m.TimeoutMs, m.TimeoutFrom
 	s.Call(call, func(reply *wire.Reply) {
