@@ -356,3 +356,32 @@ func TestSnapshotFinishesWhileTheShardCannotCommit(t *testing.T) {
 	s.machines[c].stall[importLane] = 0
 	s.until("c has the snapshot", func() bool { return s.marks["installed a snapshot"] > 0 })
 }
+
+// The snapshot lasts for several times as many entries as a shard keeps for a peer, and their frames fill many times the segments.
+func TestASlowRefillOutlastsManySmallCommits(t *testing.T) {
+	s, l := settled(t)
+	l.grow(100)
+	for _, m := range s.machines {
+		m.node.retainEntries, m.node.retainSegments = 100, 1
+	}
+	s.bandwidth[[2]int{a, c}] = 128
+	s.replaceDisk(c, nil)
+	clear(s.marks)
+	s.start(c)
+	s.until("c has caught up", func() bool { l.pad("small", 1, 1); return s.ready(c) })
+	s.wantSnapshots(1)
+}
+
+// Each chunk takes four times as long as the first wait for its receipt.
+func TestChunksThatAreSentAgainDoNotChokeASlowLink(t *testing.T) {
+	const chunks, ticksEach = 12, 4 * resendTicks
+	s, l := settled(t)
+	l.grow(chunks)
+	s.until("the log is trimmed", func() bool { l.pad("small", 1, 1); return s.machines[a].node.replicas[0].log.Base() > 0 })
+	s.replaceDisk(c, nil)
+	clear(s.marks)
+	s.bulkBandwidth = tinyLimits.chunkBytes / (ticksEach * stepsPerTick)
+	s.start(c)
+	s.until("c has caught up", func() bool { return s.ready(c) })
+	s.wantSnapshots(1)
+}

@@ -24,6 +24,8 @@ const (
 	throttleTicks = 20
 	// learnerPeriods is for how many of those a learner may gain no ground before its leader slows down.
 	learnerPeriods = 5
+	// entryMemory is what it takes to remember where one entry is, and leastPinnedMemory what even a small node spends on that.
+	entryMemory, leastPinnedMemory = 32, 32 << 20
 )
 
 // retention is what a replica keeps its log for.
@@ -150,11 +152,27 @@ func (r *replica) tickThrottle() {
 	r.throttle.pace, r.periodTotal, r.periodTick = limit, total, 0
 }
 
+// mostPinnedEntries bounds the memory that all shards spend on the log of peers that are making progress.
+func (n *node) mostPinnedEntries() uint64 {
+	return uint64(max(leastPinnedMemory, n.CacheBytes/2)) / entryMemory
+}
+
 // trim keeps the segments that a restart would need and, within limits, those that peers lack.
 func (n *node) trim() {
 	newest := n.log.Newest()
 	needed, wanted, pinned := newest, newest, newest
-	var size uint64
+	var size, pinnedBytes, pinnedEntries uint64
+	for _, r := range n.replicas {
+		end, after := r.log.End().Index, r.pinned()
+		size, pinnedBytes, pinnedEntries = size+r.size, pinnedBytes+r.log.BytesAfter(after), pinnedEntries+end-min(end, after)
+	}
+	data := uint32(size / uint64(n.segmentBytes))
+	mostWanted, mostPinned := max(data, n.retainSegments), 2*data+16*n.retainSegments
+	// Small commits fill segments mostly with padding. What counts is how much the peers would have to be sent.
+	keepsPins := pinnedBytes <= uint64(mostPinned)*uint64(n.segmentBytes) && pinnedEntries <= n.mostPinnedEntries()
+	if keepsPins {
+		mostPinned = newest
+	}
 	for _, r := range n.replicas {
 		// A shard that cannot commit has nothing to flush, and its last entries would keep all that the others have written since.
 		if r.applied.Index == r.flushed && !r.installing && !n.full && r.log.SegmentAfter(r.flushed)+n.flushSpan() <= newest {
@@ -162,17 +180,19 @@ func (n *node) trim() {
 			n.check(r.log.Carry(r.flushed))
 		}
 		end := r.log.End().Index
-		r.log.Forget(min(r.flushed, end-min(end, n.retainEntries)))
+		forgettable := min(r.flushed, end-min(end, n.retainEntries))
+		if keepsPins {
+			forgettable = min(forgettable, r.pinned())
+		}
+		r.log.Forget(forgettable)
 		needed = min(needed, r.log.SegmentAfter(r.flushed))
 		if r.copying {
 			needed = 0 // the copy reads segments that would otherwise be reused
 		}
 		wanted = min(wanted, r.log.SegmentAfter(r.everywhere))
 		pinned = min(pinned, r.log.SegmentAfter(r.pinned()))
-		size += r.size
 	}
-	data := uint32(size / uint64(n.segmentBytes))
-	mostWanted, mostPinned := n.retainable(max(data, n.retainSegments)), n.retainable(2*data+16*n.retainSegments)
+	mostWanted, mostPinned = n.retainable(mostWanted), n.retainable(mostPinned)
 	n.log.Trim(min(needed, max(wanted, newest-min(newest, mostWanted)), max(pinned, newest-min(newest, mostPinned))))
 
 	files := int(n.flushSpan())

@@ -36,9 +36,11 @@ const (
 	// a slow disk would make the next one time out too, and leave as much work again, so that none would ever finish.
 	laneChunks = 4
 
-	resendTicks  = 5   // without an arrival, before chunks are sent again
+	resendTicks  = 5   // without an arrival, before chunks are first sent again
 	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
 	abandonTicks = 100 // without progress, before either side gives up
+
+	longestResendTicks = 16 * resendTicks
 )
 
 // transferID names a transfer. A replica's later transfers have higher IDs, since it restarts in a later term.
@@ -87,9 +89,11 @@ type export struct {
 	chunks                                   []chunk // read, and not yet received
 	exhausted                                bool    // the last has been read
 
-	window *chunkWindow
-	resent uint64 // the chunks before this one may have been sent twice, so their receipts time nothing
-	idle   int
+	window        *chunkWindow
+	resent        uint64 // the chunks before this one may have been sent twice, so their receipts time nothing
+	idle, unheard int    // ticks since it made progress, and since the receiver last showed that it waits
+	// patience doubles with each resend, until a chunk that was sent once arrives. On a slow link the repeats would otherwise fill it.
+	patience int
 }
 
 // incoming is a snapshot on its way here.
@@ -146,7 +150,13 @@ func (r *replica) receiveReceipt(p *peer, got receipt) {
 	r.catchUpWithRaft()
 	last := p.receipt
 	switch order := got.id.compare(last.id); {
-	case order < 0, order == 0 && got.received+got.written <= last.received+last.written:
+	case order < 0:
+		return
+	case order == 0 && got.received+got.written <= last.received+last.written:
+		if e := p.export; e != nil && e.id == got.id { // only the receiver knows that repeats still arrive, and it gives up otherwise
+			e.unheard = 0
+			p.advanceTo(e.at.Index)
+		}
 		return
 	case got.received > 0:
 		p.receipt = got
@@ -175,7 +185,7 @@ func (r *replica) beginExport(p *peer) {
 	}
 	p.export = &export{
 		source: source, lane: exportLane + lane(p.receipt.slot%snapshotSlots),
-		id: p.receipt.id, at: r.applied.Position, window: &p.packet.chunkWindow,
+		id: p.receipt.id, at: r.applied.Position, window: &p.packet.chunkWindow, patience: resendTicks,
 	}
 	p.export.window.begin(r.node.Now())
 	p.advanceTo(r.applied.Index)
@@ -212,13 +222,15 @@ func (r *replica) driveExport(p *peer) {
 }
 
 func (e *export) acknowledge(got receipt, now time.Duration, mostChunks uint64) {
-	e.written, e.idle = got.written, 0
+	e.written, e.idle, e.unheard = got.written, 0, 0
 	arrived := min(got.received-e.received, uint64(len(e.chunks)))
 	if arrived == 0 {
 		return
 	}
 	if got.received > e.resent {
-		e.window.observe(now-e.chunks[arrived-1].sentAt, now, mostChunks)
+		took := now - e.chunks[arrived-1].sentAt
+		e.window.observe(took, now, mostChunks)
+		e.patience = min(max(resendTicks, int(2*took/tickInterval)), longestResendTicks)
 	}
 	e.chunks = slices.Delete(e.chunks, 0, int(arrived))
 	e.received += arrived
@@ -232,11 +244,13 @@ func (r *replica) tickExport(p *peer) {
 		return
 	}
 	e.idle++
-	if e.idle >= abandonTicks {
+	if e.unheard++; min(e.idle, e.unheard) >= abandonTicks {
 		r.endExport(p)
-	} else if e.idle%resendTicks == 0 {
-		e.resent, e.sent, e.window.size = max(e.resent, e.sent), e.received, leastChunks
+	} else if e.idle%e.patience == 0 {
+		e.patience = min(2*e.patience, longestResendTicks)
+		e.resent, e.sent, e.window.size = max(e.resent, e.sent), e.received, 1
 		r.driveExport(p)
+		e.window.size = leastChunks
 	}
 }
 
@@ -272,6 +286,9 @@ func (r *replica) receiveOffer(p *peer, o offer) {
 	case !r.hasRoomToImport():
 		r.declinedFor = lapseTicks
 	default:
+		if holds {
+			r.node.Log.Warn("a snapshot begins again, since its leader had no room to keep the log that follows it", "shard", r.shard)
+		}
 		r.endImport()
 		r.imports++
 		r.declinedFor = 0
@@ -335,12 +352,12 @@ func (r *replica) receiveChunk(from wire.Addr, c chunk) {
 	if in.at != c.at && in.at != (raftlog.Position{}) {
 		return
 	}
-	in.at = c.at
+	in.at, in.idle = c.at, 0
 	if c.number >= in.received && c.number < in.written+r.node.snapshotChunks {
 		in.waiting[c.number] = c
 	}
 	for in.has(in.received) {
-		in.received, in.idle = in.received+1, 0
+		in.received++
 	}
 	r.writeChunks(in)
 	r.sendReceipt()
