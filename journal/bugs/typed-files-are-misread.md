@@ -8,6 +8,6 @@ A node's file with no `listen` was accepted. A file from Notepad or PowerShell w
 **Fix.** One package, `base/typed`, reads them all. `x/text` follows a byte order mark, and `jsontext` finds a repeated name and the place of a mistake. Decoding stays with `encoding/json`, so no file that was right reads differently.
 Files of keys and of tokens get the same treatment of their encoding. A plan's host names are checked, and so are a node's two addresses.
 
-Two fields whose names differ only in case are still taken for one, since `encoding/json` folds case and `jsontext` does not.
+Two fields whose names differ only in case were still taken for one, since `encoding/json` folds case and `jsontext` does not. A trial decoding with the newer JSON package now finds those. Folding every name lost, since the keys of a map may differ in case.
 
 **Tests.** `TestAFileReadsAlikeHoweverItWasSaved`, `TestAMistakeIsNamed`, `TestBadPlanWritesNothing`.

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -29,6 +31,9 @@ func DecodeJSON(text []byte, into any) error {
 	// encoding/json would take the last of two fields with one name, so that a second "faults": [] would drop every fault.
 	syntax := jsontext.NewDecoder(bytes.NewReader(text))
 	_, err := syntax.ReadValue()
+	if err == nil {
+		err = repeatedInAnotherCase(text, into)
+	}
 	switch mistake, located := errors.AsType[*jsontext.SyntacticError](err); {
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return errors.New("the JSON ends too soon")
@@ -53,6 +58,15 @@ func DecodeJSON(text []byte, into any) error {
 		return errors.New(strings.TrimPrefix(err.Error(), "json: "))
 	}
 	return nil
+}
+
+// repeatedInAnotherCase finds two names that encoding/json would take for one field. Only a decoder can tell those from a map's keys.
+func repeatedInAnotherCase(text []byte, into any) error {
+	scratch := reflect.New(reflect.TypeOf(into).Elem()).Interface()
+	if err := jsonv2.Unmarshal(text, scratch, jsonv2.MatchCaseInsensitiveNames(true)); errors.Is(err, jsontext.ErrDuplicateName) {
+		return err
+	}
+	return nil // any other mistake is found later, and worded better
 }
 
 func lineAt(text []byte, offset int64) int { return 1 + bytes.Count(text[:offset], []byte("\n")) }

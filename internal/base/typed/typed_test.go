@@ -37,6 +37,7 @@ func TestAMistakeIsNamed(t *testing.T) {
 		"{\"ports\": [1],\n\"ports\": []}": `line 2: "ports" is given twice`,
 		"{\n\"ports\": [1],\n}":            "line 3: invalid character '}'",
 		"{\"name\": \"\xe9\"}":             "line 1: invalid UTF-8",
+		`{"ports": [1], "Ports": []}`:      `line 1: "Ports" is given twice`,
 		`{"port": 1}`:                      `unknown field "port"`,
 		`{"ports": "1"}`:                   "Ports cannot be a JSON string",
 		"{}\n{}":                           "goes on after",
@@ -47,5 +48,12 @@ func TestAMistakeIsNamed(t *testing.T) {
 		if err := DecodeJSON([]byte(text), new(settings)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v; want %s", text, err, want)
 		}
+	}
+}
+
+func TestTheKeysOfAMapMayDifferOnlyInCase(t *testing.T) {
+	var got map[string]int
+	if err := DecodeJSON([]byte(`{"a": 1, "A": 2}`), &got); err != nil || len(got) != 2 {
+		t.Errorf("got %v, %v", got, err)
 	}
 }
