@@ -108,6 +108,14 @@ func lockFolder(dir string) (unlock func(), err error) {
 	return unlock, nil
 }
 
+// lockNewFolder is lockFolder for one that need not exist yet.
+func lockNewFolder(dir string) (unlock func(), _ error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return lockFolder(dir)
+}
+
 // WriteConfigLike is WriteConfig for a node that has another's settings, and the same keys to check tokens with.
 func WriteConfigLike(dir, sibling, node, listen, http string, view cluster.Cluster) error {
 	text, err := typed.ReadFile(ConfigPath(dir, sibling))

@@ -23,6 +23,11 @@ func SignerIn(dir string) Signer {
 // NewSigner makes an authority in dir, unless that has one.
 func NewSigner(dir string) (Signer, error) {
 	s := SignerIn(dir)
+	unlock, err := lockNewFolder(dir)
+	if err != nil {
+		return s, err
+	}
+	defer unlock()
 	if _, err := os.Stat(s.Cert); err == nil {
 		return s, fmt.Errorf("%s exists, and an authority is never overwritten", s.Cert)
 	}
@@ -63,6 +68,11 @@ func (s Signer) Certify(dir string, node pki.Subject, life time.Duration) error 
 	if err != nil {
 		return err
 	}
+	unlock, err := lockNewFolder(filepath.Join(dir, node.Node)) // or else the key could be another command's
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	for name, content := range map[string][]byte{CAFile: roots, KeyFile: key, proofFile: proof} {
 		if err := writeFile(filepath.Join(dir, node.Node, name), content); err != nil {
 			return err
