@@ -20,13 +20,17 @@ func (c *Cluster) AddDatacenter(name string, nodes []*wire.Enlisted) (*Cluster, 
 		if !d.Added || !slices.EqualFunc(d.Nodes[:d.Founders()], nodes, same) {
 			return nil, fmt.Errorf("there is or was a datacenter named %s, with other nodes, and a name is never used again", name)
 		}
+		if !slices.EqualFunc(d.Nodes[:d.Founders()], nodes, Node.reachedAs) {
+			return nil, fmt.Errorf(`%s has been added with another "http" or "address_from" for a node, and a repeat cannot change that: `+
+				"edit the nodes' files and cluster.json, or retire it and add it under a new name", name)
+		}
 		return c, nil
 	}
 	next := c.clone()
 	d := next.appendDatacenter(name)
 	for _, e := range nodes {
-		if e.Address == "" {
-			return nil, errors.New("a node needs an address")
+		if err := checkAddresses(e); err != nil {
+			return nil, err
 		}
 		for _, a := range next.Nodes() {
 			if n := next.Node(a); n.Address == e.Address {

@@ -2,10 +2,8 @@ package cluster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -143,14 +141,14 @@ func (c *Cluster) Merge(r *wire.Roster) (*Cluster, error) {
 
 // Add returns the cluster with one more node. Adding the same one again changes nothing.
 func (c *Cluster) Add(dc wire.DC, e *wire.Enlisted) (*Cluster, error) {
-	if e.Address == "" {
-		return nil, errors.New("a node needs an address")
+	if err := checkAddresses(e); err != nil {
+		return nil, err
 	}
 	if a, known := c.Find(e.Name); known {
 		if n := c.Node(a); a.DC() != dc || !n.Added || n.Standing != Active || n.Address != e.Address {
 			return nil, fmt.Errorf("there is or was a node named %s, and a name is never used again", e.Name)
 		}
-		if n := c.Node(a); n.URL != e.Url || !maps.Equal(n.AddressFrom, e.AddressFrom) {
+		if !c.Node(a).reachedAs(e) {
 			return nil, fmt.Errorf("%s has been added with another --http or --address-from, which cannot be changed: remove it, and add it under a new name", e.Name)
 		}
 		return c, nil

@@ -5,11 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"berth.dev/berth/internal/base/typed"
@@ -92,7 +89,7 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 		c.Namespaces = []string{"default"}
 	}
 	for _, host := range p.Hosts {
-		if !validHost(strings.TrimPrefix(host, "*.")) {
+		if !cluster.ValidHost(strings.TrimPrefix(host, "*.")) {
 			return nil, fmt.Errorf("hosts takes names and IP addresses, with no scheme or port, and not %q", host)
 		}
 	}
@@ -217,19 +214,12 @@ func (p *Plan) Init(dir string) (Manifest, error) {
 // ListenAddress returns where to listen so as to be reached at address, or "" if that is malformed.
 // A machine often does not own the address that others know it by, so only loopback is kept.
 func ListenAddress(address string) string {
-	host, port, err := net.SplitHostPort(address)
-	if n, _ := strconv.Atoi(port); err != nil || !validHost(host) || n < 1 || n > 65535 {
+	if !cluster.ValidAddress(address) {
 		return ""
 	}
+	host, port, _ := net.SplitHostPort(address)
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		return address
 	}
 	return ":" + port
-}
-
-var hostName = regexp.MustCompile(`^[\w.-]+$`)
-
-func validHost(host string) bool {
-	_, err := netip.ParseAddr(host)
-	return err == nil || hostName.MatchString(host)
 }
