@@ -41,7 +41,7 @@ func FromEnvironment() Source {
 	if path := os.Getenv("BERTH_TOKEN_FILE"); path != "" {
 		return func(context.Context) (string, error) {
 			text, err := typed.ReadFile(path)
-			return strings.TrimSpace(string(text)), err
+			return string(text), err
 		}
 	}
 	return nil
@@ -133,7 +133,21 @@ func (k *Keeper) consult(ctx context.Context) (string, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.silentSince = time.Time{}
-	return token, err
+	if err != nil {
+		return "", err
+	}
+	return tidy(token)
+}
+
+// tidy drops what files, shells and secret stores put round a token. Anything else that no header can carry is named.
+func tidy(token string) (string, error) {
+	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	for _, c := range token {
+		if c < ' ' || c > '~' {
+			return "", fmt.Errorf("it has the character %+q, which no token has", c)
+		}
+	}
+	return token, nil
 }
 
 // Awaited reports whether the source is keeping us waiting. A refusal of the last token is then not final, since a good one may follow.

@@ -100,6 +100,14 @@ function chooseLease(option: number | undefined, text: string | undefined): numb
   throw new Error(`the lease is ${lease} ms: want ${SHORTEST_LEASE} to ${LONGEST_LEASE}`);
 }
 
+/** The encodings that a byte order mark can name, besides UTF-8. Windows' tools save files in the first. */
+const MARKED: Record<string, string> = { fffe: "utf-16le", feff: "utf-16be" };
+
+function readText(path: string): string {
+  const bytes = readFileSync(path);
+  return new TextDecoder(MARKED[bytes.toString("hex", 0, 2)]).decode(bytes);
+}
+
 export function settle(options: ServeOptions): Settings {
   const { BERTH_HOST_NAME, BERTH_NODES, BERTH_CA, BERTH_TOKEN, BERTH_TOKEN_FILE } = process.env;
   const { BERTH_HOST_VERSION, BERTH_HOST_GRACE, BERTH_HOST_LEASE, BERTH_HOST_MEMORY } = process.env;
@@ -109,8 +117,7 @@ export function settle(options: ServeOptions): Settings {
   }
   nodes.forEach(parseAddress);
   if (!(options.ca ?? BERTH_CA)) throw new Error("no certificate authority: set BERTH_CA, or the option ca");
-  const token =
-    options.token ?? (BERTH_TOKEN || (BERTH_TOKEN_FILE && (() => readFileSync(BERTH_TOKEN_FILE, "utf8").trim())));
+  const token = options.token ?? (BERTH_TOKEN || (BERTH_TOKEN_FILE && (() => readText(BERTH_TOKEN_FILE))));
   const readRoots = () => Buffer.from(options.ca ?? readFileSync(BERTH_CA as string));
   const memory = chooseBudget(options.memory, BERTH_HOST_MEMORY);
   return {
