@@ -6,8 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/node/status"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -54,7 +56,11 @@ func (a *Admin) FinishUpgrade(ctx context.Context) (unconfirmed []string, _ *wir
 			return nil, err
 		}
 	}
-	return a.spreadVersions(ctx, active, nodes, pollTimeout)
+	unconfirmed, err := a.spreadVersions(ctx, active, nodes, pollTimeout)
+	if err == nil && !pause(ctx, clock.Outlast(lead.LongestLease)) { // a host hears of the version with its next lease
+		err = &wire.Error{Code: wire.CodeTimeout, Detail: "the new version is on, but some hosts may have yet to hear of it", Maybe: true}
+	}
+	return unconfirmed, err
 }
 
 // needOneRelease returns an error unless all the nodes run releases with the same newest version. Once that version is active,

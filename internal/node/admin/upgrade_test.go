@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/mesh"
@@ -109,4 +110,16 @@ func TestFinishingAnUpgrade(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnUpgradeIsFinishedOnlyOnceEveryHostHasHadANewLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := newUpgrading(func(a1 *wire.Versions) *wire.Report { return &wire.Report{Versions: a1} })
+		for _, which := range []string{"the command", "a repeat"} {
+			began := time.Now()
+			if _, err := u.FinishUpgrade(t.Context()); err != nil || time.Since(began) < 3*time.Second {
+				t.Errorf("%s ended after %v with %v", which, time.Since(began), err)
+			}
+		}
+	})
 }
