@@ -10,13 +10,14 @@ import (
 	"os"
 	"time"
 
+	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
 )
 
 // Export writes one actor's state to s.Out, as a backup that has no other. It does not wake the actor.
 func (s *Session) Export(ctx context.Context, a Actor, megabytesPerSecond float64) error {
-	found, _, err := s.send(ctx, Action{Actor: a}, http.MethodGet, "?consistent=true", nil)
+	id, err := s.idOf(ctx, a)
 	if err != nil {
 		return err
 	}
@@ -27,7 +28,7 @@ func (s *Session) Export(ctx context.Context, a Actor, megabytesPerSecond float6
 	}
 	_ = os.Remove(file.Name()) // it lasts for as long as it is open
 	defer file.Close()
-	only := &wire.Location{Key: wire.JoinKey(a.Namespace, a.Name, a.Key), Id: found.ID}
+	only := &wire.Location{Key: wire.JoinKey(a.Namespace, a.Name, a.Key), Id: id}
 	taker, err := s.take(ctx, file, megabytesPerSecond, backup.Options{Only: only})
 	switch {
 	case err != nil:
@@ -41,6 +42,17 @@ func (s *Session) Export(ctx context.Context, a Actor, megabytesPerSecond float6
 		_, err = io.Copy(s.Out, file)
 	}
 	return err
+}
+
+// idOf inspects the actor if its namespace is suspended, since nobody may look it up then.
+func (s *Session) idOf(ctx context.Context, a Actor) (string, error) {
+	found, _, err := s.send(ctx, Action{Actor: a}, http.MethodGet, "?consistent=true", nil)
+	if p, ok := errors.AsType[*Problem](err); ok && p.Code == wire.CodeSuspended {
+		var inspected httpapi.Inspection
+		err = s.get(ctx, "/v1/admin"+a.target("?limit=1"), &inspected)
+		return inspected.ID, err
+	}
+	return found.ID, err
 }
 
 // ExportFrom is Export of the newest state that some backups have for a key. It needs no cluster.
