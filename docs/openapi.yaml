@@ -508,7 +508,7 @@ paths:
                   description: Nodes that are off. Shards go on without them. A node that still answers is a bad request.
                 cut_off:
                   type: boolean
-                  description: No disk is an old copy, so shards serve their own actors even while the datacenter is cut off. It is implied if no node is named.
+                  description: No disk is an old copy, so shards serve their own actors even while the datacenter is cut off. A request must have this or `off`.
       responses:
         "200":
           description: Every node that answered has taken the operator's word.

@@ -35,10 +35,10 @@ func TestACommandGoesToTheClusterThatIsNamed(t *testing.T) {
 	}
 	elsewhere := node("elsewhere")
 	for line, inFolder := range map[string]string{
-		"namespace list":                "us-east-node-1",
-		"node remove eu-west-node-3":    "eu-west-node-2",
-		"dc vouch eu-west --yes":        "eu-west-node-2",
-		"dc declare-lost us-east --yes": "eu-west-node-2",
+		"namespace list":                   "us-east-node-1",
+		"node remove eu-west-node-3":       "eu-west-node-2",
+		"dc vouch eu-west --cut-off --yes": "eu-west-node-2",
+		"dc declare-lost us-east --yes":    "eu-west-node-2",
 	} {
 		for url, want := range map[string]string{"": inFolder, elsewhere: "elsewhere", "http://127.0.0.1:1," + elsewhere: "elsewhere"} {
 			t.Setenv("BERTH_URL", url)

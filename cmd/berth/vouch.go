@@ -63,7 +63,7 @@ An actor that has no copy is held, until you restore a backup or run "berth rest
 type vouchCmd struct {
 	DC     string   `arg:"" name:"dc" help:"The datacenter whose shards wait."`
 	Off    []string `placeholder:"NODE" help:"These nodes are off: go on without them."`
-	CutOff bool     `help:"No disk is an old copy: serve although the datacenter is cut off. This is the default without --off."`
+	CutOff bool     `help:"No disk is an old copy: serve although the datacenter is cut off."`
 	vouchFlags
 }
 
@@ -87,8 +87,11 @@ If you can restore them, do that instead.`
 	if len(c.Off) > 0 {
 		risks = append(risks, offRisk)
 	}
-	if c.CutOff || len(c.Off) == 0 {
+	if c.CutOff {
 		risks = append(risks, cutOffRisk)
+	}
+	if risks == nil {
+		return errors.New("say what you vouch for, with --off or --cut-off: `berth status` prints the command that is needed")
 	}
 	if err := c.confirm(c.DC, strings.Join(risks, "\n\n")); err != nil {
 		return err

@@ -17,7 +17,10 @@ func (n *node) Vouch(ctx context.Context, v httpapi.Vouch) (missing []string, _ 
 	if v.Name != own {
 		return nil, wire.Errorf(wire.CodeBadRequest, "this node is in %s: ask a node of %.64q", own, v.Name)
 	}
-	word := &wire.Vouch{CutOff: v.CutOff || len(v.Off) == 0}
+	if !v.CutOff && len(v.Off) == 0 {
+		return nil, wire.Errorf(wire.CodeBadRequest, `say what you vouch for, with "off" or "cut_off"`)
+	}
+	word := &wire.Vouch{CutOff: v.CutOff}
 	for _, name := range v.Off {
 		node, known := n.nodes().Find(name)
 		switch {

@@ -32,7 +32,7 @@ func TestAFounderOnACopiedFolderWaitsForAnOperator(t *testing.T) {
 		t.Fatalf("the founder answered %d %s", a.Status, a.Body)
 	}
 
-	w.run(0, "dc vouch --yes "+usEast)
+	w.run(0, "dc vouch --cut-off --yes "+usEast)
 	w.add(usEast, "forked", 1)
 	w.must(w.Heal(w.ctx))
 	w.untilReported(usEast, "move their data folders aside")

@@ -327,7 +327,7 @@ func (w *world) cutOffAndRestart() {
 		w.Errorf("creating a namespace without eu-west: %v: %s", err, out)
 	}
 	w.untilAllAnswer(euWest)
-	w.succeed("dc", "vouch", euWest, "--yes") // nothing else can, in the cut
+	w.succeed("dc", "vouch", euWest, "--cut-off", "--yes") // nothing else can, in the cut
 	add("2")
 	listed := func(text string) func() bool {
 		return func() bool {

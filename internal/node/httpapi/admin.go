@@ -27,7 +27,7 @@ type Vouch struct {
 	Name string `json:"name"`
 	// Off names nodes that are off, so that shards may go on without them.
 	Off []string `json:"off,omitempty"`
-	// CutOff says that no disk is an old copy, so that shards may serve while the datacenter is cut off. It is implied if Off is empty.
+	// CutOff says that no disk is an old copy, so that shards may serve while the datacenter is cut off.
 	CutOff bool `json:"cut_off,omitempty"`
 }
 

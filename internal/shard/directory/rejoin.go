@@ -174,7 +174,7 @@ func (d *Directory) obstacle() error {
 		return errNoWitnesses
 	case d.Voters.lineage.mayBeOutgrown():
 		return fmt.Errorf("is on a data folder that was copied while %[1]s was the only voter. If a datacenter has been added since, "+
-			"let this one reach it. If none has, run `berth dc vouch %[1]s`", d.name(d.t.DC()))
+			"let this one reach it. If none has, run `berth dc vouch %[1]s --cut-off`", d.name(d.t.DC()))
 	case d.leasesMayHold():
 		return errors.New("waits for the leases of its last life to lapse")
 	}
