@@ -40,7 +40,7 @@ func (n *node) balance(ctx context.Context, quit func(error)) {
 		if move, ok := balance.Next(nodes, members, led); ok && (rested || move.Urgent) {
 			n.store.Reseat(move.Shard, move.Members)
 		}
-		if rested && n.store.Ready() == nil { // or else its members may be old
+		if rested && (b.current || n.store.Ready() == nil) { // or else its members may be old; a full disk is never ready
 			b.seeOut(quit)
 		}
 	})
