@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/mesh"
@@ -111,15 +112,21 @@ func replicas(c *cluster.Cluster, dc wire.DC) (all [][]wire.Addr) {
 
 // keepRoster saves each change, and quits if it is this node's removal.
 func (n *node) keepRoster(ctx context.Context, dir string, quit func(error)) {
+	var again <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.roster.changed:
+			again = nil
+		case <-again:
 		}
 		c := n.nodes()
 		if err := c.SaveRoster(dir); err != nil {
-			n.log.Error("cannot save the cluster's nodes, and will have to learn them again after a restart", "error", err)
+			if again == nil {
+				n.log.Error("cannot save the cluster's nodes, and will keep trying", "error", err)
+			}
+			again = time.After(saveBlocksAgainAfter)
 		}
 		if !hasSoleVoter(c) {
 			n.stamp.accept(c)
