@@ -66,6 +66,12 @@ func suspending(on bool) command {
 		}}
 }
 
+func holding(on bool) command {
+	return command{fmt.Sprint("hold ", on),
+		func(s *cli.Session, ctx context.Context) error { return s.Hold(ctx, on, false, "") },
+		func(_ int, l *Leader) bool { return l.Holding() == on }}
+}
+
 // holds reports whether a command's promise does, once all that was under way has been decided.
 func (o *operated) holds(c command) bool {
 	time.Sleep(aWhile)
@@ -129,6 +135,8 @@ func TestACommandThatSucceedsHasDoneWhatItSays(t *testing.T) {
 		{cancelling(dcD), retiring(dcD), firstRequest},
 		{voting("abcd"), voting("abc"), firstRequest / 2},
 		{voting("abc"), voting("bcd"), longestCommand / 2},
+		{holding(true), holding(false), firstRequest / 2},
+		{holding(false), holding(true), firstRequest / 2},
 		{suspending(true), suspending(false), firstRequest / 2},
 	} {
 		c, opposite := pair.c, pair.opposite

@@ -1565,7 +1565,9 @@ type Hold struct {
 	// What to release, as a Held has given it. So a late repeat releases no later loss.
 	Lives []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	// The release also starts the actors of those losses afresh.
-	Afresh        bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	Afresh bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	// As in Evacuate.
+	Renew         bool `protobuf:"varint,7,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,6 +1644,13 @@ func (x *Hold) GetAfresh() bool {
 	return false
 }
 
+func (x *Hold) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
 // Held has the latest decision, if there has been any. Until that is as wanted, ask again with its version.
 type Held struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1652,8 +1661,10 @@ type Held struct {
 	Lives []uint32 `protobuf:"varint,4,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	// The asker wants to start actors afresh, and that decision has another datacenter take the orphans. So it is not as wanted.
 	AfreshElsewhere bool `protobuf:"varint,5,opt,name=afresh_elsewhere,json=afreshElsewhere,proto3" json:"afresh_elsewhere,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The leader heeds renew.
+	Renews        bool `protobuf:"varint,6,opt,name=renews,proto3" json:"renews,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Held) Reset() {
@@ -1717,6 +1728,13 @@ func (x *Held) GetLives() []uint32 {
 func (x *Held) GetAfreshElsewhere() bool {
 	if x != nil {
 		return x.AfreshElsewhere
+	}
+	return false
+}
+
+func (x *Held) GetRenews() bool {
+	if x != nil {
+		return x.Renews
 	}
 	return false
 }
@@ -1882,20 +1900,22 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"newestCopy\x12*\n" +
 	"\x11newer_may_be_lost\x18\xb4\x01 \x01(\bR\x0enewerMayBeLost\x12)\n" +
 	"\x10earlier_restores\x182 \x03(\x06R\x0fearlierRestores\x129\n" +
-	"\x0erecovered_from\x183 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"\x9d\x01\n" +
+	"\x0erecovered_from\x183 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"\xb3\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
 	"\adecided\x18\x04 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
 	"\x05lives\x18\x05 \x03(\rR\x05lives\x12\x16\n" +
-	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"\xad\x01\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\x12\x14\n" +
+	"\x05renew\x18\a \x01(\bR\x05renew\"\xc5\x01\n" +
 	"\x04Held\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
 	"\adecided\x18\x03 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
 	"\x05lives\x18\x04 \x03(\rR\x05lives\x12)\n" +
-	"\x10afresh_elsewhere\x18\x05 \x01(\bR\x0fafreshElsewhereB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x10afresh_elsewhere\x18\x05 \x01(\bR\x0fafreshElsewhere\x12\x16\n" +
+	"\x06renews\x18\x06 \x01(\bR\x06renewsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_backup_proto_rawDescOnce sync.Once

@@ -472,6 +472,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.Version = m.Version
 	r.Decided = m.Decided.CloneVT()
 	r.Afresh = m.Afresh
+	r.Renew = m.Renew
 	if rhs := m.Lives; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -497,6 +498,7 @@ func (m *Held) CloneVT() *Held {
 	r.Error = m.Error.CloneVT()
 	r.Decided = m.Decided.CloneVT()
 	r.AfreshElsewhere = m.AfreshElsewhere
+	r.Renews = m.Renews
 	if rhs := m.Lives; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1934,6 +1936,16 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Renew {
+		i--
+		if m.Renew {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Afresh {
 		i--
 		if m.Afresh {
@@ -2026,6 +2038,16 @@ func (m *Held) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Renews {
+		i--
+		if m.Renews {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AfreshElsewhere {
 		i--
@@ -2665,6 +2687,9 @@ func (m *Hold) SizeVT() (n int) {
 	if m.Afresh {
 		n += 2
 	}
+	if m.Renew {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2694,6 +2719,9 @@ func (m *Held) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.AfreshElsewhere {
+		n += 2
+	}
+	if m.Renews {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6583,6 +6611,26 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Afresh = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Renew = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6821,6 +6869,26 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfreshElsewhere = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renews", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Renews = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

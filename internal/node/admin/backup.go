@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -125,22 +124,33 @@ func (a *Admin) Hold(ctx context.Context, on, afresh bool, only string) *wire.Er
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	errs := make([]*wire.Error, a.cfg.Cluster.Shards)
-	var asking sync.WaitGroup
-	for shard := range errs {
-		asking.Go(func() { errs[shard] = a.holdShard(ctx, wire.Shard(shard), &wire.Hold{On: on, Afresh: afresh}, follow) })
+	err := inShards(0, a.cfg.Cluster.Shards, func(shard wire.Shard) *wire.Error {
+		return a.holdShard(ctx, shard, &wire.Hold{On: on, Afresh: afresh}, follow)
+	})
+	if err == nil { // a rival may have come later in some shards, and earlier in others
+		err = inShards(0, a.cfg.Cluster.Shards, func(shard wire.Shard) *wire.Error { return a.needHold(ctx, shard, on) })
 	}
-	asking.Wait()
-	if err := cmp.Or(errs...); err != nil {
+	if err != nil {
 		return &wire.Error{Code: err.Code, Detail: err.Detail, Maybe: true}
 	}
 	return nil
 }
 
+func (a *Admin) needHold(ctx context.Context, shard wire.Shard, on bool) *wire.Error {
+	held, err := askLeader[*wire.Held](ctx, a, a.cfg.Self.DC(), shard, func(seq uint64) wire.Message {
+		return &wire.Hold{Seq: seq, On: on, Version: noVersion}
+	})
+	if err == nil && held.Decided.GetHolds() != on {
+		return wire.Errorf(wire.CodeConflict, "another command has undone this one")
+	}
+	return err
+}
+
+// holdShard decides a new version even if the last is as wanted, so that no earlier command's claim can follow.
 func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, m *wire.Hold, follow func(*wire.Hold, *wire.Held) *wire.Hold) *wire.Error {
-	for m != nil {
+	for found := uint64(noVersion); m != nil; {
 		held, err := askLeader[*wire.Held](ctx, a, a.cfg.Self.DC(), shard, func(seq uint64) wire.Message {
-			return &wire.Hold{Seq: seq, On: m.On, Afresh: m.Afresh, Version: m.Version, Lives: m.Lives}
+			return &wire.Hold{Seq: seq, On: m.On, Afresh: m.Afresh, Version: m.Version, Lives: m.Lives, Renew: m.Version == found}
 		})
 		// A survivor that was rejoining has waited for the lost datacenter, and votes only a moment after the declaration.
 		if err.GetCode() == wire.CodeNoMajority && !a.cfg.View().CutOffFromMajority() {
@@ -153,7 +163,12 @@ func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, m *wire.Hold, f
 		if err != nil {
 			return err
 		}
+		found = min(found, held.Decided.GetVersion())
 		if follow(m, held) == nil {
+			if held.Renews && held.Decided.GetVersion() == found {
+				m.Version = found
+				continue
+			}
 			if err := a.tellHold(ctx, shard, held); err != nil {
 				return err
 			}

@@ -146,8 +146,8 @@ func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.
 	d.Resolve(&Query{Key: holdKey, Need: Authoritative, Expires: expires, Done: func(r Result) {
 		// The datacenter that was to take the orphans may be gone, and nobody else would wake them.
 		elsewhere := m.Afresh && len(r.Binding.GetAfreshLives()) > 0 && r.Binding.AfreshIn != d.t.DC()
-		answer(&wire.Held{Error: r.Err, Decided: r.Binding, Lives: d.livesSoFar(), AfreshElsewhere: elsewhere})
-		if r.Err == nil && (elsewhere || !m.MetBy(r.Binding)) && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
+		answer(&wire.Held{Error: r.Err, Decided: r.Binding, Lives: d.livesSoFar(), AfreshElsewhere: elsewhere, Renews: true})
+		if r.Err == nil && (elsewhere || m.Renew || !m.MetBy(r.Binding)) && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
 			d.Propose(d.nextHold(r.Binding, m))
 		}
 	}})
