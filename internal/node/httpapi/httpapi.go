@@ -106,7 +106,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) (admitted bool) 
 		refuseMethod(w, r, allowed)
 	case route == nil:
 		refuse(w, wire.Errorf(codeUnknownRoute,
-			"no such route; actors are at /v1/namespaces/{namespace}/actors/{name}/{key}, with each part percent-encoded"))
+			"no such route; the console is at /console/, and actors are at /v1/namespaces/{namespace}/actors/{name}/{key}, with each part percent-encoded"))
 	case r.Method != http.MethodGet && abandoned(r): // a gateway checks its own requests, but an operator's pass none
 		refuse(w, wire.Errorf(wire.CodeTimeout, "the request's deadline had passed when the node read it"))
 	default:

@@ -30,8 +30,6 @@ func (a *assembly) diagnose() {
 			a.diagnoseHosts(dc)
 			a.diagnoseWarnings(dc)
 			a.diagnoseStandby(dc)
-			a.diagnoseLosses(dc)
-			a.diagnoseDoubts(dc)
 			a.diagnoseQuarantines(dc)
 		}
 	}
@@ -39,6 +37,10 @@ func (a *assembly) diagnose() {
 	a.diagnoseEvacuations()
 	a.diagnoseFailovers()
 	a.diagnoseVersions()
+	for dc := range a.cluster.Those(a.reached).All() { // what is past comes after what is wrong now
+		a.diagnoseLosses(dc)
+		a.diagnoseDoubts(dc)
+	}
 	a.diagnoseHold()
 	slices.SortStableFunc(a.Problems, func(p, q Problem) int { return cmp.Compare(p.Severity, q.Severity) }) // "error" sorts first
 	noMajority := !a.cluster.Voters().Quorum(a.cluster.Those(a.reached))                                     // reported once, but true of all that are reached

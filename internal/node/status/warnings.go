@@ -134,7 +134,7 @@ func (a *assembly) diagnoseMachine(node wire.Addr, warnings *wire.Omens) {
 func (a *assembly) diagnoseHold() {
 	for _, report := range a.reports {
 		if slices.ContainsFunc(report.Leaders, (*wire.LeaderReport).GetHolding) {
-			a.report(Warning, "", "Any actors that have lost their state, and had no copy in another datacenter, are held for a restore: their calls fail with `held_for_restore`.",
+			a.report(Warning, "", "If any actors have lost their state, and had no copy in another datacenter, they are held for a restore: their calls fail with `held_for_restore`.",
 				"Run `berth restore FILE...` with the backups that you have, if any. Then `berth restore release DATACENTER --afresh` lets the rest of that datacenter's actors go on without their state.")
 			return
 		}
