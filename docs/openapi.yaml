@@ -244,15 +244,16 @@ paths:
 
         | Event | Data |
         |---|---|
-        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. |
+        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. So does what follows a `/` in the `id`, percent-encoded, once `berth upgrade finish` has run. |
         | `retry` | `{"step", "discard"}`: that step runs again, and its last `discard` events are void. |
-        | `reset` | All events so far are void, because the actor has lost state. The output starts again. |
+        | `reset` | All events so far are void, because the actor has lost state or was imported. The output starts again. |
         | `result`, or `result-base64` | What the task returned. It is the last. |
         | `problem` | A Problem, and the last. If it is retryable, ask again from the last `id`. |
       parameters:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/pin"
         - {name: task, in: path, required: true, schema: {type: string}, description: "The task's ID, which only a handler can give out."}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: The `id` of the last event that the reader has.}
         - {name: after, in: query, schema: {type: string}, description: "The same, if there is no such header."}
@@ -366,7 +367,7 @@ paths:
     x-last-parameter-takes-slashes: true
     get:
       operationId: connectByRoom
-      summary: The same with the key last, for clients such as y-websocket that append a room to a URL. Slashes in the key need no escaping.
+      summary: The same with the key last, for clients such as y-websocket that append a room to a URL. Slashes in the key need no escaping. Behind a proxy that cleans paths, use the route above with `berth-key`, as examples/yjs/join.ts does.
       parameters:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"

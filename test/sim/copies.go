@@ -19,7 +19,7 @@ import (
 //     So is each copy that has been set aside, and the entries that a recovery is given at once.
 //   - A holder has no entries that none of its records names, and no record of an actor that it knows to have ended.
 //   - Once faults stop, and with no call to prompt them, each standby catches up, its watermark moves on, and every spare
-//     copy is released. If the standby is off, every copy is erased.
+//     copy is released. If the standby is off, every copy is released.
 
 // revised is one revision of one actor.
 type revised struct {
@@ -178,6 +178,7 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 		held := g.data.copyContents(r)
 		g.noteKeptState(r, held)
 		g.inspectExact(r.Id, r.Revision, held)
+		g.inspectLastWrite(r, held)
 		var due uint64
 		if value, _ := (&disk{held}).Get([]byte(wire.DueKey)); len(value) == 8 {
 			due = lead.ParseNumber(value)
@@ -193,6 +194,16 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 		c := states.Copy{ID: r.Id, Number: old.Copy}
 		named[c] = true
 		g.inspectExact(r.Id, old.Revision, g.data.contents(c))
+	}
+}
+
+// inspectLastWrite requires that a copy which ranks as an earlier state has no later write.
+func (g *group) inspectLastWrite(r *wire.CopyRecord, held contents) {
+	if written := r.Traits.GetWritten(); written != nil {
+		was, _ := (&disk{g.w.revisions[revisedAt(r.Id, written)]}).handlersValue("", counterKey)
+		if is, _ := (&disk{held}).handlersValue("", counterKey); !bytes.Equal(was, is) {
+			g.w.failf("wrong copy: %s ranks {%v} of %s as {%v}, and it has been written since", g.dc.name, r.Revision, r.Id, written)
+		}
 	}
 }
 
@@ -270,8 +281,10 @@ func (w *world) awaitCopies(alive []*datacenter) {
 func (g *group) uncopied(earlier *disk) string {
 	w := g.w
 	if !w.standbyOn() {
-		if left := g.data.table(lead.Copies); len(left) > 0 {
-			return fmt.Sprintf("%s keeps a copy of %s, though the standby is off", g.dc.name, left[0].key[1:])
+		for _, e := range g.data.table(lead.Copies) {
+			if r := g.data.copyRecord(e.key[1:]); r.HasState() || r.Transfer != nil {
+				return fmt.Sprintf("%s keeps a copy of %s, though the standby is off: {%v}", g.dc.name, e.key[1:], r)
+			}
 		}
 		return ""
 	}

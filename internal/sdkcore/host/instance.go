@@ -90,6 +90,19 @@ func (c *Call) Instance() *Instance {
 // UsedBy has the instance end if a call fails, as a local that the call had got would be dropped.
 func (i *Instance) UsedBy(c *Call) { i.local.used = i.local.used || c.running() }
 
+// Queuing hears that something is about to be queued. If a handler does that, it must not outlive that handler's failure.
+func (i *Instance) Queuing(now time.Duration, inHandler func() bool) {
+	running := i.actor.work != nil && i.actor.work.running != nil
+	switch {
+	case i.ended:
+	case running:
+		i.local.used = i.local.used || inHandler()
+	case i.shard.runaways[i.actor.key] != nil && inHandler(): // it has failed already
+		i.end()
+		i.advance(now)
+	}
+}
+
 // Ended reports whether the instance takes nothing more.
 func (i *Instance) Ended() bool { return i.ended }
 
@@ -100,6 +113,7 @@ func errInstanceEnded() *wire.Error {
 // Submit is Shard.Submit, for a transaction whose failure ends the instance.
 func (i *Instance) Submit(now time.Duration, t *Transaction) {
 	i.open = nil
+	i.noteWrite()
 	done := t.Done
 	t.Done = func(reply []byte, err *wire.Error) {
 		if err != nil {
@@ -125,6 +139,9 @@ func (i *Instance) Send(now time.Duration, send Send) {
 		i.advance(now)
 		return
 	}
+	if !send.Ephemeral {
+		i.noteWrite()
+	}
 	b, isNew := i.open, i.open == nil || i.open.bytes+size > maxBatchBytes
 	if isNew {
 		b = new(batch)
@@ -133,6 +150,13 @@ func (i *Instance) Send(now time.Duration, send Send) {
 	i.open, i.queued = b, i.queued+size
 	if isNew {
 		i.submit(now, &Transaction{Handler: b, Done: func(_ []byte, err *wire.Error) { i.settle(b, err) }})
+	}
+}
+
+// noteWrite earns the running call a receipt if it may be what queues a write, or its repeat would queue another.
+func (i *Instance) noteWrite() {
+	if w := i.actor.work; w != nil && w.running != nil && w.running.Request.IdempotencyKey != "" && !i.ended && i.shard.usesLocals(i.actor) {
+		w.running.queuedWrites = true
 	}
 }
 
@@ -224,6 +248,8 @@ func (own *sockets) retireInstance(s *Shard, a *actor) {
 		own.instance = nil
 		own.instances++
 		s.dropLocals(a)
-		a.closeInherited()
+		if a.work.farewell < destroyOwed { // if a destroy fails, the next generation closes them
+			a.closeInherited()
+		}
 	}
 }

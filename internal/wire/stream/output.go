@@ -3,6 +3,7 @@ package stream
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -21,21 +22,24 @@ type Position struct {
 	Events            int // of its batch, up to and with itself
 }
 
-// String returns the event's ID.
+// String returns the start of the event's ID.
 func (p Position) String() string {
 	return fmt.Sprintf("%d-%d-%d", p.Generation, p.Batch, p.Events)
 }
 
-// ParsePosition undoes String.
-func ParsePosition(id string) (p Position, ok bool) {
+// ParsePosition takes an event's ID.
+func ParsePosition(whole string) (p Position, ok bool) {
+	id, _, _ := strings.Cut(whole, "/")
 	_, _ = fmt.Sscanf(id, "%d-%d-%d", &p.Generation, &p.Batch, &p.Events) // what does not read back is refused
-	return p, id == "" || id == Start || p.String() == id && p.Generation != 0 && p.Events >= 0
+	return p, whole == "" || id == Start || p.String() == id && p.Generation != 0 && p.Events >= 0
 }
 
 // Event is one of a task's output. If it has no OutputEvent, all earlier ones were lost with the actor's state, and the output starts again.
 type Event struct {
 	Position
 	*wire.OutputEvent
+	// NamesStep has its ID end with a slash and its step. It is set once every node takes such an ID back.
+	NamesStep bool
 }
 
 // Output is the reading end of a task's output. It makes one sequence of frames that may be lost, late or repeated.
@@ -117,7 +121,7 @@ func (o *Output) addBatch(saved []byte, visit func(Event)) (readable bool) {
 		saved, events = saved[length:], events+len(field.Events)
 		if events > o.seen.Events {
 			o.seen.Events = events
-			visit(Event{o.seen, field.Events[0]})
+			visit(Event{Position: o.seen, OutputEvent: field.Events[0]})
 		}
 	}
 	return true
