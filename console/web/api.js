@@ -12,6 +12,8 @@ export class Failure extends Error {
 
 const LONGEST_MS = 15_000; // a node answers within ten seconds
 const MAX_FENCES = 4; // each copy that a browser sends may leave a new one, and so may each new generation
+/** Refusals that no copy of a request gets after another has taken effect. */
+const SAME_FOR_EVERY_COPY = ["bad_request", "forbidden", "still_heard"];
 
 /** Resolves to a successful response's headers and text, or throws a Failure. */
 export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fencesMet = 0) {
@@ -31,7 +33,7 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fe
   }
   if (response.ok) return { headers: response.headers, text };
   if (response.headers.get("Content-Type") === "application/problem+json") {
-    const { code, detail, fence, retryable, tombstone } = JSON.parse(text);
+    const { code, detail, executed, fence, retryable, tombstone } = JSON.parse(text);
     // A call that has had no answer may pass a fence. After a loss of state, every call meets one.
     // A create may be told of one too, but a node refuses it if it names one.
     if (fence && options.headers?.["Berth-Attempt"] && fencesMet < MAX_FENCES) {
@@ -41,7 +43,8 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fe
     if (code === "unauthenticated" || (code === "forbidden" && url.endsWith("/status"))) session.refused(token, detail);
     // A browser sends a request again by itself if its connection breaks, and a refusal speaks of one copy only.
     // A host looks for an earlier copy's receipt before it says that it lacks the method.
-    throw Object.assign(new Failure(code, detail, changes && code !== "unknown_method"), { retryable, tombstone });
+    const refusesAll = code === "unknown_method" || (executed === "no" && SAME_FOR_EVERY_COPY.includes(code));
+    throw Object.assign(new Failure(code, detail, changes && !refusesAll), { retryable, tombstone });
   }
   // It is not a node's answer, and a proxy may have passed the request on.
   throw new Failure(response.status === 502 ? "unreachable" : "refused", text.trim(), changes);

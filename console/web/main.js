@@ -9,7 +9,7 @@ import { headline } from "./views/headline.js";
 import { overview } from "./views/overview.js";
 import { icon, toast } from "./views/parts.js";
 import { sessionButton, signInView } from "./views/signin.js";
-import { cluster, watch } from "./watch.js";
+import { ask, cluster, watch } from "./watch.js";
 
 const PAGES = [
   { path: "", title: "Overview", view: overview },
@@ -62,3 +62,5 @@ mount(document.body, () => [
   toast(),
 ]);
 watch();
+// Under `berth dev` the status needs no token, so nothing else would find out at once that this one is wrong.
+if (session.token) ask("/v1/admin/namespaces").catch(redraw);

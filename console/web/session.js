@@ -11,6 +11,10 @@ export const session = {
 
   /** Loading the page again asks anew for all that was refused, and forgets all that was seen with another token. */
   signIn(token) {
+    if (/[^ -~]/.test(token)) {
+      this.refusal = "That has a character which no token has, such as a curly quote."; // and no header may have
+      return;
+    }
     sessionStorage.token = token;
     location.reload();
   },

@@ -54,6 +54,10 @@ function candidates(dc) {
     .sort((a, b) => rank(a) - rank(b));
 }
 
+export const isLost = (name) => cluster.status?.datacenters.some((dc) => dc.name === name && dc.state === "lost");
+
+export const runs = (dc) => candidates(dc).length > 0;
+
 const noNode = (dc) => new Failure("unreachable", dc ? `No node of ${dc} is running` : "No node is running");
 
 /** Asks one node on each side of any cut, since none can see across it. */

@@ -3,9 +3,9 @@
 import { actorPath, json, parse } from "../api.js";
 import { h, redraw } from "../dom.js";
 import { bytes, DASH, millis } from "../format.js";
-import { ask } from "../watch.js";
+import { ask, isLost, runs } from "../watch.js";
 import { activity } from "./activity.js";
-import { action, badge, bind, choice, empty, explain, skeleton } from "./parts.js";
+import { action, badge, bind, choice, confirm, confirmation, empty, explain, skeleton } from "./parts.js";
 
 const EVERY_MS = 1500;
 const ENTRIES = 50;
@@ -27,21 +27,31 @@ async function follow(o) {
   setTimeout(follow, EVERY_MS, o);
 }
 
-/** Asks in the actor's home if it can, which answers even when it is cut off. */
+/** The actor's home if that runs, since it answers even when it is cut off. Otherwise any datacenter. */
+const entrance = ({ dc }) => (runs(dc) ? dc : null);
+
 async function look(o) {
   const turn = ++o.looks;
   const page = new URLSearchParams({ limit: ENTRIES, ...(o.cursors.length && { cursor: o.cursors.at(-1) }) });
   let [seen, failure] = [o.seen, null];
+  const lookUp = () => json(ask(`/v1${actorPath(o.actor)}`)).catch(() => null);
   try {
-    o.dc ??= (await json(ask(`/v1${actorPath(o.actor)}`)).catch(() => null))?.home;
-    seen = await json(ask(`/v1/admin${actorPath(o.actor, `?${page}`)}`, { dc: o.dc }));
+    o.dc ??= (await lookUp())?.home;
+    seen = await json(ask(`/v1/admin${actorPath(o.actor, `?${page}`)}`, { dc: entrance(o) }));
   } catch (error) {
-    failure = error;
+    // One whose home has been declared lost cannot be inspected, but a call or a destroy reaches it.
+    const found = ["state_lost", "unavailable"].includes(error.code) && (await lookUp());
+    if (found && (error.code === "state_lost" || isLost(found.home)))
+      seen = { id: found.id, entries: [], orphan: true };
+    else failure = error;
   }
   if (turn !== o.looks) return;
   if (failure?.code === "stale_actor") o.cursors = [];
   if (seen && o.id && seen.id !== o.id) o.outcome = { summary: `This is a new actor. ${o.id} was destroyed.` };
   o.id = seen?.id ?? o.id;
+  // A success is shown for as long as the actor stays where it was next seen.
+  if (o.outcome?.summary && !failure) o.outcome.home ??= seen?.home;
+  if (o.outcome?.home && o.outcome.home !== seen?.home) o.outcome = null;
   Object.assign(o, { seen: failure?.code === "not_found" ? null : seen, failure, dc: failure ? null : seen.home });
   redraw();
 }
@@ -62,20 +72,25 @@ async function change(o, route, { id = o.seen.id, ...options }, describe) {
 }
 
 const call = (o) =>
-  change(o, `/call/${encodeURIComponent(form.method)}`, { body: form.body, dc: form.from }, ({ headers, text }) => ({
-    summary: `Answered by ${headers.get("Berth-Host")}, at generation ${headers.get("Berth-Generation")}`,
-    text: indent(text),
-  }));
+  change(
+    o,
+    `/call/${encodeURIComponent(form.method.trim())}`,
+    { body: form.body, dc: form.from },
+    ({ headers, text }) => ({
+      summary: `Answered by ${headers.get("Berth-Host")}, at generation ${headers.get("Berth-Generation")}`,
+      text: indent(text),
+    }),
+  );
 
 async function move(o, home) {
-  await change(o, "/move", { body: JSON.stringify({ home }), dc: o.dc }, () => ({
+  await change(o, "/move", { body: JSON.stringify({ home }), dc: entrance(o) }, () => ({
     summary: `Moved to ${home}, with its ID and state`,
   }));
   o.changed();
 }
 
 async function destroy(o, id) {
-  await change(o, "", { method: "DELETE", id, dc: o.dc }, () => ({ summary: "Destroyed" }));
+  await change(o, "", { method: "DELETE", id, dc: entrance(o) }, () => ({ summary: "Destroyed" }));
   o.changed();
 }
 
@@ -85,6 +100,13 @@ function indent(text) {
   } catch {
     return text;
   }
+}
+
+function condition({ orphan, state_lost: lost, state_as_of: asOf, awake }) {
+  if (orphan) return "no home";
+  if (asOf) return "from a copy";
+  if (lost) return "state lost";
+  return awake ? "awake" : "asleep";
 }
 
 export function actorView(cluster) {
@@ -97,13 +119,13 @@ export function actorView(cluster) {
       ),
     );
   const { actor, seen, failure } = open;
-  const state = seen && (seen.state_lost || seen.state_as_of ? "state lost" : seen.awake ? "awake" : "asleep");
+  const state = seen && condition(seen);
   const title = h(
     "header",
     h("div", h("p", `${actor.namespace} / ${actor.name}`), h("h2", { title: actor.key }, h("bdi", actor.key))),
     state && badge(failure ? "unreachable" : state),
   );
-  if (seen) return panel(title, facts(seen), h(".halves", stored(open), controls(open, cluster)), confirmation(open));
+  if (seen) return panel(title, facts(seen), h(".halves", stored(open), controls(open, cluster)), destruction(open));
   if (!failure) return panel(title, skeleton(5));
   if (failure.code === "not_found")
     return panel(
@@ -129,7 +151,7 @@ function value({ size, json, text, base64 }) {
 const clip = (text) => (text.length > MAX_SHOWN ? `${text.slice(0, MAX_SHOWN)}…` : text);
 
 function stored(o) {
-  const { state, entries, cursor } = o.seen;
+  const { state, entries, cursor, orphan, state_as_of: asOf } = o.seen;
   const turn = (name, cursors, enabled) =>
     h(
       "button.small",
@@ -139,9 +161,12 @@ function stored(o) {
   return h(
     ".stored",
     h("h3", "State"),
+    asOf && h("p.nothing", `Complete up to ${new Date(asOf).toLocaleString()}. Any later writes are missing.`),
     state && value(state),
     entries.map((entry) => h(".entry", h("code", h("bdi", entry.key)), value(entry.value))),
-    !state && !entries.length && h("p.nothing", "It has saved nothing."),
+    !state &&
+      !entries.length &&
+      h("p.nothing", orphan ? "Its home was declared lost. A call gives it another." : "It has saved nothing."),
     Boolean(cursor || o.cursors.length) &&
       h(
         ".buttons",
@@ -153,13 +178,15 @@ function stored(o) {
 }
 
 function controls(o, { status, dev }) {
-  const names = status.datacenters.map((dc) => dc.name);
+  const living = status.datacenters.filter((dc) => dc.state !== "lost");
+  const names = living.map((dc) => dc.name);
+  const homes = living.filter((dc) => !dc.evacuation).map((dc) => dc.name);
   // The choice stays once the actor has arrived, so that a second click does not send it on.
-  o.target ??= names.find((name) => name !== o.seen.home) ?? o.seen.home;
-  form.from ||= status.dc;
-  const confirm = () => {
+  if (!homes.includes(o.target)) o.target = homes.find((name) => name !== o.seen.home) ?? o.seen.home;
+  if (!names.includes(form.from)) form.from = status.dc;
+  const doom = () => {
     o.doomed = o.seen.id;
-    document.querySelector("dialog").showModal();
+    confirm();
   };
   return h(
     ".controls",
@@ -180,7 +207,7 @@ function controls(o, { status, dev }) {
         ),
       h(
         "button.primary",
-        action("call", () => call(o), /[^.]/.test(form.method)),
+        action(`call ${o.seen.id}`, () => call(o), /[^.\s]/.test(form.method)),
         "Call",
       ),
       h("textarea", { "aria-label": "Body", placeholder: "Body, if it takes one", rows: 2, ...bind(form, "body") }),
@@ -192,16 +219,20 @@ function controls(o, { status, dev }) {
         "New home",
         o,
         "target",
-        names.map((name) => [name, `to ${name}`]),
+        homes.map((name) => [name, `to ${name}`]),
       ),
       h(
         "button",
-        action("move", () => move(o, o.target), o.target !== o.seen.home),
+        action(`move ${o.seen.id}`, () => move(o, o.target), o.target !== o.seen.home),
         "Move",
       ),
-      h("button.danger", { type: "button", onclick: confirm }, "Destroy…"),
+      h("button.danger", { type: "button", onclick: doom }, "Destroy…"),
     ),
-    h(".answer", { role: "status" }, o.outcome ? outcome(o.outcome) : o.failure && h("p.bad", explain(o.failure))),
+    h(
+      ".answer",
+      { role: "status" },
+      o.failure && !o.outcome?.failure ? h("p.bad", explain(o.failure)) : o.outcome && outcome(o.outcome),
+    ),
   );
 }
 
@@ -215,21 +246,11 @@ const outcome = ({ failure, summary, text, took }) => [
   text && h("pre", { tabindex: 0 }, clip(text)),
 ];
 
-function confirmation(o) {
-  const close = () => document.querySelector("dialog").close();
-  const confirmed = () => {
-    close();
-    return destroy(o, o.doomed);
-  };
-  return h(
-    "dialog",
-    { "aria-label": "Destroy this actor?" },
-    h("h2", "Destroy this actor?"),
-    h("p", h("code", o.doomed), " and its state will be gone for good. The key may then get a new actor."),
-    h(
-      ".buttons",
-      h("button", { onclick: close }, "Keep it"),
-      h("button.danger.primary", action("destroy", confirmed), "Destroy"),
-    ),
-  );
-}
+const destruction = (o) =>
+  confirmation({
+    question: "Destroy this actor?",
+    warning: [h("code", o.doomed), " and its state will be gone for good. The key may then get a new actor."],
+    no: "Keep it",
+    yes: "Destroy",
+    run: () => destroy(o, o.doomed),
+  });

@@ -87,7 +87,7 @@ function processTable(items, dev, columns) {
   const all = [
     ["Name", "wide", (p) => h("code", p.name)],
     ["Datacenter", "middling", (p) => p.dc],
-    ["State", "middling", (p) => h("span", { title: p.waiting }, badge(p.state))],
+    ["State", "condition", (p) => h("span", { title: p.waiting }, badge(p.state))],
     ...columns,
     ...(dev ? [["", "control", button]] : []),
   ];

@@ -5,7 +5,7 @@ import { integer, millis } from "../format.js";
 import { session } from "../session.js";
 import { ask, order } from "../watch.js";
 import { isDestroyed } from "./faults.js";
-import { action, card, skeleton } from "./parts.js";
+import { action, card, confirm, confirmation, skeleton } from "./parts.js";
 
 /** As in the status, which warns of a longer one. */
 const WORRYING_LAG_SECONDS = 10;
@@ -36,7 +36,7 @@ export function copies({ status, dev }) {
       dev && status.datacenters.length > 1 && h(".buttons", controls(dc, processes, destroyed, voters)),
     );
   };
-  return card(props, h("ul", status.datacenters.map(tile)));
+  return card(props, h("ul", status.datacenters.map(tile)), destruction());
 }
 
 /** Says nothing of a home that has never had an actor which fails over. */
@@ -51,7 +51,7 @@ function failover({ failover: { actors = 0, obstacle, stopped_shards: stopped, l
         last.summary,
       ),
     actors > 0 && stopped > 0 && line(`${integer(actors)} may be stopped: no lease`, "bad"),
-    actors > 0 && !stopped && obstacle && line(`${integer(actors)} cannot fail over now`, "warn", obstacle),
+    actors > 0 && !stopped && obstacle && line(`${integer(actors)} cannot fail over now: ${obstacle}`, "warn"),
     actors > 0 && !stopped && !obstacle && line(`${integer(actors)} ready to fail over`, "good"),
   ];
 }
@@ -84,22 +84,24 @@ function controls({ name, state, voter }, processes, destroyed, voters) {
   if (destroyed && (state === "lost" || (voter && voters === 2)))
     return slow("Rebuild", `Rebuild ${name}`, () => rebuild(name, processes));
   if (destroyed) return slow("Declare lost", `Declare ${name} lost`, () => declareLost(name), "primary");
-  if (doomed !== name) return button("Destroy…", `Destroy ${name}…`, { onclick: () => doom(name) }, "danger");
-  return [
-    slow("Erase its disks", `Erase the disks of ${name}`, () => destroy(name), "primary danger"),
-    button("Cancel", "Cancel", { onclick: () => doom(null) }),
-  ];
+  return button("Destroy…", `Destroy ${name}…`, { onclick: () => doom(name) }, "danger");
 }
 
 function doom(name) {
-  if (session.token) doomed = name;
+  doomed = name;
+  if (session.token) confirm();
   else session.ask();
 }
 
-async function destroy(name) {
-  await order("fault", { do: "lose", name });
-  doomed = null;
-}
+const destruction = () =>
+  confirmation({
+    question: `Destroy ${doomed}?`,
+    warning:
+      "Its nodes and hosts are killed, and its disks are erased. Whatever has not been copied to another datacenter is gone for good.",
+    no: "Cancel",
+    yes: `Erase the disks of ${doomed}`,
+    run: () => order("fault", { do: "lose", name: doomed }),
+  });
 
 const declareLost = (name) => ask("/v1/admin/declare-lost", { method: "POST", body: JSON.stringify({ name }) });
 

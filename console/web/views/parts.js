@@ -6,8 +6,8 @@ const TOAST_MS = 8000;
 
 const TONES = {
   good: ["ok", "ready", "serving", "running", "awake"],
-  warn: ["degraded", "waiting", "warning", "draining", "silent", "paused", "slow", "starting"],
-  bad: ["unreachable", "cut off", "leaderless", "lost", "down", "error", "state lost"],
+  warn: ["degraded", "waiting", "warning", "draining", "silent", "paused", "slow", "starting", "from a copy"],
+  bad: ["unreachable", "cut off", "leaderless", "lost", "down", "error", "state lost", "no home"],
 };
 
 /** The class that colours a state. */
@@ -102,3 +102,26 @@ function dismiss(shown) {
 }
 
 export const toast = () => h(".toasts", { role: "alert" }, failure && h("p.toast", explain(failure)));
+
+/** Opens the page's confirmation. */
+export const confirm = () => document.querySelector("dialog").showModal();
+
+/** Asks before something that cannot be undone. The second click of a double click, which may land on its button, is no answer. */
+export function confirmation({ question, warning, no, yes, run }) {
+  const close = () => document.querySelector("dialog").close();
+  const { onclick, ...props } = action(question, () => {
+    close();
+    return run();
+  });
+  return h(
+    "dialog",
+    { "aria-label": question },
+    h("h2", question),
+    h("p", warning),
+    h(
+      ".buttons",
+      h("button", { onclick: close }, no),
+      h("button.danger.primary", { ...props, onclick: (event) => event.detail < 2 && onclick(event) }, yes),
+    ),
+  );
+}

@@ -16,8 +16,8 @@ export const signInView = (dev) =>
     dev
       ? h(
           "p",
-          "Paste the admin’s token, which is in the cluster’s folder: ",
-          h("code", "jq -r .token .berth/cluster.json"),
+          "Paste the admin’s token. In the cluster’s folder, which is .berth unless you gave --dir, run ",
+          h("code", "jq -r .token cluster.json"),
         )
       : h("p", "Paste a token of the cluster’s admin. To make one: ", h("code", "berth token admin -n '*'")),
     session.refusal && h("p.refusal", { role: "alert" }, session.refusal),

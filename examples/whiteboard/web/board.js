@@ -7,6 +7,7 @@ const WINDOW = 128; // marks on their way at once, so that a long backlog does n
 const LATE_MS = 2_000;
 const DEAD_MS = 20_000; // a node that has lost the board says so sooner, so this is for one that is frozen
 const LONGEST_PAUSE_MS = 3_000;
+const FAILURES_TO_TELL = 5;
 
 export class Board {
   /** A beginning of the actor's log. */
@@ -40,6 +41,11 @@ export class Board {
     this.#on = on;
     this.connect();
     setInterval(() => this.#check(), 1000);
+  }
+
+  /** Whether several sockets in a row have failed, as when the datacenter that they go to is gone. */
+  get unreachable() {
+    return this.#failures >= FAILURES_TO_TELL;
   }
 
   draw(colour, width, points) {

@@ -80,7 +80,9 @@ function render() {
   say(ui.trip, live && trip ? `${Math.ceil(trip)} ms` : "…");
   say(ui.home, home ?? "…");
   say(ui.move, moving ? "Moving…" : "Move it here");
-  say(ui.problem, problem || moveProblem);
+  const hint =
+    board.unreachable && !live ? `No answer through ${ui.via.value}. Try entering through another datacenter.` : "";
+  say(ui.problem, problem || moveProblem || hint);
   ui.home.title = host ? `On ${host}` : "";
   ui.move.disabled = moving || !live || !home || home === ui.via.value;
   ui.entry.value = ui.via.value;

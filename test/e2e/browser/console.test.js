@@ -137,6 +137,16 @@ async function signIn(page, token) {
   await Promise.all([page.waitForEvent("load"), click(page, "Sign in")]);
 }
 
+test("a wrong token is turned down, though the status needs none", async (t) => {
+  const page = await open(browser, t, address);
+  await click(page, "Sign in");
+  await signIn(page, "swordfish");
+  await see(page, ".signin [role=alert]", "not a JWT");
+  await page.getByLabel("Token").fill("“swordfish”");
+  await click(page, "Sign in");
+  await see(page, ".signin [role=alert]", "curly quote");
+});
+
 test("a listing is paged, and state is only text", async (t) => {
   await Promise.all(Array.from({ length: 60 }, (_, i) => fetch(counter(`page-${100 + i}`), { method: "PUT" })));
   const page = await open(browser, t, `${node.url}/console/#/actors?namespace=default&name=counter&key=page-100`);

@@ -26,6 +26,10 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   const node = manifest().processes.find((p) => p.role === "node" && p.dc === HOME);
   const counter = `${node.url}/v1/namespaces/default/actors/failover-counter/k`;
   assert.equal((await fetch(counter, { method: "PUT" })).status, 201);
+  const plain = (key) => `${node.url}/v1/namespaces/default/actors/counter/${key}`;
+  assert.ok((await fetch(plain("uncalled"), { method: "PUT" })).ok);
+  const replicated = { method: "POST", headers: { "Berth-Durability": "replicated" } };
+  assert.ok((await fetch(plain("called/call/add"), replicated)).ok);
 
   const page = await open(browser, t, manifest().console);
   await see(page, copiesOf(HOME), "1 ready to fail over");
@@ -34,7 +38,9 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   await strokesAreOverdue;
   await Promise.all([page.waitForEvent("load"), click(page, "Sign in")]);
   await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
-  await click(page, `Destroy ${HOME}…`);
+  await page.getByRole("button", { name: `Destroy ${HOME}…` }).dblclick();
+  await see(page, "dialog", "gone for good");
+  await page.getByRole("button", { name: "Erase the disks" }).dispatchEvent("click", { detail: 2 });
   await click(page, "Cancel");
   assert.ok(manifest().processes.every((p) => p.state === "running"));
 
@@ -62,6 +68,18 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   assert.notEqual(home, HOME);
   await see(page, copiesOf(home), /→ \S+\s*Up to date/);
   await screenshot(bob, "survival-back");
+
+  const show = (key) => open(browser, t, `${manifest().console}/#/actors?namespace=default&name=counter&key=${key}`);
+  const recovered = await show("called");
+  await see(recovered, ".actor .badge", "from a copy");
+  await see(recovered, ".stored", "Complete up to");
+  await screenshot(recovered, "survival-recovered");
+  const orphan = await show("uncalled");
+  await see(orphan, ".actor .badge", "no home");
+  assert.equal(await orphan.locator(`.controls option[value=${HOME}]`).count(), 0);
+  await orphan.getByLabel("Method").fill("add");
+  await click(orphan, "Call");
+  await see(orphan, "dt:text-is('Home') + dd", /\w/);
 
   await click(page, `Rebuild ${HOME}`);
   await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
