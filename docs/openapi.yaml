@@ -110,6 +110,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       responses:
@@ -155,6 +156,7 @@ paths:
           schema: {type: string}
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - name: Berth-Attempt
           in: header
           description: |
@@ -276,6 +278,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       responses:
@@ -301,6 +304,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       requestBody:
@@ -893,6 +897,14 @@ components:
         last 256 moves and reschedules. One that loses its state forgets all but the moves. A key belongs to the
         token's subject. Using it again for a different method, body or change gets 409 `idempotency_key_reused`.
       schema: {type: string, minLength: 1, maxLength: 256}
+    repeats:
+      name: Berth-Repeats
+      in: header
+      description: |
+        Says that the `Idempotency-Key` is only for retries within 30 s, each with `Berth-Actor-Id`, as one that an SDK chose is.
+        A later repeat of a call still writes nothing, but may get `idempotency_key_reused` in place of its reply.
+        A destroy or a move is not remembered in its key's binding.
+      schema: {type: string, enum: [soon]}
 
   headers:
     Berth-Actor-Id:

@@ -133,7 +133,10 @@ type Request struct {
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The caller chose the idempotency key and may repeat it much later, so its receipt is kept longer.
 	KeepReceipt bool `protobuf:"varint,9,opt,name=keep_receipt,json=keepReceipt,proto3" json:"keep_receipt,omitempty"`
-	NoCreate    bool `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
+	// With keep_receipt: an SDK chose the key, and only an attempt that was delayed on its way can come much later.
+	// So a long reply gets a brief receipt, and a mark that lasts longer refuses such an attempt.
+	BriefReply bool `protobuf:"varint,30,opt,name=brief_reply,json=briefReply,proto3" json:"brief_reply,omitempty"`
+	NoCreate   bool `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
 	// Of a call: it is answered only once the state that its answer shows is in two datacenters, or fails with "not_replicated".
 	// A host passes it on to the handler's own calls, and sets Reply.last_save. An older node ignores it, so check Reply.replicated.
 	Replicated bool   `protobuf:"varint,18,opt,name=replicated,proto3" json:"replicated,omitempty"`
@@ -284,6 +287,13 @@ func (x *Request) GetIdempotencyKey() string {
 func (x *Request) GetKeepReceipt() bool {
 	if x != nil {
 		return x.KeepReceipt
+	}
+	return false
+}
+
+func (x *Request) GetBriefReply() bool {
+	if x != nil {
+		return x.BriefReply
 	}
 	return false
 }
@@ -1344,7 +1354,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xad\a\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xce\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1356,7 +1366,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vbytes_input\x18\x13 \x01(\bR\n" +
 	"bytesInput\x12'\n" +
 	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12!\n" +
-	"\fkeep_receipt\x18\t \x01(\bR\vkeepReceipt\x12\x1b\n" +
+	"\fkeep_receipt\x18\t \x01(\bR\vkeepReceipt\x12\x1f\n" +
+	"\vbrief_reply\x18\x1e \x01(\bR\n" +
+	"briefReply\x12\x1b\n" +
 	"\tno_create\x18\n" +
 	" \x01(\bR\bnoCreate\x12\x1e\n" +
 	"\n" +

@@ -34,6 +34,7 @@ func (m *Request) CloneVT() *Request {
 	r.BytesInput = m.BytesInput
 	r.IdempotencyKey = m.IdempotencyKey
 	r.KeepReceipt = m.KeepReceipt
+	r.BriefReply = m.BriefReply
 	r.NoCreate = m.NoCreate
 	r.Replicated = m.Replicated
 	r.TimeoutMs = m.TimeoutMs
@@ -444,6 +445,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.BriefReply {
+		i--
+		if m.BriefReply {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.BytesInput {
 		i--
@@ -1486,6 +1499,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.BytesInput {
 		n += 3
 	}
+	if m.BriefReply {
+		n += 3
+	}
 	if m.Stream {
 		n += 3
 	}
@@ -2324,6 +2340,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BytesInput = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BriefReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BriefReply = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)

@@ -103,6 +103,7 @@ func problemIn(t *testing.T, w *httptest.ResponseRecorder) (p problem) {
 }
 
 func TestRequests(t *testing.T) {
+	soon := []string{"Idempotency-Key: 7", "Berth-Repeats: soon"}
 	pin := []string{"Berth-Actor-Id: " + id}
 	for _, c := range []struct {
 		line, body string
@@ -124,6 +125,8 @@ func TestRequests(t *testing.T) {
 		{"POST k/call/add", "{not json", nil, &wire.Request{Op: wire.Op_CALL, Method: "add", Body: []byte("{not json")}},
 		{"POST k/call/add?create=false&home=x", "", nil, &wire.Request{Op: wire.Op_CALL, Method: "add", NoCreate: true, Home: "x"}},
 		{"POST k/call/add", "", []string{"idempotency-key: 7"}, &wire.Request{Op: wire.Op_CALL, Method: "add", IdempotencyKey: "7", KeepReceipt: true}},
+		{"POST k/call/add", "", soon, &wire.Request{Op: wire.Op_CALL, Method: "add", IdempotencyKey: "7", KeepReceipt: true, BriefReply: true}},
+		{"DELETE k", "", soon, &wire.Request{Op: wire.Op_DESTROY, IdempotencyKey: "7"}},
 	} {
 		b := &backend{reply: &wire.Reply{}}
 		b.do(t, strings.Replace(c.line, " ", " "+actors, 1), c.body, c.headers...)

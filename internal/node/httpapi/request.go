@@ -23,6 +23,7 @@ const (
 	headerFence          = "Berth-Fence"
 	headerIdempotencyKey = "Idempotency-Key"
 	headerInput          = "Berth-Input"
+	headerRepeats        = "Berth-Repeats"
 	headerTicket         = "Berth-Ticket"
 	headerTimeout        = "Berth-Timeout-Ms"
 	headerTraceParent    = "Traceparent"
@@ -102,6 +103,13 @@ func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 	}
 	req.IdempotencyKey = h.Get(headerIdempotencyKey)
 	req.KeepReceipt = req.IdempotencyKey != ""
+	if values := h[headerRepeats]; values != nil {
+		if len(values) != 1 || values[0] != "soon" || !req.KeepReceipt {
+			return badRequest("%s needs %s, must be soon, and be given once", headerRepeats, headerIdempotencyKey)
+		}
+		// A call's key must still be kept, since no deadline covers the time that an attempt spends in a proxy or on a cut link.
+		req.KeepReceipt, req.BriefReply = req.Op == wire.Op_CALL, req.Op == wire.Op_CALL
+	}
 	if text := h.Get(headerTimeout); text != "" {
 		ms, err := strconv.ParseUint(text, 10, 32)
 		if err != nil || ms == 0 {

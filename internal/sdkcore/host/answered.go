@@ -22,7 +22,7 @@ func answerMarks(idempotencyKey string) (withReply, without string) {
 
 func (c *Call) hasCallersKey() bool {
 	m := c.Request
-	return m.KeepReceipt && m.IdempotencyKey != "" && !c.mayRecur() && !m.Stream
+	return m.KeepReceipt && !m.BriefReply && m.IdempotencyKey != "" && !c.mayRecur() && !m.Stream
 }
 
 // receiptKey is the key under which the call's first reply is saved.

@@ -23,6 +23,21 @@ func (c *Call) mayRecur() bool {
 	return c.Request.KeepReceipt && len(c.Request.IdempotencyKey) == innerKeyLength
 }
 
+// longestKeptReply is for a call with BriefReply. A reply this short takes little more room than a mark.
+const longestKeptReply = 64
+
+// wroteMark says that such a call has written, once its reply has expired.
+func wroteMark(m *wire.Request) string { return "~" + wire.WithoutFingerprint(m.IdempotencyKey) }
+
+// outlivedReply is asked of a call that has no receipt.
+func (c *Call) outlivedReply(now time.Duration) bool {
+	if !c.Request.KeepReceipt { // and not BriefReply, which an older node on the way drops
+		return false
+	}
+	_, marked := c.actor.receipts.find(wroteMark(c.Request), now)
+	return marked
+}
+
 func (s *Shard) recall(c *Call) {
 	a, w := c.actor, c.actor.work
 	if _, asked := w.recalls[c.receipt.slot]; asked {

@@ -93,7 +93,7 @@ func (p *player) playPages(w []string) bool {
 		p.await(func() *Miss {
 			miss := p.shard.Unmeasured(c)
 			if miss == nil {
-				p.shard.Finish(p.now, c, []byte(w[1]), nil)
+				p.shard.Finish(p.now, c, text(w[1]), nil)
 			}
 			return miss
 		})

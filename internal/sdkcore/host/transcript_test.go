@@ -192,6 +192,12 @@ func (p *player) step(w []string) {
 
 	case "call", "repeat":
 		p.request(cmp.Or(w[2], "edit"), w[1], nil, w[0] == "repeat")
+	case "soon":
+		p.seq++
+		p.hear(&wire.Request{
+			Seq: p.seq, Op: wire.Op_CALL, Key: testKey, Id: testID, Generation: p.generation,
+			Method: "edit", IdempotencyKey: w[1], KeepReceipt: true, BriefReply: true,
+		})
 	case "connect":
 		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_CONNECT})
 	case "message":

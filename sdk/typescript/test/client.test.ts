@@ -294,3 +294,15 @@ test("a client leaves a node that says that it is slow", async () => {
   equal(asked.length, 4);
   equal(asked.lastIndexOf(asked[0] as string), 0);
 });
+
+test("the client says when it has chosen the idempotency key", async () => {
+  const said: (string | null)[] = [];
+  const fetch: typeof globalThis.fetch = async (_, init) => {
+    if (init?.method === "DELETE") said.push(new Headers(init.headers).get("Berth-Repeats"));
+    return found("a");
+  };
+  const handle = new Client({ url: "http://node", fetch }).actor("probe", "k");
+  await handle.destroy();
+  await handle.destroy({ idempotencyKey: "mine" });
+  deepEqual(said, ["soon", null]);
+});

@@ -155,6 +155,8 @@ class Player implements Host {
       case "call":
       case "repeat":
         return this.#request({ method: b || "edit", idempotencyKey: a, repeat: verb === "repeat" });
+      case "soon":
+        return this.#request({ method: "edit", idempotencyKey: a, keepReceipt: true, briefReply: true });
       case "connect":
         return this.#event(a, { kind: wire.SocketEvent_Kind.CONNECT });
       case "message":
@@ -219,7 +221,7 @@ class Player implements Host {
       case "late":
         return sockets.loseSend(turn, PARTY + a);
       case "return":
-        return this.#finish(Buffer.from(a));
+        return this.#finish(text(a));
       case "fail":
         return this.#finish(new Failure("actor_error", a || "no"));
       default: {
@@ -258,7 +260,11 @@ class Player implements Host {
     );
   }
 
-  #request(request: Partial<Pick<wire.Request, "method" | "idempotencyKey" | "repeat" | "body">>): void {
+  #request(
+    request: Partial<
+      Pick<wire.Request, "method" | "idempotencyKey" | "repeat" | "body" | "keepReceipt" | "briefReply">
+    >,
+  ): void {
     this.#hear(create(wire.RequestSchema, { ...this.#named, op: wire.Op.CALL, seq: ++this.#seq, ...request }));
   }
 

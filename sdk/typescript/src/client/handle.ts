@@ -309,7 +309,8 @@ export class ActorHandle<D> {
     doneBefore?: Errand<T>["doneBefore"],
   ) {
     const { signal } = options;
-    const idempotencyKey = ownKeyOf(options) ?? this.#shared.nextKey();
+    const ownKey = ownKeyOf(options);
+    const idempotencyKey = ownKey ?? this.#shared.nextKey();
     const path = this.#target(request.path);
     const { nodes, pursuer } = this.#shared;
     let lastToken: string | undefined;
@@ -327,6 +328,7 @@ export class ActorHandle<D> {
           "Berth-Actor-Id": id,
         };
         if (request.calls) headers["Berth-Attempt"] = repeat || nodes.mayResend ? "repeat" : "first";
+        if (ownKey === undefined) headers["Berth-Repeats"] = "soon";
         if (fence) headers["Berth-Fence"] = String(fence);
         const checkToken = (token: string) => {
           // In a browser even an attempt that was refused may have had a copy that took effect.

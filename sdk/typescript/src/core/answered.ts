@@ -20,7 +20,7 @@ export const ANSWERED = new Failure(
 const markOf = (idempotencyKey: Bytes): Bytes => `?${idempotencyKey.replaceAll("\0", "?")}` as Bytes;
 
 const hasCallersKey = ({ request }: Call): boolean =>
-  request.keepReceipt && request.idempotencyKey !== "" && !mayRecur(request) && !request.stream;
+  request.keepReceipt && !request.briefReply && request.idempotencyKey !== "" && !mayRecur(request) && !request.stream;
 
 export function wasAnswered({ storage }: Actor, call: Call): boolean {
   if (!hasCallersKey(call)) return false;

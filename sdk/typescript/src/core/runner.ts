@@ -1,6 +1,7 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
 import { ANSWERED, markAnswer, recallAnswer, wasAnswered } from "./answered.js";
+import { OUTLIVED_REPLY, wroteMark } from "./brief-reply.js";
 import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
@@ -207,6 +208,8 @@ export class Runner {
       if (wantsRenewal(this.#actor, request, fromText(mark))) storage.addMark(request, mark);
       return refusal;
     }
+    // It does not ask for briefReply, which an older node on the way drops.
+    if (request.keepReceipt && storage.remembers(fromText(wroteMark(request)))) return OUTLIVED_REPLY;
     const fence = storage.fence(idempotencyKey, now);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
