@@ -447,6 +447,8 @@ type Quota struct {
 	Room int64 `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
 	// Its receipts take too much space, so only writes that shrink an actor's state may add to them.
 	ReceiptsFull bool `protobuf:"varint,5,opt,name=receipts_full,json=receiptsFull,proto3" json:"receipts_full,omitempty"`
+	// They are near that, or past it. An actor that has 8 KiB of receipts then stays awake until they have expired, and deletes them.
+	FreesReceipts bool `protobuf:"varint,6,opt,name=frees_receipts,json=freesReceipts,proto3" json:"frees_receipts,omitempty"`
 	// Set while the shard is short of disk space.
 	Disk *DiskLimit `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Set while the home limits even the hooks, and the closes of sockets: each may grow its actor by at most `hook_room`.
@@ -519,6 +521,13 @@ func (x *Quota) GetRoom() int64 {
 func (x *Quota) GetReceiptsFull() bool {
 	if x != nil {
 		return x.ReceiptsFull
+	}
+	return false
+}
+
+func (x *Quota) GetFreesReceipts() bool {
+	if x != nil {
+		return x.FreesReceipts
 	}
 	return false
 }
@@ -2155,7 +2164,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
-	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xb4\x02\n" +
+	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xdb\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -2163,7 +2172,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12\x12\n" +
 	"\x04room\x18\x04 \x01(\x03R\x04room\x12#\n" +
-	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12'\n" +
+	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12%\n" +
+	"\x0efrees_receipts\x18\x06 \x01(\bR\rfreesReceipts\x12'\n" +
 	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\x12!\n" +
 	"\flimits_hooks\x18M \x01(\bR\vlimitsHooks\x12\x1b\n" +
 	"\thook_room\x18N \x01(\x03R\bhookRoom\x12)\n" +

@@ -110,6 +110,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.StateBytes = m.StateBytes
 	r.Room = m.Room
 	r.ReceiptsFull = m.ReceiptsFull
+	r.FreesReceipts = m.FreesReceipts
 	r.Disk = m.Disk.CloneVT()
 	r.LimitsHooks = m.LimitsHooks
 	r.HookRoom = m.HookRoom
@@ -940,6 +941,16 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x8a
+	}
+	if m.FreesReceipts {
+		i--
+		if m.FreesReceipts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReceiptsFull {
 		i--
@@ -2470,6 +2481,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.ReceiptsFull {
 		n += 2
 	}
+	if m.FreesReceipts {
+		n += 2
+	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3872,6 +3886,26 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReceiptsFull = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreesReceipts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreesReceipts = bool(v != 0)
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

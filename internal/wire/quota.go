@@ -60,6 +60,10 @@ func QuotaExceeded(namespace, name string, limit int64) *Error {
 	return Errorf(CodeQuotaExceeded, "%s is limited to %d; raise it with `berth namespace set %s --limit %[1]s=N`", name, limit, namespace)
 }
 
+// ReceiptStep is how far an actor's receipts may be from what it is charged for. They change with nearly every Save,
+// and keeping their size exact would add a write to each.
+const ReceiptStep = 8 << 10
+
 // NamespaceOf returns the namespace that a joined key or a kind starts with. It is empty for a key that no actor can have.
 func NamespaceOf(full string) string {
 	namespace, _, _ := strings.Cut(full, "/")

@@ -90,7 +90,7 @@ type Placement struct {
 	HandedTo uint64 `protobuf:"varint,101,opt,name=handed_to,json=handedTo,proto3" json:"handed_to,omitempty"`
 	// The number of the shard's last Loss when this was written. The actor's state has been marked for that one and all before.
 	LastLoss uint32 `protobuf:"varint,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
-	// What the actor is charged for. The second may be out by less than receiptStep, in internal/shard/home/quota.go.
+	// What the actor is charged for. The second may be out by less than ReceiptStep, in internal/wire/quota.go.
 	StateBytes   int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	ReceiptBytes int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	// The part of state_bytes that its host did not declare, since the namespace was distrusted.

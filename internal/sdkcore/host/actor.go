@@ -314,6 +314,9 @@ func (s *Shard) arm(a *actor) {
 	if a.work == nil {
 		due = min(due, a.sleepAt())
 	}
+	if a.size.Receipts >= wire.ReceiptStep { // its namespace may run short of room for them
+		due = min(due, s.now+wire.BriefReceiptLife)
+	}
 	if due < a.due {
 		a.due = due
 		s.timers.Set(&a.timer, due)
@@ -331,10 +334,12 @@ func (s *Shard) onTimer(a *actor) {
 		return
 	}
 	s.dropReceipts(a)
-	switch {
+	switch frees := a.work == nil && s.freesReceipts(a); {
+	case frees && len(a.receipts.spent) > 0:
+		s.saveAge(a)
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)
-	case a.sleepAfter != 0 && (s.couldNotWake(a) || a.sleepEndsSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
+	case a.sleepAfter != 0 && (frees || s.couldNotWake(a) || a.sleepEndsSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
 		a.due = s.now + stayAwakeFor
 		s.timers.Set(&a.timer, a.due)
 	case a.receipts.any() && !a.tidy:

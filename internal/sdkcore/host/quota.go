@@ -17,6 +17,7 @@ type quota struct {
 	hookRoom                     int64
 	hooksPausedUntil             time.Duration
 	lazyActorBytes               int64
+	freesReceipts                bool
 }
 
 // limitOf returns the most that an actor may store.
@@ -45,7 +46,7 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 		}
 		*q = quota{
 			m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()),
-			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes,
+			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes, m.FreesReceipts,
 		}
 	}
 }
@@ -141,6 +142,12 @@ func (s *Shard) hooksNeedRoom(a *actor) bool {
 func (s *Shard) couldNotWake(a *actor) bool {
 	q := s.quotas[wire.NamespaceOf(a.key)]
 	return a.woken && q != nil && (q.limitsHooks && int64(a.waking.growth) > q.hookRoom || q.pausesHook(s.now, a.waking))
+}
+
+// freesReceipts reports whether an actor should stay awake for its receipts to expire, since its namespace is short of room for them.
+func (s *Shard) freesReceipts(a *actor) bool {
+	q := s.quotas[wire.NamespaceOf(a.key)]
+	return q != nil && q.freesReceipts && a.size.Receipts >= wire.ReceiptStep && a.receipts.any()
 }
 
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned

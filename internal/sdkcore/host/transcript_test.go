@@ -192,11 +192,11 @@ func (p *player) step(w []string) {
 
 	case "call", "repeat":
 		p.request(cmp.Or(w[2], "edit"), w[1], nil, w[0] == "repeat")
-	case "soon":
+	case "soon", "kept":
 		p.seq++
 		p.hear(&wire.Request{
 			Seq: p.seq, Op: wire.Op_CALL, Key: testKey, Id: testID, Generation: p.generation,
-			Method: "edit", IdempotencyKey: w[1], KeepReceipt: true, BriefReply: true,
+			Method: "edit", IdempotencyKey: w[1], KeepReceipt: true, BriefReply: w[0] == "soon",
 		})
 	case "connect":
 		p.event(w[1], &wire.SocketEvent{Kind: wire.SocketEvent_CONNECT})

@@ -89,9 +89,9 @@ func (h *Home) checkSize(a *actor, m *wire.Save, declared wire.Size) wire.Size {
 		h.auditor.recounts.add(a)
 	}
 	// No Save adds more than it writes. This also keeps a made-up size from overflowing the sums.
-	declared = wire.Size{State: min(declared.State, most.State), Receipts: min(max(declared.Receipts, 0), most.Receipts+receiptStep)}
+	declared = wire.Size{State: min(declared.State, most.State), Receipts: min(max(declared.Receipts, 0), most.Receipts+wire.ReceiptStep)}
 	claimed := most.State - declared.State + written.Receipts
-	if dropped := a.size.Receipts - declared.Receipts; dropped >= receiptStep {
+	if dropped := a.size.Receipts - declared.Receipts; dropped >= wire.ReceiptStep {
 		claimed += dropped
 	}
 	h.takeOnTrust(a, claimed)
@@ -202,7 +202,7 @@ func (h *Home) auditPage() {
 	if now.from == nil {
 		// The scan sees only what is durable, so it must wait for the Saves that this size already reflects.
 		_, last := h.placement(b)
-		now.from, now.allowed = []byte{wire.RestorationKey[0] + 1}, last.size.State+last.size.Receipts+receiptStep+auditSlack
+		now.from, now.allowed = []byte{wire.RestorationKey[0] + 1}, last.size.State+last.size.Receipts+wire.ReceiptStep+auditSlack
 		now.charged = last.size.State
 		h.t.Then(func() { h.t.Timers.Set(&k.timer, h.t.Now) })
 		return

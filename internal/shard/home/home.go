@@ -62,6 +62,7 @@ type Home struct {
 	suspects  suspects
 	outboxes  *outbox.Outboxes
 	auditor   auditor
+	receipts  receiptSweep
 	overrun   map[string]int64 // by namespace: how much it has grown here since it reached a quota
 
 	freeSessionsUntil time.Duration
@@ -153,6 +154,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
 	h.auditor.recounts.open(h)
+	h.receipts.open(h)
 	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
 	if dir.ServingAsHome() {
 		h.loadSessions()

@@ -13,9 +13,6 @@ import (
 // and has two defenses against a host that does not play along: it audits sizes, and it refuses Saves that grow.
 
 const (
-	// receiptStep is how far an actor's receipts may be from what it is charged for. They change with nearly every Save,
-	// and keeping their size exact would add a write to each.
-	receiptStep = 8 << 10
 	// receiptAllowance is how much more than state_bytes a namespace's receipts may take.
 	receiptAllowance = 256 << 20
 	// maxOverrun is how much a namespace may grow in one shard after it has reached a quota. That is for Saves that were
@@ -34,6 +31,9 @@ func (h *Home) quota(namespace string) *wire.Quota {
 		Namespace: namespace, ActorBytes: s.Quotas.ActorBytes, StateBytes: s.Quotas.StateBytes,
 		Room: s.Quotas.StateBytes - s.Used.StateBytes, ReceiptsFull: receiptsFull(s),
 		Disk: h.diskLimit(use), LazyActorBytes: s.Quotas.LazyActorBytes,
+	}
+	if q.FreesReceipts = receiptsShort(s); q.FreesReceipts {
+		h.receipts.include(namespace)
 	}
 	// A hook whose Save is refused costs a generation, and a hook for waking would cost one after another.
 	if pastQuota(s) {
@@ -83,7 +83,7 @@ func (h *Home) sizeAfter(a *actor, m *wire.Save) (size wire.Size, fits bool) {
 	if h.t.Elsewhere != nil {
 		size = h.checkSize(a, m, size)
 	}
-	if size.State == a.size.State && size.Surcharge == a.size.Surcharge && max(size.Receipts-a.size.Receipts, a.size.Receipts-size.Receipts) < receiptStep {
+	if size.State == a.size.State && size.Surcharge == a.size.Surcharge && max(size.Receipts-a.size.Receipts, a.size.Receipts-size.Receipts) < wire.ReceiptStep {
 		size = a.size
 	}
 	if h.t.Elsewhere == nil {

@@ -58,6 +58,10 @@ export class TaskPlayer {
         const quotas = [{ namespace: "default", actorBytes: BigInt(a), room: 1n << 30n }];
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));
       }
+      case "receipts-short": {
+        const quotas = [{ namespace: "default", actorBytes: 1n << 30n, room: 1n << 30n, freesReceipts: true }];
+        return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));
+      }
       case "lazy-quota": {
         const quotas = [{ namespace: "default", actorBytes: 1n, lazyActorBytes: BigInt(a), room: 1n << 30n }];
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));

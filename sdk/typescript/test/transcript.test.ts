@@ -155,6 +155,8 @@ class Player implements Host {
       case "call":
       case "repeat":
         return this.#request({ method: b || "edit", idempotencyKey: a, repeat: verb === "repeat" });
+      case "kept":
+        return this.#request({ method: "edit", idempotencyKey: a, keepReceipt: true });
       case "soon":
         return this.#request({ method: "edit", idempotencyKey: a, keepReceipt: true, briefReply: true });
       case "connect":

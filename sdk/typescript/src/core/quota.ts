@@ -47,6 +47,8 @@ const NOT_UPGRADED = new Failure(
 );
 
 const MAX_DELETE_BYTES = 4 << 10;
+/** A home counts an actor's receipts only to within so many bytes. */
+const RECEIPT_STEP = 8 << 10;
 
 /** Whether a turn shrinks its actor and writes little. Its reply counts as written, for its receipt. */
 function deletes(turn: Turn, growth: number, replyBytes: number): boolean {
@@ -110,6 +112,12 @@ export class Quotas {
   shortOfRoom(key: string): boolean {
     const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;
     return quota !== undefined && (quota.disk !== undefined || quota.receiptsFull);
+  }
+
+  /** Whether an actor should stay awake for its receipts to expire, since its namespace is short of room for them. */
+  freesReceipts({ key, storage: { receipts } }: Actor): boolean {
+    const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;
+    return Boolean(quota?.freesReceipts && receipts && receipts.bytes >= RECEIPT_STEP);
   }
 
   /** Takes room for a task's write that is part of no turn, or returns the quota that refuses it. */

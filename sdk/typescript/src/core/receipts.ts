@@ -175,6 +175,10 @@ export class Receipts {
     return now < this.#born + this.#firstExpiry;
   }
 
+  get anySpent(): boolean {
+    return this.#spent.length > 0;
+  }
+
   /** Whether one Save can delete all the expired slots. */
   get nearlyTidy(): boolean {
     return this.#spent.length <= MAX_DELETES;
