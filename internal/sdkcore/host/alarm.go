@@ -152,11 +152,19 @@ func (s *Shard) writeAlarm(c *Call, name string, alarm *wire.Alarm) {
 	switch own.bytes += alarmSize(name, alarm); {
 	case len(name) > MaxAlarmName || len(alarm.GetPayload()) > MaxAlarmPayload:
 		c.reject(wire.Errorf(wire.CodeTooLarge, "an alarm's name is at most %d bytes, and its payload %d", MaxAlarmName, MaxAlarmPayload))
-	case len(s.alarms[c.actor])+own.added > MaxAlarms:
+	case own.added > 0 && len(s.alarms[c.actor])+own.added > c.maxAlarms():
 		c.reject(wire.Errorf(wire.CodeTooLarge, "an actor has at most %d alarms", MaxAlarms))
 	default:
 		c.checkWrites()
 	}
+}
+
+// maxAlarms leaves hooks room for the alarms of a new deploy. Nothing that could free a place runs before the hook for waking.
+func (c *Call) maxAlarms() int {
+	if c.Hook {
+		return 2 * MaxAlarms
+	}
+	return MaxAlarms
 }
 
 // onRing queues a call that nobody waits for. Whether it runs an alarm, and which, is decided when its turn comes.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -214,5 +215,19 @@ func TestAnImportedAlarmKeepsItsCallsKeysToItself(t *testing.T) {
 	}
 	if imported, own := keyOf("source/1.4"), keyOf("1.4"); imported != "source/$alarm/1.4" || own != testID+"/$alarm/1.4" {
 		t.Errorf("the imported alarm is %q, and the actor's own %q", imported, own)
+	}
+}
+
+func TestAFullActorTakesANewSchedulesAlarmAndKeepsItsOwnGoing(t *testing.T) {
+	p := newPlayer()
+	p.playAll("wake; call 1")
+	for i := range MaxAlarms {
+		p.playAll(fmt.Sprint("alarm ", i, " 1000"))
+	}
+	p.playAll("return; saved; evict; kind $wake; wake; call 2; alarm $schedule:daily 9000; return; saved; return")
+	p.playAll("wait 1000; ring; alarm 0 5000; return; saved; call 3; alarm more 1000; return")
+	said := strings.Join(p.said, "\n")
+	if !strings.Contains(said, "Reply 2:\n") || !strings.Contains(said, "Save 2: d l/0\n") || !strings.HasSuffix(said, "Reply 3: too_large") {
+		t.Error(p.said[3:])
 	}
 }

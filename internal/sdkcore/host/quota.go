@@ -153,7 +153,7 @@ func (s *Shard) freesReceipts(a *actor) bool {
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned
 // up, but one that has no state yet has nothing to read. If that is being destroyed, its hook for the destroy must still run.
 func (c *Call) exempt() bool {
-	return c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0 || c.actor.work.parting)
+	return c.submitted.endsTask() || c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0 || c.actor.work.parting)
 }
 
 // changing returns those of the writes that may change an actor.

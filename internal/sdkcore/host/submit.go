@@ -68,6 +68,9 @@ func (s *Shard) submit(a *actor, t *Transaction) bool {
 
 func (t *Transaction) unwanted() bool { return t != nil && t.run != nil && t.run.over }
 
+// endsTask reports whether it is the hook for a task's end, before which that task's result cannot expire.
+func (t *Transaction) endsTask() bool { return t != nil && t.key != "" && t.run == nil }
+
 // finish does nothing for a call that is no transaction, or has been finished.
 func (t *Transaction) finish(reply []byte, err *wire.Error) {
 	if t != nil && t.Done != nil {

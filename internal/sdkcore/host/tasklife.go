@@ -369,8 +369,13 @@ func (k *tasks) sweep() {
 			k.put(t, name, nil)
 			k.swept++
 		}
+		// A hook that keeps failing, as on a full disk, must not keep the output too.
+		for t.HookOwed && t.Batches > 0 && k.swept < sweepPerSave && t.EndedAt+millis(k.keep()) <= k.rungAt && t.Tries+t.HookRuns > 1 {
+			k.deleteBatch(t)
+			k.swept++
+		}
 		if t.Closed = !t.HookOwed && len(t.Waiters) == 0 && t.leftover() == ""; t.Closed {
-			t.Due, t.events = k.after(cmp.Or(k.a.kind.KeepTasks, DefaultKeepTasks)), nil
+			t.Due, t.events = k.after(k.keep()), nil
 			k.closed = append(k.closed, t)
 			k.change(t)
 		}
@@ -382,10 +387,7 @@ func (k *tasks) sweep() {
 			return
 		}
 		if t.Batches > 0 {
-			t.Expired = true
-			t.Batches--
-			k.write(wire.OutputKey(t.id, t.Batches), nil)
-			k.change(t)
+			k.deleteBatch(t)
 			continue
 		}
 		if !k.hasValues(t) { // for the size of its result
@@ -397,6 +399,18 @@ func (k *tasks) sweep() {
 		delete(k.byID, t.id)
 		k.closed[0], k.closed = nil, k.closed[1:]
 	}
+}
+
+func (k *tasks) keep() time.Duration { return cmp.Or(k.a.kind.KeepTasks, DefaultKeepTasks) }
+
+// deleteBatch deletes the last of a task's output.
+func (k *tasks) deleteBatch(t *task) {
+	t.Expired = true
+	if t.Batches--; t.Batches == 0 {
+		k.a.size.State, t.OutputBytes = k.a.size.State-int64(t.OutputBytes), 0
+	}
+	k.write(wire.OutputKey(t.id, t.Batches), nil)
+	k.change(t)
 }
 
 // keepAwake reports whether the actor's sleep would interrupt a task that is at work.

@@ -229,16 +229,22 @@ func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.E
 			if err == nil {
 				err = st.run.task.checkValue("a step's result", value, 0)
 			}
-			if err == nil {
-				err = st.run.k.mayGrow(len(value))
-			}
 			if err != nil {
 				st.fail(err)
 			} else {
-				st.finish(value, nil)
+				st.keep(value)
 			}
 		})
 	})
+}
+
+// keep finishes a step with a result, unless a quota refuses that.
+func (st *Step) keep(value []byte) {
+	if err := st.run.k.mayGrow(len(value)); err != nil {
+		st.fail(err)
+	} else {
+		st.finish(value, nil)
+	}
 }
 
 func (st *Step) endTry() {
@@ -274,11 +280,14 @@ func (st *Step) fail(err *wire.Error) {
 		st.finish(nil, &wire.Error{Code: wire.CodeStepFailed, Detail: err.Detail})
 		return
 	}
-	st.saved.Due = k.after(backOff(st.saved.Failures))
+	again := k.after(backOff(st.saved.Failures))
+	if st.executes() { // or else that is the end of its wait
+		st.saved.Due = again
+	}
 	t.Error = &wire.Error{Code: err.Code, Detail: fmt.Sprintf("try %d of the step %q failed: %s", st.saved.Failures, st.Name, err.Detail)}
 	k.change(t)
 	st.put()
-	st.wait(st.saved.Due)
+	st.wait(again)
 }
 
 func (st *Step) put() {

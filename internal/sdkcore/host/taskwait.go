@@ -183,7 +183,7 @@ func (st *Step) askAfterTask() {
 			case outcome.GetEnded() && outcome.Error != nil:
 				st.finish(nil, outcome.Error)
 			case outcome.GetEnded():
-				st.finish(outcome.Result, nil)
+				st.keep(outcome.Result)
 			case st.nudged: // the word has overtaken this answer
 				st.askAfterTask()
 			case outcome == nil:

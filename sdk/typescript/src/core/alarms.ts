@@ -60,10 +60,19 @@ export function setAlarm(turn: Turn, name: string, time: number, payload: Uint8A
   const [key, at] = [keyOf(name), BigInt(Math.max(Math.ceil(time), 0))];
   turn.limit("the bytes of an alarm's name", key.length - 1, MAX_NAME);
   turn.limit("the bytes of an alarm's payload", payload.length, MAX_PAYLOAD);
-  if (turn.draft.get(key) === undefined)
-    turn.limit("an actor's alarms", [...scan(turn.draft, ALARM)].length + 1, MAX_ALARMS);
+  if (turn.draft.get(key) === undefined) checkRoom(turn);
   const token = `${turn.actor.generation}.${++turn.actor.alarmsSet}`;
   turn.write(key, encode(create(AlarmSchema, { due: at, at, payload, token, countedFrom })));
+}
+
+/**
+ * Hooks have room for the alarms of a new deploy, since nothing that could free a place runs before the hook for waking.
+ * A turn may then still replace as many as it has removed.
+ */
+function checkRoom(turn: Turn): void {
+  const countIn = (entries: Entries) => [...scan(entries, ALARM)].length;
+  const [count, most] = [countIn(turn.draft) + 1, turn.task.job.type === "hook" ? 2 * MAX_ALARMS : MAX_ALARMS];
+  if (count > most && count > countIn(turn.actor.storage.entries)) turn.limit("an actor's alarms", count, MAX_ALARMS);
 }
 
 export function cancelAlarm(turn: Turn, name: string): void {

@@ -35,6 +35,7 @@ const limitOf = ({ actorBytes, lazyActorBytes }: Quota, { pages }: Actor): bigin
  */
 function exempt(turn: Turn): boolean {
   const { job } = turn.task;
+  if ("key" in job && job.name === "onTaskEnd") return true; // the task's result cannot expire before it
   return job.type === "hook" && (job.name !== "$wake" || turn.actor.storage.stateBytes > 0 || parts(turn));
 }
 

@@ -212,15 +212,15 @@ export class Try {
   /** Takes what the step's function returned. */
   finish(outcome: Outcome): void {
     const { step } = this;
-    const { task, actor } = step.run;
+    const { task } = step.run;
     step.run.deliver(() => {
       this.calls.end();
       if (outcome instanceof Failure) step.run.failedTries.add(this.calls);
       step.whenRoom(() => {
         const value = this.#refusal ?? outcome; // its output would have a gap
         if (value instanceof Failure) return step.fail(value);
-        const refusal = task.checkValue("a step's result", value) ?? actor.shard.quotas.grow(actor, value.length);
-        return refusal ? step.fail(refusal) : step.finish(value);
+        const refusal = task.checkValue("a step's result", value);
+        return refusal ? step.fail(refusal) : step.keep(value);
       });
     });
   }
@@ -333,16 +333,25 @@ export class Step {
       return;
     }
     const detail = `try ${failures} of the step "${this.spec.name}" failed: ${failure.detail}`;
-    this.#saved.due = this.#tasks.after(backOff(failures));
+    const again = this.#tasks.after(backOff(failures));
+    if (this.#executes) this.#saved.due = again; // or else that is the end of its wait
     this.#task.record.error = toError({ code: failure.code, detail });
     this.#task.change();
     this.#put();
-    this.#wait(this.#saved.due);
+    this.#wait(again);
   }
 
   finish(outcome: Outcome): void {
     this.#record(outcome);
     this.#tasks.onceSaved(this.run.unlessOver(() => this.#deliver()));
+  }
+
+  /** Finishes it with a result, unless a quota refuses that. */
+  keep(value: Uint8Array): void {
+    const { actor } = this.run;
+    const refusal = actor.shard.quotas.grow(actor, value.length);
+    if (refusal) this.fail(refusal);
+    else this.finish(value);
   }
 
   get #executes(): boolean {
@@ -453,11 +462,11 @@ export class Step {
   #askAfter(other: Pick<wire.TaskRef, "key" | "id">): void {
     const tasks = this.#tasks;
     const answered = (reply: wire.Reply) => {
-      const outcome = outcomeOf(reply);
+      let outcome = outcomeOf(reply);
+      if (outcome instanceof Uint8Array) outcome = this.#task.checkValue("the other task's result", outcome) ?? outcome;
       const again = Math.min(Math.max(Number(tasks.after(0) - this.#saved.since), 1000), 600_000);
       if (outcome instanceof Failure) this.finish(outcome);
-      else if (outcome instanceof Uint8Array)
-        this.finish(this.#task.checkValue("the other task's result", outcome) ?? outcome);
+      else if (outcome instanceof Uint8Array) this.keep(outcome);
       else if (this.#nudged)
         this.#askAfter(other); // the word has overtaken this answer
       else this.#waitOn(tasks.after(outcome ? again : Math.min(again, ASK_AGAIN_WITHIN)));

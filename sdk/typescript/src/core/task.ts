@@ -404,11 +404,23 @@ export class ActorTask {
     return true;
   }
 
+  /** Whether its hook has been put off, as on a full disk, beyond the time for which its output is kept. */
+  get outlastsOutput(): boolean {
+    const { hookOwed, tries, hookRuns, endedAt } = this.record;
+    return (
+      hookOwed && tries + hookRuns > 1 && Number(this.all.rungAt - endedAt) >= (this.all.actor.kind?.tasks.keep ?? 0)
+    );
+  }
+
   /** Deletes its last batch of output, and reports whether there was one. */
   deleteBatch(): boolean {
     if (this.record.batches === 0n) return false;
     this.record.expired = true;
     this.all.actor.storage.writeThrough(outputKey(this.id, --this.record.batches), null);
+    if (this.record.batches === 0n) {
+      this.all.actor.storage.stateBytes -= Number(this.record.outputBytes);
+      this.record.outputBytes = 0n;
+    }
     this.change();
     return true;
   }

@@ -317,6 +317,7 @@ export class Tasks {
     for (const task of this.open) {
       if (!task.ended || !task.hasValues()) continue;
       while (this.#swept < SWEEP_PER_SAVE && task.deleteLeftover()) this.#swept++;
+      while (this.#swept < SWEEP_PER_SAVE && task.outlastsOutput && task.deleteBatch()) this.#swept++;
       if (!task.close()) continue;
       this.#closed.push(task);
       closed = true;
