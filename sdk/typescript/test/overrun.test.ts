@@ -14,7 +14,6 @@ import {
   SocketEvent_Kind,
   SocketEventSchema,
 } from "../src/wire/messages.js";
-import { knownBug } from "./known-bug.js";
 import { Story } from "./story.js";
 
 const knownDueAlarm = create(EntrySchema, {
@@ -215,25 +214,20 @@ test("a message that keeps blocking the event loop overruns, and is not handled 
   equal(runs, 1);
 });
 
-knownBug(
-  "blocking-hook-fails-for-ever",
-  /never closed/,
-  "a message that always blocks and then throws closes its socket",
-  async () => {
-    const onMessage = () => {
-      s.time += 1200;
-      throw new Error("no");
-    };
-    const s: Story = await Story.awake(actor({ name: "room", callTimeout: 1000, onMessage }));
-    await s.socket({ kind: SocketEvent_Kind.CONNECT });
-    await knownSave(s);
-    for (let repeats = 0; repeats < 20 && s.saves.length === 1; repeats++) {
-      await s.lease();
-      await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n });
-    }
-    equal(s.saves[1]?.outbox?.posts[0]?.code, 1011, "the socket was never closed");
-  },
-);
+test("a message that always blocks and then throws closes its socket", async () => {
+  const onMessage = () => {
+    s.time += 1200;
+    throw new Error("no");
+  };
+  const s: Story = await Story.awake(actor({ name: "room", callTimeout: 1000, onMessage }));
+  await s.socket({ kind: SocketEvent_Kind.CONNECT });
+  await knownSave(s);
+  for (let repeats = 0; repeats < 20 && s.saves.length === 1; repeats++) {
+    await s.lease();
+    await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n });
+  }
+  equal(s.saves[1]?.outbox?.posts[0]?.code, 1011, "the socket was never closed");
+});
 
 test("a hook for sleep that keeps blocking the event loop is given up on", async () => {
   const s = await Story.awake(actor({ name: "job", methods: { get: () => 0 }, onSleep: () => new Promise(() => {}) }));

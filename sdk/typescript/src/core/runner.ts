@@ -6,6 +6,7 @@ import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
 import { OutOfTurn } from "./early.js";
+import { Excuses } from "./excuses.js";
 import { clashOf, isInner } from "./family.js";
 import {
   Failure,
@@ -55,6 +56,7 @@ export class Runner {
   #awake = false;
   /** The hook that it owes before it has stopped. */
   #farewell: "$sleep" | "$destroy" | undefined;
+  #excuses: Excuses | undefined;
   /** A hook before that one has been run again. Its own code may look like a pause, so from then on only a known one counts. */
   #reran = false;
 
@@ -318,6 +320,8 @@ export class Runner {
     }
     // Its calls to other actors were given its first deadline.
     if (!failed || now < turn.deadline - turn.extended) return undefined;
+    this.#excuses ??= new Excuses();
+    if (!this.#excuses.grant(turn)) return undefined;
     return new Failure("timeout", "the handler failed after a pause of its host had used up its time");
   }
 
