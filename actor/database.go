@@ -43,7 +43,7 @@ func (k databaseKeys) tryRead(key string) (value []byte, arrived chan struct{}, 
 }
 
 // Write holds the lock throughout. A handler that returned while another goroutine wrote could otherwise save half of a statement's pages.
-func (k databaseKeys) Write(values map[string][]byte) error {
+func (k databaseKeys) Write(values map[string][]byte, effect dbfile.Effect) error {
 	k.shard.mu.Lock()
 	defer k.shard.mu.Unlock()
 	for key, value := range values {
@@ -56,6 +56,7 @@ func (k databaseKeys) Write(values map[string][]byte) error {
 			k.call.Put(key, value)
 		}
 	}
+	k.call.NoteStatements(effect.Excused, effect.Adds)
 	k.writes.Add(1)
 	if !k.call.MaySave() {
 		return errCannotSave

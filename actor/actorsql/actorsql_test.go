@@ -20,6 +20,7 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
+	"berth.dev/berth/internal/sdkcore/dbfile"
 )
 
 // subject is an actor whose handler is whatever the test gives it.
@@ -236,7 +237,10 @@ func (k *failingKeys) Read(key string) ([]byte, error) {
 	return k.values[key], nil
 }
 
-func (k *failingKeys) Write(values map[string][]byte) error { maps.Copy(k.values, values); return nil }
+func (k *failingKeys) Write(values map[string][]byte, _ dbfile.Effect) error {
+	maps.Copy(k.values, values)
+	return nil
+}
 
 // newFailingKeys also returns a way to run SQL on a new connection, after the migration of table and any others.
 func newFailingKeys(t *testing.T) (_ *failingKeys, run func(reads int, sql string, migrations ...string) error) {

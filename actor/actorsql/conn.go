@@ -66,6 +66,7 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 	if err := c.migrate(f, migrations); err != nil {
 		return result, err
 	}
+	f.migratedPages, f.adds = f.grownPages(), false
 	c.sqlite.SetLastInsertRowID(f.lastRowID)
 	return c.transact(sql, args)
 }
@@ -132,7 +133,7 @@ func (c *conn) begin(sql string, args []any) (Result, error) {
 		return Result{}, err
 	}
 	c.guarded = true
-	result, err := runScript(c.sqlite, sql, args)
+	result, err := runScript(c.sqlite, sql, args, &c.handle.adds)
 	c.guarded = false
 	if err != nil && c.refused != "" {
 		return result, errors.New(c.refused)

@@ -24,7 +24,7 @@ func (k *seekingKeys) Read(key string) ([]byte, error) {
 	return k.values[key], nil
 }
 
-func (k *seekingKeys) Write(values map[string][]byte) error {
+func (k *seekingKeys) Write(values map[string][]byte, _ dbfile.Effect) error {
 	maps.Copy(k.values, values)
 	return nil
 }

@@ -39,11 +39,13 @@ type file struct {
 	lastRowID  int64
 	migrations uint32 // how many it has had
 
-	migrated    bool
-	storedPages uint32
-	written     map[uint32][]byte
-	descent     descent
-	err         error // of a read or write; SQLite may report it as another, or go on without the page
+	migrated      bool
+	migratedPages uint32 // that the migrations added
+	adds          bool   // see dbfile.Effect
+	storedPages   uint32
+	written       map[uint32][]byte
+	descent       descent
+	err           error // of a read or write; SQLite may report it as another, or go on without the page
 }
 
 func pageKey(index uint32) string {
@@ -158,5 +160,18 @@ func (f *file) save() error {
 	header := append(make([]byte, 0, headerSize), f.stamp[:]...)
 	header = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(header, f.pages), uint64(f.lastRowID))
 	values[headerKey] = binary.BigEndian.AppendUint32(header, f.migrations)
-	return f.keys.Write(values)
+	return f.keys.Write(values, f.effect())
 }
+
+func (f *file) effect() dbfile.Effect {
+	if f.storedPages == 0 { // there is nothing to read or to delete
+		return dbfile.Effect{Adds: true}
+	}
+	excused := f.migratedPages
+	if !f.adds {
+		excused = f.grownPages()
+	}
+	return dbfile.Effect{Excused: int64(excused) * wire.EntrySize(len(pageKey(0)), pageSize), Adds: f.adds}
+}
+
+func (f *file) grownPages() uint32 { return max(f.pages, f.storedPages) - f.storedPages }

@@ -18,10 +18,18 @@ const maxResult, valueOverhead = 32 << 20, 32
 
 // changesRows matches the start of an INSERT, UPDATE or DELETE. After any other statement, SQLite's count of changes
 // is that of an earlier one, or of a write that full-text search has made to its own tables.
-var changesRows = regexp.MustCompile(`(?i)^([\s\v;\x{feff}]|--[^\n]*\n|/\*([^*]|\*+[^*/])*\*+/)*(insert|replace|update|delete|with)`)
+var changesRows = startingWith(`insert|replace|update|delete|with`)
 
-// runScript runs each statement to its end.
-func runScript(db *sqlite3.Conn, sql string, args []any) (result Result, _ error) {
+// deletes matches the statements that can free space.
+var deletes = startingWith(`delete|drop|pragma\s+incremental_vacuum|with\b.*\)\s*delete\s+from\b`)
+
+// startingWith matches a statement by what follows any comments.
+func startingWith(words string) *regexp.Regexp {
+	return regexp.MustCompile(`(?is)^([\s\v;\x{feff}]|--[^\n]*\n|/\*([^*]|\*+[^*/])*\*+/)*(` + words + `)`)
+}
+
+// runScript runs each statement to its end. It sets adds if one does more than read and delete.
+func runScript(db *sqlite3.Conn, sql string, args []any, adds *bool) (result Result, _ error) {
 	given := len(args)
 	result.Rows = [][]any{}
 	for sql != "" {
@@ -33,6 +41,7 @@ func runScript(db *sqlite3.Conn, sql string, args []any) (result Result, _ error
 		if sql = rest; stmt == nil {
 			continue
 		}
+		*adds = *adds || !stmt.ReadOnly() && !deletes.MatchString(text)
 		count, counts := stmt.BindCount(), !stmt.ReadOnly() && changesRows.MatchString(text)
 		if count > len(args) {
 			_ = stmt.Close() // it has not run

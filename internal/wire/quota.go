@@ -54,6 +54,9 @@ type Standing struct {
 	Version uint64 // of the namespace's record
 }
 
+// ShrinkCredit is the bytes that a Save may write to a short disk at no cost, for each that it frees. A delete has a receipt to write.
+const ShrinkCredit = 4
+
 // QuotaExceeded is the error of a request that would take a namespace past one of its quotas.
 // The command comes early, since a WebSocket's close has room for only the start of a message.
 func QuotaExceeded(namespace, name string, limit int64) *Error {

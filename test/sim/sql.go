@@ -83,7 +83,8 @@ func (k *sqlKeys) Read(key string) ([]byte, error) {
 	return nil, errTurnOver
 }
 
-func (k *sqlKeys) Write(values map[string][]byte) error {
+func (k *sqlKeys) Write(values map[string][]byte, effect dbfile.Effect) error {
+	k.call.NoteStatements(effect.Excused, effect.Adds)
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		switch {
 		case !k.call.MaySave():

@@ -8,7 +8,15 @@ type Keys interface {
 	// Read returns nil only if the key is absent. The value must not be changed.
 	Read(key string) ([]byte, error)
 	// Write adds all of the values to the handler's writes, or none. It keeps them, and a nil one deletes its key.
-	Write(values map[string][]byte) error
+	Write(values map[string][]byte, effect Effect) error
+}
+
+// Effect is what some statements were for. Their pages do not show that: a delete may grow the file.
+type Effect struct {
+	// Excused is the bytes by which deletes and migrations grew a file that existed.
+	Excused int64
+	// Adds says that a statement of the handler's own did more than read and delete.
+	Adds bool
 }
 
 // KeysOf takes an *actor.Context. Package actor sets it.

@@ -339,7 +339,7 @@ func (s *Shard) onTimer(a *actor) {
 		s.saveAge(a)
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)
-	case a.sleepAfter != 0 && (frees || s.couldNotWake(a) || a.sleepEndsSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
+	case a.sleepAfter != 0 && (s.couldNotWake(a) || frees || a.sleepEndsSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
 		a.due = s.now + stayAwakeFor
 		s.timers.Set(&a.timer, a.due)
 	case a.receipts.any() && !a.tidy:

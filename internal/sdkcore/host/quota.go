@@ -81,19 +81,20 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	namespace := wire.NamespaceOf(a.key)
 	if q := s.quotas[namespace]; q != nil {
 		cramped := q.limitsHooks && max(growth, staged) > q.hookRoom
+		relieves := q.disk != nil && c.relievesDatabase()
 		// The home may refuse even an overwrite then, and a destroy would run its hook again and again.
 		tooFast := q.limitsHooks && s.now < q.pausedUntil
 		switch {
 		case c.Hook && a.work.parting && (cramped || tooFast || a.work.unsaved):
 			a.work.unsaved = true
 			return nil
-		case cramped && q.disk != nil, c.Hook && q.pausesHook(s.now, needs):
+		case cramped && q.disk != nil, relieves && q.pausesHook(s.now, c.unpaid(growth, reply)), c.Hook && q.pausesHook(s.now, needs):
 			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
 		case cramped && c.exempt():
 			return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
-		case q.disk != nil && !c.Hook && !c.closes() && !c.deletes(growth, reply) && q.lacksSpace(s.now, growth):
+		case q.disk != nil && !c.Hook && !c.closes() && !c.deletes(growth, reply) && !relieves && q.lacksSpace(s.now, growth):
 			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
-		case growth < 0 || c.exempt():
+		case growth < 0 || c.exempt() || !cramped && c.excused(growth, q):
 		case growth > 0 && a.size.State+growth > q.limitOf(a):
 			return wire.QuotaExceeded(namespace, "actor_bytes", q.limitOf(a))
 		case growth > max(q.room, 0), cramped, q.receiptsFull && c.Request.IdempotencyKey != "":

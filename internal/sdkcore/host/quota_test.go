@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/sdkcore/dbfile"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -48,4 +49,35 @@ func TestAHostRefusesWhatTheDisksHaveNoSpaceFor(t *testing.T) {
 
 	s.limitDisk(nil)
 	s.wantRefused(false, "growth with room", "d=1")
+}
+
+func TestSQLCanDeleteAndMigrateAtALimit(t *testing.T) {
+	const page = 8 << 10
+	full, roomy := &wire.DiskLimit{NoGrowth: true, NoWrites: true}, int64(1<<30)
+	spent := &wire.DiskLimit{NoGrowth: true, NoWrites: true, HookPause: int64(time.Minute)}
+	deletes, inserts := dbfile.Effect{Excused: 2 * page}, dbfile.Effect{Excused: page / 2, Adds: true}
+	for name, c := range map[string]struct {
+		quota  *wire.Quota
+		size   int64
+		effect dbfile.Effect
+		want   string
+	}{
+		"a delete at a quota":      {&wire.Quota{}, 0, deletes, "Save"},
+		"an insert at a quota":     {&wire.Quota{}, 0, inserts, wire.CodeQuotaExceeded},
+		"far past the quota":       {&wire.Quota{}, MaxWrittenValues, deletes, wire.CodeQuotaExceeded},
+		"with no tolerance left":   {&wire.Quota{LimitsHooks: true}, 0, deletes, wire.CodeQuotaExceeded},
+		"a delete on a full disk":  {&wire.Quota{ActorBytes: roomy, Room: roomy, Disk: full}, 0, deletes, "Save"},
+		"an insert on a full disk": {&wire.Quota{ActorBytes: roomy, Room: roomy, Disk: full}, 0, inserts, wire.CodeDiskFull},
+		"far ahead of the rate":    {&wire.Quota{ActorBytes: roomy, Room: roomy, Disk: spent}, 0, deletes, wire.CodeDiskFull},
+	} {
+		p := newPlayer()
+		p.playAll("wake; call 1")
+		c.quota.Namespace, p.call.actor.size.State = "default", c.size
+		p.shard.learnQuotas(c.quota)
+		p.call.Put(wire.DatabasePrefix+"1", make([]byte, page))
+		p.call.NoteStatements(c.effect.Excused, c.effect.Adds)
+		if p.playAll("return"); !strings.Contains(p.said[len(p.said)-1], c.want) {
+			t.Errorf("%s: %v", name, p.said)
+		}
+	}
 }

@@ -30,8 +30,6 @@ const (
 	// Once a tolerance is used up, Saves of up to smallSave get minTolerance more. So large hooks, and writes that were
 	// under way, do not take the room that a read needs for an ordinary hook for waking.
 	smallSave = 16 << 10
-	// shrinkCredit is the bytes that a Save may write at no cost for each that it frees. A delete has a receipt to write.
-	shrinkCredit = 4
 	// A repeated read must save a fence, and no rate for a whole namespace covers the reads of any number of actors. So each
 	// actor that is awake may save fenceRate bytes of receipts a second at no cost, and fenceBurst at once. That is about
 	// what the home itself writes for an actor that sleeps and wakes as often.
@@ -158,7 +156,7 @@ func spaceCost(h *Home, a *actor, m *wire.Save, size wire.Size) int64 {
 	if slices.ContainsFunc(m.Entries, wire.IsJournalPart) && h.limitsDisk(&a.tenant.space) && movesPartIntoPlace(h.states, a.binding, m) {
 		return 0
 	}
-	return max(0, writtenBytes(m)-shrinkCredit*max(0, a.size.State-size.State))
+	return max(0, writtenBytes(m)-wire.ShrinkCredit*max(0, a.size.State-size.State))
 }
 
 func writtenBytes(m *wire.Save) int64 {

@@ -5,9 +5,10 @@ import { AlarmSchema, type Quota, SocketEvent_Kind } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { ALARM } from "./alarms.js";
 import { type Bytes, toArray } from "./bytes.js";
+import { DATABASE } from "./cache.js";
 import { Failure } from "./host.js";
 import { ENTRY_CHARGE } from "./slots.js";
-import type { Turn } from "./turn.js";
+import { MAX_WRITTEN_VALUES, type Turn } from "./turn.js";
 
 /** Of an alarm only the payload counts, so that an actor that may not grow can still put it off or set it again. */
 function entrySize(key: Bytes, value: Bytes | null | undefined): number {
@@ -56,6 +57,30 @@ function deletes(turn: Turn, growth: number, replyBytes: number): boolean {
   let written = replyBytes + turn.posts.bytes;
   for (const [, value] of turn.draft.writes ?? []) written += value?.length ?? 0;
   return growth < 0 && written <= MAX_DELETE_BYTES;
+}
+
+/** As the home gives for each byte that a Save frees. */
+const SHRINK_CREDIT = 4;
+
+/** Whether a turn's SQL has only deleted and migrated, and it writes little else. It then draws on the tolerance that hooks have. */
+function relievesDatabase({ statements, posts, draft, tasks }: Turn): boolean {
+  if (!statements || statements.adds) return false;
+  let written = posts.bytes + (tasks?.bytes ?? 0);
+  for (const [key, value] of draft.writes ?? [])
+    if (value !== null && !key.startsWith(DATABASE)) written += key.length - 1 + value.length;
+  return written <= MAX_DELETE_BYTES;
+}
+
+/**
+ * Whether a turn may grow past a quota for its deletes and migrations. That is bounded by the actor's size, since a trigger
+ * could make every delete add something, and the home's own bound starts again in each generation.
+ */
+function excused(turn: Turn, growth: number, quota: Quota): boolean {
+  const { statements, actor } = turn;
+  if (!statements || (statements.adds && quota.receiptsFull)) return false;
+  if (growth > statements.excused && !relievesDatabase(turn)) return false;
+  const limit = Number(limitOf(quota, actor));
+  return growth === 0 || actor.storage.stateBytes + growth - limit <= Math.max(limit, MAX_WRITTEN_VALUES);
 }
 
 const closesSocket = ({ task: { job } }: Turn): boolean =>
@@ -164,10 +189,13 @@ export class Quotas {
     if (disk && job.type === "hook" && pausesHook(known, need, now)) return new Failure("disk_full", disk.detail);
     if ((cramped || turn.needsJournal) && disk) return new Failure("disk_full", disk.detail);
     if (cramped && exempt(turn)) return exceeded(quota, "state_bytes", quota.stateBytes);
-    if (disk && turn.task.job.type !== "hook" && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {
+    if (disk && relievesDatabase(turn)) {
+      const written = need.written + replyBytes + SHRINK_CREDIT * Math.min(growth, 0);
+      if (pausesHook(known, { growth: 0, written }, now)) return new Failure("disk_full", disk.detail);
+    } else if (disk && turn.task.job.type !== "hook" && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {
       if (disk.noWrites || paused || (growth > 0 && disk.noGrowth)) return new Failure("disk_full", disk.detail);
     }
-    if (growth >= 0 && !exempt(turn)) {
+    if (growth >= 0 && !exempt(turn) && (cramped || !excused(turn, growth, quota))) {
       const limit = limitOf(quota, turn.actor);
       if (growth > 0 && storage.stateBytes + growth > limit) return exceeded(quota, "actor_bytes", limit);
       if (growth > Math.max(room, 0) || cramped || (quota.receiptsFull && turn.call?.idempotencyKey))

@@ -97,6 +97,7 @@ export class Connection {
           naming(REBUILDING, () => rebuildIndexes((sql) => this.#transact({ ...work, sql, args: [] })));
       }
       if (work.file.state.migrations < work.migrations.length) this.#migrate(work);
+      Object.assign(work.file.state, { migratedPages: work.file.state.pages, adds: false });
       native.sqlite3_set_last_insert_rowid(this.#db, work.file.state.lastRowId);
       return { result: this.#transact(work), wrote: this.#wrote };
     });
@@ -175,12 +176,17 @@ export class Connection {
     return result;
   }
 
-  #runGuarded({ sql, args, overdue }: Work): SqlResult {
+  #runGuarded({ sql, args, overdue, file: { state } }: Work): SqlResult {
     guard = { overdue };
     try {
-      // SQLite counts instructions for each statement, so it would never ask during a script of short ones.
-      return runScript(this.#db, sql, args, () => {
-        if (overdue()) throw interrupted();
+      return runScript(this.#db, sql, args, {
+        // SQLite counts instructions for each statement, so it would never ask during a script of short ones.
+        between() {
+          if (overdue()) throw interrupted();
+        },
+        adds() {
+          state.adds = true;
+        },
       });
     } catch (error) {
       if (guard.refused) throw new SqlError(guard.refused, "SQLITE_AUTH");

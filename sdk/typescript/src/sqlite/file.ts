@@ -5,6 +5,7 @@ import { type Bytes, fromArray, toArray, view } from "../core/bytes.js";
 import { DATABASE } from "../core/cache.js";
 import { demand, readKey } from "../core/keys.js";
 import { Miss } from "../core/pages.js";
+import { ENTRY_CHARGE } from "../core/slots.js";
 import { StateFreed } from "../core/table.js";
 import { MAX_WRITTEN_VALUES, type Turn } from "../core/turn.js";
 import { fromOtherBuild, OWN_BUILD } from "./build.js";
@@ -110,7 +111,20 @@ export class DatabaseFile extends PagedFile {
     header.writeUInt32BE(migrations, 24);
     turn.write(DATABASE, fromArray(header));
     this.stamp = header.toString("latin1", 0, STAMP_SIZE);
+    this.#noteEffect();
     checkTurn(turn);
+  }
+
+  /** Tells the quotas what the statements were for. Their pages do not show that: a delete may grow the file. */
+  #noteEffect(): void {
+    const [{ pages, migratedPages = 0, adds = true }, stored] = [this.state, this.#storedPages];
+    // A new file has nothing to read or to delete.
+    const excusedPages = stored === 0 ? 0 : Math.max((adds ? migratedPages : pages) - stored, 0);
+    const earlier = this.#turn.statements;
+    this.#turn.statements = {
+      excused: (earlier?.excused ?? 0) + excusedPages * (pageKey(0).length - 1 + PAGE_SIZE + ENTRY_CHARGE),
+      adds: earlier?.adds || adds || stored === 0,
+    };
   }
 
   /** Waits for one stored page, and copies it with as many of the next as fit and are in memory. Returns how many that made. */

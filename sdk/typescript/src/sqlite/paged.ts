@@ -8,6 +8,10 @@ export interface FileState {
   pages: number;
   /** How many it has had. */
   migrations: number;
+  /** How many pages it had once this statement's migrations had run. */
+  migratedPages?: number;
+  /** A statement of the handler's own has done more than read and delete. */
+  adds?: boolean;
   readonly lastRowId: bigint;
   /** Another build of SQLite wrote it last. */
   readonly otherBuild?: boolean;

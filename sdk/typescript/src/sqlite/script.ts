@@ -9,16 +9,27 @@ import { type SqlArgument, SqlError, type SqlResult, type SqlValue } from "./val
 /** Bounds a statement's rows, in bytes, with VALUE_OVERHEAD more for each value. */
 const [MAX_RESULT, VALUE_OVERHEAD] = [32 << 20, 32];
 
+const COMMENTS = /(?:[\s;]|--[^\n]*\n|\/\*(?:[^*]|\*+[^*/])*\*+\/)*/;
+const startingWith = (words: RegExp) => new RegExp(`^${COMMENTS.source}(?:${words.source})`, "is");
+
 /**
  * The start of an INSERT, UPDATE or DELETE. After any other statement, SQLite's count of changes is that of an earlier one,
  * or of a write that full-text search has made to its own tables.
  */
-const CHANGES_ROWS = /^(?:[\s;]|--[^\n]*\n|\/\*(?:[^*]|\*+[^*/])*\*+\/)*(?:insert|replace|update|delete|with)/i;
+const CHANGES_ROWS = startingWith(/insert|replace|update|delete|with/);
+/** The statements that can free space. */
+const DELETES = startingWith(/delete|drop|pragma\s+incremental_vacuum|with\b.*\)\s*delete\s+from\b/);
 
 const misuse = (message: string) => new SqlError(message, "SQLITE_MISUSE");
 
+interface Watcher {
+  between(): void;
+  /** A statement does more than read and delete. */
+  adds(): void;
+}
+
 /** Runs each statement to its end. */
-export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[], between?: () => void): SqlResult {
+export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[], watcher?: Watcher): SqlResult {
   if (typeof sql !== "string" || !isWellFormed(sql)) throw misuse("the SQL must be a string of whole characters");
   if (sql.includes("\0")) throw misuse("the SQL has a NUL character, at which SQLite would stop reading");
   const result: SqlResult = { columns: [], rows: [], changes: 0, lastInsertRowId: 0 };
@@ -31,13 +42,14 @@ export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[]
       at = wasm.peek32(SECOND_OUT);
       if (!statement) continue;
       try {
-        if (begun++ > 0) between?.();
+        if (begun++ > 0) watcher?.between();
+        const writer = native.sqlite3_stmt_readonly(statement) ? "" : heap(start, at - start).toString();
+        if (writer && !DELETES.test(writer)) watcher?.adds();
         const count = native.sqlite3_bind_parameter_count(statement);
         if (used + count > args.length) throw misuse(`the SQL has more parameters than its ${args.length} arguments`);
         for (let i = 1; i <= count; i++) check(db, bind(statement, i, args[used++]));
         runStatement(db, statement, result);
-        if (!native.sqlite3_stmt_readonly(statement) && CHANGES_ROWS.test(heap(start, at - start).toString()))
-          result.changes += native.sqlite3_changes(db);
+        if (CHANGES_ROWS.test(writer)) result.changes += native.sqlite3_changes(db);
       } finally {
         if (!overflowed()) native.sqlite3_finalize(statement);
       }
