@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/net/bearer"
 	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
@@ -166,7 +167,9 @@ func (o *Output) deliver(name string, event OutputEvent, yield func(OutputEvent)
 func (o *Output) open(ctx context.Context, k *connect) (io.ReadCloser, *Error) {
 	c := o.ref.client
 	token, err := c.tokens.Token(ctx)
-	if err != nil {
+	if errors.Is(err, bearer.ErrSlow) {
+		return nil, lostTouch(err)
+	} else if err != nil {
 		return nil, &Error{Code: wire.CodeUnauthenticated, Detail: err.Error()}
 	}
 	if _, err := o.ref.intent(Request{Op: OpCall}); err != nil {

@@ -90,10 +90,30 @@ func ValueOf(stored []byte) Value {
 	switch {
 	case !utf8.Valid(stored):
 		return Value{Size: len(stored), Bytes: stored}
-	case json.Valid(stored):
+	case json.Valid(stored) && !nestedDeeply(stored):
 		return Value{Size: len(stored), JSON: stored}
 	}
 	return Value{Size: len(stored), Text: string(stored)}
+}
+
+// nestedDeeply reports whether valid JSON has so many levels that its readers could not parse or indent it.
+func nestedDeeply(text []byte) bool {
+	const maxDepth = 64
+	depth, quoted := 0, false
+	for i := 0; i < len(text) && depth <= maxDepth; i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+		case c == '[' || c == '{':
+			depth++
+		case c == ']' || c == '}':
+			depth--
+		}
+	}
+	return depth > maxDepth
 }
 
 func (h *handler) serveInspect(w http.ResponseWriter, r *http.Request, t target) {
