@@ -1392,10 +1392,10 @@ components:
           description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters. Wait seconds before a retry, as after `no_majority`.
         fence:
           type: string
-          description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has been refused with `ends_doubt`, or the actor cannot rule that out, as after a loss of state. So even a first try may get it. If you never had its answer, try again at once with this as `Berth-Fence`.
+          description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has failed, or the actor cannot rule that out, as after a loss of state. So even a first try may get it. If you never had its answer, try again at once with this as `Berth-Fence`.
         ends_doubt:
           type: boolean
-          description: With `disk_full`, for a call whose `Berth-Attempt` is `repeat`. No earlier try has taken effect either, and none will.
+          description: With `disk_full` or a handler's failure, for a call whose `Berth-Attempt` is `repeat`. No earlier try has taken effect either, and none will.
         tombstone:
           type: string
           description: With `confirm_actor`, what the get-or-create must name in order to create the key's next actor.

@@ -136,3 +136,12 @@ func TestOnlyWhoeverWaitsTakesACreatePastAFence(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailureWithAFenceIsCertainThoughARepeatIsOnItsWay(t *testing.T) {
+	s := newStage(t)
+	first, _ := s.repeats(call())
+	s.hears(first, &wire.Reply{Error: &wire.Error{Code: wire.CodeActorError, EndsDoubt: true}})
+	if len(s.replies) != 1 || s.replies[0].Error.Maybe || s.replies[0].Error.EndsDoubt {
+		t.Errorf("replied %v", s.replies)
+	}
+}

@@ -587,7 +587,7 @@ type Reply struct {
 	FirstLife uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
-	// The call succeeded with no receipt or fence, so another attempt at it could still write.
+	// The call succeeded, or failed for good, with no receipt or fence, so another attempt at it could still write.
 	// Such a reply does not count once its attempt has been repeated.
 	Unsaved bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// The state that this shows is in two datacenters. It is set by the gateway that has waited for that, or by the host of a replicated kind.
@@ -767,11 +767,11 @@ type Error struct {
 	Full bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
 	// Beside "unavailable": the actor is quarantined for longer than any request lasts, so a gateway does not retry.
 	Quarantined bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// Beside "unavailable": another attempt at this call has succeeded without writing, and its reply may have reached the caller.
+	// Beside "unavailable": another attempt at this call has ended without writing, and its reply may have reached the caller.
 	// Only whoever waits for the call's result knows that it has not. That one repeats the call with this in Request.fence.
 	// A shard that has just rejoined refuses a get-or-create in the same way, since it may have forgotten that it said ends_doubt.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
-	// Beside "disk_full", for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
+	// Beside "disk_full" or a handler's failure, for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
 	EndsDoubt     bool `protobuf:"varint,160,opt,name=ends_doubt,json=endsDoubt,proto3" json:"ends_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

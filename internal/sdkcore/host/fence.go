@@ -14,7 +14,7 @@ import (
 // every later attempt. The answer may be lost, though. Whoever still waits for it learns the fence's number from the
 // refusal, and passes the fence by naming that. No attempt that was made before the fence can know the number.
 //
-// A repeat that is refused for lack of disk space gets a fence too, so that its caller can be told that it was not executed.
+// A repeat that fails, or is refused for lack of disk space, gets a fence too, since its caller is told that it saved nothing.
 //
 // A fence is saved as a brief receipt with no reply, under a key of its own. So it is small enough to be allowed on a
 // full disk, leaves the call's idempotency key unused, and never gives an old read to a later request.
@@ -81,13 +81,22 @@ func (r *receipts) ageToSave(calls []*Call, now time.Duration) uint64 {
 
 // needsFence is asked as a result is about to leave, since a repeat may join its call until then.
 func (c *Call) needsFence() bool {
-	return c.repeat && (c.err == nil || c.canEndDoubt()) && !c.effect && !c.fenced && c.Request.IdempotencyKey != ""
+	return c.repeat && (c.err == nil || c.failedForGood() || c.canEndDoubt()) && !c.effect && !c.fenced && c.Request.IdempotencyKey != ""
 }
 
-// canEndDoubt reports whether a call is refused for lack of disk space, and no attempt at it can have been saved.
+// failedForGood reports whether a call has a final error that another run of it might not have.
+func (c *Call) failedForGood() bool {
+	switch c.err.GetCode() {
+	case wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeBadRequest, wire.CodeTooLarge, wire.CodeQuotaExceeded:
+		return c.stream == nil && c.Request.IdempotencyKey != "" && !c.actor.garbled && !c.actor.lost
+	}
+	return false
+}
+
+// canEndDoubt reports whether a call has so failed, or is refused for lack of disk space, and no attempt at it can have been saved.
 // A receipt may have been lost with its actor's state. And a call that fails with its actor's hook may not have looked for one.
 func (c *Call) canEndDoubt() bool {
-	if c.err.Code != wire.CodeDiskFull || c.stream != nil || c.actor.onceLost {
+	if c.err.Code != wire.CodeDiskFull && !c.failedForGood() || c.stream != nil || c.actor.onceLost {
 		return false
 	}
 	_, saved := c.actor.receipts.find(c.Request.IdempotencyKey, c.ready)

@@ -263,3 +263,23 @@ func TestARefusedHookEndsNoDoubtOfACallThatWasSaved(t *testing.T) {
 		t.Error("it says that no attempt has taken effect")
 	}
 }
+
+func TestNoAttemptWritesAfterARepeatHasFailed(t *testing.T) {
+	for _, code := range []string{wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeBadRequest, wire.CodeTooLarge, wire.CodeQuotaExceeded} {
+		s := awakeStory(t)
+		s.call("a")
+		s.shard.Finish(s.now, s.running, nil, wire.Errorf(code, "declined"))
+		if s.want("run a", "#1 "+code); !s.reply.Unsaved {
+			t.Errorf("%s counts, though its attempt may have been repeated", code)
+		}
+		s.again("a", 0)
+		s.shard.Finish(s.now, s.running, nil, wire.Errorf(code, "declined"))
+		s.want("run a", "save 1 in term 1: slot0")
+		if s.ack(); s.reply.Unsaved || !s.reply.Error.GetEndsDoubt() {
+			t.Errorf("the repeat got %v", s.reply)
+		}
+		s.skip()
+		s.call("a")
+		s.want("#3 unavailable")
+	}
+}

@@ -258,3 +258,35 @@ test("no attempt from before a loss runs", async () => {
   await third.call("take", { idempotencyKey: "b" });
   equal(third.replies.at(-1)?.error, undefined);
 });
+
+test("no attempt writes after a repeat has failed", async () => {
+  const story = await Story.awake(actor({ name: "lock", methods: { take: () => Promise.reject("declined") } }));
+  deepEqual(await story.call("take", { idempotencyKey: "a" }), ["reply 1: actor_error"]);
+  deepEqual(await story.call("take", { idempotencyKey: "a", repeat: true }), ["save 1"]);
+  await story.saved(1);
+  deepEqual(
+    story.replies.map(({ unsaved, error }) => [unsaved, error?.endsDoubt]),
+    [
+      [true, false],
+      [false, true],
+    ],
+  );
+  deepEqual(await story.call("take", { idempotencyKey: "a" }), ["reply 3: unavailable"]);
+});
+
+test("over HTTP, the failure of a first attempt is no answer once a second has left", async () => {
+  let repeated = () => {};
+  const fetch = async (_: unknown, init?: RequestInit) => {
+    const attempt = new Headers(init?.headers).get("Berth-Attempt");
+    if (attempt === "first") {
+      await new Promise<void>((resolve) => (repeated = resolve));
+      const problem = { code: "actor_error", detail: "declined", retryable: false, executed: "no" };
+      return Response.json(problem, { status: 422, headers: { "Berth-Unsaved": "true" } });
+    }
+    if (attempt === "repeat") repeated();
+    await new Promise((resume) => setTimeout(resume, 100));
+    return Response.json("taken");
+  };
+  const client = new Client({ url: ["http://a", "http://b"], fetch });
+  equal(await client.actor<typeof lock>("lock", "k", { id: "x" }).call.take(), "taken");
+});

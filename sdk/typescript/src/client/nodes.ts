@@ -155,7 +155,8 @@ export class Nodes {
       }, patience);
     });
     // A run that left nothing behind is no answer once there is a second attempt, which may run again and write.
-    const counted = first.then((result) => (flights.length > 1 && flights[0]?.unsaved ? second : result));
+    const choose = () => (flights.length > 1 && flights[0]?.unsaved ? second : first);
+    const counted = first.then(choose, choose);
     try {
       return await Promise.race([counted, second]);
     } catch (error) {
@@ -215,8 +216,8 @@ export class Nodes {
       const response = await Promise.race([answer, ended]);
       this.#down.answered(url);
       if (response.headers.get("Berth-Node-Slow")) leave();
+      flight.unsaved = response.headers.get("Berth-Unsaved") !== null;
       if (response.ok) {
-        flight.unsaved = response.headers.get("Berth-Unsaved") !== null;
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
         return await Promise.race([read(response), ended]);
       }

@@ -39,7 +39,9 @@ export class Call {
   fence: bigint;
   /** It has its own fence, or will have before its outcome leaves. */
   fenced = false;
-  /** It is refused for lack of disk space, and no attempt at it can have been saved. */
+  /** It has a final error that another run of it might not have. */
+  failedForGood = false;
+  /** It has so failed, or is refused for lack of disk space, and no attempt at it can have been saved. */
   canEndDoubt = false;
   /** The host is done with it. */
   answered = false;
@@ -64,7 +66,13 @@ export class Call {
    */
   get needsFence(): boolean {
     const failed = this.outcome instanceof Failure;
-    return this.repeat && (!failed || this.canEndDoubt) && !this.wrote && !this.fenced && this.idempotencyKey !== "";
+    return (
+      this.repeat &&
+      (!failed || this.failedForGood || this.canEndDoubt) &&
+      !this.wrote &&
+      !this.fenced &&
+      this.idempotencyKey !== ""
+    );
   }
 
   /** What a slot holds for it: its receipt, or its fence. */

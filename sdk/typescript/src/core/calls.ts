@@ -21,6 +21,15 @@ const MAX_CHAIN = 16;
 /** No call starts while this much of an actor's replies is waiting for a Save or a lease. */
 const MAX_HELD_BYTES = 8 << 20;
 
+const FINAL_FAILURES = new Set([
+  "actor_error",
+  "actor_panic",
+  "actor_timeout",
+  "bad_request",
+  "too_large",
+  "quota_exceeded",
+]);
+
 export const TIMED_OUT = new Failure("timeout", "the call ran out of time on the actor's host");
 const TOO_MANY = new Failure("overloaded", "too many calls are waiting for this actor");
 const COPIED_LATE = new Failure(
@@ -141,10 +150,17 @@ export class Calls {
   hold(call: Call, outcome: Outcome): void {
     const { storage } = this.#actor;
     call.outcome = outcome;
+    call.failedForGood =
+      outcome instanceof Failure &&
+      FINAL_FAILURES.has(outcome.code) &&
+      !call.request.stream &&
+      call.idempotencyKey !== "" &&
+      !storage.garbled &&
+      !storage.lost;
     // A receipt may have been lost with its actor's state. And a call that fails with its actor's hook may not have looked for one.
     call.canEndDoubt =
       outcome instanceof Failure &&
-      outcome.code === "disk_full" &&
+      (outcome.code === "disk_full" || call.failedForGood) &&
       !call.request.stream &&
       !storage.onceLost &&
       !storage.receipts?.find(call.idempotencyKey, this.#now());
@@ -280,8 +296,8 @@ export class Calls {
     const { shard } = this.#actor;
     const reply = answer(shard.host, this.#actor, attempt, outcome, maybe, now);
     if (released?.savingSince !== undefined) reply.savingUs = microseconds(now - released.savingSince);
-    if (released && !reply.error) reply.unsaved = !released.wrote && !released.fenced;
-    if (released && reply.error) reply.error.endsDoubt = released.fenced;
+    if (released && (!reply.error || released.failedForGood)) reply.unsaved = !released.wrote && !released.fenced;
+    if (released && reply.error) reply.error.endsDoubt = released.fenced && released.canEndDoubt;
     if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";
     if (released?.request.replicated) reply.lastSave = toArray(this.#actor.storage.lastSave);
     shard.send(attempt.node, reply);
