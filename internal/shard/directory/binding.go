@@ -77,7 +77,6 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	value := wire.Marshal(stored)
 	d.t.PutValue(lead.Bindings, b.Key, value)
 	d.countBinding(old, b)
-	d.Failover.onBinding(old, b)
 	d.logChange(b)
 	d.cache.Drop(b.Key)       // Put ignores a record that is too long, and the old one must not outlive it
 	d.cache.Put(b.Key, value) // a key that has just been created or moved is likely to be used soon

@@ -66,6 +66,9 @@ func (x *Deletions) covers(key string) bool {
 	return len(x.deleted) > 0 && x.deleted[wire.NamespaceOf(key)]
 }
 
+// finished counts the namespaces of which nothing is left.
+func (x *Deletions) finished() uint64 { return uint64(len(x.deleted) - len(x.erasing)) }
+
 // begin is saved before anything is erased. Otherwise a later leader could take an erased key for a new one, and vote on it again.
 func (x *Deletions) begin(namespace string) {
 	if !x.deleted[namespace] {

@@ -40,6 +40,7 @@ type Failover struct {
 	naming    naming
 	suspects  quorum.Set // as last told to the others
 	review    timer.Timer
+	recount   *leaseRecount // nil unless one is under way
 }
 
 // FailoverHome is this datacenter's home, as Failover needs it.
@@ -82,6 +83,7 @@ func newFailover(d *Directory) *Failover {
 func (f *Failover) advance() {
 	f.answerNames()
 	f.reviewSuspects()
+	f.watchDeletions()
 }
 
 func (f *Failover) of(dc wire.DC) *failoverLease {
@@ -130,7 +132,10 @@ func (f *Failover) grant(l *failoverLease) time.Duration {
 }
 
 // asks reports whether this home has any use for a lease.
-func (f *Failover) asks() bool { return f.Home.Wanted() || len(f.of(f.d.t.DC()).saved.Actors) > 0 }
+func (f *Failover) asks() bool { return f.Home.Wanted() || f.HasActors() }
+
+// HasActors reports whether any of this home's actors fails over.
+func (f *Failover) HasActors() bool { return len(f.of(f.d.t.DC()).saved.Actors) > 0 }
 
 // hasMajority reports whether this home should get a lease, for all that it knows.
 func (f *Failover) hasMajority() bool {

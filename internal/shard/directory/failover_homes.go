@@ -29,11 +29,16 @@ func (f *Failover) onBinding(old, next *wire.Binding) {
 	}
 }
 
+func underLease(b *wire.Binding) bool { return b.GetFailoverLease() != 0 && b.Live() }
+
 func (f *Failover) count(b *wire.Binding, actors int64) {
-	if b.GetFailoverLease() != 0 && b.Live() {
-		l := f.of(b.Home)
-		l.add(b.FailoverLease, actors)
-		f.save(l)
+	if !underLease(b) {
+		return
+	}
+	l := f.of(b.Home)
+	l.add(b.FailoverLease, actors)
+	if f.save(l); f.recount != nil {
+		f.recount.count(b, actors)
 	}
 }
 

@@ -8,8 +8,9 @@ import (
 
 // Every datacenter has every binding, so each counts a namespace's actors and keys for itself.
 
-// countBinding follows the write of a binding. The old one is nil if the key had none.
+// countBinding updates all that is counted from bindings, when one is written or erased. The old one is nil if the key had none.
 func (d *Directory) countBinding(old, next *wire.Binding) {
+	d.Failover.onBinding(old, next)
 	namespace := wire.NamespaceOf(next.Key)
 	if namespace == "" || old != nil && old.Live() == next.Live() {
 		return
