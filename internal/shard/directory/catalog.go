@@ -185,6 +185,20 @@ func (d *Directory) Kinds(yield func(string) bool) {
 	}
 }
 
+// InAnyCatalog reports whether some datacenter is known to have run a "namespace/name/method".
+func (d *Directory) InAnyCatalog(method string) bool {
+	return has(d.methods, method) || slices.ContainsFunc(d.peers, func(p *peer) bool { return has(p.methods.get(), method) })
+}
+
+// CatalogsSum returns a number that changes with any datacenter's catalog.
+func (d *Directory) CatalogsSum() uint64 {
+	sum := d.methodsSum
+	for _, p := range d.peers {
+		sum += p.methods.sum
+	}
+	return sum
+}
+
 // catalogSize counts the catalog's bytes as it grows, so that a method which does not fit costs no pass over it.
 type catalogSize struct {
 	byNamespace map[string]int
