@@ -12,7 +12,7 @@ E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
-.PHONY: build release browser nginx sqlite3 typescript tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
+.PHONY: build release browser nginx promtool sqlite3 typescript tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
 .PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
@@ -51,7 +51,7 @@ check-sim:
 # So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
 test:
 	$(call stage,check-generated check-journal)
-	$(call stage,lint browser nginx sqlite3 test-typescript tldraw)
+	$(call stage,lint browser nginx promtool sqlite3 test-typescript tldraw)
 	$(call stage,test-units test-pure)
 	$(call stage,test-e2e test-sim)
 	$(call stage,test-mutants)
@@ -107,7 +107,11 @@ bin/nginx:
 
 sqlite3: bin/sqlite3
 bin/sqlite3:
-	@test/e2e/install-program.sh sqlite3 libsqlite3-0
+	@test/e2e/install-program.sh sqlite3 sqlite3 libsqlite3-0
+
+promtool: bin/promtool
+bin/promtool:
+	@test/e2e/install-program.sh promtool prometheus
 
 test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 	npm --prefix test/e2e/browser ci --no-audit --no-fund
@@ -118,7 +122,7 @@ test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 # The simulators fill every core for hours. At the usual priority they would starve the real processes beside them.
 SIMULATORS := test/sim internal/store internal/shard/consensus internal/shard internal/ops/check
 SOAK := go test -count=1 -timeout=0 -p 2
-soak: browser nginx sqlite3 tldraw
+soak: browser nginx promtool sqlite3 tldraw
 	$(MAKE) $(TOGETHER) --keep-going soak-processes soak-simulators
 
 soak-processes:

@@ -145,7 +145,12 @@ groups:
           description: They go on elsewhere, and none goes back by itself. Until that datacenter is back or declared lost, the homes whose standby it is cannot fail over. `berth status` says what happened.
 
       - alert: BerthFailoverStuck
-        expr: max(berth_failover_waiting_actors) > 0 or max(berth_failover_stopped_shards) > 0
+        # A home that is cut off cannot hear that its actors have gone on, so the word of a datacenter that has ended its leases counts.
+        expr: >
+          max(berth_failover_waiting_actors) > 0 or
+          max(berth_failover_stopped_shards > 0 unless on (dc) label_replace(count by (home) (
+            sum by (dc, home) (berth_failover_actors) == 0 and max by (dc, home) (berth_failover_last_timestamp_seconds) > 0),
+            "dc", "$1", "home", "(.*)"))
         for: 2m
         labels: {severity: critical}
         annotations:

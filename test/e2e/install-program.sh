@@ -1,5 +1,5 @@
 #!/bin/sh
-# install-program.sh PROGRAM [LIBRARY...] puts a program that a test needs in bin/.
+# install-program.sh PROGRAM [PACKAGE...] puts a program that a test needs in bin/. By default its package has its name.
 # It unpacks Debian's packages there, since to install them would need root, and would start nginx.
 set -eu
 cd "$(dirname "$0")/../.."
@@ -14,7 +14,7 @@ elif command -v apt-get >/dev/null; then
 	mkdir -p "$scratch/lists/partial"
 	apt="apt-get -qq -o Dir::State::Lists=$scratch/lists -o Dir::Cache=$scratch -o APT::Sandbox::User=$(id -un)"
 	$apt update || true # one bad source should not stop the rest
-	(cd "$scratch" && $apt download "$@")
+	(cd "$scratch" && shift $(($# > 1)) && $apt download "$@")
 	for package in "$scratch"/*.deb; do dpkg-deb -x "$package" "bin/$1.d"; done
 	usr=$PWD/bin/$1.d/usr
 	printf '#!/bin/sh\nLD_LIBRARY_PATH="%s" exec "%s" "$@"\n' "$(echo "$usr"/lib/*-linux-*)" "$(echo "$usr"/*bin/"$1")" >"bin/$1"
