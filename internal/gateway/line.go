@@ -39,6 +39,7 @@ const (
 type line struct {
 	places  int           // taken
 	calls   int           // that have taken them
+	events  int           // those of its calls, seated or waiting, that are sockets'
 	each    time.Duration // how long the actor has lately taken over one
 	quick   int           // how many calls it can run in burstWork, going by its last reply; 0 until it has replied
 	pace    pace
@@ -91,8 +92,11 @@ func (g *Gateway) seat(l *line, r *request, as standing) {
 
 // hopeless reports whether a call would spend most of its time behind the others. If all were let
 // in, each would reach a slow actor with no time left, and none would be answered.
-func (l *line) hopeless(left time.Duration) bool {
-	return len(l.waiting) >= maxLine || l.each*time.Duration(l.calls+len(l.waiting)) > left/2
+//
+// Sockets have a claim to half of the line. A refusal sets back all of a socket's messages, so callers would take every free place.
+func (l *line) hopeless(r *request, left time.Duration) bool {
+	claimed := r.Method == wire.SocketMethod && l.each*time.Duration(l.events) < left/4
+	return len(l.waiting) >= maxLine || !claimed && l.each*time.Duration(l.calls+len(l.waiting)) > left/2
 }
 
 // standing is where a call is in its key's line.
@@ -122,7 +126,7 @@ func (g *Gateway) place(r *request, id string) bool {
 	switch {
 	case r.closesCycle(id): // the line cannot move until the host has refused it
 		g.seat(l, r, placed)
-	case l.hopeless(r.deadline - g.now):
+	case l.hopeless(r, r.deadline-g.now):
 		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
 		return false
 	case len(l.waiting) == 0 && g.canSeat(l):
@@ -133,6 +137,9 @@ func (g *Gateway) place(r *request, id string) bool {
 		r.standing, r.lastErr, l.waiting = waiting, errStillInLine, append(l.waiting, r)
 		g.use(r.tenant, usage{inLine: 1, load: -r.cost})
 		g.timers.Set(&r.timer, r.deadline)
+	}
+	if r.Method == wire.SocketMethod {
+		l.events++
 	}
 	return r.standing == placed
 }
@@ -187,6 +194,11 @@ func (g *Gateway) leaveLine(r *request) {
 	r.standing = outside
 	if was == waiting {
 		g.use(r.tenant, usage{inLine: -1, load: r.cost})
+	}
+	if was >= waiting && r.Method == wire.SocketMethod {
+		if l := g.lines[r.Key]; l != nil && l.events > 0 { // one that is refused as late may have outlasted its line
+			l.events--
+		}
 	}
 	if was < placed {
 		return

@@ -111,27 +111,9 @@ func (s *Sockets) Receive(f wire.Frame) {
 		}
 		if parties := s.sweeping[namespace]; !parties[m.Party] && len(parties) < maxSweeps {
 			parties[m.Party] = true
-			s.sweep(namespace, m)
+			(&sweep{s: s, namespace: namespace, of: m}).call()
 		}
 	}
-}
-
-// sweep closes the connections of a party that is gone, one by one. After an error its leader asks again.
-func (s *Sockets) sweep(namespace string, m *wire.Sweep) {
-	event := &wire.SocketEvent{
-		Kind: wire.SocketEvent_SWEEP, Connection: m.Party, Code: wire.CloseLost,
-		Reason: wire.CloseReason(wire.Errorf(wire.CodeUnavailable, "the actor's home lost touch with the socket's node")),
-	}
-	s.Call(request(m.Key, m.Id, event), func(reply *wire.Reply) {
-		if len(reply.Body) == 0 {
-			if delete(s.sweeping[namespace], m.Party); len(s.sweeping[namespace]) == 0 {
-				delete(s.sweeping, namespace)
-			}
-			return
-		}
-		s.Note("swept a connection")
-		s.sweep(namespace, m)
-	})
 }
 
 func request(key, id string, event *wire.SocketEvent) *wire.Request {

@@ -1,0 +1,9 @@
+# A socket got almost nothing through while callers overloaded its actor
+
+**How it showed.** Found by an outside test under load. In 30 s the actor handled 1,424 calls, and 9 of 151 messages.
+
+**Cause.** Lasting overload keeps a key's line at the length where it refuses. A caller loses one call by a refusal. A socket loses every message behind it too, shrinks its window to one and backs off, so callers took each free place.
+
+**Fix.** A line takes sockets' events until those alone fill a quarter of a call's time, however long it is. To exempt them altogether would let many sockets crowd out callers. Under overload, callers now get as little as half of the actor.
+
+**Test.** `TestSocketsHaveAShareOfALineThatCallersKeepFull`.
