@@ -19,6 +19,9 @@ var afterLastRun = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
 // jitterSamples is how many answers of a schedule's function show how much they differ.
 const jitterSamples = 32
 
+// longestSkip bounds the search for a time about which a schedule's function gives a usable answer.
+const longestSkip = 72 * time.Hour
+
 // Schedule works out the times of an alarm that is set again with the writes of each of its runs.
 // It calls the program's own code, so a handler uses it, and never a Shard.
 type Schedule struct {
@@ -28,12 +31,14 @@ type Schedule struct {
 }
 
 // After calls Next, and refuses a time that would have the alarm ring for ever.
+// Some cron libraries give one around a change of the clocks, so it first asks about ever later times.
 func (s Schedule) After(after time.Time) (time.Time, error) {
-	next := s.Next(after)
-	if !next.IsZero() && !next.After(after) {
-		return next, fmt.Errorf("the schedule %q gives %v as its next time after %v", s.Name, next, after)
+	for skip := time.Duration(0); skip < longestSkip; skip += max(time.Second, (skip / 8).Truncate(time.Second)) {
+		if next := s.Next(after.Add(skip)); next.IsZero() || next.After(after.Add(skip)) {
+			return next, nil
+		}
 	}
-	return next, nil
+	return after, fmt.Errorf("the schedule %q gives %v as its next time after %v", s.Name, s.Next(after), after)
 }
 
 // NextRun is what a schedule's alarm is to be set to.
@@ -63,6 +68,9 @@ func (s Schedule) OnWake(now time.Time, set *wire.Alarm) (*NextRun, error) {
 		now = local(ran)
 	}
 	next, err := s.After(now)
+	if err != nil && set != nil { // its run will say so, and calls need not fail meanwhile
+		return nil, nil
+	}
 	if err != nil || next.IsZero() || set != nil && roundedUp(next) >= set.At {
 		return nil, err
 	}
@@ -87,7 +95,7 @@ func (s Schedule) OnRun(now, due time.Time) (*NextRun, error) {
 	// Counting from the time that was due keeps an interval from drifting. A cron library may go by its argument's zone.
 	from := due.In(now.Location())
 	next, err := s.After(from)
-	if err == nil && !next.IsZero() && !next.After(now) {
+	if err != nil || !next.IsZero() && !next.After(now) {
 		from = now
 		next, err = s.After(now)
 	}

@@ -12,6 +12,9 @@ const NEVER = Date.UTC(9999, 11, 31);
 /** How many answers of a schedule's function show how much they differ. */
 const JITTER_SAMPLES = 32;
 
+/** Bounds the search for a time about which a schedule's function gives a usable answer. */
+const LONGEST_SKIP = 72 * 3_600_000;
+
 export const isSchedule = (alarm: string): boolean => alarm.startsWith(SCHEDULE_PREFIX);
 
 export class Schedules<C> {
@@ -42,8 +45,9 @@ export class Schedules<C> {
       const asked = Number(set?.countedFrom) || ran;
       if (asked && asked <= Math.ceil(now) && !this.#nowEarlier(name, asked, Number(set?.at))) continue;
       const from = Math.max(now, ran); // a clock that is behind would ask for that run again
-      const next = this.#next(name, from);
-      if (next !== undefined && (!set || next < set.at))
+      // If the alarm is set, its run will report a function that is of no use, and calls need not fail meanwhile.
+      const next = set ? this.#seek(name, from) : this.#next(name, from);
+      if (next !== undefined && next > from && (!set || next < set.at))
         setAlarm(turn, SCHEDULE_PREFIX + name, next, payload, BigInt(Math.ceil(from)));
     }
   }
@@ -56,7 +60,7 @@ export class Schedules<C> {
       turn.actor.shard.host.wall(),
     ];
     // Counting from the time that was due keeps an interval from drifting.
-    let [from, next] = [at, this.#next(name, at)];
+    let [from, next] = [at, this.#seek(name, at)];
     if (next !== undefined && next <= now) [from, next] = [now, this.#next(name, now)];
     if (this.#byName.has(name))
       setAlarm(turn, alarm.name, next ?? NEVER, Buffer.from(String(at)), BigInt(Math.ceil(from)));
@@ -74,11 +78,22 @@ export class Schedules<C> {
     return true;
   }
 
+  /** Refuses a time that would have the alarm ring for ever. */
   #next(name: string, after: number): number | undefined {
-    const next = this.#byName.get(name)?.next(after);
-    if (next === undefined || next === null) return undefined;
-    const time = new Date(Math.ceil(Number(next))).getTime();
-    if (time > after) return time;
-    throw new RangeError(`the schedule "${name}" gives ${next} as its next time after ${after}`);
+    const time = this.#seek(name, after);
+    if (time === undefined || time > after) return time;
+    const given = this.#byName.get(name)?.next(after);
+    throw new RangeError(`the schedule "${name}" gives ${given} as its next time after ${after}`);
+  }
+
+  /** Some cron libraries give a past time around a change of the clocks, so it asks about ever later times. If none will do, it returns `after`. */
+  #seek(name: string, after: number): number | undefined {
+    for (let skip = 0; skip < LONGEST_SKIP; skip += 1000 * Math.max(1, Math.floor(skip / 8000))) {
+      const next = this.#byName.get(name)?.next(after + skip);
+      if (next === undefined || next === null) return undefined;
+      const time = new Date(Math.ceil(Number(next))).getTime();
+      if (time > after + skip) return time;
+    }
+    return after;
   }
 }
