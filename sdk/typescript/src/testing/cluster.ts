@@ -1,6 +1,7 @@
 import { setImmediate, setTimeout } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { TICK_EVERY } from "../core/host.js";
+import type { Turn } from "../core/turn.js";
 import type { ActorDefinition } from "../definition.js";
 import { compile } from "../host/kind.js";
 import { escaping } from "../host/log.js";
@@ -36,6 +37,7 @@ export class TestCluster {
   readonly #own = { count: 0 };
   /** No step has blocked in this `advance`. */
   #patient = true;
+  readonly #realDeadlines = new WeakMap<Turn, number>();
 
   constructor(actors: readonly ActorDefinition[], { now = Date.now(), log = console }: TestClusterOptions = {}) {
     this.#home = new Home(compile(actors, escaping(log)), Math.floor(Number(now)));
@@ -51,7 +53,7 @@ export class TestCluster {
 
   /**
    * Lets time pass: alarms run, idle actors sleep, and handlers overrun their deadlines. It waits for
-   * the hooks that this starts, unless one of the test's own calls is under way.
+   * the hooks that this starts, each for its time limit in real time, unless one of the test's own calls is under way.
    * Tasks run until they wait or end. If a step blocks for a second of real time, the clock goes on without waiting for any.
    */
   async advance(milliseconds: number): Promise<void> {
@@ -109,7 +111,19 @@ export class TestCluster {
 
   async #settle(): Promise<void> {
     await setImmediate();
-    while (this.#home.shard.busy.list().length > 0 && this.#own.count === 0) await setTimeout(1);
+    while (this.#home.shard.busy.list().length > 0 && this.#own.count === 0 && !this.#stuck()) await setTimeout(1);
     if (this.#own.count === 0) await this.#home.delivered();
+  }
+
+  /** Whether hooks are running, and each has really had all its time. Only the clock can then end them. */
+  #stuck(): boolean {
+    const { busy, host } = this.#home.shard;
+    const turns = busy.list().flatMap(({ runner }) => runner.turn ?? []);
+    const ends = turns.map((turn) => {
+      const end = this.#realDeadlines.get(turn) ?? performance.now() + turn.deadline - host.now();
+      this.#realDeadlines.set(turn, end);
+      return end;
+    });
+    return ends.length > 0 && ends.every((end) => end <= performance.now());
   }
 }
