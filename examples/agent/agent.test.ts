@@ -51,3 +51,16 @@ test("a conversation that release 0.1.0 kept in keys goes on", async () => {
   await cluster.advance(1000);
   deepEqual(await ada.call.search("word0"), [{ role: "user", content: "word0" }]);
 });
+
+test("a conversation goes on past the size of a reply", async () => {
+  const cluster = new TestCluster([agent]);
+  const ada = cluster.actor(agent, "ada");
+  const long = `tea${".".repeat(400_000)}`;
+  for (let i = 0; i < 3; i++) {
+    await ada.call.chat(long);
+    await ada.call.cancel();
+    await cluster.advance(0);
+  }
+  equal((await ada.call.history()).entries.filter(({ content }) => content === long).length, 2);
+  equal((await ada.call.search("tea")).length, 2);
+});

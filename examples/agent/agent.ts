@@ -7,6 +7,8 @@ import type { Tools } from "./tools.js";
 
 /** How many entries the model is shown. All are kept. */
 const WINDOW = 100;
+/** And how many bytes of them, as JSON. A reply, or a step's result, is at most 1 MiB. */
+const WINDOW_BYTES = 900_000;
 /** How often the model is asked for one answer. */
 const MAX_ROUNDS = 8;
 
@@ -39,6 +41,7 @@ export const agentWith = (model: LanguageModel, tools: Tools) =>
     methods: {
       chat(c, text: string) {
         if (typeof text !== "string" || !text) throw new BadRequest("chat takes some text");
+        if (bytesOf({ role: "user", content: text }) > WINDOW_BYTES) throw new BadRequest("that message is too long");
         if (c.state.answering) throw new Error("the agent is still answering");
         remember(c, { role: "user", content: text });
         const task = c.tasks.start("answer");
@@ -99,7 +102,22 @@ function remember(c: Context<State>, entry: Entry): void {
 }
 
 function recent(c: Context<State>): Entry[] {
-  return db.query<Entry>(c, "select role, content from entries order by id desc limit ?", WINDOW).reverse();
+  return fitting(c, db.query(c, "select id from entries order by id desc limit ?", WINDOW)).reverse();
+}
+
+const bytesOf = (entry: Entry) => Buffer.byteLength(JSON.stringify(entry));
+
+/** Reads as many of some entries as fit in the window. */
+function fitting(c: Context<State>, wanted: { id: number }[]): Entry[] {
+  const entries: Entry[] = [];
+  let bytes = 0;
+  for (const { id } of wanted) {
+    const [entry] = db.query<Entry>(c, "select role, content from entries where id = ?", id);
+    bytes += bytesOf(entry);
+    if (bytes > WINDOW_BYTES) break;
+    entries.push(entry);
+  }
+  return entries;
 }
 
 /** Returns the entries that have all of the words, the best match first. */
@@ -107,8 +125,7 @@ function search(c: Context<State>, text: string): Entry[] {
   if (typeof text !== "string") throw new BadRequest("search takes some text");
   // In quotes, no word of a user's is taken for an operator.
   const words = (text.match(/[\p{L}\p{M}\p{N}]+/gu) ?? [""]).map((word) => `"${word}"`).join(" ");
-  const sql = "select role, entries.content from words(?) join entries on id = words.rowid order by rank limit 20";
-  return db.query<Entry>(c, sql, words);
+  return fitting(c, db.query(c, "select rowid as id from words(?) order by rank limit 20", words));
 }
 
 /** Release 0.1.0 kept the history in keys. This moves the newest into the table, and leaves the rest to an alarm, since one handler can write only so much. */
