@@ -63,7 +63,8 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	// They are off by default because they come among the actor's messages. A client that takes them out should ask, as the TypeScript SDK does.
 	// Each idle socket then costs a small write every 2 s, which was not measured (journal/socket-failures.md).
 	client.heartbeats, _ = strconv.ParseBool(r.URL.Query().Get(ownPrefix + "heartbeat")) // false if it is absent
-	client.marksClose = slices.Contains(tokensOf(r.Header, "Sec-WebSocket-Protocol"), wire.MarkCloses)
+	offered := tokensOf(r.Header, "Sec-WebSocket-Protocol")
+	client.marksClose, client.takesPieces = slices.Contains(offered, wire.MarkCloses), slices.Contains(offered, protocolPieces)
 	pinned := req.Id != ""
 	actor := h.connector.Connect(req, query, client)
 	reply := <-client.opened

@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"berth.dev/berth/internal/wire"
 )
 
 // A browser cannot see a WebSocket's pings, so it cannot tell a quiet actor from a node that has vanished.
@@ -18,6 +21,10 @@ const (
 	// A client sees nothing of a message until it has all of it, which on a slow link looks like silence.
 	// So a message of more than this follows a heartbeat that gives its size.
 	maxUnannounced = 16 << 10
+	// A node that vanishes during such a message goes unnoticed for as long as the slowest link would need for it.
+	// So a client that offers this subprotocol gets one of over pieceBytes as several, and sees it arrive.
+	protocolPieces = "berth.pieces"
+	pieceBytes     = 32 << 10
 )
 
 // heartbeats writes one socket's messages, and heartbeats among them.
@@ -26,6 +33,7 @@ type heartbeats struct {
 	write   func(kind int, data []byte) error
 	idle    *time.Timer
 	stopped bool
+	onPiece func() // set if the client takes pieces, and called as by watchPieces
 }
 
 func startHeartbeats(write func(kind int, data []byte) error) *heartbeats {
@@ -53,6 +61,9 @@ func (h *heartbeats) send(kind int, data []byte) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	defer h.idle.Reset(heartbeatEvery)
+	if h.onPiece != nil && len(data) > pieceBytes {
+		return h.sendPieces(kind, data)
+	}
 	if len(data) > maxUnannounced {
 		size := strconv.AppendInt([]byte{heartbeatMark}, int64(len(data)), 10)
 		if err := h.write(websocket.TextMessage, size); err != nil {
@@ -63,6 +74,27 @@ func (h *heartbeats) send(kind int, data []byte) error {
 		data = append([]byte{heartbeatMark}, data...) // a copy, since sockets share their messages
 	}
 	return h.write(kind, data)
+}
+
+// sendPieces writes a heartbeat with a message's type and size, and then its bytes as binary messages.
+func (h *heartbeats) sendPieces(kind int, data []byte) error {
+	head := []byte{heartbeatMark, 'b'}
+	if kind == websocket.TextMessage {
+		head[1] = 't'
+	}
+	if err := h.write(websocket.TextMessage, strconv.AppendInt(head, int64(len(data)), 10)); err != nil {
+		return err
+	}
+	written := 0
+	for piece := range slices.Chunk(data, pieceBytes) {
+		if err := h.write(websocket.BinaryMessage, piece); err != nil {
+			return err
+		}
+		if written += len(piece); written%wire.PieceBytes == 0 {
+			h.onPiece()
+		}
+	}
+	return nil
 }
 
 func (h *heartbeats) stop() {

@@ -34,3 +34,17 @@ func TestHeartbeatsFillSilencesAndCannotBeForged(t *testing.T) {
 		}
 	})
 }
+
+func TestALongMessageComesInPiecesToAClientThatTakesThem(t *testing.T) {
+	var got []string
+	h := startHeartbeats(func(kind int, data []byte) error {
+		got = append(got, fmt.Sprintf("%d %.7q %d", kind, data, len(data)))
+		return nil
+	})
+	h.stop() // only its timer
+	h.onPiece = func() {}
+	_ = h.send(websocket.TextMessage, []byte(strings.Repeat("x", pieceBytes+1)))
+	if want := []string{`1 "\x00t32769" 7`, `2 "xxxxxxx" 32768`, `2 "x" 1`}; !slices.Equal(got, want) {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"bytes"
 	"io"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,4 +102,65 @@ func nextFrame(r io.Reader) ([]byte, error) {
 			return frame, err
 		}
 	}
+}
+
+// Its pong would be behind the messages that the node has yet to read.
+func TestAClientIsNotTakenForSilentWhileTheNodeIsNotReadingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const small = 500
+		a := &slowActor{doorman: make(doorman, 2*small)}
+		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		go func() {
+			_, _ = way.client.Write(slices.Concat(bytes.Repeat(clientFrame(2, 1), small), clientFrame(2, 1e6), clientFrame(2, 1)))
+		}()
+		var hungUp atomic.Bool
+		go func() {
+			_, _ = io.Copy(io.Discard, way.client)
+			hungUp.Store(true)
+		}()
+		for range 200 {
+			time.Sleep(time.Second / 2)
+			a.client.Handled(1)
+		}
+		if hungUp.Load() {
+			t.Error("the node has hung up")
+		}
+		a.client.Close(1000, "")
+		time.Sleep(2 * patience)
+	})
+}
+
+func TestAListenerThatIsFarBehindInItsBuffersStaysConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &slowActor{doorman: make(doorman, 2)}
+		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		const size, messages = 100, 12_000
+		var hungUp atomic.Bool
+		buffered := make(chan byte, 2*messages) // the first of each frame
+		go func() {
+			defer close(buffered)
+			for frame := make([]byte, 2+size); ; buffered <- frame[0] {
+				if _, err := io.ReadFull(way.client, frame[:2]); err != nil {
+					hungUp.Store(true)
+					return
+				}
+				_, _ = io.ReadFull(way.client, frame[2:][:frame[1]])
+			}
+		}()
+		for range messages {
+			a.client.Offer(&wire.Post{Data: make([]byte, size)})
+			synctest.Wait()
+		}
+		for range messages {
+			if time.Sleep(10 * time.Millisecond); <-buffered == finalBit|opcodePing {
+				_, _ = way.client.Write(clientFrame(opcodePong, 0))
+			}
+		}
+		if hungUp.Load() {
+			t.Error("the node has hung up on a client that was reading")
+		}
+		if time.Sleep(2*pingEvery + patience + time.Second); !hungUp.Load() {
+			t.Error("the node keeps a client that has stopped")
+		}
+	})
 }

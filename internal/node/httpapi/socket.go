@@ -21,7 +21,9 @@ const (
 
 	// A client that has been silent for one or two of these is pinged.
 	pingEvery = 15 * time.Second
-	// It then has this long to answer; and as long to read its last messages and its close.
+	// So is one that has been sent this much.
+	pingEveryBytes = 64 << 10
+	// A silent one then has this long to answer; and as long to read its last messages and its close.
 	patience = 30 * time.Second
 	// maxMessageTime is how long a client has to finish a message that it has begun, however it answers pings.
 	maxMessageTime = 30 * time.Second
@@ -36,6 +38,8 @@ type socket struct {
 	leaving atomic.Bool // the client's close has come, and nothing after it is read
 	pinging atomic.Bool // a ping is being written
 	pong    chan struct{}
+	// pongsOwed counts the pings among its messages that the client has yet to answer.
+	pongsOwed atomic.Int64
 	// tookPiece is like heard, for a piece of a large message that has been written.
 	tookPiece atomic.Bool
 	backlog   *backlog
@@ -72,8 +76,9 @@ type socket struct {
 
 	unfinished *time.Timer // the reader's: it runs while a message has partly arrived
 
-	heartbeats bool // the client asked for them; set before it runs
-	marksClose bool // the client offered wire.MarkCloses; set before it is opened
+	heartbeats  bool // the client asked for them; set before it runs
+	takesPieces bool // the client offered protocolPieces; set before it runs
+	marksClose  bool // the client offered wire.MarkCloses; set before it is opened
 }
 
 // fewExceptions is the most with which a post is measured for each socket. One with more is measured once, by the backlog.

@@ -134,6 +134,7 @@ func (s *socket) awaitRoom(bytes, reserved int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for !s.closed && (s.unhandled >= maxUnhandled || reserved == 0 && !s.readAhead(bytes)) {
+		s.heard.Store(true) // its answer to a ping is behind the message
 		s.readable.Wait()
 	}
 	s.unhandled, s.reserved = s.unhandled+bytes+inOverhead, s.reserved+reserved
@@ -158,10 +159,13 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 	send := conn.WriteMessage
 	if s.heartbeats {
 		beating := startHeartbeats(send)
+		if s.takesPieces {
+			beating.onPiece = func() { s.tookPiece.Store(true) }
+		}
 		defer beating.stop()
 		send = beating.send
 	}
-	for {
+	for unpinged := 0; ; {
 		post, kind := s.next(), websocket.BinaryMessage
 		if post.Code != 0 {
 			s.writeClose(conn, post.Post)
@@ -185,6 +189,22 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 			s.tellReader(func() { s.unwritable = true })
 			return
 		}
+		if unpinged += len(post.Data) + framingBytes; unpinged >= pingEveryBytes {
+			unpinged = 0
+			s.pingAmongMessages(conn)
+		}
+	}
+}
+
+// pingAmongMessages lets a client that only listens show that it is reading. The ping of watch waits behind all that TCP has
+// buffered, which can take a slow client minutes. One that has messages unhandled may be unable to write a pong, and is spared.
+func (s *socket) pingAmongMessages(conn *websocket.Conn) {
+	s.mu.Lock()
+	listens := s.unhandled == 0
+	s.mu.Unlock()
+	if listens && !s.leaving.Load() {
+		s.pongsOwed.Add(1)
+		_ = conn.WriteControl(websocket.PingMessage, nil, time.Time{}) // the next write fails too
 	}
 }
 
@@ -234,6 +254,11 @@ func (s *socket) answers(ctx context.Context, conn *websocket.Conn) bool {
 }
 
 func (s *socket) onPong(string) error {
+	if s.pongsOwed.Load() > 0 {
+		s.pongsOwed.Add(-1)
+		s.meter.used(framingBytes) // it was asked for, so it is no waste
+		s.heard.Store(true)
+	}
 	select {
 	case s.pong <- struct{}{}:
 	default:
