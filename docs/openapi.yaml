@@ -249,6 +249,11 @@ paths:
         | `reset` | All events so far are void, because the actor has lost state or was imported. The output starts again. |
         | `result`, or `result-base64` | What the task returned. It is the last. |
         | `problem` | A Problem, and the last. If it is retryable, ask again from the last `id`. |
+
+        With `Accept: text/event-stream`, even an early error that will pass is a `problem` event, so that an `EventSource` connects again.
+
+        A browser has only six HTTP connections to a node, so the route also takes a WebSocket, with the subprotocol `berth.accepted` and any pin as the parameter `berth-actor-id`.
+        Its binary messages are the bytes of these events. An error before the first is one text message, a Problem.
       parameters:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
@@ -336,6 +341,7 @@ paths:
         A browser cannot see pings. With `berth-heartbeat=true` the node sends a text message of one zero byte whenever it has sent nothing for 2 s, so a longer silence means that it has gone.
         Before a message of over 16 KiB it sends a zero byte and that message's size in decimal, so that a client on a slow link can wait longer.
         On such a socket, a text of the actor's that starts with a zero byte comes with one more, which the client must remove.
+        If the client also offers the subprotocol `berth.pieces`, a message of over 32 KiB comes as a text of a zero byte, `t` or `b` for its type, and its size, and then as binary messages of up to 32 KiB. The client joins those, and need never wait longer.
 
         | Close code | Reconnect? | Why |
         |---|---|---|

@@ -38,9 +38,12 @@ func (h *handler) admit(w http.ResponseWriter, r *http.Request, route *route, t 
 
 // refuseRoute refuses a request in the way that its caller can read.
 func refuseRoute(w http.ResponseWriter, r *http.Request, route *route, why *wire.Error) {
-	if route.upgrades && wantsSocket(r) {
+	switch {
+	case route.upgrades && wantsSocket(r):
 		refuseSocket(w, r, why)
-	} else {
+	case route.tokenInQuery:
+		refuseReader(w, r, why)
+	default:
 		refuse(w, why)
 	}
 }

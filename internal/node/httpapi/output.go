@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -14,9 +15,12 @@ import (
 	"berth.dev/berth/internal/wire/stream"
 )
 
+// pinParameter stands for the header Berth-Actor-Id, which a browser cannot give a WebSocket.
+const pinParameter = ownPrefix + "actor-id"
+
 // serveOutput answers as any request does until the home has found the task, so that an early error has its status.
 func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) {
-	key, after, err := parseOutput(r, t)
+	key, pin, after, err := parseOutput(r, t)
 	if err != nil {
 		refuse(w, err)
 		return
@@ -28,7 +32,16 @@ func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) 
 
 	events := eventWriter{w: w, control: http.NewResponseController(w)}
 	hangUp := func() { _ = events.control.SetWriteDeadline(time.Now()) } // a writer that has none never blocks
-	result, err := h.backend.ReadOutput(ctx, key, r.Header.Get(headerActorID), t.task, after, func(news []stream.Event) {
+	refuseEarly := func(why *wire.Error) { refuseReader(w, r, why) }
+	if wantsSocket(r) {
+		socket, err := acceptReader(w, r, cancel)
+		if err != nil {
+			return
+		}
+		defer socket.finish()
+		events, hangUp, refuseEarly = eventWriter{w: socket, control: http.NewResponseController(socket)}, socket.hangUp, socket.refuse
+	}
+	result, err := h.backend.ReadOutput(ctx, key, pin, t.task, after, func(news []stream.Event) {
 		// A node that has been frozen finds output from after a revocation that it has yet to hear of.
 		if h.gate.AwaitCurrent(ctx); ctx.Err() != nil {
 			return
@@ -50,34 +63,44 @@ func (h *handler) serveOutput(w http.ResponseWriter, r *http.Request, t target) 
 	case err == nil:
 		events.data("result", result)
 	case events.begun:
-		events.data("problem", bytes.TrimSpace(marshal(problemOf(err))))
+		events.problem(err)
 	default:
-		refuse(w, err)
+		refuseEarly(err)
 	}
 }
 
-func parseOutput(r *http.Request, t target) (key string, after stream.Position, err *wire.Error) {
+// refuseReader gives an EventSource an error that will pass as an event. After any status but 200 it would never connect again.
+func refuseReader(w http.ResponseWriter, r *http.Request, why *wire.Error) {
+	if why.Retryable() && why.Code != wire.CodeStaleActor && wantsStream(r.Header) { // the same URL has the same pin
+		(&eventWriter{w: w, control: http.NewResponseController(w)}).problem(why)
+	} else {
+		refuse(w, why)
+	}
+}
+
+func parseOutput(r *http.Request, t target) (key, pin string, after stream.Position, err *wire.Error) {
 	query, malformed := splitQuery(r.URL.RawQuery)
 	if malformed != nil { // to drop the position would repeat every event
-		return "", after, badRequest("the query is malformed: %v", malformed)
+		return "", "", after, badRequest("the query is malformed: %v", malformed)
 	}
 	for name := range query {
-		if name != "after" && name != tokenParameter {
-			return "", after, badRequest("this route has no parameter %.64q", name)
+		if name != "after" && name != tokenParameter && name != pinParameter {
+			return "", "", after, badRequest("this route has no parameter %.64q", name)
 		}
 	}
 	// A browser that connects again keeps its first URL, so the header is the later of the two.
 	after, ok := stream.ParsePosition(cmp.Or(r.Header.Get("Last-Event-Id"), query.Get("after")))
-	switch {
+	pins := slices.Concat(r.Header[headerActorID], query[pinParameter])
+	switch pin = strings.Join(pins, ","); {
 	case !ok:
-		return "", after, badRequest("Last-Event-ID or after is not the ID of an event")
-	case r.Header[headerActorID] != nil && !wire.ValidID(strings.Join(r.Header[headerActorID], ",")):
-		return "", after, badRequest("%s is not an actor's ID", headerActorID)
+		return "", "", after, badRequest("Last-Event-ID or after is not the ID of an event")
+	case len(pins) > 0 && !wire.ValidID(pin):
+		return "", "", after, badRequest("%s is not an actor's ID", headerActorID)
 	case !wire.ValidID(t.task):
-		return "", after, badRequest("%.64q is not the ID of a task", t.task)
+		return "", "", after, badRequest("%.64q is not the ID of a task", t.task)
 	}
 	key, err = t.joinedKey()
-	return key, after, err
+	return key, pin, after, err
 }
 
 // output writes one event of a task's.

@@ -51,7 +51,7 @@ func TestASemicolonInAQueryIsText(t *testing.T) {
 
 func TestAnOutputsMalformedPositionIsNotDropped(t *testing.T) {
 	for query, want := range map[string]string{"after=a;b": "not the ID of an event", "after=%zz": "malformed"} {
-		_, _, err := parseOutput(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?"+query, nil), target{})
+		_, _, _, err := parseOutput(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?"+query, nil), target{})
 		if !strings.Contains(err.GetDetail(), want) {
 			t.Errorf("%s gets %v", query, err)
 		}

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/munnerz/goautoneg"
+
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/wire/stream/inbox"
@@ -35,8 +37,10 @@ const maxTicketText = 64
 
 func wantsStream(h http.Header) bool {
 	for _, value := range h["Accept"] {
-		if strings.Contains(strings.ToLower(value), eventStream) {
-			return true
+		for _, accepted := range goautoneg.ParseAccept(strings.ToLower(strings.ReplaceAll(value, "\t", " "))) {
+			if accepted.Type+"/"+accepted.SubType == eventStream && accepted.Q > 0 {
+				return true
+			}
 		}
 	}
 	return false
@@ -125,7 +129,7 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 			events.data("result", part.Body)
 			return
 		case events.begun:
-			events.data("problem", bytes.TrimSpace(marshal(problemOf(part.Error))))
+			events.problem(part.Error)
 			return
 		default:
 			p := problemOf(part.Error)
@@ -177,6 +181,10 @@ func (e *eventWriter) data(name string, body []byte) {
 		event = append(append(append(event, "data: "...), line...), '\n')
 	}
 	e.write(append(event, '\n'))
+}
+
+func (e *eventWriter) problem(why *wire.Error) {
+	e.data("problem", bytes.TrimSpace(marshal(problemOf(why))))
 }
 
 // flush sends what is written. If the host is alive and has long had nothing to say, so does a comment, or a proxy might hang up.

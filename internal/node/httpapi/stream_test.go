@@ -215,3 +215,14 @@ func TestACallerThatSeemsToHaveLeftIsToldThatItsStreamBroke(t *testing.T) {
 		t.Errorf("a stream that never ran ends with %d and %q", w.Code, body)
 	}
 }
+
+func TestOnlyACallerThatAcceptsEventsGetsThem(t *testing.T) {
+	for accept, want := range map[string]bool{
+		"text/event-stream": true, "application/json,\tText/Event-Stream; q=0.5": true, "text/event-stream;charset=utf-8": true,
+		"text/event-stream;q=0": false, "*/*, text/event-stream ; Q=0.000": false, "text/event-streams": false, "*/*": false, "": false,
+	} {
+		if got := wantsStream(http.Header{"Accept": {accept}}); got != want {
+			t.Errorf("%q gets events: %v", accept, got)
+		}
+	}
+}

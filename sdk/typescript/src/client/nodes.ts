@@ -5,6 +5,8 @@ import { Affinity } from "./affinity.js";
 import { DownNodes } from "./down.js";
 import { type Answer, type Exchange, type Http, needWhole, overFetch, overNode } from "./http.js";
 import type { NodeList } from "./node-list.js";
+import { overSocket } from "./output-socket.js";
+import type { RawConstructor } from "./socket.js";
 
 /** A node that is silent for this long may be frozen, so the next is asked as well. */
 const PATIENCE = 2000;
@@ -51,6 +53,7 @@ export class Nodes {
   readonly mayResend = overNode() === undefined;
   readonly #list: NodeList;
   readonly #forStreams: Http;
+  readonly #forOutput: Http;
   readonly #http: Http;
   readonly #down = new DownNodes();
   readonly #affinity = new Affinity();
@@ -63,6 +66,9 @@ export class Nodes {
     this.#list = list;
     this.#forStreams = overFetch(ownFetch);
     this.#http = (ownFetch ? undefined : overNode()) ?? this.#forStreams;
+    const { WebSocket } = globalThis as { WebSocket?: unknown };
+    const inBrowser = !ownFetch && !overNode() && WebSocket;
+    this.#forOutput = inBrowser ? overSocket(WebSocket as RawConstructor, this.#forStreams) : this.#forStreams;
     this.tokens = tokens;
     this.#current = anyOf(list.given);
   }
@@ -200,7 +206,8 @@ export class Nodes {
       signal?.throwIfAborted();
       const headers = { ...attempt.headers, ...affinity, ...traceHeaders(), "Berth-Timeout-Ms": String(timeout) };
       attempt.onSend?.();
-      const { answer, hangUp } = (attempt.streams ? this.#forStreams : this.#http)(url + path, {
+      const streaming = method === "GET" ? this.#forOutput : this.#forStreams;
+      const { answer, hangUp } = (attempt.streams ? streaming : this.#http)(url + path, {
         method,
         headers,
         body,
