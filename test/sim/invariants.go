@@ -77,7 +77,10 @@ func (w *world) inspectReceipts(key, value []byte) {
 	if len(own) == 0 || own[0] != wire.ReceiptPrefix || w.workers != nil && w.workers.ids[id] { // see noteOnce
 		return
 	}
-	err := wire.EachReceipt(value, func(_, reply []byte) {
+	err := wire.EachReceipt(value, func(idempotencyKey, reply []byte) {
+		if bytes.HasPrefix(idempotencyKey, []byte("?")) { // the mark of a success that wrote nothing, which is no receipt
+			return
+		}
 		if byAgent(reply) {
 			w.inspectAgentReceipt(id, reply)
 			return
