@@ -34,10 +34,10 @@ type tasks struct {
 	changed []*task
 	swept   int
 
-	forSave []waiter    // see onceSaved
-	forRoom []func()    // see whenRoom
-	forTurn []func()    // see betweenTurns
-	callers []*outcalls // that may have calls under way
+	forSave []waiter // see onceSaved
+	forRoom []func() // see whenRoom
+	forTurn []func() // see betweenTurns
+	callers stepCalls
 
 	reader valueReader
 
@@ -139,11 +139,15 @@ func garbledTask(e *wire.Entry) bool {
 	var record wire.Message
 	switch key := e.GetKey(); {
 	case len(key) > 0 && key[0] == wire.TaskPrefix:
-		record = new(wire.TaskRecord)
+		t := new(wire.TaskRecord)
+		return t.UnmarshalVT(e.Value) != nil || max(t.Batches, t.OutputBytes) > maxCount
 	case len(key) <= idEnd || key[0] != wire.TaskValuePrefix:
 	case key[idEnd] == wire.TaskStepPrefix[0]:
 		record = new(wire.StepRecord)
 	case key[idEnd] == wire.TaskEventPrefix[0]:
+		if len(key) == idEnd+9 && binary.BigEndian.Uint64(key[idEnd+1:]) > maxCount {
+			return true
+		}
 		record = new(wire.TaskEvent)
 	}
 	return record != nil && record.UnmarshalVT(e.Value) != nil
@@ -361,7 +365,7 @@ func (k *tasks) serving() bool { return k.a.phase == serving && !k.halted && !k.
 
 // quiet reports whether the tasks need no ticks.
 func (k *tasks) quiet() bool {
-	return k == nil || len(k.forSave)+len(k.forRoom)+len(k.forTurn)+len(k.callers) == 0 && k.reader.page == nil
+	return k == nil || len(k.forSave)+len(k.forRoom)+len(k.forTurn)+len(k.callers.all) == 0 && k.reader.page == nil
 }
 
 // noteTurn is called when a handler may have seen every write so far.

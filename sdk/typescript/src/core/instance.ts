@@ -60,6 +60,7 @@ export class Instance {
 
   /** Queues a transaction whose failure ends the instance. */
   submit({ task, done }: Transaction): void {
+    this.#noteQueuer();
     this.#open = undefined;
     this.#noteWrite();
     this.#submit({
@@ -78,6 +79,7 @@ export class Instance {
 
   /** Queues a send behind the actor's calls. It does nothing once the instance has ended. */
   send(send: Send): void {
+    this.#noteQueuer();
     // A socket from before the kind bound them would outlive a send that never ran. For it, any such send is late.
     if (!send.ephemeral) for (const to of this.#unbound.splice(0)) loseFrom(this.#actor, { to, except: [] });
     if (this.ended || (send.ephemeral && this.#queued >= MAX_EPHEMERAL_WAITING)) return;
@@ -114,6 +116,18 @@ export class Instance {
   #noteWrite(): void {
     const { turn } = this.#actor.runner;
     if (turn?.call?.idempotencyKey && turn === currentOrigin() && !this.ended) turn.queuedWrites = true;
+  }
+
+  /** What a handler queues must not outlive its failure. */
+  #noteQueuer(): void {
+    const turn = currentOrigin();
+    if (this.ended || !(turn instanceof Turn) || turn.actor !== this.#actor || turn.returned) return;
+    if (turn.over) {
+      this.end();
+      this.#advanceSoon();
+    } else {
+      this.#actor.locals?.use();
+    }
   }
 
   #submit(transaction: Transaction): void {
