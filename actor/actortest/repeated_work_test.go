@@ -3,6 +3,7 @@ package actortest_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,10 @@ var epoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // walletKind never sleeps, as if it were in use.
 var walletKind = actor.Spec[int]{Name: "wallet", SleepAfter: 1000 * time.Hour, Methods: actor.Methods[int]{
-	"charge": actor.JSON(func(_ *actor.Context, total *int, cents int) (int, error) { *total += cents; return *total, nil }),
+	"charge": actor.JSON(func(_ *actor.Context, total *int, cents int) (string, error) {
+		*total += cents
+		return strings.Repeat("c", cents), nil
+	}),
 }}
 
 // relayKind writes nothing itself.
@@ -103,5 +107,39 @@ func TestOnlyADeployBringsASchedulesRunForward(t *testing.T) {
 			t.Errorf("%s: after a deploy the run is at %v", name, a.Alarms()[0].At)
 		}
 		h.Close()
+	}
+}
+
+// Each alarm makes a call, and then does not get to it again until its receipt has expired.
+func TestACallIsNotRepeatedAfterALongGap(t *testing.T) {
+	for _, c := range []struct {
+		kind  string
+		cents int
+		done  bool // the reply was short enough for the caller to keep
+	}{{"wallet", 1, true}, {"relay", 1, true}, {"wallet", 2000, false}} {
+		var last error
+		total, done := failingAlarm(func(ctx *actor.Context, failures int) error {
+			if failures == 0 || ctx.Now().Sub(epoch) > 30*time.Minute {
+				last = charge(ctx, c.kind, "", c.cents)
+			}
+			return last
+		})
+		if total != c.cents || done != c.done || !done && !strings.Contains(fmt.Sprint(last), "no longer remembers") {
+			t.Errorf("%+v: %d charged, done is %v, and the last error %v", c, total, done, last)
+		}
+	}
+}
+
+func TestACallThatHasNeverWrittenIsMadeAfterALongGap(t *testing.T) {
+	total, done := failingAlarm(func(ctx *actor.Context, failures int) error {
+		if failures == 0 { // a receipt for the wallet to forget
+			return charge(ctx, "wallet", "", 1)
+		} else if ctx.Now().Sub(epoch) > 30*time.Minute {
+			return charge(ctx, "wallet", "", 10)
+		}
+		return nil
+	})
+	if total != 11 || !done {
+		t.Errorf("%d charged, and done is %v", total, done)
 	}
 }

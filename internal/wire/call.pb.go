@@ -111,6 +111,57 @@ func (Op) EnumDescriptor() ([]byte, []int) {
 	return file_berth_v1_call_proto_rawDescGZIP(), []int{0}
 }
 
+type Reply_Effect int32
+
+const (
+	Reply_EFFECT_UNSPECIFIED Reply_Effect = 0
+	// The call has written, or has led to a write, and the receipt of that is fresh.
+	Reply_KEPT Reply_Effect = 1
+	// A call that it led to may have written.
+	Reply_UNKNOWN Reply_Effect = 2
+)
+
+// Enum value maps for Reply_Effect.
+var (
+	Reply_Effect_name = map[int32]string{
+		0: "EFFECT_UNSPECIFIED",
+		1: "KEPT",
+		2: "UNKNOWN",
+	}
+	Reply_Effect_value = map[string]int32{
+		"EFFECT_UNSPECIFIED": 0,
+		"KEPT":               1,
+		"UNKNOWN":            2,
+	}
+)
+
+func (x Reply_Effect) Enum() *Reply_Effect {
+	p := new(Reply_Effect)
+	*p = x
+	return p
+}
+
+func (x Reply_Effect) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reply_Effect) Descriptor() protoreflect.EnumDescriptor {
+	return file_berth_v1_call_proto_enumTypes[1].Descriptor()
+}
+
+func (Reply_Effect) Type() protoreflect.EnumType {
+	return &file_berth_v1_call_proto_enumTypes[1]
+}
+
+func (x Reply_Effect) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reply_Effect.Descriptor instead.
+func (Reply_Effect) EnumDescriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{3, 0}
+}
+
 // Request goes from a client to a gateway. A call goes on, in the same shape,
 // to a gateway of the actor's home and then to its host.
 type Request struct {
@@ -162,6 +213,9 @@ type Request struct {
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
 	// Of a call by an actor, unless its own key is that of its family. A client's is ignored.
 	Family *Family `protobuf:"bytes,42,opt,name=family,proto3" json:"family,omitempty"`
+	// Of a call by an actor: it, or one that led to it, may have taken effect this long ago, and its receipt may have expired since.
+	// A client's is ignored.
+	UnheardMs uint64 `protobuf:"varint,43,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
 	// An earlier attempt at the same operation was admitted, so an overloaded gateway has more room for this one.
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
@@ -370,6 +424,13 @@ func (x *Request) GetFamily() *Family {
 		return x.Family
 	}
 	return nil
+}
+
+func (x *Request) GetUnheardMs() uint64 {
+	if x != nil {
+		return x.UnheardMs
+	}
+	return 0
 }
 
 func (x *Request) GetResumed() bool {
@@ -593,7 +654,9 @@ type Reply struct {
 	// The state that this shows is in two datacenters. It is set by the gateway that has waited for that, or by the host of a replicated kind.
 	Replicated bool `protobuf:"varint,17,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	// Host to gateway, for a call with `replicated`: the home's name for the last Save of the state that this shows.
-	LastSave      []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	LastSave []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	// Only for a call by an actor that has keep_receipt.
+	Effect        Reply_Effect `protobuf:"varint,43,opt,name=effect,proto3,enum=berth.v1.Reply_Effect" json:"effect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +815,13 @@ func (x *Reply) GetLastSave() []byte {
 		return x.LastSave
 	}
 	return nil
+}
+
+func (x *Reply) GetEffect() Reply_Effect {
+	if x != nil {
+		return x.Effect
+	}
+	return Reply_EFFECT_UNSPECIFIED
 }
 
 type Error struct {
@@ -1344,7 +1414,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xad\a\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xcc\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1376,7 +1446,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12(\n" +
-	"\x06family\x18* \x01(\v2\x10.berth.v1.FamilyR\x06family\x12\x18\n" +
+	"\x06family\x18* \x01(\v2\x10.berth.v1.FamilyR\x06family\x12\x1d\n" +
+	"\n" +
+	"unheard_ms\x18+ \x01(\x04R\tunheardMs\x12\x18\n" +
 	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
 	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
@@ -1395,7 +1467,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06bodies\x18\x03 \x01(\tR\x06bodies\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xfb\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xe4\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1421,7 +1493,12 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"replicated\x18\x11 \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
-	"\tlast_save\x18\x12 \x01(\fR\blastSaveJ\x04\b\x10\x10\x11\"\xd2\x01\n" +
+	"\tlast_save\x18\x12 \x01(\fR\blastSave\x12.\n" +
+	"\x06effect\x18+ \x01(\x0e2\x16.berth.v1.Reply.EffectR\x06effect\"7\n" +
+	"\x06Effect\x12\x16\n" +
+	"\x12EFFECT_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04KEPT\x10\x01\x12\v\n" +
+	"\aUNKNOWN\x10\x02J\x04\b\x10\x10\x11\"\xd2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1521,39 +1598,41 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 	return file_berth_v1_call_proto_rawDescData
 }
 
-var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_berth_v1_call_proto_goTypes = []any{
-	(Op)(0),         // 0: berth.v1.Op
-	(*Request)(nil), // 1: berth.v1.Request
-	(*Family)(nil),  // 2: berth.v1.Family
-	(*Trace)(nil),   // 3: berth.v1.Trace
-	(*Reply)(nil),   // 4: berth.v1.Reply
-	(*Error)(nil),   // 5: berth.v1.Error
-	(*Ticket)(nil),  // 6: berth.v1.Ticket
-	(*Ask)(nil),     // 7: berth.v1.Ask
-	(*Answer)(nil),  // 8: berth.v1.Answer
-	(*Binding)(nil), // 9: berth.v1.Binding
+	(Op)(0),           // 0: berth.v1.Op
+	(Reply_Effect)(0), // 1: berth.v1.Reply.Effect
+	(*Request)(nil),   // 2: berth.v1.Request
+	(*Family)(nil),    // 3: berth.v1.Family
+	(*Trace)(nil),     // 4: berth.v1.Trace
+	(*Reply)(nil),     // 5: berth.v1.Reply
+	(*Error)(nil),     // 6: berth.v1.Error
+	(*Ticket)(nil),    // 7: berth.v1.Ticket
+	(*Ask)(nil),       // 8: berth.v1.Ask
+	(*Answer)(nil),    // 9: berth.v1.Answer
+	(*Binding)(nil),   // 10: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
-	2,  // 1: berth.v1.Request.family:type_name -> berth.v1.Family
-	3,  // 2: berth.v1.Request.trace:type_name -> berth.v1.Trace
-	5,  // 3: berth.v1.Reply.error:type_name -> berth.v1.Error
-	9,  // 4: berth.v1.Reply.binding:type_name -> berth.v1.Binding
-	0,  // 5: berth.v1.Ask.op:type_name -> berth.v1.Op
-	9,  // 6: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	6,  // 7: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
-	5,  // 8: berth.v1.Answer.error:type_name -> berth.v1.Error
-	9,  // 9: berth.v1.Answer.binding:type_name -> berth.v1.Binding
-	4,  // 10: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	9,  // 11: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
-	6,  // 12: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 1: berth.v1.Request.family:type_name -> berth.v1.Family
+	4,  // 2: berth.v1.Request.trace:type_name -> berth.v1.Trace
+	6,  // 3: berth.v1.Reply.error:type_name -> berth.v1.Error
+	10, // 4: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	1,  // 5: berth.v1.Reply.effect:type_name -> berth.v1.Reply.Effect
+	0,  // 6: berth.v1.Ask.op:type_name -> berth.v1.Op
+	10, // 7: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	7,  // 8: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
+	6,  // 9: berth.v1.Answer.error:type_name -> berth.v1.Error
+	10, // 10: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	5,  // 11: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
+	10, // 12: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	7,  // 13: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_call_proto_init() }
@@ -1567,7 +1646,7 @@ func file_berth_v1_call_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,

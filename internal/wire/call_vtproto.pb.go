@@ -45,6 +45,7 @@ func (m *Request) CloneVT() *Request {
 	r.DoubtedMs = m.DoubtedMs
 	r.Stream = m.Stream
 	r.Family = m.Family.CloneVT()
+	r.UnheardMs = m.UnheardMs
 	r.Resumed = m.Resumed
 	r.Throttled = m.Throttled
 	r.Subject = m.Subject
@@ -134,6 +135,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Opened = m.Opened
 	r.Unsaved = m.Unsaved
 	r.Replicated = m.Replicated
+	r.Effect = m.Effect
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -409,6 +411,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.UnheardMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnheardMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Family != nil {
 		size, err := m.Family.MarshalToSizedBufferVT(dAtA[:i])
@@ -747,6 +756,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.Effect != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Effect))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Opened {
 		i--
@@ -1499,6 +1515,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Family.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnheardMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnheardMs))
+	}
 	if m.Resumed {
 		n += 3
 	}
@@ -1631,6 +1650,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Opened {
 		n += 3
+	}
+	if m.Effect != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Effect))
 	}
 	if m.Congested {
 		n += 3
@@ -2412,6 +2434,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnheardMs", wireType)
+			}
+			m.UnheardMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnheardMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
@@ -3329,6 +3370,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Opened = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Effect", wireType)
+			}
+			m.Effect = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Effect |= Reply_Effect(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)

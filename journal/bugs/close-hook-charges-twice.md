@@ -6,7 +6,7 @@ Found by an outside test that built a product from the documents.
 
 **The cause.** A close stays owed until its hook has run, but that hook's calls got the receipts of 30 s that suit a message. So did those of the hooks for a destroy, for waking and for lost state.
 
-**The fix.** They all ask for kept receipts.
+**The fix.** They all ask for kept receipts. After a longer absence, [a note](../repeated-work.md) keeps the call from being made again.
 
 **The tests.** `TestTheCallsOfAHookThatStaysOwedAskForKeptReceipts` and `repeated-work.test.ts`.
 

@@ -6,7 +6,7 @@ Found by an outside test of the operator's tools.
 
 **The cause.** An imported actor's overdue alarms ring as soon as it has its state. Their calls created actors under keys that the import had yet to reach.
 
-**The fix.** The command first claims every key (`Restore.claim`). An actor that an import has made was already held until it had its state, so a call to it now waits. Actors with alarms or tasks get their state last.
+**The fix.** The command first claims every key (`Restore.claim`). An actor that an import has made was already held until it had its state, so a call to it now waits. Actors with alarms or tasks get their state last, and a step that meets a held actor loses no try.
 If some key cannot be claimed, those of its namespace are not given theirs, unless the operator says `--skip-failed`.
 
 | Option | Verdict |

@@ -14,4 +14,4 @@ To order every outcome so would make a replay of 10,000 steps take minutes. To o
 
 **The tests.** `TestALaterRunMeetsTheSameFailureFirst` and `replay.test.ts`.
 
-**The cost.** About 4 bytes for each step. Outcomes that an earlier release saved come first, in the order of asking.
+**The cost.** 3 bytes for each step. Outcomes that an earlier release saved come first, in the order of asking.

@@ -48,6 +48,7 @@ type receipts struct {
 	fencedUntil time.Duration // the age at which its last saved fence expires. Most actors have none to look for.
 
 	memory *memoryFences // nil unless room has been short, or state was lost
+	notes  *notes        // nil until it has any
 }
 
 // receipt has no pointers, so the garbage collector skips it.

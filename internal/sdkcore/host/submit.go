@@ -32,6 +32,7 @@ type Transaction struct {
 
 	// Only tasks set these.
 	key    string                          // of its calls to other actors, which a later generation may repeat
+	work   string                          // see Call.repeatedWork
 	run    *TaskRun                        // without which it must not start
 	record func(*Call, []byte) *wire.Error // adds to the writes of a handler that has succeeded
 }

@@ -279,6 +279,7 @@ func (k *tasks) windUp(t *task) {
 		k.s.submit(k.a, &Transaction{
 			Handler: k.a.kind.TaskEnds(t.info()),
 			key:     t.Key + "/",
+			work:    wire.TaskKey(t.id),
 			record: func(c *Call, _ []byte) *wire.Error {
 				c.taskWrites().add(0, told)
 				return nil

@@ -183,7 +183,7 @@ func (st *Step) execute() {
 		return
 	}
 	r.k.s.submit(r.k.a, &Transaction{
-		Handler: st.Handler, key: key, run: r, record: st.recordInTurn,
+		Handler: st.Handler, key: key, work: st.work(), run: r, record: st.recordInTurn,
 		Done: func(_ []byte, err *wire.Error) {
 			if err != nil {
 				st.whenRoom(func() { st.fail(err) })
@@ -233,7 +233,7 @@ func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.E
 				err = st.run.k.mayGrow(len(value))
 			}
 			if err != nil {
-				st.fail(err)
+				st.fail(try.calls.excuse(err))
 			} else {
 				st.finish(value, nil)
 			}
@@ -256,7 +256,7 @@ func (st *Step) abort() {
 
 // passing reports whether an error is Berth's own, and will pass. Nothing is given up for such a one.
 func passing(err *wire.Error) bool {
-	return err.Code == wire.CodeDiskFull || err.Code == wire.CodeOverloaded || err.Code == wire.CodeTimeout
+	return err.Code == wire.CodeDiskFull || err.Code == wire.CodeOverloaded || err.Code == wire.CodeTimeout || err.Code == wire.CodeHeld
 }
 
 // fail has a step tried again later. Its last failure is saved as its outcome, so that a task which catches that and goes on
@@ -334,7 +334,7 @@ func (s *Shard) CallFromStep(now time.Duration, try *Try, key, method string, bo
 		return
 	}
 	s.inRun(now, r, func() {
-		from := callOrigin{actor: r.k.a, key: try.Key, keepReceipt: true, replicated: r.Kind.Replicated}
+		from := callOrigin{actor: r.k.a, key: try.Key, work: try.step.work(), keepReceipt: true, replicated: r.Kind.Replicated}
 		s.addOutcall(r.k.caller(&try.calls), from, "", key, method, body, nil, done)
 	})
 }

@@ -9,13 +9,19 @@ import * as wire from "../src/wire/messages.js";
 import { Story } from "./story.js";
 
 const [MINUTE, HOUR] = [60_000, 3_600_000];
+const UPGRADED = create(wire.LeaseSchema, { term: 1n, session: 1n, duration: 1n, clusterVersion: 3 });
 const log = { info() {}, warn() {}, error() {} };
 
 const wallet = actor({
   name: "wallet",
   state: { total: 0 },
   sleepAfter: 1e9, // as if it were in use
-  methods: { charge: (c, cents: number) => (c.state.total += cents) },
+  methods: {
+    charge: (c, cents: number) => {
+      c.state.total += cents;
+      return "c".repeat(Math.min(cents, 2000));
+    },
+  },
 });
 type Wallet = typeof wallet;
 
@@ -165,4 +171,84 @@ test("a stream's call asks for a receipt that is kept", async () => {
   await story.call("say", { stream: true });
   await story.flow({ seq: 1n });
   equal((await innerCall(story))?.keepReceipt, true);
+});
+
+test("a call is not repeated after a long gap", async () => {
+  const withGap = (pay: (c: Handler) => Promise<unknown>) =>
+    failingAlarm(async (c) => (c.now() === 0 || c.now() > HOUR / 2) && pay(c));
+  deepEqual(await withGap((c) => charge(c, 1)), { total: 1, done: true });
+  deepEqual(await withGap((c) => throughRelay(c, 1)), { total: 1, done: true });
+  deepEqual(await withGap((c) => charge(c, 2000)), { total: 2000, done: false }, "a reply that is too long to keep");
+  deepEqual(await withGap((c) => charge(c, c.now() === 0 ? 1 : 10)), { total: 11, done: true }, "a new call");
+});
+
+test("a call says that its host died long ago", async () => {
+  const invoice = actor({
+    name: "invoice",
+    methods: { issue: (c) => c.alarms.set("due", 0) },
+    onAlarm: (c) => charge(c, 1),
+  });
+  const first = await Story.awake(invoice);
+  await first.hear(UPGRADED);
+  await first.call("issue");
+  await first.saved(1);
+  deepEqual(await first.ring(), ["save 2"]);
+  await first.saved(2);
+  equal((await innerCall(first))?.unheardMs, 0n);
+
+  const next = new Story(invoice);
+  next.time += HOUR;
+  await next.lease();
+  await next.hear(UPGRADED);
+  await next.state(first.saves.flatMap(({ entries }) => entries));
+  await next.ring();
+  const call = await innerCall(next);
+  equal(call?.unheardMs, BigInt(HOUR));
+  await next.hear(create(wire.ReplySchema, { seq: call?.seq }));
+  equal(next.saves[0]?.receiptBytes, first.saves[0]?.receiptBytes, "the note goes with its alarm");
+});
+
+test("a step that fails long after its call does not make that again", async () => {
+  const order = actor({
+    name: "order",
+    tasks: {
+      ship: (t) =>
+        t.step("ship", async (s) => {
+          await charge(s, 1);
+          await t.sleep("packing", HOUR);
+          if (s.failures === 0) throw new Error("the van has left");
+        }),
+    },
+    methods: { place: (c) => c.tasks.start("ship").id },
+  });
+  const cluster = new TestCluster([wallet, order], { log });
+  const id = await cluster.actor(order, "a").call.place();
+  await cluster.advance(HOUR + 10 * MINUTE);
+  deepEqual([cluster.actor(wallet, "ann").state.total, cluster.actor(order, "a").task(id)?.status], [1, "completed"]);
+});
+
+test("a step that meets a held actor loses no try", async () => {
+  let tries = 0;
+  let giveUp = (_why: string) => {};
+  const pay = (s: Pick<Handler, "actor">) =>
+    Promise.race([charge(s, ++tries), new Promise((_, fail) => (giveUp = fail))]);
+  const order = actor({
+    name: "order",
+    taskTries: 1,
+    tasks: { pay: (t) => t.step("pay", pay) },
+    methods: { place: (c) => c.tasks.start("pay") },
+  });
+  const story = await Story.awake(order);
+  await story.hear(UPGRADED);
+  await story.call("place");
+  for (const seq of [1, 2]) await story.saved(seq);
+  const error = { code: "held_for_restore" };
+  await story.hear(create(wire.ReplySchema, { seq: (await innerCall(story))?.seq, error }));
+  giveUp("the wallet is held");
+  await story.said();
+  await story.saved(3);
+  await story.wait(1000);
+  await story.ring();
+  await story.saved(4);
+  equal(tries, 2);
 });

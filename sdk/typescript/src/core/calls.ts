@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { toMilliseconds } from "../wire/frame.js";
 import { newRequest } from "../wire/generated/codec.js";
-import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
+import { RecallSchema, Reply_Effect, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
@@ -9,7 +9,7 @@ import { MayBeDone } from "./family.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
 import { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
-import { wantsRenewal } from "./renewal.js";
+import { mayRecur, wantsRenewal } from "./renewal.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
 import type { Transaction } from "./submit.js";
@@ -284,6 +284,7 @@ export class Calls {
     if (released && reply.error) reply.error.endsDoubt = released.fenced;
     if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";
     if (released?.request.replicated) reply.lastSave = toArray(this.#actor.storage.lastSave);
+    if (released && mayRecur(released.request)) reply.effect = released.wrote ? Reply_Effect.KEPT : released.led;
     shard.send(attempt.node, reply);
   }
 

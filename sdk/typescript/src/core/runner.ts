@@ -6,6 +6,7 @@ import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
 import { OutOfTurn } from "./early.js";
 import { clashOf, isInner } from "./family.js";
+import { MAY_BE_FORGOTTEN, mayHaveForgotten } from "./forgotten.js";
 import {
   Failure,
   Fenced,
@@ -354,6 +355,7 @@ export class Runner {
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {
     if (returned instanceof Failure) return returned;
     if (wrote && call && wasAnswered(this.#actor, call)) return ANSWERED;
+    if (wrote && call && mayHaveForgotten(this.#actor, call.request)) return MAY_BE_FORGOTTEN;
     if (wrote && call?.idempotencyKey && this.#actor.storage.receiptsAreTooMany) {
       return new Failure("overloaded", "this actor's host remembers too many recent writes");
     }

@@ -21,6 +21,9 @@ export class TaskCalls implements Origin {
   readonly returned = false;
   over = false;
   heldUp = false;
+  metHold = false;
+  /** The Save that has the notes of its calls. */
+  after = 0;
   uncaughtErrors = 0;
 
   readonly #tasks: Tasks;
@@ -31,13 +34,15 @@ export class TaskCalls implements Origin {
     tasks: Tasks,
     /** The same in every try of its step. */
     readonly outerKey = "",
+    /** See `repeatedWork`. */
+    readonly work?: string,
   ) {
     this.#tasks = tasks;
     this.actor = tasks.actor;
   }
 
   get maySpeak(): boolean {
-    return this.actor.leased;
+    return this.actor.storage.saved >= this.after && this.actor.leased;
   }
 
   get signal(): AbortSignal {

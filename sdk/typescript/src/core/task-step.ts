@@ -22,6 +22,7 @@ import {
   KEPT_FAILING,
   NEVER,
   STEP,
+  TASK_VALUE,
   toError,
 } from "./task.js";
 import { callTask, outcomeOf, TaskCalls } from "./task-calls.js";
@@ -44,6 +45,9 @@ const ASK_AGAIN_WITHIN = 10_000;
 export const NAME_RULE = `name is 1 to ${MAX_NAME} bytes of UTF-8, on one line`;
 const twoSteps = (name: string) =>
   new Failure("bad_request", `two steps are named "${name}": in a loop, put a number in the name`);
+/** A step's failure costs no try if it follows a call to an actor that waits for its state, as in a migration. */
+const excuse = (failure: Failure, calls?: Pick<Turn, "metHold">) =>
+  calls?.metHold && !isFinal(failure) ? new Failure("held_for_restore", failure.detail) : failure;
 const runOver = () => new Failure("aborted", "the task's run is over");
 
 /** Whether a step or an event may have a name. A line break would end its field in a server-sent event. */
@@ -218,7 +222,7 @@ export class Try {
       if (outcome instanceof Failure) step.run.failedTries.add(this.calls);
       step.whenRoom(() => {
         const value = this.#refusal ?? outcome; // its output would have a gap
-        if (value instanceof Failure) return step.fail(value);
+        if (value instanceof Failure) return step.fail(excuse(value, this.calls));
         const refusal = task.checkValue("a step's result", value) ?? actor.shard.quotas.grow(actor, value.length);
         return refusal ? step.fail(refusal) : step.finish(value);
       });
@@ -378,10 +382,11 @@ export class Step {
   #execute(): void {
     const { run, spec } = this;
     const key = this.#task.keyOf(spec.name);
+    const work = TASK_VALUE + this.#task.id + this.#entry;
     if (!spec.transaction) {
       if (this.#triedAt) run.freeNames(this.#triedAt);
       this.#triedAt = run.begun;
-      this.calls = new TaskCalls(this.#tasks, key);
+      this.calls = new TaskCalls(this.#tasks, key, work);
       spec.run?.(new Try(this, this.calls, this.#saved.failures));
       return;
     }
@@ -395,11 +400,19 @@ export class Step {
       );
       return refuse() ?? this.#task.checkValue("a step's result", value);
     };
+    let ran: Turn | undefined;
+    const prepare = (turn: Turn) => {
+      ran = turn;
+    };
     run.actor.calls.admitTransaction({
-      task: { job: { type: "transaction", name: `the step "${spec.name}"`, key, ...spec.transaction }, record },
+      task: {
+        job: { type: "transaction", name: `the step "${spec.name}"`, key, work, ...spec.transaction },
+        record,
+        prepare,
+      },
       answer: refuse,
       done: (outcome) => {
-        if (outcome instanceof Failure) this.whenRoom(() => this.fail(outcome));
+        if (outcome instanceof Failure) this.whenRoom(() => this.fail(excuse(outcome, ran)));
         else if (!run.over) this.#deliver();
       },
     });

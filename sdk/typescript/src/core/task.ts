@@ -52,7 +52,8 @@ export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.m
 /** Whether another try would be of no use. */
 export const isFinal = ({ code }: Failure): boolean => code === "bad_request" || code === "too_large";
 /** Whether a failure is Berth's own, and will pass. Nothing is given up for such a one. */
-export const isPassing = ({ code }: Failure): boolean => ["disk_full", "overloaded", "timeout"].includes(code);
+export const isPassing = ({ code }: Failure): boolean =>
+  ["disk_full", "overloaded", "timeout", "held_for_restore"].includes(code);
 export const toError = ({ code, detail }: Failure): wire.Error => Object.assign(newError(), { code, detail });
 export const checkValue = (what: string, value: Uint8Array): Failure | undefined =>
   tooLarge(`the bytes of ${what}`, value.length, MAX_BODY - 1024);
@@ -299,7 +300,13 @@ export class ActorTask {
       if (record.tries >= KEPT_FAILING) this.noteFailing(true);
     };
     const handler = (c: never) => onEnd(c, this.view);
-    const job = { type: "transaction", name: "onTaskEnd", key: `${record.key}/`, handler } as const;
+    const job = {
+      type: "transaction",
+      name: "onTaskEnd",
+      key: `${record.key}/`,
+      work: TASK + this.id,
+      handler,
+    } as const;
     all.onceSaved(() =>
       all.actor.calls.admitTransaction({ task: { job, record: (turn) => taskWritesOf(turn).add(0, told) }, done }),
     );

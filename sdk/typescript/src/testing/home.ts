@@ -72,7 +72,7 @@ export class Home implements Host {
         session: 1n,
         duration: toNanoseconds(FOREVER),
         takesEphemeral: true,
-        clusterVersion: 2,
+        clusterVersion: 3,
       }),
     );
   }
