@@ -28,10 +28,14 @@ func TestANodeThatCouldNeverBeReachedIsNotAdded(t *testing.T) {
 }
 
 func TestARepeatedAdditionWithAnotherURLIsRefused(t *testing.T) {
-	node := &wire.Enlisted{Name: "b1", Address: "b:1", Url: "http://b:2"}
+	node := &wire.Enlisted{Name: "b1", Address: "b:1", Url: "http://b:2", AddressFrom: map[string]string{"a": "b:9"}}
 	c, err := threeNodes().AddDatacenter("b", []*wire.Enlisted{node})
 	if err != nil {
 		t.Fatal(err)
+	}
+	node.AddressFrom = nil
+	if _, err := c.AddDatacenter("b", []*wire.Enlisted{node}); err != nil {
+		t.Errorf("a repeat that gives no routes: %v", err)
 	}
 	node.Url = "https://b:3"
 	if _, err := c.AddDatacenter("b", []*wire.Enlisted{node}); err == nil {

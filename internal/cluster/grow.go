@@ -20,7 +20,11 @@ func (c *Cluster) AddDatacenter(name string, nodes []*wire.Enlisted) (*Cluster, 
 		if !d.Added || !slices.EqualFunc(d.Nodes[:d.Founders()], nodes, same) {
 			return nil, fmt.Errorf("there is or was a datacenter named %s, with other nodes, and a name is never used again", name)
 		}
-		if !slices.EqualFunc(d.Nodes[:d.Founders()], nodes, Node.reachedAs) {
+		// A file has no routes, and `berth dc add` must still write the folders of a datacenter that was added with some.
+		agrees := func(n Node, e *wire.Enlisted) bool {
+			return n.reachedAs(e) || n.URL == e.Url && len(e.AddressFrom) == 0
+		}
+		if !slices.EqualFunc(d.Nodes[:d.Founders()], nodes, agrees) {
 			return nil, fmt.Errorf(`%s has been added with another "http" or "address_from" for a node, and a repeat cannot change that: `+
 				"edit the nodes' files and cluster.json, or retire it and add it under a new name", name)
 		}
