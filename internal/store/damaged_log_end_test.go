@@ -46,7 +46,11 @@ func TestDamageToTheEndOfTheLogIsCorruption(t *testing.T) {
 			must(t, writeAll(fs, newest, damage(data)))
 		}
 		kept := false
-		err = Salvage(fs, cfg.Dir, func(shard Salvaged) error { _, kept = shard.Data.Get(storeDamageKey(0)); return nil })
+		err = Salvage(fs, cfg.Dir, func(shard Salvaged) error {
+			_, found := shard.Data.Get(storeDamageKey(0))
+			kept = found && shard.Unread != nil
+			return nil
+		})
 		if !kept || !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: a salvage must give what is left (%v), and say that it is not all: %v", name, kept, err)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,8 @@ type Salvaged struct {
 	Data kv.Reader
 	// Doubtful reports whether some key in [from, to) may not be in Data as it was last written, because a file is missing.
 	Doubtful func(from, to []byte) bool
+	// Unread is why the latest writes, to any key, may be left out. It is nil if the log is whole.
+	Unread error
 	// LostKeys visits the keys that were written by the entries which the shard went on without. It is nil if those are not known.
 	LostKeys func(visit func(key []byte)) error
 }
@@ -47,15 +50,21 @@ func Salvage(fs vfs.FS, folder string, visit func(Salvaged) error) error {
 	if len(missing.Files) > 0 {
 		errs = append(errs, disk.Corruptf("these files are missing, or of the wrong size: %s", strings.Join(missing.Files, ", ")))
 	}
+	var unread error
 	log, err := raftlog.OpenWhatIsLeft(d, d.Shards, defaultLimits.segmentBytes)
 	if err != nil {
-		log, errs = nil, append(errs, fmt.Errorf("the latest writes are left out, since the log cannot be read: %w", err))
+		log, unread = nil, fmt.Errorf("the latest writes are left out, since the log cannot be read: %w", err)
 	} else if err := log.CheckEnd(); err != nil {
-		errs = append(errs, fmt.Errorf("the latest writes are left out: %w", err))
+		unread = fmt.Errorf("the latest writes are left out: %w", err)
+	}
+	errs = append(errs, unread)
+	visitNoting := func(found Salvaged) error {
+		found.Unread = cmp.Or(unread, found.Unread)
+		return visit(found)
 	}
 	for i := range d.Shards {
 		if shard := wire.Shard(i); d.Copy == nil || d.Copy.Shard == shard {
-			if err := salvageShard(d, data, missing, log, shard, visit); err != nil {
+			if err := salvageShard(d, data, missing, log, shard, visitNoting); err != nil {
 				errs = append(errs, fmt.Errorf("shard %d: %w", shard, err))
 			}
 		}
@@ -90,7 +99,7 @@ func salvageShard(d *disk.Disk, data *state.DB, missing *state.Missing, log *raf
 	if mark.Index == 0 && gaps == nil {
 		return unread
 	}
-	found := Salvaged{Owner: d.Owner, Shard: shard, Data: data.Reader(shard), Doubtful: gaps.Touch}
+	found := Salvaged{Owner: d.Owner, Shard: shard, Data: data.Reader(shard), Doubtful: gaps.Touch, Unread: unread}
 	if d.Copy != nil && log != nil && log.Shard(shard).Base() <= d.Copy.KeptUntil {
 		found.LostKeys = func(visit func(key []byte)) error {
 			return eachBatch(log.Shard(shard), d.Copy.KeptUntil, func(_ raftlog.Position, batch kv.Batch) error {

@@ -83,7 +83,14 @@ func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to str
 		}
 	}
 	stem := filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard))
-	keep(s.salvageFile(ctx, stem, header, source.Each, written))
+	own := func(add func(*wire.Bundle) error) error {
+		if err := source.Each(add); err != nil || shard.Unread == nil {
+			return err
+		}
+		// Nothing says which actors those writes were of. The file must still never pass for whole.
+		return add(&wire.Bundle{Shard: uint32(shard.Shard), Omitted: []*wire.Omission{{Key: fmt.Sprint("any actor of shard ", shard.Shard), Reason: shard.Unread.Error()}}})
+	}
+	keep(s.salvageFile(ctx, stem, header, own, written))
 	for _, each := range source.SetAside() {
 		keep(s.salvageFile(ctx, stem+"-copies", header, each, nil))
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"berth.dev/berth/internal/shard/lead"
@@ -48,5 +49,15 @@ func TestSalvageWritesEachCopyThatWasSetAsideToAnotherFile(t *testing.T) {
 	files, err := s.salvageShard(t.Context(), store.Salvaged{Data: twoSetAside{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
 	if err != nil || len(files) != 3 || files[1].Actors != 1 || files[2].Actors != 1 || files[1].File == files[2].File {
 		t.Fatalf("salvage writes %+v, with the error %v", files, err)
+	}
+}
+
+func TestWhatIsSalvagedWithoutAllOfItsLogIsNotWhole(t *testing.T) {
+	s, _ := sessionAt(t, nil)
+	shard := store.Salvaged{Data: twoSetAside{}, Doubtful: func(_, _ []byte) bool { return false }, Unread: store.ErrCorrupt}
+	shard.Shards = 1
+	files, _ := s.salvageShard(t.Context(), shard, t.TempDir())
+	if err := s.Verify(files[0].File); err == nil || !strings.Contains(err.Error(), "incomplete") {
+		t.Fatalf("the file is verified with %v", err)
 	}
 }
