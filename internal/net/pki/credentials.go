@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,12 +34,14 @@ type Credentials struct {
 	files   Files
 	current atomic.Pointer[reading]
 	seen    string // the files' content and modes, good or bad
+	refused bool   // that content is not in use
 }
 
 // reading is all the files at one time.
 type reading struct {
 	roots      *x509.CertPool
 	own, https tls.Certificate
+	expires    time.Time
 	signers    sync.Map // see Credentials.Signer
 }
 
@@ -79,6 +82,7 @@ func (c *Credentials) read() (err error) {
 			return fmt.Errorf("reading %s and %s: %w", f.HTTPSCert, f.HTTPSKey, err)
 		}
 	}
+	r.expires = r.firstExpiry()
 	c.current.Store(r)
 	return nil
 }
@@ -102,11 +106,15 @@ func (r *reading) parse(chain [][]byte) (*x509.Certificate, Identity, error) {
 // Reload reads the files again if they have changed. After an error, all is as it was. Only one goroutine may call it.
 func (c *Credentials) Reload() (changed bool, _ error) {
 	content := c.content()
-	if content == c.seen {
+	same := content == c.seen
+	if same && !c.refused {
 		return false, nil
 	}
-	c.seen = content
-	return true, c.read()
+	err := c.read() // even of the same files, since a certificate may have become valid
+	if c.seen, c.refused = content, err != nil; same && c.refused {
+		return false, nil
+	}
+	return true, err
 }
 
 // Watch reloads until ctx ends, and calls reloaded whenever that has changed anything.
@@ -131,13 +139,21 @@ func (c *Credentials) Watch(ctx context.Context, log *slog.Logger, reloaded func
 	}
 }
 
-// Expires is when the first of the node's certificates does.
-func (c *Credentials) Expires() time.Time {
-	r := c.current.Load()
-	if r.https.Leaf.NotAfter.Before(r.own.Leaf.NotAfter) {
-		return r.https.Leaf.NotAfter
+// Expires is when the first of the node's certificates does, or of those that vouch for them.
+func (c *Credentials) Expires() time.Time { return c.current.Load().expires }
+
+// firstExpiry goes by the chain to a root that lasts longest. Whoever checks a separate certificate for HTTPS has roots of its own.
+func (r *reading) firstExpiry() time.Time {
+	own, _ := x509.ParseCertificates(slices.Concat(r.own.Certificate...)) // read has verified them
+	chains, _ := chainsOf(own, r.roots)
+	var last time.Time
+	for _, chain := range chains {
+		first := slices.MinFunc(append(chain, r.https.Leaf), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(last) {
+			last = first.NotAfter
+		}
 	}
-	return r.own.Leaf.NotAfter
+	return last
 }
 
 // Check says why the peer of a connection is not a node under the present roots, if it is not.

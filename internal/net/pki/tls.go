@@ -98,12 +98,7 @@ func verify(chain []*x509.Certificate, roots *x509.CertPool) (Identity, error) {
 	if len(chain) == 0 {
 		return Identity{}, untrusted(chain, errors.New("there is none"))
 	}
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), DNSName: ServerName}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	options.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-	if _, err := chain[0].Verify(options); err != nil {
+	if _, err := chainsOf(chain, roots); err != nil {
 		return Identity{}, untrusted(chain, err)
 	}
 	id := identityOf(chain[0])
@@ -111,6 +106,16 @@ func verify(chain []*x509.Certificate, roots *x509.CertPool) (Identity, error) {
 		return id, untrusted(chain, errors.New("its subject must have one OU, which is the node's datacenter"))
 	}
 	return id, nil
+}
+
+// chainsOf returns each valid way from a node's certificate to a root.
+func chainsOf(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), DNSName: ServerName}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	options.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	return chain[0].Verify(options)
 }
 
 func untrusted(chain []*x509.Certificate, why error) error {
