@@ -142,3 +142,16 @@ func TestARepeatedDefinitionIsNotConfirmedFromAReplacedRecord(t *testing.T) {
 		t.Fatalf("a answers {%v}", answer)
 	}
 }
+
+// The actor's new home may have had its turn in the round before the actor came.
+func TestABackupCoversTheActorsThatHaveLeftARetiredDatacenter(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.ask(dcB, &wire.Evacuate{Close: 1 << dcA, Retire: true})
+	s.run(20 * time.Second)
+	for _, dc := range []wire.DC{dcB, dcC} {
+		if _, bundle := s.backUp(dc, func() {}); len(bundle.GetActors()) == 0 {
+			t.Errorf("the backup of %c lacks the actor", names[dc])
+		}
+	}
+}

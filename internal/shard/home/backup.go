@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/recovery"
@@ -55,6 +56,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), prospects: h.Recovery.Prospects(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.dir.Failover.Held(),
+		answersFor: slices.Collect(quorum.Set(h.dir.Closure.Record().GetLeaving()).With(h.t.DC()).All()),
 	}
 	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), h.datedAt
 	h.t.Aside(func() {
@@ -176,6 +178,7 @@ type bundleReader struct {
 	life, intactSince uint32
 	now               uint64
 	failoverLease     uint64
+	answersFor        []wire.DC // this datacenter, and those that may be retired before their turn in the round
 
 	bundle *wire.Bundle
 	size   int
@@ -222,7 +225,8 @@ func (r *bundleReader) readRange() (next []byte) {
 	return r.h.dir.ScanLive(r.request.From, func(b *wire.Binding) bool {
 		// However long ago an actor left, the last file from here may be all that there is of it until it has been restored.
 		awaited := leftSince(b, here, 0) && r.holds.Unreleased(b)
-		if b.Home == here || arriving[b.Key] || leftSince(b, here, r.roundStart) || awaited {
+		left := slices.ContainsFunc(r.answersFor, func(dc wire.DC) bool { return leftSince(b, dc, r.roundStart) })
+		if b.Home == here || arriving[b.Key] || left || awaited {
 			r.add(b)
 		} else if r.holds.Orphan(b) && r.holdsCopy(b) {
 			r.omit(b, wire.AwaitsRecovery)
