@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
@@ -205,14 +206,21 @@ func (n *node) refuseSuperseded(other wire.Addr, process uint64) error {
 	return nil
 }
 
-// heedRefusal stops this node if a peer has found it superseded. Another datacenter has a say only if this one has no other node.
+// heedRefusal stops this node if a peer has found it superseded. Other datacenters have a say only if this one has no other node,
+// or if no majority is left without them. Its neighbours have then been replaced too, and would never tell it.
 func (n *node) heedRefusal(by wire.Addr, refusal *transport.Refusal) {
 	switch neighbour := by.DC() == n.self.DC(); {
-	case refusal.Code == wire.CodeSuperseded && (neighbour || len(n.nodes().NodesOf(n.self.DC())) == 1):
+	case refusal.Code == wire.CodeSuperseded && (neighbour || len(n.nodes().NodesOf(n.self.DC())) == 1 || n.shutOutBy(by.DC())):
 		n.dismissal.CompareAndSwap(nil, &errSuperseded)
 	case refusal.Code == wire.CodeDisplaced && neighbour:
 		n.displaced.Store(true)
 	}
+}
+
+// shutOutBy notes that a datacenter has found this process superseded, and reports whether those that have not are no majority.
+func (n *node) shutOutBy(dc wire.DC) bool {
+	c, refusing := n.nodes(), quorum.Set(n.supersededIn.Or(1<<dc)).With(dc)
+	return !c.Voters().Quorum(c.Everyone() &^ refusing)
 }
 
 // supersededHere is for a neighbour, which may have restarted since, and may still have an old machine's address for a name.

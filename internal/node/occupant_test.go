@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
@@ -106,5 +107,17 @@ func TestLateNewsOfOldProcessesDoesNotPushOutTheLast(t *testing.T) {
 	}
 	if second.learnSuperseded(first.supersededHere()); second.refuseSuperseded(other, last) == nil {
 		t.Error("the second neighbour has not learned of the restart")
+	}
+}
+
+func TestAWholeDatacenterThatWasReplacedStopsOnTheOthersWord(t *testing.T) {
+	c := &cluster.Cluster{Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, 3)}, {Nodes: make([]cluster.Node, 3)}, {Nodes: make([]cluster.Node, 3)}}}
+	n := &node{self: wire.NodeAddr(2, 0)}
+	n.roster.current.Store(c)
+	for i, by := range []wire.Addr{wire.NodeAddr(0, 0), wire.NodeAddr(0, 1), wire.NodeAddr(1, 0)} {
+		n.heedRefusal(by, &transport.Refusal{Code: wire.CodeSuperseded})
+		if stops := n.dismissal.Load() != nil; stops != (by.DC() == 1) {
+			t.Errorf("after %d refusals, that it stops is %v", i+1, stops)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -26,11 +27,13 @@ const protocolOfVersions = 8
 type outdatedPeer struct {
 	conn         atomic.Pointer[transport.Conn]
 	refusedUntil atomic.Int64 // on clock.Now
+	first        atomic.Bool  // its release is the first
 }
 
 // serve holds a connection open until it ends.
-func (o *outdatedPeer) serve(conn *transport.Conn, bulk bool) {
+func (o *outdatedPeer) serve(conn *transport.Conn, theirs *wire.Versions, bulk bool) {
 	if !bulk {
+		o.first.Store(theirs == nil)
 		o.conn.Store(conn)
 		defer o.conn.CompareAndSwap(conn, nil)
 	}
@@ -91,9 +94,48 @@ func (n *node) tellOutdated(f wire.Frame) {
 	if _, ok := f.Body.(*wire.Renew); !ok || f.From.DC() != n.self.DC() {
 		return
 	}
+	founders := n.nodes().Founders().Len()
 	for other, l := range n.links() {
-		if conn := l.outdated.conn.Load(); conn != nil && other.DC() == f.To.DC() {
-			conn.Send(f)
+		if other.DC() == f.To.DC() {
+			l.outdated.tell(f, founders)
 		}
+	}
+	for other, o := range n.oldRetirees.Range {
+		if other.(wire.Addr).DC() == f.To.DC() {
+			o.(*outdatedPeer).tell(f, founders)
+		}
+	}
+}
+
+// tell passes on a Renew. The first release ignores declarations unless they are of just the datacenters that it knows.
+func (o *outdatedPeer) tell(f wire.Frame, founders int) {
+	conn := o.conn.Load()
+	if conn == nil {
+		return
+	}
+	if lives := f.Body.(*wire.Renew).FirstLives; o.first.Load() && len(lives) > founders {
+		f.Body = &wire.Renew{FirstLives: lives[:founders]}
+	}
+	conn.Send(f)
+}
+
+// tellOldRetiree follows a greeting. The first release makes no sense of a roster that has retired its datacenter, and has no link
+// any more. So it is given a connection for a while, on which to hear the declaration.
+func (n *node) tellOldRetiree(other wire.Addr, theirs *wire.Versions) {
+	c, peer := n.nodes(), new(outdatedPeer)
+	if theirs != nil || !c.Has(other) || !c.Retired(other.DC()) || !n.knowsLost(other.DC()) {
+		return
+	}
+	if _, telling := n.oldRetirees.LoadOrStore(other, peer); telling {
+		return
+	}
+	defer n.oldRetirees.Delete(other)
+	ctx, cancel := context.WithTimeout(n.running, outdatedFor)
+	defer cancel()
+	hello := &wire.Hello{Role: wire.Hello_NODE, Addr: uint64(n.self), Cluster: c.ID, Process: n.process}
+	n.stateVersions(hello, other, true)
+	if conn, _, err := transport.Dial(ctx, c.Route(n.self.DC(), other), n.credentials.Dial(identity(c, other)), hello); err == nil {
+		context.AfterFunc(ctx, conn.Close)
+		peer.serve(conn, theirs, false)
 	}
 }

@@ -19,7 +19,16 @@ var (
 	errLeft    = errors.New("this node has left the cluster")
 	errRemoved = finalError("this node has been removed from the cluster, and holds nothing that the cluster needs: " +
 		"delete its folder; to use the machine again, `berth node add` it under a new name")
+	errRetired = finalError("this node has been removed from the cluster, since its datacenter is retired. If that went on serving after it was " +
+		"declared lost, `berth backup salvage` reads those writes from its folder. Then delete the folder")
 )
+
+func whyRemoved(c *cluster.Cluster, node wire.Addr) error {
+	if c.Retired(node.DC()) {
+		return errRetired
+	}
+	return errRemoved
+}
 
 // roster keeps up with the nodes that are added and removed. News of them passes from any node to any other.
 type roster struct {
@@ -132,7 +141,7 @@ func (n *node) keepRoster(ctx context.Context, dir string, quit func(error)) {
 			n.stamp.accept(c)
 		}
 		if c.Node(n.self).Standing == cluster.Removed {
-			quit(errRemoved)
+			quit(whyRemoved(c, n.self))
 		}
 	}
 }

@@ -77,7 +77,9 @@ func TestFinishingAnUpgrade(t *testing.T) {
 	}{
 		{name: "all are new", c1: follows, want: "3 3 []"},
 		{name: "one is old", c1: func(*wire.Versions) *wire.Report { return new(wire.Report) }, want: "1 1 []not_upgraded", says: "earlier release: c1"},
-		{name: "one is newer", c1: func(*wire.Versions) *wire.Report { return &wire.Report{Versions: &wire.Versions{Newest: wire.NewestVersion + 1}} }, want: "1 1 []not_upgraded", says: "a1, b1"},
+		{name: "one is newer", c1: func(*wire.Versions) *wire.Report {
+			return &wire.Report{Versions: &wire.Versions{Newest: wire.NewestVersion + 1}}
+		}, want: "1 1 []not_upgraded", says: "a1, b1"},
 		{name: "one is silent", c1: silent, want: "1 1 []unavailable", says: "do not answer: c1"},
 		{name: "one is lost", c1: silent, lost: true, want: "3 3 []"},
 		{name: "a lost one answers, and is old", c1: func(*wire.Versions) *wire.Report { return new(wire.Report) }, lost: true, want: "1 1 []not_upgraded"},

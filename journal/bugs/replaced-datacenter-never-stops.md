@@ -1,0 +1,11 @@
+# The old machines of a replaced datacenter never stopped
+
+**How it showed.** An outside test of the operator's tools cut off a datacenter of three nodes, declared it lost, and replaced it under the same names. 40 s after the heal the old machines still took writes for an actor that ran elsewhere.
+
+**Cause.** The others refused them as superseded, so they got no link on which to hear the declaration. And a node heeded that refusal only from a neighbour, all of which were old too.
+
+**Fix.** It also stops once the datacenters that have not refused it are no majority (`node/occupant.go: shutOutBy`). Heeding any one lost: a single stale cache of names could then stop a sound node.
+
+**Test.** `TestAWholeDatacenterThatWasReplacedStopsOnTheOthersWord`.
+
+**Cost.** None. The old machines must themselves run this release.
