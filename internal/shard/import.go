@@ -40,6 +40,6 @@ func (l *Leader) importPiece(m *wire.Restore, p *wire.Piece, done func(*wire.Ver
 	}
 	l.dir.Resolve(&directory.Query{
 		Key: p.Key, Need: directory.Current, Version: p.Version, Create: p.Page == 0, Home: l.t.DC(), NamedHome: true, Import: source,
-		Done: found, Expires: l.t.Now + askLife,
+		HostVersion: p.HostVersion, Done: found, Expires: l.t.Now + askLife,
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -105,7 +106,7 @@ func TestOneHostsListsFromManyShardsDoNotFillALink(t *testing.T) {
 		t.Errorf("a node that leads every shard sends a peer %d MiB in a second", all.bytes>>20)
 	}
 	for i, s := range all.stages {
-		if dir := s.leaders[dcB].dir; dir.NeedMethod(dcA, methods[0], "get") != nil || dir.NeedHostVersion(dcA, methods[0], 1) != nil {
+		if dir := s.leaders[dcB].dir; dir.NeedMethod(dcA, methods[0], "get") != nil || dir.NeedFit(dcA, directory.Needs{Key: methods[0], HostVersion: 1, Host: directory.Always}) != nil {
 			t.Fatalf("shard %d lacks a list", i)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -84,7 +85,9 @@ func TestHostsVersionsAreSentOnlyToThoseWhoLackThem(t *testing.T) {
 	t.Parallel()
 	s, sent := newStage(t, 3), 0
 	s.onRenew = func(m *wire.Renew) { sent += len(m.Newest) }
-	knows := func(version uint64) bool { return s.leaders[dcB].dir.NeedHostVersion(dcA, kind+"k", version) == nil }
+	knows := func(version uint64) bool {
+		return s.leaders[dcB].dir.NeedFit(dcA, directory.Needs{Key: kind + "k", HostVersion: version, Host: directory.Always}) == nil
+	}
 	h := s.hostNamed(t, "a1")
 
 	s.deploy(h, 2)

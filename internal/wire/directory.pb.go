@@ -1007,7 +1007,11 @@ type Newest struct {
 	// All of those hosts ask for automatic failover.
 	FailsOver bool `protobuf:"varint,3,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
 	// Some of its hosts are of release 0.1.0. If kind is only a namespace, that may be so of any kind in it.
-	HasOldHost    bool `protobuf:"varint,4,opt,name=has_old_host,json=hasOldHost,proto3" json:"has_old_host,omitempty"`
+	HasOldHost bool `protobuf:"varint,4,opt,name=has_old_host,json=hasOldHost,proto3" json:"has_old_host,omitempty"`
+	// All the hosts of that version are of release 0.1.0.
+	PredatesTasks bool `protobuf:"varint,5,opt,name=predates_tasks,json=predatesTasks,proto3" json:"predates_tasks,omitempty"`
+	// Set in place of all else: a kind in the catalog that has no host now. Release 0.2.0 would take one under kind to have a host.
+	Hostless      string `protobuf:"bytes,6,opt,name=hostless,proto3" json:"hostless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1072,20 @@ func (x *Newest) GetHasOldHost() bool {
 		return x.HasOldHost
 	}
 	return false
+}
+
+func (x *Newest) GetPredatesTasks() bool {
+	if x != nil {
+		return x.PredatesTasks
+	}
+	return false
+}
+
+func (x *Newest) GetHostless() string {
+	if x != nil {
+		return x.Hostless
+	}
+	return ""
 }
 
 // Grant says: until asked_at + duration, every change to an actor homed here is in the feed
@@ -1703,14 +1721,16 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\fhas_majority\x18\x05 \x01(\bR\vhasMajority\x12\x18\n" +
 	"\aholders\x18\x06 \x01(\rR\aholders\x12#\n" +
 	"\rholders_since\x18\a \x01(\x04R\fholdersSince\x12#\n" +
-	"\rholders_lease\x18\b \x01(\x04R\fholdersLease\"\x80\x01\n" +
+	"\rholders_lease\x18\b \x01(\x04R\fholdersLease\"\xc3\x01\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12\x1d\n" +
 	"\n" +
 	"fails_over\x18\x03 \x01(\bR\tfailsOver\x12 \n" +
 	"\fhas_old_host\x18\x04 \x01(\bR\n" +
-	"hasOldHost\"\xda\x04\n" +
+	"hasOldHost\x12%\n" +
+	"\x0epredates_tasks\x18\x05 \x01(\bR\rpredatesTasks\x12\x1a\n" +
+	"\bhostless\x18\x06 \x01(\tR\bhostless\"\xda\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1a\n" +

@@ -311,6 +311,8 @@ func (m *Newest) CloneVT() *Newest {
 	r.HostVersion = m.HostVersion
 	r.FailsOver = m.FailsOver
 	r.HasOldHost = m.HasOldHost
+	r.PredatesTasks = m.PredatesTasks
+	r.Hostless = m.Hostless
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1439,6 +1441,23 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Hostless) > 0 {
+		i -= len(m.Hostless)
+		copy(dAtA[i:], m.Hostless)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hostless)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.PredatesTasks {
+		i--
+		if m.PredatesTasks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasOldHost {
 		i--
 		if m.HasOldHost {
@@ -2326,6 +2345,13 @@ func (m *Newest) SizeVT() (n int) {
 	}
 	if m.HasOldHost {
 		n += 2
+	}
+	if m.PredatesTasks {
+		n += 2
+	}
+	l = len(m.Hostless)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4954,6 +4980,58 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOldHost = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredatesTasks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PredatesTasks = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hostless", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hostless = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

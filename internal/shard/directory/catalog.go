@@ -269,16 +269,6 @@ func (d *Directory) NeedMethod(dc wire.DC, key, method string) *wire.Error {
 	return wire.Errorf(wire.CodeUnknownName, "no host in %s has ever run %s", d.name(dc), kind)
 }
 
-// NeedHostVersion returns an error unless another datacenter has lately had a host for the key of that version or higher.
-func (d *Directory) NeedHostVersion(dc wire.DC, key string, version uint64) *wire.Error {
-	kind := wire.KindOf(key)
-	if version == 0 || slices.ContainsFunc(d.peer(dc).newest.get(), func(n *wire.Newest) bool { return n.Kind == kind && n.HostVersion >= version }) {
-		return nil
-	}
-	d.t.Note("kept an actor from an older datacenter")
-	return wire.NoNewerHost(d.name(dc), kind, version)
-}
-
 // WithOldHost returns another datacenter that had a host of release 0.1.0 when it was last heard: for a kind, or for many of its namespace.
 func (d *Directory) WithOldHost(kind string) (_ wire.DC, found bool) {
 	namespace := wire.NamespaceOf(kind)

@@ -20,6 +20,10 @@ type Directory struct {
 	newest ownList[*wire.Newest]
 	// HasHost reports whether a kind has one here.
 	HasHost func(kind string) bool
+	// HostsOf describes those of one kind that may be given actors, or returns nil if there are none.
+	HostsOf func(kind string) *wire.Newest
+	// CopiedVersion returns the version of the host that wrote an actor's copy here, if there is one.
+	CopiedVersion func(*wire.Binding) (version uint64, found bool)
 	// LateLosses lists the losses that every datacenter must hear of, and HeardOfLosses is given another's list.
 	LateLosses    func() []*wire.Loss
 	HeardOfLosses func([]*wire.Loss)

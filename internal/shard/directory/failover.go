@@ -143,6 +143,15 @@ func (f *Failover) hasMajority() bool {
 	return !unsurveyed && f.d.consensus.Voters.Quorum(f.d.InReach())
 }
 
+// leaseless reports whether a datacenter is known to be unable to get a lease.
+func (f *Failover) leaseless(dc wire.DC) bool {
+	if dc == f.d.t.DC() {
+		return !f.hasMajority()
+	}
+	w := &f.of(dc).watch
+	return w.asks && !w.hasMajority
+}
+
 // fill adds to a Renew.
 func (f *Failover) fill(m *wire.Renew) *wire.Renew {
 	number := f.of(f.d.t.DC()).number()

@@ -28,6 +28,7 @@ type leaseWatch struct {
 	holds       uint64        // the number of that lease
 	backAt      time.Duration // the end of its last silence
 	suspects    quorum.Set
+	asks        bool // for a lease
 	hasMajority bool
 	kinds       map[string]bool // that fail over there
 }
@@ -37,6 +38,7 @@ func (f *Failover) hear(from *failoverLease, news *wire.FailoverNews) {
 	if now-max(w.renewedAt, f.d.listeningSince) >= silence {
 		w.backAt = now
 	}
+	w.asks = news.GetLease() != 0
 	if w.renewedAt, w.hasMajority = now, news.GetHasMajority(); news.GetHeld() {
 		w.heldAt, w.holds = now, news.Lease
 	}

@@ -61,7 +61,9 @@ func (d *Directory) hearLists(p *peer, m *wire.Renew) (pressing bool) {
 	asksMethods, asksNewest := p.methods.onOffer(d.t.Now, m.OffersMethods), p.newest.onOffer(d.t.Now, m.OffersNewest)
 	p.sentMethods.onRenew(m.HasMethods, m.WantsMethods)
 	p.sentNewest.onRenew(m.HasNewest, m.WantsNewest)
-	return asksMethods || asksNewest || m.WantsMethods && p.sentMethods.lacks(d.methodsSum) || m.WantsNewest && p.sentNewest.lacks(d.newest.sum)
+	// A short list that has changed and changed back was not sent again, and the peer would go on taking a host for gone.
+	wantsNewest := m.WantsNewest || m.HasNewest != 0 && d.newest.bytes <= longListBytes
+	return asksMethods || asksNewest || m.WantsMethods && p.sentMethods.lacks(d.methodsSum) || wantsNewest && p.sentNewest.lacks(d.newest.sum)
 }
 
 // sentList is how far a peer has got with one of this shard's lists.

@@ -103,6 +103,9 @@ func (d *Directory) gone() bool {
 
 func (d *Directory) orphan(b *wire.Binding) bool { return b.Live() && b.HomeLife < d.firstLife[b.Home] }
 
+// HomeIsLost reports whether b is a live actor whose home has been declared lost.
+func (d *Directory) HomeIsLost(b *wire.Binding) bool { return d.orphan(b) }
+
 // Orphan reports whether b is a live actor whose home has been declared lost, or whose failover lease has ended.
 func (d *Directory) Orphan(b *wire.Binding) bool { return d.orphan(b) || d.Failover.Ended(b) }
 
@@ -155,10 +158,10 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(wire.Errorf(err.Code, "%s: start one there first, or name a datacenter that has one", err.Detail))
 		return
 	}
-	home, found := d.homeForOrphan(b)
-	if !found {
+	home, err := d.homeForOrphan(q, b)
+	if err != nil {
 		// The actor exists, so its name is not unknown. The call can succeed once a host for it starts.
-		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home is gone, and no datacenter in reach that may hold it runs %s", wire.KindOf(q.Key)))
+		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home is gone, and no datacenter in reach that may hold it runs %s: %s", wire.KindOf(q.Key), err.Detail))
 		return
 	}
 	if err := d.MayPropose(q.Key); err != nil {
@@ -204,25 +207,4 @@ func (d *Directory) renewInPlace(q *Query, record *wire.Record) {
 	claim := Successor(record.Binding)
 	claim.FailoverLease = d.Failover.LeaseAfter(claim, claim.Home)
 	d.propose(record, claim, []*Query{q})
-}
-
-// homeForOrphan returns this datacenter if it runs the key's kind, and otherwise the most central one in reach that does.
-// Only those in the namespace's list count.
-func (d *Directory) homeForOrphan(b *wire.Binding) (home wire.DC, found bool) {
-	key := b.Key
-	within := d.t.StandbyOf(wire.NamespaceOf(key)).Within
-	if within.Allows(d.t.DC()) && !d.Closure.Closed(d.t.DC()) && d.NeedMethod(d.t.DC(), key, "") == nil {
-		return d.t.DC(), true
-	}
-	ranks := d.consensus.Ranks
-	for _, p := range d.peers {
-		if p.dc == b.Home && !d.orphan(b) { // it is heard, but cannot get a lease
-			continue
-		}
-		runsKind := d.Hears(p.dc) && d.NeedMethod(p.dc, key, "") == nil
-		if runsKind && within.Allows(p.dc) && !d.Closure.Closed(p.dc) && (!found || ranks[p.dc] > ranks[home]) {
-			home, found = p.dc, true
-		}
-	}
-	return home, found
 }

@@ -39,6 +39,10 @@ type Query struct {
 	NamedHome bool
 	// Import goes in the claim of a Create.
 	Import *wire.Import
+	// HostVersion is the lowest that may run the state which a Create is for.
+	HostVersion uint64
+	// Destroys lets an orphan have a home that cannot run it.
+	Destroys bool
 	// AdoptHere refuses an orphan that this datacenter cannot run, which would otherwise be given to one that can.
 	AdoptHere bool
 	// Adoptions is optional. An orphan that it has no room for is the Binding of a Result with a retryable error.
@@ -175,11 +179,7 @@ func (d *Directory) mayClaim(q *Query) (wire.DC, *wire.Error) {
 	if err := d.NeedMajority(); err != nil {
 		return 0, err
 	}
-	home, err := d.homeForClaim(q)
-	if err != nil {
-		return 0, err
-	}
-	return home, d.NeedMethod(home, q.Key, q.Method)
+	return d.homeForClaim(q)
 }
 
 // fail says "maybe" once a claim has been made for the query, since others may yet finish that.

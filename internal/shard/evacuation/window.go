@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/shard/lead"
@@ -92,7 +91,7 @@ func (w *window) advance() {
 		if bytes >= home.PrecopyBytes {
 			bytes = precopiedBytes
 		}
-		if len(w.moving) > 0 && w.bytes+bytes > windowBytes || !w.begin(b, 0) {
+		if len(w.moving) > 0 && w.bytes+bytes > windowBytes || !w.begin(b) {
 			return
 		}
 		w.moving[b.Key], w.bytes = move{w.t.Now, bytes}, w.bytes+bytes
@@ -100,24 +99,10 @@ func (w *window) advance() {
 	}
 }
 
-// begin moves an actor to the nearest datacenter that has not refused it. It reports false if it must be called again.
-func (w *window) begin(b *wire.Binding, refused quorum.Set) bool {
-	within := w.t.StandbyOf(wire.NamespaceOf(b.Key)).Within
-	target, err := w.dir.HomeForEvacuee(b.Key, refused)
-	if err != nil {
-		if refused == 0 {
-			w.obstruct(b, err)
-		}
-		return true
-	}
+// begin reports false if it must be called again.
+func (w *window) begin(b *wire.Binding) bool {
 	w.t.Note("began to move an actor out of an evacuated datacenter")
-	return w.keeper.Move(b, target, within, func(err *wire.Error) {
-		w.obstruct(b, err)
-		// A full disk, or hosts that are too old, are the target's own trouble.
-		if ownTrouble := err.Code == wire.CodeNoHost || err.Code == wire.CodeDiskFull; ownTrouble && w.dir.Closure.Closed(w.t.DC()) {
-			w.begin(b, refused.With(target))
-		}
-	})
+	return w.keeper.Move(b, func(err *wire.Error) { w.obstruct(b, err) })
 }
 
 func (w *window) obstruct(b *wire.Binding, err *wire.Error) {

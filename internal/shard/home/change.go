@@ -205,11 +205,7 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if h.halfReplaced(c.Binding) || awaitsImport(h, c.Binding) {
 		return h.errHeld(c.Binding)
 	}
-	if err := h.dir.NeedMethod(c.Target, c.Binding.Key, ""); err != nil {
-		return err
-	}
-	_, last := h.placement(c.Binding)
-	return h.dir.NeedHostVersion(c.Target, c.Binding.Key, last.hostVersion)
+	return h.dir.NeedFit(c.Target, h.Needs(c.Binding))
 }
 
 // hookAwaitsResume reports whether a change is a destroy whose hook cannot run, because its namespace is suspended.
@@ -310,6 +306,11 @@ func (h *Home) stop(c *change) {
 		h.t.Note("moved an actor to where it was")
 		h.propose(c, c.successor())
 	case c.Op == wire.Op_MOVE:
+		// It may have begun a task, or run on a newer host, since the move began.
+		if err := h.dir.NeedFit(c.Target, h.Needs(c.Binding)); err != nil {
+			c.giveUpMove(h, err)
+			return
+		}
 		c.hostVersion = last.hostVersion
 		h.startCopy(c, last.generation+1)
 	case c.Op == wire.Op_DESTROY:

@@ -4,25 +4,55 @@ import (
 	"maps"
 	"slices"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
 )
 
 // In a Renew, a kind's version takes at most newestOverhead more than its name.
-const maxNewestBytes, newestOverhead = 1 << 20, 20
+const maxNewestBytes, newestOverhead = 1 << 20, 22
 
 // newestList keeps what Newest returns, since each Renew asks, and making it visits every kind.
 type newestList struct {
 	list []*wire.Newest
 	// It follows from these.
-	basis    newestBasis
-	versions map[*program]uint64
+	basis  newestBasis
+	offers map[*program]offer
+}
+
+// offer is what some hosts can run.
+type offer struct {
+	any        bool   // one is not draining
+	version    uint64 // the highest among those that are fit
+	knowsTasks bool   // one of that version or higher does
+}
+
+func (h *Home) offerOf(all hosts) offer {
+	version := h.newestAmong(all)
+	return offer{
+		any: slices.ContainsFunc(all, func(s *session) bool { return !s.draining }), version: version,
+		knowsTasks: slices.ContainsFunc(all.from(version), func(s *session) bool { return !s.draining && s.knowsTasks }),
+	}
+}
+
+// HostsOf describes a kind's hosts, or returns nil if none takes actors.
+func (h *Home) HostsOf(kind string) *wire.Newest {
+	if o := h.offerOf(h.byKind.of(kind)); o.any {
+		return &wire.Newest{HostVersion: o.version, PredatesTasks: !o.knowsTasks}
+	}
+	return nil
+}
+
+// Needs returns what one of this home's actors asks of its next.
+func (h *Home) Needs(b *wire.Binding) directory.Needs {
+	_, last := h.placement(b)
+	return directory.Needs{Key: b.Key, HostVersion: last.hostVersion, FailsOver: b.FailoverLease != 0, HasTasks: func() bool { return hasTasks(h, b, last) }}
 }
 
 type newestBasis struct {
 	programChanges uint64
 	oldHostChanges uint64
 	clusterVersion uint32
-	anyClosed      bool
+	everyKind      bool
 }
 
 // newest returns the highest version among a kind's hosts that are fit.
@@ -37,17 +67,17 @@ func (h *Home) newestAmong(all hosts) uint64 {
 	return 0
 }
 
-// Newest returns the highest version of host that there is for each kind. The list is never changed.
+// Newest returns the highest version of host that there is for each kind, and names the kinds that have none. The list is never changed.
 func (h *Home) Newest() []*wire.Newest {
 	known := &h.newestList
-	basis := newestBasis{h.programs.changes, h.OldHosts.changes, h.t.ClusterVersion(), h.dir.Closure.Any()}
+	basis := newestBasis{h.programs.changes, h.OldHosts.changes, h.t.ClusterVersion(), h.dir.ListsEveryHostedKind()}
 	changed := basis != known.basis
 	if changed {
-		known.basis, known.versions = basis, map[*program]uint64{}
+		known.basis, known.offers = basis, map[*program]offer{}
 	}
 	for _, p := range h.programs.byDigest {
-		if version := h.newestAmong(p.hosts); version != known.versions[p] {
-			known.versions[p], changed = version, true
+		if o := h.offerOf(p.hosts); o != known.offers[p] {
+			known.offers[p], changed = o, true
 		}
 	}
 	if changed {
@@ -64,14 +94,20 @@ func (h *Home) listNewest() (all []*wire.Newest) {
 		all = append(all, &wire.Newest{Kind: namespace, HasOldHost: true})
 		bytes += len(namespace) + newestOverhead
 	}
+	var hostless []*wire.Newest
 	for kind := range h.dir.Kinds {
 		failsOver, old := h.Failover.FailsOver(kind), !whole[wire.NamespaceOf(kind)] && h.OldHosts.run(kind)
-		if version := h.newest(kind); version > 0 || failsOver || old || h.dir.Closure.Any() && h.dir.HasHost(kind) { // see Directory.HomeForEvacuee
-			all = append(all, &wire.Newest{Kind: kind, HostVersion: version, FailsOver: failsOver, HasOldHost: old})
+		o := h.offerOf(h.byKind.of(kind))
+		if o.version > 0 || failsOver || old || h.dir.ListsEveryHostedKind() && h.dir.HasHost(kind) {
+			all = append(all, &wire.Newest{Kind: kind, HostVersion: o.version, FailsOver: failsOver, HasOldHost: old, PredatesTasks: !o.knowsTasks})
+			bytes += len(kind) + newestOverhead
+		}
+		if !o.any {
+			hostless = append(hostless, &wire.Newest{Hostless: kind})
 			bytes += len(kind) + newestOverhead
 		}
 	}
-	if bytes <= maxNewestBytes {
+	if all = append(all, hostless...); bytes <= maxNewestBytes {
 		return all
 	}
 	h.t.Note("left versions out of a Renew")
@@ -83,7 +119,7 @@ func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
 	var rounds [][]*wire.Newest
 	had := map[string]int{}
 	for _, n := range all {
-		namespace, _, _ := wire.SplitKey(n.Kind)
+		namespace, _, _ := wire.SplitKey(n.Kind + n.Hostless)
 		round := had[namespace]
 		if had[namespace]++; round == len(rounds) {
 			rounds = append(rounds, nil)
@@ -92,7 +128,7 @@ func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
 	}
 	room := maxNewestBytes
 	for _, n := range slices.Concat(rounds...) {
-		if room -= len(n.Kind) + newestOverhead; room < 0 {
+		if room -= len(n.Kind) + len(n.Hostless) + newestOverhead; room < 0 {
 			break
 		}
 		kept = append(kept, n)

@@ -343,7 +343,8 @@ func (s *sweep) readBindings() (touched bool) {
 	}
 	for ; len(s.bindings) > 0 && s.mayGoOn(); s.bindings = s.bindings[1:] {
 		b := s.bindings[0]
-		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && (s.wouldHaveCopy(b) || s.hasCopy(b)) {
+		// A failover is not over until someone has adopted the actors that have saved nothing.
+		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && (s.r.dir.Failover.WouldHaveCopy(b) || s.hasCopy(b)) {
 			s.take(b.Key)
 		}
 	}
@@ -353,12 +354,6 @@ func (s *sweep) readBindings() (touched bool) {
 		s.inherited = false
 	}
 	return len(s.begun) > begun
-}
-
-// wouldHaveCopy picks who adopts an actor that fails over and has saved nothing. A failover is not over until someone has.
-func (s *sweep) wouldHaveCopy(b *wire.Binding) bool {
-	f := s.r.dir.Failover
-	return f.Ended(b) && f.Holders(b.Home).Has(s.r.t.DC())
 }
 
 func (s *sweep) hasCopy(b *wire.Binding) bool {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/shard/lead"
@@ -41,8 +42,9 @@ const (
 
 // Keeper lives for one leader's term.
 type Keeper struct {
-	// Change is the home's.
+	// Change and Needs are the home's.
 	Change func(home.Change)
+	Needs  func(*wire.Binding) directory.Needs
 	// Shed has the holder give up what it can of a copy.
 	Shed func(key string)
 
@@ -158,33 +160,34 @@ func (k *Keeper) OnBinding(old, next *wire.Binding) {
 	}
 }
 
-// move begins to move one of this home's actors inside, and tells failed what keeps it from that.
-// It reports false if it cannot tell yet, and must be called again.
-func (k *Keeper) move(b *wire.Binding, within wire.Within, failed func(*wire.Error)) bool {
-	target, err := k.dir.NearestHome(within, b.Key, "")
-	if err != nil {
-		failed(err)
-		return true
-	}
-	return k.Move(b, target, within, failed)
-}
-
 // Moving reports whether a move that Move began has yet to end.
 func (k *Keeper) Moving(key string) bool {
 	_, begun := k.moving[key]
 	return begun
 }
 
-// Move is move with a given target. An evacuation uses it too.
-func (k *Keeper) Move(b *wire.Binding, target wire.DC, within wire.Within, failed func(*wire.Error)) bool {
-	if k.Moving(b.Key) || k.dir.InFlight(b.Key) {
+// Move begins to move one of this home's actors to the nearest other datacenter that can take it, and tells failed what keeps it
+// from that. It reports false if it cannot tell yet, and must be called again. An evacuation uses it too.
+func (k *Keeper) Move(b *wire.Binding, failed func(*wire.Error)) bool {
+	return k.moveExcept(b, quorum.Of(k.t.DC()), failed)
+}
+
+func (k *Keeper) moveExcept(b *wire.Binding, refused quorum.Set, failed func(*wire.Error)) bool {
+	if k.Moving(b.Key) || k.dir.InFlight(b.Key) || k.dir.Binding(b.Key).Version != b.Version {
 		return true
 	}
-	if open, pending := k.probes.check(k.t, path{target, within}); pending {
+	target, err := k.dir.NearestHome(k.Needs(b), refused)
+	if err != nil {
+		if refused.Len() == 1 { // or else it has been told why
+			failed(err)
+		}
+		return true
+	}
+	if open, pending := k.probes.check(k.t, path{target, k.t.StandbyOf(wire.NamespaceOf(b.Key)).Within}); pending {
 		return false
 	} else if !open {
 		failed(wire.Errorf(wire.CodeUnavailable, "%s cannot be reached without a datacenter that is outside the list", k.t.Cluster.Datacenters[target].Name))
-		return true
+		return k.moveExcept(b, refused.With(target), failed)
 	}
 	k.t.Note("began to move an actor into its namespace's datacenters")
 	k.moving[b.Key] = k.t.Now
@@ -199,6 +202,10 @@ func (k *Keeper) Move(b *wire.Binding, target wire.DC, within wire.Within, faile
 		Failed: func(err *wire.Error) {
 			ended()
 			failed(err)
+			ownTrouble := err.Code == wire.CodeNoHost || err.Code == wire.CodeDiskFull
+			if mustLeave := k.dir.NeedAllowed(k.t.DC(), b.Key) != nil; ownTrouble && mustLeave {
+				k.moveExcept(b, refused.With(target), failed)
+			}
 		},
 	})
 	return true

@@ -176,7 +176,7 @@ func (s *search) visit(key string) bool {
 		case s.phase == countingActors:
 			s.found.actors++
 		default:
-			return k.move(b, s.within, func(err *wire.Error) { s.obstruct(err.Detail) })
+			return k.Move(b, func(err *wire.Error) { s.obstruct(err.Detail) })
 		}
 		return true
 	case countingArrivals:

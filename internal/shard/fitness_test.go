@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// newUnevenStage has one actor in A, which has written on a host of version 2. B is its standby, and the first choice of every rule.
+func newUnevenStage(t *testing.T, failsOver bool) *failoverStage {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	for _, h := range s.hosts {
+		s.deploy(h, 2)
+		h.failsOver, h.knowsTasks = failsOver, true
+	}
+	s.run(2 * time.Second)
+	s.first = s.create(savedKey)
+	if s.put("one"); s.standbyOf(dcA) != dcB {
+		t.Fatal("B is not the standby")
+	}
+	return s
+}
+
+// replaceHosts stops those of some datacenters, and starts them again as changed.
+func (s *failoverStage) replaceHosts(change func(*host), in ...wire.DC) {
+	for _, h := range s.hosts {
+		if slices.Contains(in, h.dc) {
+			s.deploy(h, h.version)
+			change(h)
+		}
+	}
+	s.run(2 * time.Second)
+}
+
+func (s *failoverStage) evacuateA() {
+	s.send(wire.Frame{From: wire.NodeAddr(dcB, leaderNode), To: wire.LeaderAddr(dcB), Body: &wire.Evacuate{Close: 1 << dcA}})
+}
+
+var unfitHosts = map[string]func(*host){
+	"no host":     func(h *host) { h.frozen = true },
+	"older hosts": func(h *host) { h.version = 1 },
+}
+
+func TestAnActorGoesOnlyWhereItCanRun(t *testing.T) {
+	for unfit, change := range unfitHosts {
+		for way, leave := range map[string]func(*failoverStage){
+			"a failover":    func(s *failoverStage) { s.cut[dcA] = true },
+			"a declaration": func(s *failoverStage) { s.destroyDatacenter(dcA, prologue) },
+			"a list":        func(s *failoverStage) { s.listAll(inBC) },
+			"an evacuation": (*failoverStage).evacuateA,
+		} {
+			t.Run(way+" and "+unfit, func(t *testing.T) {
+				s := newUnevenStage(t, way == "a failover")
+				s.replaceHosts(change, dcB)
+				leave(s)
+				s.run(6 * time.Second)
+				if home := s.latest().Home; home == dcA || s.tryCall(home, savedKey).Host == 0 {
+					t.Errorf("stranded in %c", fiveNames[home])
+				}
+			})
+		}
+	}
+}
+
+func TestAnActorThatCanRunNowhereElseWaitsForItsHome(t *testing.T) {
+	for unfit, change := range unfitHosts {
+		t.Run(unfit, func(t *testing.T) {
+			s := newUnevenStage(t, true)
+			s.replaceHosts(change, dcB, dcC, dcD, dcE)
+			s.cut[dcA] = true
+			if s.run(6 * time.Second); s.tryCall(dcC, savedKey).Error.GetCode() != wire.CodeNoHost {
+				t.Errorf("its caller gets %v", s.tryCall(dcC, savedKey))
+			}
+			s.cut[dcA] = false
+			s.run(3 * time.Second)
+			s.wantRunning("one")
+		})
+	}
+}
+
+// The home's last word is that it has version 3, but the copy shows that the actor has never written on that.
+func TestASleeperFailsOverFromTheOnlyDatacenterWithNewerHosts(t *testing.T) {
+	s := newUnevenStage(t, true)
+	s.replaceHosts(func(h *host) { h.version = 3 }, dcA)
+	s.cut[dcA] = true
+	s.run(5 * time.Second)
+	s.wantRunning("one")
+}
+
+func TestANewActorGetsNoHomeWithoutAHost(t *testing.T) {
+	for way, prepare := range map[string]func(*failoverStage){
+		"a list":        func(s *failoverStage) { s.listAll(inBC) },
+		"an evacuation": (*failoverStage).evacuateA,
+	} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			s := newStageWithoutFailover(t)
+			s.replaceHosts(unfitHosts["no host"], dcB)
+			s.run(350 * tick) // just after a Renew
+			prepare(s)
+			for i := range 10 {
+				a := s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, i), Create: true}).(*wire.Answer)
+				if a.Binding.GetHome() == dcB || a.Error != nil {
+					t.Fatalf("a create gets %v", a)
+				}
+			}
+		})
+	}
+}
+
+func TestARequestForAHomeWithoutAHostIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	s.create(savedKey)
+	s.replaceHosts(unfitHosts["no host"], dcB)
+	for _, m := range []*wire.Ask{
+		{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: kind + "new", Create: true, Home: dcB, NamedHome: true},
+		{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Version: 1, Home: dcB, Token: 7},
+	} {
+		if answer := s.ask(dcA, m).(*wire.Answer); answer.Error.GetCode() != wire.CodeNoHost {
+			t.Errorf("%v gets %v", m.Op, answer)
+		}
+	}
+}
+
+func TestAnActorWithTasksIsNotEvacuatedToHostsThatKnowNone(t *testing.T) {
+	s := newUnevenStage(t, false)
+	s.saveEntriesOn(s.first, taskEntry(&wire.TaskRecord{}))
+	s.replaceHosts(func(h *host) { h.knowsTasks = false }, dcB)
+	s.evacuateA()
+	s.run(6 * time.Second)
+	if home := s.latest().Home; home == dcA || s.tryCall(home, savedKey).Host == 0 {
+		t.Errorf("stranded in %c", fiveNames[home])
+	}
+}
+
+func TestAnActorDoesNotFailOverToADatacenterThatCanGetNoLease(t *testing.T) {
+	s := newUnevenStage(t, true)
+	s.cut[dcE] = true
+	s.restart(dcB)
+	s.run(20 * time.Second)
+	s.cut[dcA] = true
+	s.run(8 * time.Second)
+	s.wantRunning("one")
+}
