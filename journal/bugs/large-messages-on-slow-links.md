@@ -13,4 +13,5 @@ Sending the message as fragments would let pings through, too. But it changes wh
 
 **What stays.** A client that reads slowly keeps its message's room for as long as it reads, and other large messages of its namespace may close with 1013 meanwhile. An upload still has two minutes, so 32 MiB needs 2.2 Mbit/s.
 
-**Tests.** The last four in `internal/node/httpapi/largemessage_test.go`.
+**Tests.** The last four in `internal/node/httpapi/largemessage_test.go`. `TestOneSlowReaderLeavesRoomForOthersLargeMessages` shows what stays, and is expected to fail.
+A share for each subject has not been built. It would not be enough on a node of 2 GiB or less, where one message is all the room.

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"berth.dev/berth/test/knownbug"
+)
+
+func TestAReplayKeepsToASmallerBudget(t *testing.T) {
+	knownbug.Expect(t, "replay-ignores-memory-budget", "the replay holds")
+	small := tinyLimits
+	defer func() { tinyLimits = small }()
+	tinyLimits.flushSegments *= 100
+	s := newSim(t, 1, 1, 1)
+	s.converge()
+	l, m := s.ledgers[0], s.machines[0]
+	for i := 0; m.node.state.Buffered() < 10*small.bufferBytes(); i++ {
+		term := l.terms[0]
+		term.pending = append(term.pending, proposal{latest: l.latest})
+		m.node.propose(l.shard, term.number, put(fmt.Sprint("padding", i), strings.Repeat("x", 1<<10)))
+		s.step()
+	}
+	s.crash(0)
+	tinyLimits = small
+	s.start(0)
+	m.stall[bulkLane] = math.MaxInt // as a flush is slower than a replay
+	s.run(100)
+	if held := m.node.state.Buffered(); held > 4*small.bufferBytes() {
+		t.Errorf("the replay holds %d bytes, with buffers of %d", held, small.bufferBytes())
+	}
+}
