@@ -271,7 +271,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err := h.needMemory(); err != nil {
 			return Route{}, err
 		}
-		if err := h.Replicated.mayWake(b.Key); err != nil {
+		if err := h.Replicated.mayWake(b); err != nil {
 			return Route{}, err
 		}
 		s, err := h.place(b, last, avoid)
@@ -495,7 +495,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.wakeAgain()
 	}
 	h.settleArrival(old, next)
-	if !stays {
+	if !stays && directory.Adoption(next) == nil {
 		h.schedules.list(next)
 	}
 	if c := h.changes[next.Key]; c != nil {
