@@ -189,7 +189,9 @@ func (s *Shard) noteSending(calls *outcalls, from callOrigin, idempotencyKey str
 	if noted && m.at > old.at+millis(surelyKept) {
 		m.unheard = m.at - old.at
 	}
-	m.save = a.latestSave()
+	if m.save = a.latestSave(); m.isNew && calls.turn == nil { // among many steps' calls, it would otherwise wait for a tick
+		a.tasks.onceSaved(func() { s.pursue(calls) })
+	}
 	return m
 }
 
