@@ -184,7 +184,10 @@ type Request struct {
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The caller chose the idempotency key and may repeat it much later, so its receipt is kept longer.
 	KeepReceipt bool `protobuf:"varint,9,opt,name=keep_receipt,json=keepReceipt,proto3" json:"keep_receipt,omitempty"`
-	NoCreate    bool `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
+	// With keep_receipt: an SDK chose the key, and only an attempt that was delayed on its way can come much later.
+	// So a long reply gets a brief receipt, and a mark that lasts longer refuses such an attempt.
+	BriefReply bool `protobuf:"varint,30,opt,name=brief_reply,json=briefReply,proto3" json:"brief_reply,omitempty"`
+	NoCreate   bool `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
 	// Of a call: it is answered only once the state that its answer shows is in two datacenters, or fails with "not_replicated".
 	// A host passes it on to the handler's own calls, and sets Reply.last_save. An older node ignores it, so check Reply.replicated.
 	Replicated bool   `protobuf:"varint,18,opt,name=replicated,proto3" json:"replicated,omitempty"`
@@ -338,6 +341,13 @@ func (x *Request) GetIdempotencyKey() string {
 func (x *Request) GetKeepReceipt() bool {
 	if x != nil {
 		return x.KeepReceipt
+	}
+	return false
+}
+
+func (x *Request) GetBriefReply() bool {
+	if x != nil {
+		return x.BriefReply
 	}
 	return false
 }
@@ -648,7 +658,7 @@ type Reply struct {
 	FirstLife uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
-	// The call succeeded with no receipt or fence, so another attempt at it could still write.
+	// The call succeeded, or failed for good, with no receipt or fence, so another attempt at it could still write.
 	// Such a reply does not count once its attempt has been repeated.
 	Unsaved bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// The state that this shows is in two datacenters. It is set by the gateway that has waited for that, or by the host of a replicated kind.
@@ -837,11 +847,11 @@ type Error struct {
 	Full bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
 	// Beside "unavailable": the actor is quarantined for longer than any request lasts, so a gateway does not retry.
 	Quarantined bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// Beside "unavailable": another attempt at this call has succeeded without writing, and its reply may have reached the caller.
+	// Beside "unavailable": another attempt at this call has ended without writing, and its reply may have reached the caller.
 	// Only whoever waits for the call's result knows that it has not. That one repeats the call with this in Request.fence.
 	// A shard that has just rejoined refuses a get-or-create in the same way, since it may have forgotten that it said ends_doubt.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
-	// Beside "disk_full", for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
+	// Beside "disk_full" or a handler's failure, for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
 	EndsDoubt     bool `protobuf:"varint,160,opt,name=ends_doubt,json=endsDoubt,proto3" json:"ends_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1414,7 +1424,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xcc\a\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xed\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1426,7 +1436,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vbytes_input\x18\x13 \x01(\bR\n" +
 	"bytesInput\x12'\n" +
 	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12!\n" +
-	"\fkeep_receipt\x18\t \x01(\bR\vkeepReceipt\x12\x1b\n" +
+	"\fkeep_receipt\x18\t \x01(\bR\vkeepReceipt\x12\x1f\n" +
+	"\vbrief_reply\x18\x1e \x01(\bR\n" +
+	"briefReply\x12\x1b\n" +
 	"\tno_create\x18\n" +
 	" \x01(\bR\bnoCreate\x12\x1e\n" +
 	"\n" +

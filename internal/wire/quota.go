@@ -54,11 +54,18 @@ type Standing struct {
 	Version uint64 // of the namespace's record
 }
 
+// ShrinkCredit is the bytes that a Save may write to a short disk at no cost, for each that it frees. A delete has a receipt to write.
+const ShrinkCredit = 4
+
 // QuotaExceeded is the error of a request that would take a namespace past one of its quotas.
 // The command comes early, since a WebSocket's close has room for only the start of a message.
 func QuotaExceeded(namespace, name string, limit int64) *Error {
 	return Errorf(CodeQuotaExceeded, "%s is limited to %d; raise it with `berth namespace set %s --limit %[1]s=N`", name, limit, namespace)
 }
+
+// ReceiptStep is how far an actor's receipts may be from what it is charged for. They change with nearly every Save,
+// and keeping their size exact would add a write to each.
+const ReceiptStep = 8 << 10
 
 // NamespaceOf returns the namespace that a joined key or a kind starts with. It is empty for a key that no actor can have.
 func NamespaceOf(full string) string {

@@ -1,10 +1,12 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
 import { ANSWERED, markAnswer, recallAnswer, wasAnswered } from "./answered.js";
+import { OUTLIVED_REPLY, wroteMark } from "./brief-reply.js";
 import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
 import { OutOfTurn } from "./early.js";
+import { Excuses } from "./excuses.js";
 import { clashOf, isInner } from "./family.js";
 import { MAY_BE_FORGOTTEN, mayHaveForgotten } from "./forgotten.js";
 import {
@@ -55,6 +57,7 @@ export class Runner {
   #awake = false;
   /** The hook that it owes before it has stopped. */
   #farewell: "$sleep" | "$destroy" | undefined;
+  #excuses: Excuses | undefined;
   /** A hook before that one has been run again. Its own code may look like a pause, so from then on only a known one counts. */
   #reran = false;
 
@@ -208,6 +211,8 @@ export class Runner {
       if (wantsRenewal(this.#actor, request, fromText(mark))) storage.addMark(request, mark);
       return refusal;
     }
+    // It does not ask for briefReply, which an older node on the way drops.
+    if (request.keepReceipt && storage.remembers(fromText(wroteMark(request)))) return OUTLIVED_REPLY;
     const fence = storage.fence(idempotencyKey, now);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
@@ -316,6 +321,8 @@ export class Runner {
     }
     // Its calls to other actors were given its first deadline.
     if (!failed || now < turn.deadline - turn.extended) return undefined;
+    this.#excuses ??= new Excuses();
+    if (!this.#excuses.grant(turn)) return undefined;
     return new Failure("timeout", "the handler failed after a pause of its host had used up its time");
   }
 
