@@ -42,7 +42,12 @@ func TestOldDisksWaitForTheHolderOfAReplicatedWrite(t *testing.T) {
 func TestARestartWaitsForNoOtherDatacenterThanAHolder(t *testing.T) {
 	for name, absent := range map[string]func(*failoverStage) wire.DC{
 		"one that never was": func(s *failoverStage) wire.DC { return s.anyBut(s.standbyOf(dcA)) },
-		"a former one":       func(s *failoverStage) wire.DC { return s.evacuateStandby() },
+		"one from before an off": func(s *failoverStage) wire.DC {
+			s.setStandby(false)
+			s.run(prologue)
+			return s.standbyOf(dcA)
+		},
+		"a former one": func(s *failoverStage) wire.DC { return s.evacuateStandby() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLocalStage(t)
