@@ -236,6 +236,11 @@ func TestAnAwaitedSaveLeavesWithItsOwnCommit(t *testing.T) {
 
 // The standby that it left still works, so the home has no reason to go ten minutes without a copy.
 func TestANearerStandbyThatHasNoRoomIsSoonGivenUp(t *testing.T) {
+	t.Run("by one leader", func(t *testing.T) { testANearerStandbyThatHasNoRoom(t, false) })
+	t.Run("after an election", func(t *testing.T) { testANearerStandbyThatHasNoRoom(t, true) })
+}
+
+func testANearerStandbyThatHasNoRoom(t *testing.T, election bool) {
 	s := newUncopiedStage(t)
 	s.loses = func(f wire.Frame) bool {
 		far := f.From.DC() == 2 && f.To.DC() == 0
@@ -252,7 +257,13 @@ func TestANearerStandbyThatHasNoRoomIsSoonGivenUp(t *testing.T) {
 	w := s.newSaver("k")
 	s.leaveRoom(1, -1<<30)
 	s.cut[1] = false
-	s.run(20 * time.Second)
+	for range 20 {
+		s.run(time.Second)
+		if standby, _ := s.leaders[0].sender.Standby(""); standby == 1 && election {
+			election = false
+			s.elect()
+		}
+	}
 	s.put(w, entry("u", "1"))
 	s.run(time.Second)
 	s.wantCopied(2, w)

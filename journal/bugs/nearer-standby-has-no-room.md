@@ -7,6 +7,6 @@ A small shard moves to a nearer standby, which it judges only by its round trip.
 | Ask the candidate whether it has room, before the move | Rejected for now. It would leave no gap, but needs a third outbound beside the standby's and the detour's. |
 | Give such a standby 5 s to show that it takes copies | Chosen. The ten minutes spare a large seeding, and this shard has just been found cheap to seed. The datacenter is then marked as failed, and is not preferred again. |
 
-**What is left.** Only the leader knows that its standby is untried. An election in those 5 s brings the ten minutes back, and the status then shows the lag and its cause.
+At first only the leader knew that its standby was untried, so an election in those 5 s brought the ten minutes back. Such a stream now begins with all but 5 s of its saved patience used up, which needs no new field.
 
 **Test.** `TestANearerStandbyThatHasNoRoomIsSoonGivenUp`, in `internal/shard`, failed before the fix.

@@ -28,7 +28,6 @@ const (
 type choice struct {
 	since   time.Duration // when a datacenter was first in reach while there was no standby, or 0
 	outdone time.Duration // for how long another has been nearer than the standby
-	untried bool          // the standby has replaced one that worked, and has yet to show that it takes copies
 }
 
 // allowed reports whether a datacenter may be this sender's standby.
@@ -113,7 +112,7 @@ func (s *sender) reviewStandby() {
 	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == saved.Standby })
 	switch {
 	case has && s.main.open() && s.main.answered > 0 && !s.main.noRoom:
-		s.choice.since, s.choice.untried, saved.StalledMs = 0, false, 0 // the next frame saves that
+		s.choice.since, saved.StalledMs = 0, 0 // the next frame saves that
 		s.preferNearer(saved)
 	case !found: // it is this home that is cut off, and the standby may well be the first to be heard again
 	case has:
@@ -138,18 +137,14 @@ func (s *sender) preferNearer(stream *wire.Stream) {
 		s.choice.outdone = 0
 	} else if s.choice.outdone += sendEvery; s.choice.outdone >= nearerFor {
 		s.beginStream(next)
-		s.choice.untried = true
+		// A short round trip does not show that it has room for copies. So it has only nearerFor to show that, under any leader.
+		s.stream.StalledMs = uint64(max(0, s.patience()-nearerFor).Milliseconds())
+		s.t.SaveProgress()
 	}
 }
 
-// patience is how long the standby may take nothing. A short round trip does not show that a datacenter has room for copies.
-func (s *sender) patience() time.Duration {
-	timeout := cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout)
-	if s.choice.untried {
-		return min(timeout, nearerFor)
-	}
-	return timeout
-}
+// patience is how long the standby may take nothing.
+func (s *sender) patience() time.Duration { return cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout) }
 
 func (s *sender) trip(dc wire.DC) time.Duration {
 	shortest, _ := s.dir.RoundTrip(dc)
