@@ -110,6 +110,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       responses:
@@ -155,6 +156,7 @@ paths:
           schema: {type: string}
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - name: Berth-Attempt
           in: header
           description: |
@@ -249,6 +251,11 @@ paths:
         | `reset` | All events so far are void, because the actor has lost state or was imported. The output starts again. |
         | `result`, or `result-base64` | What the task returned. It is the last. |
         | `problem` | A Problem, and the last. If it is retryable, ask again from the last `id`. |
+
+        With `Accept: text/event-stream`, even an early error that will pass is a `problem` event, so that an `EventSource` connects again.
+
+        A browser has only six HTTP connections to a node, so the route also takes a WebSocket, with the subprotocol `berth.accepted` and any pin as the parameter `berth-actor-id`.
+        Its binary messages are the bytes of these events. An error before the first is one text message, a Problem.
       parameters:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
@@ -277,6 +284,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       responses:
@@ -302,6 +310,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/repeats"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       requestBody:
@@ -336,6 +345,7 @@ paths:
         A browser cannot see pings. With `berth-heartbeat=true` the node sends a text message of one zero byte whenever it has sent nothing for 2 s, so a longer silence means that it has gone.
         Before a message of over 16 KiB it sends a zero byte and that message's size in decimal, so that a client on a slow link can wait longer.
         On such a socket, a text of the actor's that starts with a zero byte comes with one more, which the client must remove.
+        If the client also offers the subprotocol `berth.pieces`, a message of over 32 KiB comes as a text of a zero byte, `t` or `b` for its type, and its size, and then as binary messages of up to 32 KiB. The client joins those, and need never wait longer.
 
         | Close code | Reconnect? | Why |
         |---|---|---|
@@ -509,7 +519,7 @@ paths:
                   description: Nodes that are off. Shards go on without them. A node that still answers is a bad request.
                 cut_off:
                   type: boolean
-                  description: No disk is an old copy, so shards serve their own actors even while the datacenter is cut off. It is implied if no node is named.
+                  description: No disk is an old copy, so shards serve their own actors even while the datacenter is cut off. A request must have this or `off`.
       responses:
         "200":
           description: Every node that answered has taken the operator's word.
@@ -894,6 +904,14 @@ components:
         last 256 moves and reschedules. One that loses its state forgets all but the moves. A key belongs to the
         token's subject. Using it again for a different method, body or change gets 409 `idempotency_key_reused`.
       schema: {type: string, minLength: 1, maxLength: 256}
+    repeats:
+      name: Berth-Repeats
+      in: header
+      description: |
+        Says that the `Idempotency-Key` is only for retries within 30 s, each with `Berth-Actor-Id`, as one that an SDK chose is.
+        A later repeat of a call still writes nothing, but may get `idempotency_key_reused` in place of its reply.
+        A destroy or a move is not remembered in its key's binding.
+      schema: {type: string, enum: [soon]}
 
   headers:
     Berth-Actor-Id:
@@ -1392,10 +1410,10 @@ components:
           description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters. Wait seconds before a retry, as after `no_majority`.
         fence:
           type: string
-          description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has been refused with `ends_doubt`, or the actor cannot rule that out, as after a loss of state. So even a first try may get it. If you never had its answer, try again at once with this as `Berth-Fence`.
+          description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has failed, or the actor cannot rule that out, as after a loss of state. So even a first try may get it. If you never had its answer, try again at once with this as `Berth-Fence`.
         ends_doubt:
           type: boolean
-          description: With `disk_full`, for a call whose `Berth-Attempt` is `repeat`. No earlier try has taken effect either, and none will.
+          description: With `disk_full` or a handler's failure, for a call whose `Berth-Attempt` is `repeat`. No earlier try has taken effect either, and none will.
         tombstone:
           type: string
           description: With `confirm_actor`, what the get-or-create must name in order to create the key's next actor.

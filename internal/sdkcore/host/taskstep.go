@@ -183,7 +183,7 @@ func (st *Step) execute() {
 		return
 	}
 	r.k.s.submit(r.k.a, &Transaction{
-		Handler: st.Handler, key: key, run: r, record: st.recordInTurn,
+		Handler: st.Handler, key: key, work: st.work(), run: r, record: st.recordInTurn,
 		Done: func(_ []byte, err *wire.Error) {
 			if err != nil {
 				st.whenRoom(func() { st.fail(err) })
@@ -229,16 +229,22 @@ func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.E
 			if err == nil {
 				err = st.run.task.checkValue("a step's result", value, 0)
 			}
-			if err == nil {
-				err = st.run.k.mayGrow(len(value))
-			}
 			if err != nil {
-				st.fail(err)
+				st.fail(try.calls.excuse(err))
 			} else {
-				st.finish(value, nil)
+				st.keep(value)
 			}
 		})
 	})
+}
+
+// keep finishes a step with a result, unless a quota refuses that.
+func (st *Step) keep(value []byte) {
+	if err := st.run.k.mayGrow(len(value)); err != nil {
+		st.fail(err)
+	} else {
+		st.finish(value, nil)
+	}
 }
 
 func (st *Step) endTry() {
@@ -256,7 +262,7 @@ func (st *Step) abort() {
 
 // passing reports whether an error is Berth's own, and will pass. Nothing is given up for such a one.
 func passing(err *wire.Error) bool {
-	return err.Code == wire.CodeDiskFull || err.Code == wire.CodeOverloaded || err.Code == wire.CodeTimeout
+	return err.Code == wire.CodeDiskFull || err.Code == wire.CodeOverloaded || err.Code == wire.CodeTimeout || err.Code == wire.CodeHeld
 }
 
 // fail has a step tried again later. Its last failure is saved as its outcome, so that a task which catches that and goes on
@@ -274,11 +280,14 @@ func (st *Step) fail(err *wire.Error) {
 		st.finish(nil, &wire.Error{Code: wire.CodeStepFailed, Detail: err.Detail})
 		return
 	}
-	st.saved.Due = k.after(backOff(st.saved.Failures))
+	again := k.after(backOff(st.saved.Failures))
+	if st.executes() { // or else that is the end of its wait
+		st.saved.Due = again
+	}
 	t.Error = &wire.Error{Code: err.Code, Detail: fmt.Sprintf("try %d of the step %q failed: %s", st.saved.Failures, st.Name, err.Detail)}
 	k.change(t)
 	st.put()
-	st.wait(st.saved.Due)
+	st.wait(again)
 }
 
 func (st *Step) put() {
@@ -334,7 +343,7 @@ func (s *Shard) CallFromStep(now time.Duration, try *Try, key, method string, bo
 		return
 	}
 	s.inRun(now, r, func() {
-		from := callOrigin{actor: r.k.a, key: try.Key, keepReceipt: true, replicated: r.Kind.Replicated}
+		from := callOrigin{actor: r.k.a, key: try.Key, work: try.step.work(), keepReceipt: true, replicated: r.Kind.Replicated}
 		s.addOutcall(r.k.caller(&try.calls), from, "", key, method, body, nil, done)
 	})
 }

@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { newReply } from "../wire/generated/codec.js";
-import { ErrorSchema, type Reply, type Request, type Ring } from "../wire/messages.js";
+import { ErrorSchema, type Reply, Reply_Effect, type Request, type Ring } from "../wire/messages.js";
 import type { Generation } from "./actor.js";
 import { type Bytes, fromText } from "./bytes.js";
 import { Failure, type Host, microseconds, NO_REPLY, type Outcome } from "./host.js";
@@ -33,13 +33,17 @@ export class Call {
   outcome: Outcome = NO_REPLY;
   /** It wrote, now or in an earlier attempt. */
   wrote = false;
+  /** Of its calls to other actors. */
+  led = Reply_Effect.EFFECT_UNSPECIFIED;
   /** One of its attempts says that others may be on their way. */
   repeat: boolean;
   /** The latest fence that any of its attempts may pass. */
   fence: bigint;
   /** It has its own fence, or will have before its outcome leaves. */
   fenced = false;
-  /** It is refused for lack of disk space, and no attempt at it can have been saved. */
+  /** It has a final error that another run of it might not have. */
+  failedForGood = false;
+  /** It has so failed, or is refused for lack of disk space, and no attempt at it can have been saved. */
   canEndDoubt = false;
   /** The host is done with it. */
   answered = false;
@@ -64,7 +68,13 @@ export class Call {
    */
   get needsFence(): boolean {
     const failed = this.outcome instanceof Failure;
-    return this.repeat && (!failed || this.canEndDoubt) && !this.wrote && !this.fenced && this.idempotencyKey !== "";
+    return (
+      this.repeat &&
+      (!failed || this.failedForGood || this.canEndDoubt) &&
+      !this.wrote &&
+      !this.fenced &&
+      this.idempotencyKey !== ""
+    );
   }
 
   /** What a slot holds for it: its receipt, or its fence. */

@@ -52,7 +52,8 @@ export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.m
 /** Whether another try would be of no use. */
 export const isFinal = ({ code }: Failure): boolean => code === "bad_request" || code === "too_large";
 /** Whether a failure is Berth's own, and will pass. Nothing is given up for such a one. */
-export const isPassing = ({ code }: Failure): boolean => ["disk_full", "overloaded", "timeout"].includes(code);
+export const isPassing = ({ code }: Failure): boolean =>
+  ["disk_full", "overloaded", "timeout", "held_for_restore"].includes(code);
 export const toError = ({ code, detail }: Failure): wire.Error => Object.assign(newError(), { code, detail });
 export const checkValue = (what: string, value: Uint8Array): Failure | undefined =>
   tooLarge(`the bytes of ${what}`, value.length, MAX_BODY - 1024);
@@ -299,7 +300,13 @@ export class ActorTask {
       if (record.tries >= KEPT_FAILING) this.noteFailing(true);
     };
     const handler = (c: never) => onEnd(c, this.view);
-    const job = { type: "transaction", name: "onTaskEnd", key: `${record.key}/`, handler } as const;
+    const job = {
+      type: "transaction",
+      name: "onTaskEnd",
+      key: `${record.key}/`,
+      work: TASK + this.id,
+      handler,
+    } as const;
     all.onceSaved(() =>
       all.actor.calls.admitTransaction({ task: { job, record: (turn) => taskWritesOf(turn).add(0, told) }, done }),
     );
@@ -404,11 +411,23 @@ export class ActorTask {
     return true;
   }
 
+  /** Whether its hook has been put off, as on a full disk, beyond the time for which its output is kept. */
+  get outlastsOutput(): boolean {
+    const { hookOwed, tries, hookRuns, endedAt } = this.record;
+    return (
+      hookOwed && tries + hookRuns > 1 && Number(this.all.rungAt - endedAt) >= (this.all.actor.kind?.tasks.keep ?? 0)
+    );
+  }
+
   /** Deletes its last batch of output, and reports whether there was one. */
   deleteBatch(): boolean {
     if (this.record.batches === 0n) return false;
     this.record.expired = true;
     this.all.actor.storage.writeThrough(outputKey(this.id, --this.record.batches), null);
+    if (this.record.batches === 0n) {
+      this.all.actor.storage.stateBytes -= Number(this.record.outputBytes);
+      this.record.outputBytes = 0n;
+    }
     this.change();
     return true;
   }
