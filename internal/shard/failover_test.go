@@ -444,7 +444,6 @@ func TestAWatermarkFromAfterAFailoverDoesNotProveThatNothingWasSaved(t *testing.
 	s.lead(t, dcA, true)
 	s.run(4 * prologue)
 	s.drops = nil
-	s.hold(false)
 	s.run(5 * time.Second)
 	if mark := entryOf(s.call(s.latest().Home).woken.Entries, wire.OlderKey); mark != nil && lead.ParseNumber(mark) != 0 {
 		t.Fatalf("wrong time: an empty state passes for complete until %d", lead.ParseNumber(mark))

@@ -113,16 +113,3 @@ func TestAnImportThatIsRepeatedAfterALossOutranksNoBackup(t *testing.T) {
 	s.wantOffer(file, 7, false, wire.Verdict_RESTORED)
 	s.wantValue("two")
 }
-
-func TestAFailoverEndsNoHoldForARestore(t *testing.T) {
-	s := newFailoverStage(t)
-	s.wipeHomeAndStandby()
-	s.failOver()
-	if s.call(s.latest().Home) != nil {
-		t.Fatal("not held: its hook may shut its backup out")
-	}
-	s.releaseOf(dcA, false)
-	if s.call(s.latest().Home) == nil {
-		t.Fatal("no release ends its hold")
-	}
-}

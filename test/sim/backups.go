@@ -157,7 +157,7 @@ func (w *world) inspectOperatorsWrite(g *group, op kv.Op, key, value []byte) {
 	case lead.Table(key[0]) == lead.States && name[wire.IDLength+len(lead.Number(0)):] == wire.RestorationKey:
 		var note wire.Restoration
 		lead.Decode(value, &note)
-		if note.Token != 0 && note.ChangedAt == 0 { // the actor's first write is noted there too
+		if note.Token != 0 && note.ChangedAt == 0 && note.RecoveredFrom == nil { // its first write is noted there too, and inspectRecovery judges a copy
 			w.inspectRestoration(g, name[:len(name)-len(wire.RestorationKey)])
 		}
 		w.inspectReplacement(name[:len(name)-len(wire.RestorationKey)], note.Token)

@@ -392,10 +392,6 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 		// But a copy that has outlasted an "off" may be of any age, and must not shut out last night's backup.
 		return note.NewerMayBeLost && !h.t.StandbyOf(wire.NamespaceOf(b.Key)).On && holds.Unreleased(b) && h.leftByLoss(b)
 	}
-	// Its binding names no loss of a home that it has failed over from, and that nobody has declared lost.
-	if a := lastFailover(b); a != nil && !holds.Decided.Releases(h.lossBehind(a)) && (h.states.Blank(states.Of(b)) || h.leftByLoss(b)) {
-		return true
-	}
 	return holds.Cover(b) && h.states.Blank(states.Of(b)) || holds.CoverOlder(b) && h.leftByLoss(b)
 }
 
