@@ -1413,7 +1413,7 @@ components:
           description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has failed, or the actor cannot rule that out, as after a loss of state. So even a first try may get it. If you never had its answer, try again at once with this as `Berth-Fence`.
         ends_doubt:
           type: boolean
-          description: With `disk_full` or a handler's failure, for a call whose `Berth-Attempt` is `repeat`. No earlier try has taken effect either, and none will.
+          description: With `disk_full` or a handler's failure, for a call that has `Berth-Attempt` and has been repeated. No other try has taken effect either, and none will.
         tombstone:
           type: string
           description: With `confirm_actor`, what the get-or-create must name in order to create the key's next actor.

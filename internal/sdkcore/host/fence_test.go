@@ -283,3 +283,16 @@ func TestNoAttemptWritesAfterARepeatHasFailed(t *testing.T) {
 		s.want("#3 unavailable")
 	}
 }
+
+func TestAnInnerFailureWithAFenceIsAnAnswerThoughItWasGivenUpOn(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.callOut("other")
+	first := s.inner.Seq
+	s.pass(outcallTimeout)
+	s.pass(TickEvery)
+	s.hear(nodeA, &wire.Reply{Seq: first, Error: &wire.Error{Code: wire.CodeActorError, EndsDoubt: true}})
+	s.skip()
+	s.callOut("other")
+	s.want("CALL default/doc/other")
+}
