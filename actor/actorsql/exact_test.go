@@ -65,7 +65,7 @@ func TestALongScriptIsSplitAsSQLiteSplitsIt(t *testing.T) {
 }
 
 func TestAColumnFillsTheFieldThatNamesItBest(t *testing.T) {
-	type Base struct{ UserId string } //nolint:staticcheck // it differs from UserID only in case
+	type Base struct{ UserId string } // it differs from UserID only in case
 	type row struct {
 		Base
 		Name, UserID, AB, Ab string
