@@ -73,9 +73,8 @@ func readChunk(r io.Reader) (chunk []byte, err error) {
 func (s *socket) awaitHandled() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.closed && !s.disconnected && s.unhandled > 0 {
-		s.heard.Store(true) // its answer to a ping is behind the message
-		s.readable.Wait()
+	for !s.closed && !s.disconnected && s.unhandled+s.parked.bytes > 0 {
+		s.awaitActor()
 	}
 }
 

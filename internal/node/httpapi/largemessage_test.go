@@ -58,7 +58,7 @@ func TestLargeMessagesFromManyClientsDoNotWaitForEachOther(t *testing.T) {
 			}
 			data, reserved, err := s.readRest(nil, rest)
 			if err == nil {
-				s.awaitRoom(len(data), reserved)
+				s.accept(received{data: data, reserved: reserved}, make(doorman, 1))
 				time.Sleep(50 * time.Millisecond)
 				s.Handled(len(data))
 			}
@@ -150,7 +150,7 @@ func TestASlowUploadDoesNotHoldUpTheOthers(t *testing.T) {
 			s.meter, s.unfinished = m, time.NewTimer(time.Hour)
 			data, reserved, err := s.readRest(nil, message)
 			if err == nil {
-				s.awaitRoom(len(data), reserved)
+				s.accept(received{data: data, reserved: reserved}, make(doorman, 1))
 				time.Sleep(time.Second)
 				s.Handled(len(data))
 			}

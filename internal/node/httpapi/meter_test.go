@@ -312,7 +312,7 @@ func TestAClosedSocketIsChargedUntilTheGatewayLetsGo(t *testing.T) {
 	}
 	account := s.meter.account()
 	account.TryReserve(room)
-	s.awaitRoom(room, room)
+	s.accept(received{data: make([]byte, room), reserved: room}, make(doorman, 1))
 	if s.end(); !account.Tight() || connections != 1 {
 		t.Fatalf("a closed socket is free of charge: its message counts: %v; connections: %d", account.Tight(), connections)
 	}

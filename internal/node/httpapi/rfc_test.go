@@ -77,9 +77,16 @@ func TestACloseWhoseReasonIsNotUTF8IsNotEchoed(t *testing.T) {
 }
 
 func TestAPingIsAnsweredWhileItsActorIsFarBehind(t *testing.T) {
+	pingBehind(t, 1500)
+}
+
+func TestAPingIsAnsweredBehindMoreThanANodeReadsAhead(t *testing.T) {
 	knownbug.Expect(t, "ping-waits-behind-messages", "want a pong")
+	pingBehind(t, 15_000)
+}
+
+func pingBehind(t *testing.T, messages int) {
 	synctest.Test(t, func(t *testing.T) {
-		const messages = 1500
 		a := &slowActor{doorman: make(doorman, 2*messages)}
 		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
 		defer way.client.Close()

@@ -106,17 +106,29 @@ func nextFrame(r io.Reader) ([]byte, error) {
 
 // Its pong would be behind the messages that the node has yet to read.
 func TestAClientIsNotTakenForSilentWhileTheNodeIsNotReadingIt(t *testing.T) {
+	sendAhead(t, 1)
+	sendAhead(t, 3) // more than can be parked
+}
+
+func sendAhead(t *testing.T, large int) {
 	synctest.Test(t, func(t *testing.T) {
 		const small = 500
 		a := &slowActor{doorman: make(doorman, 2*small)}
 		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		pings := make(chan struct{}, 100)
 		go func() {
-			_, _ = way.client.Write(slices.Concat(bytes.Repeat(clientFrame(2, 1), small), clientFrame(2, 1e6), clientFrame(2, 1)))
+			_, _ = way.client.Write(slices.Concat(bytes.Repeat(clientFrame(2, 1), small), bytes.Repeat(clientFrame(2, 1e6), large), clientFrame(2, 1)))
+			for range pings {
+				_, _ = way.client.Write(clientFrame(opcodePong, 0))
+			}
 		}()
 		var hungUp atomic.Bool
 		go func() {
-			_, _ = io.Copy(io.Discard, way.client)
-			hungUp.Store(true)
+			defer close(pings)
+			for frame := make([]byte, 2); !hungUp.Load(); pings <- struct{}{} {
+				_, err := io.ReadFull(way.client, frame)
+				hungUp.Store(err != nil)
+			}
 		}()
 		for range 200 {
 			time.Sleep(time.Second / 2)

@@ -16,7 +16,7 @@ const (
 	maxUnwritten = 8 << 20
 	// Large messages are counted apart, and so are ephemeral ones, which must never cost a client its socket.
 	maxUnwrittenLarge, maxUnwrittenEphemeral = 2 * wire.MaxMessage, 256 << 10
-	// Nothing more is read from a client while its actor has this much to handle.
+	// No more of a client's messages go to the gateway while its actor has this much to handle.
 	maxUnhandled = 2 << 20
 
 	// A client that has been silent for one or two of these is pinged.
@@ -61,6 +61,7 @@ type socket struct {
 	writingLarge     bool
 	overdrawn        bool // see readRest
 	unhandled        int
+	parked           parked
 	reserved         int // of those bytes, in the namespace's account
 	closed           bool
 	hangUp           *time.Timer // once it runs
@@ -209,7 +210,7 @@ func (s *socket) Handled(bytes int) {
 		s.repay()
 	}
 	s.releaseReserved(s.reserved - max(0, s.unhandled))
-	s.readable.Signal()
+	s.readable.Broadcast()
 }
 
 // Skipped implements sockets.Client.
@@ -234,5 +235,5 @@ func (s *socket) Close(code uint32, reason string) {
 		s.hangUp.Reset(patience)
 	}
 	s.writable.Signal()
-	s.readable.Signal()
+	s.readable.Broadcast()
 }

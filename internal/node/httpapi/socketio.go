@@ -38,6 +38,7 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	var writer sync.WaitGroup
 	writer.Go(func() { s.write(ctx, conn) })
 	end := s.read(hangUp, conn, actor)
+	s.awaitParked()
 	s.Close(end.code, end.reason)
 	actor.Close(end.code, end.reason)
 	if !end.answering {
@@ -67,6 +68,7 @@ func (s *socket) read(hangUp func(), conn *websocket.Conn, actor Socket) ending 
 	for {
 		kind, data, reserved, err := s.readMessage(hangUp, conn)
 		if closed, ok := errors.AsType[*websocket.CloseError](err); ok && closed.Code != wire.CloseAbnormal {
+			s.awaitParked()
 			return s.echo(conn, closed)
 		}
 		_, tooLarge := errors.AsType[*http.MaxBytesError](err)
@@ -82,8 +84,7 @@ func (s *socket) read(hangUp func(), conn *websocket.Conn, actor Socket) ending 
 			return refusal(websocket.CloseInvalidFramePayloadData, wire.CloseReason(badRequest("a text message is not UTF-8")))
 		default:
 			s.heard.Store(true)
-			s.awaitRoom(len(data), reserved)
-			actor.Say(data, text)
+			s.accept(received{data, text, reserved}, actor)
 		}
 	}
 }
@@ -129,15 +130,14 @@ func (s *socket) readMessage(hangUp func(), conn *websocket.Conn) (kind int, dat
 	return kind, data, reserved, err
 }
 
-// awaitRoom counts a message until it is Handled. A large one brings its reservation with it.
-func (s *socket) awaitRoom(bytes, reserved int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for !s.closed && (s.unhandled >= maxUnhandled || reserved == 0 && !s.readAhead(bytes)) {
-		s.heard.Store(true) // its answer to a ping is behind the message
-		s.readable.Wait()
-	}
-	s.unhandled, s.reserved = s.unhandled+bytes+inOverhead, s.reserved+reserved
+// takeRoom reports whether a message may go to the gateway now. A large one brings its reservation with it.
+func (s *socket) takeRoom(m received) bool {
+	return s.closed || s.unhandled < maxUnhandled && (m.reserved > 0 || s.readAhead(len(m.data)))
+}
+
+// count counts a message until it is Handled.
+func (s *socket) count(m received) {
+	s.unhandled, s.reserved = s.unhandled+len(m.data)+inOverhead, s.reserved+m.reserved
 }
 
 // readAhead reports whether one more small message may wait for the actor. Past the first few, the namespace's account
@@ -200,7 +200,7 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 // buffered, which can take a slow client minutes. One that has messages unhandled may be unable to write a pong, and is spared.
 func (s *socket) pingAmongMessages(conn *websocket.Conn) {
 	s.mu.Lock()
-	listens := s.unhandled == 0
+	listens := s.unhandled+s.parked.bytes == 0
 	s.mu.Unlock()
 	if listens && !s.leaving.Load() {
 		s.pongsOwed.Add(1)
