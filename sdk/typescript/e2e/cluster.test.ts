@@ -15,6 +15,7 @@ import { create } from "@bufbuild/protobuf";
 import { Connection } from "../src/host/connection.js";
 import { MAX_FRAME_AGE } from "../src/wire/frame.js";
 import { HeartbeatSchema } from "../src/wire/messages.js";
+import { knownBug } from "../test/known-bug.js";
 
 const { BERTH_BINARY = "berth", BERTH_DIR = ".berth" } = process.env;
 const manifest: {
@@ -186,6 +187,18 @@ test("a stream, and its cancellation", async () => {
   await rejects(read, { code: "aborted" });
   await cancelled;
   equal(await handle.call.add(), 2);
+});
+
+knownBug("frozen-reader-keeps-stream", /still runs/, "a stream whose reader is frozen is cancelled", async (t) => {
+  const program = `
+    import { Client } from ${JSON.stringify(new URL("../src/client/index.js", import.meta.url))};
+    for await (const _ of new Client({ url: process.argv[1] }).actor("notes", "frozen").stream.endless()) console.log("read");`;
+  const reader = execFile(process.execPath, ["--input-type=module", "-e", program, `${nodesOf("us-east")[0]?.url}`]);
+  const cancelled = once(handlers, "cancelled");
+  t.after(() => reader.kill("SIGKILL") && cancelled);
+  await once(reader.stdout as EventEmitter, "data", { signal: AbortSignal.timeout(30_000) });
+  reader.kill("SIGSTOP");
+  ok(await Promise.race([cancelled, sleep(6000)]), "the handler still runs");
 });
 
 test("a stream's handler starts once, though a browser sends it twice", async (t) => {
