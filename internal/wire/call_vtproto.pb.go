@@ -34,6 +34,7 @@ func (m *Request) CloneVT() *Request {
 	r.BytesInput = m.BytesInput
 	r.IdempotencyKey = m.IdempotencyKey
 	r.KeepReceipt = m.KeepReceipt
+	r.BriefReply = m.BriefReply
 	r.NoCreate = m.NoCreate
 	r.Replicated = m.Replicated
 	r.TimeoutMs = m.TimeoutMs
@@ -45,6 +46,7 @@ func (m *Request) CloneVT() *Request {
 	r.DoubtedMs = m.DoubtedMs
 	r.Stream = m.Stream
 	r.Family = m.Family.CloneVT()
+	r.UnheardMs = m.UnheardMs
 	r.Resumed = m.Resumed
 	r.Throttled = m.Throttled
 	r.Subject = m.Subject
@@ -134,6 +136,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Opened = m.Opened
 	r.Unsaved = m.Unsaved
 	r.Replicated = m.Replicated
+	r.Effect = m.Effect
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -410,6 +413,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
+	if m.UnheardMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnheardMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Family != nil {
 		size, err := m.Family.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -444,6 +454,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.BriefReply {
+		i--
+		if m.BriefReply {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.BytesInput {
 		i--
@@ -747,6 +769,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.Effect != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Effect))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Opened {
 		i--
@@ -1486,6 +1515,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.BytesInput {
 		n += 3
 	}
+	if m.BriefReply {
+		n += 3
+	}
 	if m.Stream {
 		n += 3
 	}
@@ -1498,6 +1530,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Family != nil {
 		l = m.Family.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnheardMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnheardMs))
 	}
 	if m.Resumed {
 		n += 3
@@ -1631,6 +1666,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Opened {
 		n += 3
+	}
+	if m.Effect != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Effect))
 	}
 	if m.Congested {
 		n += 3
@@ -2324,6 +2362,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BytesInput = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BriefReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BriefReply = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)
@@ -2412,6 +2470,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnheardMs", wireType)
+			}
+			m.UnheardMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnheardMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
@@ -3329,6 +3406,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Opened = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Effect", wireType)
+			}
+			m.Effect = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Effect |= Reply_Effect(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)

@@ -17,6 +17,7 @@ type quota struct {
 	hookRoom                     int64
 	hooksPausedUntil             time.Duration
 	lazyActorBytes               int64
+	freesReceipts                bool
 }
 
 // limitOf returns the most that an actor may store.
@@ -45,7 +46,7 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 		}
 		*q = quota{
 			m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()),
-			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes,
+			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes, m.FreesReceipts,
 		}
 	}
 }
@@ -80,19 +81,20 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	namespace := wire.NamespaceOf(a.key)
 	if q := s.quotas[namespace]; q != nil {
 		cramped := q.limitsHooks && max(growth, staged) > q.hookRoom
+		relieves := q.disk != nil && c.relievesDatabase()
 		// The home may refuse even an overwrite then, and a destroy would run its hook again and again.
 		tooFast := q.limitsHooks && s.now < q.pausedUntil
 		switch {
 		case c.Hook && a.work.parting && (cramped || tooFast || a.work.unsaved):
 			a.work.unsaved = true
 			return nil
-		case cramped && q.disk != nil, c.Hook && q.pausesHook(s.now, needs):
+		case cramped && q.disk != nil, relieves && q.pausesHook(s.now, c.unpaid(growth, reply)), c.Hook && q.pausesHook(s.now, needs):
 			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
 		case cramped && c.exempt():
 			return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
-		case q.disk != nil && !c.Hook && !c.closes() && !c.deletes(growth, reply) && q.lacksSpace(s.now, growth):
+		case q.disk != nil && !c.Hook && !c.closes() && !c.deletes(growth, reply) && !relieves && q.lacksSpace(s.now, growth):
 			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
-		case growth < 0 || c.exempt():
+		case growth < 0 || c.exempt() || !cramped && c.excused(growth, q):
 		case growth > 0 && a.size.State+growth > q.limitOf(a):
 			return wire.QuotaExceeded(namespace, "actor_bytes", q.limitOf(a))
 		case growth > max(q.room, 0), cramped, q.receiptsFull && c.Request.IdempotencyKey != "":
@@ -143,10 +145,16 @@ func (s *Shard) couldNotWake(a *actor) bool {
 	return a.woken && q != nil && (q.limitsHooks && int64(a.waking.growth) > q.hookRoom || q.pausesHook(s.now, a.waking))
 }
 
+// freesReceipts reports whether an actor should stay awake for its receipts to expire, since its namespace is short of room for them.
+func (s *Shard) freesReceipts(a *actor) bool {
+	q := s.quotas[wire.NamespaceOf(a.key)]
+	return q != nil && q.freesReceipts && a.size.Receipts >= wire.ReceiptStep && a.receipts.any()
+}
+
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned
 // up, but one that has no state yet has nothing to read. If that is being destroyed, its hook for the destroy must still run.
 func (c *Call) exempt() bool {
-	return c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0 || c.actor.work.parting)
+	return c.submitted.endsTask() || c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0 || c.actor.work.parting)
 }
 
 // changing returns those of the writes that may change an actor.

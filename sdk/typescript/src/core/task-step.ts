@@ -22,6 +22,7 @@ import {
   KEPT_FAILING,
   NEVER,
   STEP,
+  TASK_VALUE,
   toError,
 } from "./task.js";
 import { callTask, outcomeOf, TaskCalls } from "./task-calls.js";
@@ -44,6 +45,9 @@ const ASK_AGAIN_WITHIN = 10_000;
 export const NAME_RULE = `name is 1 to ${MAX_NAME} bytes of UTF-8, on one line`;
 const twoSteps = (name: string) =>
   new Failure("bad_request", `two steps are named "${name}": in a loop, put a number in the name`);
+/** A step's failure costs no try if it follows a call to an actor that waits for its state, as in a migration. */
+const excuse = (failure: Failure, calls?: Pick<Turn, "metHold">) =>
+  calls?.metHold && !isFinal(failure) ? new Failure("held_for_restore", failure.detail) : failure;
 const runOver = () => new Failure("aborted", "the task's run is over");
 
 /** Whether a step or an event may have a name. A line break would end its field in a server-sent event. */
@@ -212,15 +216,15 @@ export class Try {
   /** Takes what the step's function returned. */
   finish(outcome: Outcome): void {
     const { step } = this;
-    const { task, actor } = step.run;
+    const { task } = step.run;
     step.run.deliver(() => {
       this.calls.end();
       if (outcome instanceof Failure) step.run.failedTries.add(this.calls);
       step.whenRoom(() => {
         const value = this.#refusal ?? outcome; // its output would have a gap
-        if (value instanceof Failure) return step.fail(value);
-        const refusal = task.checkValue("a step's result", value) ?? actor.shard.quotas.grow(actor, value.length);
-        return refusal ? step.fail(refusal) : step.finish(value);
+        if (value instanceof Failure) return step.fail(excuse(value, this.calls));
+        const refusal = task.checkValue("a step's result", value);
+        return refusal ? step.fail(refusal) : step.keep(value);
       });
     });
   }
@@ -333,16 +337,25 @@ export class Step {
       return;
     }
     const detail = `try ${failures} of the step "${this.spec.name}" failed: ${failure.detail}`;
-    this.#saved.due = this.#tasks.after(backOff(failures));
+    const again = this.#tasks.after(backOff(failures));
+    if (this.#executes) this.#saved.due = again; // or else that is the end of its wait
     this.#task.record.error = toError({ code: failure.code, detail });
     this.#task.change();
     this.#put();
-    this.#wait(this.#saved.due);
+    this.#wait(again);
   }
 
   finish(outcome: Outcome): void {
     this.#record(outcome);
     this.#tasks.onceSaved(this.run.unlessOver(() => this.#deliver()));
+  }
+
+  /** Finishes it with a result, unless a quota refuses that. */
+  keep(value: Uint8Array): void {
+    const { actor } = this.run;
+    const refusal = actor.shard.quotas.grow(actor, value.length);
+    if (refusal) this.fail(refusal);
+    else this.finish(value);
   }
 
   get #executes(): boolean {
@@ -378,10 +391,11 @@ export class Step {
   #execute(): void {
     const { run, spec } = this;
     const key = this.#task.keyOf(spec.name);
+    const work = TASK_VALUE + this.#task.id + this.#entry;
     if (!spec.transaction) {
       if (this.#triedAt) run.freeNames(this.#triedAt);
       this.#triedAt = run.begun;
-      this.calls = new TaskCalls(this.#tasks, key);
+      this.calls = new TaskCalls(this.#tasks, key, work);
       spec.run?.(new Try(this, this.calls, this.#saved.failures));
       return;
     }
@@ -395,11 +409,19 @@ export class Step {
       );
       return refuse() ?? this.#task.checkValue("a step's result", value);
     };
+    let ran: Turn | undefined;
+    const prepare = (turn: Turn) => {
+      ran = turn;
+    };
     run.actor.calls.admitTransaction({
-      task: { job: { type: "transaction", name: `the step "${spec.name}"`, key, ...spec.transaction }, record },
+      task: {
+        job: { type: "transaction", name: `the step "${spec.name}"`, key, work, ...spec.transaction },
+        record,
+        prepare,
+      },
       answer: refuse,
       done: (outcome) => {
-        if (outcome instanceof Failure) this.whenRoom(() => this.fail(outcome));
+        if (outcome instanceof Failure) this.whenRoom(() => this.fail(excuse(outcome, ran)));
         else if (!run.over) this.#deliver();
       },
     });
@@ -453,11 +475,11 @@ export class Step {
   #askAfter(other: Pick<wire.TaskRef, "key" | "id">): void {
     const tasks = this.#tasks;
     const answered = (reply: wire.Reply) => {
-      const outcome = outcomeOf(reply);
+      let outcome = outcomeOf(reply);
+      if (outcome instanceof Uint8Array) outcome = this.#task.checkValue("the other task's result", outcome) ?? outcome;
       const again = Math.min(Math.max(Number(tasks.after(0) - this.#saved.since), 1000), 600_000);
       if (outcome instanceof Failure) this.finish(outcome);
-      else if (outcome instanceof Uint8Array)
-        this.finish(this.#task.checkValue("the other task's result", outcome) ?? outcome);
+      else if (outcome instanceof Uint8Array) this.keep(outcome);
       else if (this.#nudged)
         this.#askAfter(other); // the word has overtaken this answer
       else this.#waitOn(tasks.after(outcome ? again : Math.min(again, ASK_AGAIN_WITHIN)));
