@@ -28,8 +28,8 @@ func ValidAddress(address string) bool {
 	return err == nil && ValidHost(host) && n >= 1 && n <= 65535
 }
 
-// checkAddresses comes before a node is added, since that uses up its name for good.
-func checkAddresses(e *wire.Enlisted) error {
+// CheckAddresses comes before a node is added, since that uses up its name for good.
+func CheckAddresses(e *wire.Enlisted) error {
 	for _, address := range append(slices.Sorted(maps.Values(e.AddressFrom)), e.Address) {
 		if !ValidAddress(address) {
 			return fmt.Errorf("a node needs an address of the form host:port, not %.64q", address)

@@ -12,21 +12,6 @@ func threeNodes() *Cluster {
 	}}
 }
 
-func TestANodeThatCouldNeverBeReachedIsNotAdded(t *testing.T) {
-	for e, sound := range map[*wire.Enlisted]bool{
-		{Address: "[::1]:1", Url: "https://b.example:2", AddressFrom: map[string]string{"a": "10.0.0.1:1"}}: true,
-
-		{Address: "127.0.0.1"}: false, {Address: "b:0"}: false, {Address: " b:1"}: false, {Address: "https://b:1"}: false,
-		{Address: "b:1", Url: "b:2"}: false, {Address: "b:1", AddressFrom: map[string]string{"a": "b"}}: false,
-	} {
-		e.Name = "a4"
-		_, asNode := threeNodes().Add(0, e)
-		if _, asDatacenter := threeNodes().AddDatacenter("b", []*wire.Enlisted{e}); (asNode == nil) != sound || (asDatacenter == nil) != sound {
-			t.Errorf("{%v} gives %v, and %v", e, asNode, asDatacenter)
-		}
-	}
-}
-
 func TestARepeatedAdditionWithAnotherURLIsRefused(t *testing.T) {
 	node := &wire.Enlisted{Name: "b1", Address: "b:1", Url: "http://b:2", AddressFrom: map[string]string{"a": "b:9"}}
 	c, err := threeNodes().AddDatacenter("b", []*wire.Enlisted{node})

@@ -33,8 +33,8 @@ func (c *Cluster) AddDatacenter(name string, nodes []*wire.Enlisted) (*Cluster, 
 	next := c.clone()
 	d := next.appendDatacenter(name)
 	for _, e := range nodes {
-		if err := checkAddresses(e); err != nil {
-			return nil, err
+		if e.Address == "" {
+			return nil, errors.New("a node needs an address")
 		}
 		for _, a := range next.Nodes() {
 			if n := next.Node(a); n.Address == e.Address {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -141,8 +142,8 @@ func (c *Cluster) Merge(r *wire.Roster) (*Cluster, error) {
 
 // Add returns the cluster with one more node. Adding the same one again changes nothing.
 func (c *Cluster) Add(dc wire.DC, e *wire.Enlisted) (*Cluster, error) {
-	if err := checkAddresses(e); err != nil {
-		return nil, err
+	if e.Address == "" {
+		return nil, errors.New("a node needs an address")
 	}
 	if a, known := c.Find(e.Name); known {
 		if n := c.Node(a); a.DC() != dc || !n.Added || n.Standing != Active || n.Address != e.Address {

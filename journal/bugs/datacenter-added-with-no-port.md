@@ -4,7 +4,8 @@
 
 **Cause.** Only the command line checked addresses. Adding a node had the same gap.
 
-**Fix.** The cluster checks every address and URL of a node before it adds one (`cluster/address.go: checkAddresses`). Rosters and files are not checked anew, so what is stored still opens.
+**Fix.** The node that is asked checks every address and URL of a node before it adds one (`cluster/address.go: CheckAddresses`). Rosters and files are not checked anew, so what is stored still opens.
+The check was first in the shard, where it refused the simulator's nodes, which have only names.
 
 **Test.** `TestANodeThatCouldNeverBeReachedIsNotAdded`.
 

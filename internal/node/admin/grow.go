@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -12,7 +13,7 @@ import (
 
 // AddDatacenter has the voters decide on one more datacenter, and returns the roster that results. Repeating it does no harm.
 func (a *Admin) AddDatacenter(ctx context.Context, m *wire.AddDatacenter) (*wire.Roster, *wire.Error) {
-	if err := a.NeedVersion(wire.Version2, "adding a datacenter"); err != nil {
+	if err := cmp.Or(needAddresses(m.Nodes...), a.NeedVersion(wire.Version2, "adding a datacenter")); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
