@@ -387,16 +387,29 @@ func (w *oldWorld) declareLostOnceSilent(dc string) {
 
 // An upgrade does not wait for a lost datacenter. If that was only cut off, it returns with the old binary, and must still stop.
 func TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade(t *testing.T) {
-	fromEachRelease(t, returnAfterAnUpgrade)
+	fromEachRelease(t, func(t *testing.T, r releases.Release) { returnAfterAnUpgrade(t, r, func(*oldWorld) {}) })
 }
 
-func returnAfterAnUpgrade(t *testing.T, r releases.Release) {
+// The first release knows nothing of datacenters that come and go.
+func TestALostDatacenterOfTheFirstReleaseStopsThoughAnotherHasItsPlace(t *testing.T) {
+	returnAfterAnUpgrade(t, releases.First(), func(w *oldWorld) {
+		node := w.processes("node", usEast)[0].URL
+		w.run(0, "dc retire --yes "+apNortheast+" --url "+node)
+		moon := fmt.Sprintf(`{"name": "moon", "nodes": [{"name": "moon-1", "address": "127.0.0.1:%d"}]}`, w.options.Port+499) // where nothing listens
+		w.until("a datacenter is added", func() bool {
+			return fetch("POST", node+"/v1/admin/datacenters", moon, "Authorization", "Bearer "+w.cluster.Manifest().Token).Status == 200
+		})
+	})
+}
+
+func returnAfterAnUpgrade(t *testing.T, r releases.Release, meanwhile func(*oldWorld)) {
 	w := startOld(t, r, 1)
 	counters := w.counters(apNortheast)
 	w.must(w.Cut(w.ctx, []string{apNortheast}, nil, false))
 	w.declareLostOnceSilent(apNortheast)
 	w.rollSingleNodes(binary, everywhere[:4]...)
 	w.finishUpgrade()
+	meanwhile(w)
 	counters.add(apNortheast) // it has yet to hear
 
 	w.must(w.Heal(w.ctx))
