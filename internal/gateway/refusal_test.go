@@ -119,3 +119,44 @@ func TestAHomeAbroadIsToldThatACallWasAdmittedBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeGivesBackAForwardedCallThatIsOnlyRefused(t *testing.T) {
+	for _, limit := range []time.Duration{700 * ms, 3 * time.Second} {
+		s := newStage(t)
+		s.pass(time.Second, 1)
+		m, began := call(), s.now
+		m.Id, m.Version, m.TimeoutMs = x, 1, uint32(limit.Milliseconds())
+		for s.g.Receive(s.now, wire.Frame{From: nodeThere, Body: m}); len(s.sent) == 0 || s.sent[0].To != nodeThere; s.pass(100*ms, 1) {
+			if s.now-began > 2*limit {
+				t.Fatal("no reply")
+			}
+			if len(s.sent) > 0 {
+				s.leaderAnswers(&wire.Answer{Error: wire.Errorf(wire.CodeNoHost, "none")})
+			}
+		}
+		if err := takeSent[*wire.Reply](s, nodeThere).Error; err.GetCode() != wire.CodeNoHost || err.Maybe {
+			t.Errorf("it is refused with %v", err)
+		}
+		if s.now-began > min(limit, timeoutRemote)-reasonTrip+100*ms {
+			t.Errorf("too late for the gateway abroad: refused after %v of %v", s.now-began, limit)
+		}
+	}
+}
+
+func TestACallThatItsHomeKeepsRefusingEndsWithThatReason(t *testing.T) {
+	for limit := 1000 * ms; limit < 1500*ms; limit += 100 * ms {
+		s := newStage(t)
+		s.pass(time.Second, 1)
+		m := call()
+		m.TimeoutMs = uint32(limit.Milliseconds())
+		s.submit(m)
+		s.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}})
+		for len(s.replies) == 0 {
+			wasSent := len(s.sent) > 0
+			if s.pass(100*ms, 1); wasSent && len(s.replies) == 0 {
+				s.hostReplies(nodeThere, wire.Errorf(wire.CodeNoHost, "none"))
+			}
+		}
+		s.callerGets(outcome{code: wire.CodeNoHost})
+	}
+}
