@@ -1,5 +1,7 @@
 # One test of whether a datacenter can run an actor
 
+<!-- topic: The protocol -->
+
 ## The problem
 
 Five places chose a home, each by its own test. Three went by the catalog, which lists what a datacenter has *ever* run. A move also looked at versions, and only an evacuation at live hosts.

@@ -99,6 +99,7 @@ func TestANewActorGetsNoHomeWithoutAHost(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			s := newStageWithoutFailover(t)
+			s.replaceHosts(func(h *host) { h.knowsTasks = true }, dcA, dcB, dcC, dcD, dcE)
 			s.replaceHosts(unfitHosts["no host"], dcB)
 			s.run(350 * tick) // just after a Renew
 			prepare(s)

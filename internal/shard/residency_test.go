@@ -171,3 +171,22 @@ func TestANamespaceThatReturnsToAStandbyIsSeededAgain(t *testing.T) {
 	s.run(5 * time.Second)
 	s.wantCopied(1, w)
 }
+
+// With the standby off, no sweep gives the actors of an ended lease another binding.
+func TestAListMovesTheActorsWhoseLeaseHasEnded(t *testing.T) {
+	s := newFailoverStage(t)
+	s.setStandby(false)
+	s.cut[dcA] = true
+	s.awaitEnding(5 * time.Second)
+	s.cut[dcA] = false
+	s.run(3 * time.Second)
+	settings := wire.NewStandbySettings(&wire.Namespace{
+		Name: "default", Standby: wire.StandbyOff, StandbyVersion: s.standbyVersion, Datacenters: uint32(inBC), DatacentersVersion: 5,
+	})
+	for dc := range s.standby {
+		s.standby[dc] = settings
+	}
+	if s.run(5 * time.Second); s.latest().Home == dcA {
+		t.Errorf("outside the list: {%v}, and A reports {%v}", s.latest(), s.leaders[dcA].Residency())
+	}
+}

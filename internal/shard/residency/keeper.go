@@ -176,6 +176,14 @@ func (k *Keeper) moveExcept(b *wire.Binding, refused quorum.Set, failed func(*wi
 	if k.Moving(b.Key) || k.dir.InFlight(b.Key) || k.dir.Binding(b.Key).Version != b.Version {
 		return true
 	}
+	if k.dir.Failover.Ended(b) { // it needs this home's present lease before it can move
+		k.dir.Resolve(&directory.Query{Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: k.t.Now, Done: func(r directory.Result) {
+			if r.Err != nil {
+				failed(r.Err)
+			}
+		}})
+		return true
+	}
 	target, err := k.dir.NearestHome(k.Needs(b), refused)
 	if err != nil {
 		if refused.Len() == 1 { // or else it has been told why

@@ -156,9 +156,9 @@ func (s *search) wants(table lead.Table, value []byte) bool {
 	return true
 }
 
-// outside leaves out orphans. Their home is gone, and whoever adopts them obeys the list.
+// outside leaves out the actors of a home that is lost, since whoever adopts them obeys the list. Any other orphan's home has its state.
 func (s *search) outside(b *wire.Binding) bool {
-	return b.Live() && !s.within.Allows(b.Home) && !s.k.dir.Orphan(b)
+	return b.Live() && !s.within.Allows(b.Home) && !s.k.dir.HomeIsLost(b)
 }
 
 // visit deals with one key, or reports false if the pass must wait there.
