@@ -126,8 +126,9 @@ func TestAHomeGivesBackAForwardedCallThatIsOnlyRefused(t *testing.T) {
 		s.pass(time.Second, 1)
 		m, began := call(), s.now
 		m.Id, m.Version, m.TimeoutMs = x, 1, uint32(limit.Milliseconds())
+		var took time.Duration
 		for s.g.Receive(s.now, wire.Frame{From: nodeThere, Body: m}); len(s.sent) == 0 || s.sent[0].To != nodeThere; s.pass(100*ms, 1) {
-			if s.now-began > 2*limit {
+			if took = s.now - began; took > 2*limit {
 				t.Fatal("no reply")
 			}
 			if len(s.sent) > 0 {
@@ -137,8 +138,8 @@ func TestAHomeGivesBackAForwardedCallThatIsOnlyRefused(t *testing.T) {
 		if err := takeSent[*wire.Reply](s, nodeThere).Error; err.GetCode() != wire.CodeNoHost || err.Maybe {
 			t.Errorf("it is refused with %v", err)
 		}
-		if s.now-began > min(limit, timeoutRemote)-reasonTrip+100*ms {
-			t.Errorf("too late for the gateway abroad: refused after %v of %v", s.now-began, limit)
+		if took > min(limit, timeoutRemote)-reasonTrip+100*ms { // a timer fires up to one step late
+			t.Errorf("too late for the gateway abroad: refused after %v of %v", took, limit)
 		}
 	}
 }
