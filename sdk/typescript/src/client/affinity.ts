@@ -4,7 +4,7 @@ const HEADER = "Berth-Affinity";
 const PROBE_EVERY = 250;
 const MAX_PROBES = 8;
 
-const draw = () => ({ [HEADER]: Math.random().toString(36).slice(2) });
+const draw = () => ({ [HEADER]: crypto.getRandomValues(new Uint32Array(1)).join() });
 
 /**
  * Lets a client that has only a proxy's URL stay with one node, and leave it. The proxy chooses by a hash of this header, as
