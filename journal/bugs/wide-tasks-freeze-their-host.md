@@ -6,6 +6,9 @@
 
 **Fix.** A step's calls are pursued when one is added or answered. With over 16 steps in calls, all are visited at most twice in a tick.
 
+**What is left.** Go now finishes in 2 s. A Node.js host keeps its leases, but on four shared cores it took over 90 s, and two calls to other actors failed.
+It is as slow if 64 actors make those calls, so the likely cause is that all 16,384 start at once, and are repeated. A window on steps' calls has not been tried.
+
 **Cost.** Such an actor's repeat of a call can be a tick later.
 
 **Tests.** `TestAsManyStepsAsAnActorMayHaveCallAtOnce`, and `wide-tasks.test.ts`.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -14,11 +15,11 @@ import (
 // Most suspects are innocent, so their wait is bounded. One that has waited too long, or is slow while others wait,
 // runs on without a trial. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
 const (
-	// A trial is cut short after this if other suspects need one. It doubles with each further crash.
+	// A trial is cut short after this if other suspects need one. See sureLength.
 	firstTrialLength = 50 * time.Millisecond
 	// A suspect waits this long for its trial. It is four times as long with each further crash.
 	firstTrialWait = 750 * time.Millisecond
-	maxDoublings   = 4
+	maxDoublings   = 5
 	// No repeat of a call that was sent to the last host can arrive later than this.
 	suspectFor = wire.MaxTimeout + wire.MaxFrameAge
 )
@@ -105,6 +106,11 @@ func (s *Shard) suspect(a *actor, crashes uint32) {
 	}
 }
 
+// sureLength doubles with the second crash, and then quadruples until it covers any handler. Work that kills more slowly is never blamed.
+func (p *suspect) sureLength() time.Duration {
+	return min(firstTrialLength<<(max(2*p.doublings, 1)-1), wire.MaxTimeout)
+}
+
 // suspicious reports whether a call may be the one that killed the last host. A nil call is the hook for a destroy.
 func (p *suspect) suspicious(c *Call, now time.Duration) bool {
 	if c != nil && c.alarms != nil && c.alarms.alarm != nil && c.alarms.alarm.Due <= p.wokeAt {
@@ -135,7 +141,9 @@ func (s *Shard) awaitTrial(a *actor, method string, expires time.Duration) {
 		return
 	}
 	p.queued, p.method, p.waitUntil = true, method, s.now+min(firstTrialWait<<(2*p.doublings), (expires-s.now)/2)
-	s.trials.queue = append(s.trials.queue, p)
+	// The likeliest culprit goes first, or it could always wait too long behind the others, and run without a trial.
+	at := sort.Search(len(s.trials.queue), func(i int) bool { return s.trials.queue[i].doublings < p.doublings })
+	s.trials.queue = slices.Insert(s.trials.queue, at, p)
 	s.cfg.Trials.locked(func() { s.cfg.Trials.waiting++ })
 }
 
@@ -162,7 +170,7 @@ func (s *Shard) onTrial(m *wire.Trial) {
 	case t.ended:
 		s.freeSlot()
 	case !t.begun:
-		t.begun, t.deadline = true, s.now+firstTrialLength<<t.doublings
+		t.begun, t.deadline = true, s.now+t.sureLength()
 		s.resume(t.actor)
 	}
 }

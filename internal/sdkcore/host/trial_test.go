@@ -125,3 +125,16 @@ func describeTrial(m *wire.Trial) string {
 	}
 	return "trial of " + m.Id + " begins"
 }
+
+func TestASuspectOfManyCrashesGoesFirstAndIsNotCutShort(t *testing.T) {
+	s := suspectStory(t)
+	s.shard.suspect(s.shard.actors[testID], 5)
+	s.shard.cfg.Trials.closedUntil = s.now + 1
+	s.callOther("a")
+	s.call("b")
+	s.pass(TickEvery)
+	s.hear(s.leader, s.trial)
+	if s.pass(2 * time.Second); s.trial.Id != testID || s.trial.Ended {
+		t.Fatalf("work that kills after 2 s would not be blamed: {%v}", s.trial)
+	}
+}

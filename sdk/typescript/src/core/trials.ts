@@ -13,11 +13,11 @@ import type { Call } from "./call.js";
 import { MAX_TIMEOUT, TICK_EVERY } from "./host.js";
 import type { Task } from "./turn.js";
 
-/** A trial is cut short after this if other suspects need one. It doubles with each further crash. */
+/** A trial is cut short after this if other suspects need one. It doubles with the second crash, and then quadruples until it covers any handler. */
 const FIRST_LENGTH = 50;
 /** A suspect waits this long for its trial. It is four times as long with each further crash. */
 const FIRST_WAIT = 750;
-const MAX_DOUBLINGS = 4;
+const MAX_DOUBLINGS = 5;
 const LONGEST_LAST_TRY_WAIT = 3_600_000;
 /** No repeat of a call that was sent to the last host can arrive later than this. */
 const SUSPECT_FOR = MAX_TIMEOUT + MAX_FRAME_AGE;
@@ -122,7 +122,8 @@ export class Trials {
       this.#current = undefined;
     } else if (!trial.begun) {
       trial.begun = true;
-      trial.deadline = this.#now() + FIRST_LENGTH * 2 ** trial.suspect.doublings;
+      trial.deadline =
+        this.#now() + Math.min(FIRST_LENGTH * 2 ** Math.max(2 * trial.suspect.doublings - 1, 0), MAX_TIMEOUT);
       trial.suspect.actor.advance();
     }
   }
@@ -175,7 +176,9 @@ export class Trials {
       this.#shortUntil = now + MAX_TIMEOUT;
       for (const suspect of overdue) letGo(suspect);
     }
-    const [first] = this.#waiting;
+    // The likeliest culprit goes first, or it could always wait too long behind the others, and run without a trial.
+    let [first] = this.#waiting;
+    for (const other of this.#waiting) if (first && other[0].doublings > first[0].doublings) first = other;
     if (!first || now < this.#closedUntil) return;
     const [suspect, { method }] = first;
     this.#waiting.delete(suspect);
