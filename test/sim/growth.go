@@ -114,7 +114,7 @@ func (w *world) askForGrowth() {
 		name := fmt.Sprint("dc", len(w.datacenters))
 		m := &wire.AddDatacenter{Name: name}
 		for _, node := range w.nameNodes(name) {
-			m.Nodes = append(m.Nodes, node.Enlisted())
+			m.Nodes = append(m.Nodes, enlisted(node.Name))
 		}
 		ask(0, m)
 	}
@@ -281,3 +281,6 @@ func (n *node) learn(r *wire.Roster) {
 		n.settleMesh()
 	}
 }
+
+// enlisted describes a node that is to be added, whose address must have a port.
+func enlisted(name string) *wire.Enlisted { return &wire.Enlisted{Name: name, Address: name + ":7000"} }

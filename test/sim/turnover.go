@@ -49,7 +49,7 @@ func (w *world) turnNodesOver() {
 			t.wanted = &wire.Amend{Remove: w.cluster.Node(pick(w, active[0], pick(w, active...)).addr).Name}
 		case len(dc.nodes) < firstHost:
 			name := fmt.Sprint(dc.name, ".", len(dc.nodes))
-			t.wanted = &wire.Amend{Add: &wire.Enlisted{Name: name, Address: name}}
+			t.wanted = &wire.Amend{Add: enlisted(name)}
 		}
 		w.askToAmend()
 	})
