@@ -28,6 +28,12 @@ func TestOldDisksWaitForTheHolderOfAReplicatedWrite(t *testing.T) {
 	if answer := s.tryCall(dcA, savedKey); answer.Error.GetCode() != wire.CodeNotReplicated {
 		t.Fatalf("replicated write lost: a call gets {%v}", answer)
 	}
+	on := s.standby[dcA]
+	s.standby[dcA], s.staleSince[dcA] = wire.NewStandbySettings(&wire.Namespace{Name: "default", StandbyVersion: 2}), 1
+	if answer := s.tryCall(dcA, savedKey); answer.Error == nil {
+		t.Fatal(`replicated write lost: it trusts an "off" from before its restart`)
+	}
+	s.standby[dcA], s.staleSince[dcA] = on, 0
 	if s.backupStage.moveTo(s.anyBut()) == nil {
 		t.Fatal("replicated write lost: it has moved without it")
 	}
