@@ -281,6 +281,9 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	if r.standing >= placed {
 		saving := time.Duration(m.SavingUs) * time.Microsecond
 		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable() || m.Error.GetCode() == wire.CodeCallCycle)
+		if r.Method == wire.SocketMethod && m.Error == nil {
+			r.line.sockets.ended(g.now - saving)
+		}
 	}
 }
 

@@ -37,9 +37,9 @@ const (
 
 // line is one key's calls.
 type line struct {
-	places  int           // taken
-	calls   int           // that have taken them
-	events  int           // those of its calls, seated or waiting, that are sockets'
+	places  int // taken
+	calls   int // that have taken them
+	sockets socketShare
 	each    time.Duration // how long the actor has lately taken over one
 	quick   int           // how many calls it can run in burstWork, going by its last reply; 0 until it has replied
 	pace    pace
@@ -92,10 +92,8 @@ func (g *Gateway) seat(l *line, r *request, as standing) {
 
 // hopeless reports whether a call would spend most of its time behind the others. If all were let
 // in, each would reach a slow actor with no time left, and none would be answered.
-//
-// Sockets have a claim to half of the line. A refusal sets back all of a socket's messages, so callers would take every free place.
 func (l *line) hopeless(r *request, left time.Duration) bool {
-	claimed := r.Method == wire.SocketMethod && l.each*time.Duration(l.events) < left/4
+	claimed := r.Method == wire.SocketMethod && l.sockets.hasRoom(l.each, left)
 	return len(l.waiting) >= maxLine || !claimed && l.each*time.Duration(l.calls+len(l.waiting)) > left/2
 }
 
@@ -139,7 +137,7 @@ func (g *Gateway) place(r *request, id string) bool {
 		g.timers.Set(&r.timer, r.deadline)
 	}
 	if r.Method == wire.SocketMethod {
-		l.events++
+		l.sockets.events++
 	}
 	return r.standing == placed
 }
@@ -196,8 +194,8 @@ func (g *Gateway) leaveLine(r *request) {
 		g.use(r.tenant, usage{inLine: -1, load: r.cost})
 	}
 	if was >= waiting && r.Method == wire.SocketMethod {
-		if l := g.lines[r.Key]; l != nil && l.events > 0 { // one that is refused as late may have outlasted its line
-			l.events--
+		if l := g.lines[r.Key]; l != nil && l.sockets.events > 0 { // one that is refused as late may have outlasted its line
+			l.sockets.events--
 		}
 	}
 	if was < placed {

@@ -28,3 +28,19 @@ func TestSocketsHaveAShareOfALineThatCallersKeepFull(t *testing.T) {
 		t.Errorf("the line took %d calls, and then %d messages", calls, messages)
 	}
 }
+
+func TestSocketsKeepTheirShareBehindAnotherGatewaysCalls(t *testing.T) {
+	const queue, left = 4800 * time.Millisecond, wire.MaxTimeout
+	message := &request{Request: &wire.Request{Method: wire.SocketMethod}}
+	for handler, want := range map[time.Duration]int{20 * time.Millisecond: 125, time.Second: 3, time.Microsecond: maxSharedEvents} {
+		l := &line{each: queue / 2}
+		l.sockets.ended(queue)
+		l.sockets.ended(queue + handler)
+		for !l.hopeless(message, left) {
+			l.calls, l.sockets.events = l.calls+1, l.sockets.events+1
+		}
+		if l.calls != want {
+			t.Errorf("the line takes %d messages of %v, want %d", l.calls, handler, want)
+		}
+	}
+}
