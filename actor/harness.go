@@ -38,4 +38,6 @@ func (h *harnessed) Send(f wire.Frame) {
 
 func (h *harnessed) Heartbeat() {}
 
-func (h *harnessed) Run(call *host.Call) { h.world.Go((&Context{shard: &h.shard, call: call}).handle) }
+func (h *harnessed) Run(call *host.Call) {
+	h.world.Go((&Context{shard: &h.shard, call: call, startBy: h.core.StartBy(call)}).handle)
+}

@@ -3,6 +3,7 @@ package actor
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/client"
 	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/sdkcore/payload"
 	"berth.dev/berth/internal/wire"
@@ -150,6 +152,9 @@ func (sh *shard) guard(ctx context.Context, run *host.TaskRun, step string, do f
 	}()
 	value, err := do()
 	problem := problemOf(err)
+	if call, ok := errors.AsType[*client.Error](err); ok && problem.Code == wire.CodeActorError && (call.Code == wire.CodeUnavailable || call.Code == wire.CodeTimeout) {
+		problem.Code = wire.CodeUnavailable // for which a step is excused at first
+	}
 	if err != nil && ctx.Err() == nil {
 		sh.server.log.Warn("task failed", "key", run.ActorKey, "task", run.Name, "step", step, "error", err)
 	}

@@ -119,3 +119,28 @@ func TestAnAlarmForTheZeroTimeOutlastsItsActorsStart(t *testing.T) {
 		t.Error("the alarm has yet to run, and the next leader would not find it")
 	}
 }
+
+func TestATaskThatIsDueLaterIsNotTakenForAnAlarm(t *testing.T) {
+	for _, alarm := range []bool{false, true} {
+		s, starts := newStage(t, 3), 0
+		old := s.wake("k")
+		for _, h := range []*host{s.hosts[wire.HostAddr(0)], s.hosts[wire.HostAddr(1)]} {
+			if h != old {
+				h.scheduled = true
+				s.deploy(h, 0)
+			}
+		}
+		s.onRing = func(*host, *wire.Ring) { starts++ }
+		s.run(time.Second)
+		entries := []*wire.Entry{{Key: []byte(wire.DueKey), Value: binary.BigEndian.AppendUint64(nil, 3_600_000)}}
+		if alarm {
+			entries = append(entries, &wire.Entry{Key: []byte{wire.AlarmPrefix, 'a'}, Value: wire.Marshal(&wire.Alarm{Due: 3_600_000})})
+		}
+		s.say(old, &wire.Save{Term: old.term, Key: old.woken.Key, Id: old.woken.Id, Generation: old.woken.Generation, Seq: 1, Entries: entries})
+		s.run(time.Second)
+		s.drain(old)
+		if s.run(10 * time.Second); (starts > 0) == alarm {
+			t.Errorf("with alarm=%v, its schedules were started %d times", alarm, starts)
+		}
+	}
+}

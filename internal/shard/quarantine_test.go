@@ -455,3 +455,21 @@ func TestAHostThatDiesDuringACallDoesNotShortenTheWaitOfAnAlarm(t *testing.T) {
 		t.Fatal("the alarm was lost")
 	}
 }
+
+func TestTheNextGenerationHearsThatItsTasksHostWasDismissed(t *testing.T) {
+	s := newPoisonStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.route(neighbour, 0)
+	for _, dismissed := range []bool{true, false} {
+		a := s.host.woken
+		s.say(s.host, &wire.Save{Term: s.host.term, Key: a.Key, Id: a.Id, Generation: a.Generation, Seq: 1, RingAt: wire.NeverDue})
+		if s.run(10 * tick); dismissed {
+			s.say(s.host, &wire.Trial{Dismissed: true})
+		}
+		s.kill()
+		s.route(neighbour, 0)
+		if next := s.host.woken; next.Generation == a.Generation || next.AfterDismissal != dismissed {
+			t.Errorf("with dismissed=%v, generation %d is followed by {%v}", dismissed, a.Generation, next)
+		}
+	}
+}

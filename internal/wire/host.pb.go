@@ -847,6 +847,8 @@ type State struct {
 	Quota      *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.
 	Crashes uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// See Placement. The tasks that the last generation was running get their tries back.
+	AfterDismissal bool `protobuf:"varint,190,opt,name=after_dismissal,json=afterDismissal,proto3" json:"after_dismissal,omitempty"`
 	// Names the last Save that the state includes. A host only keeps the name, and gives it back.
 	LastSave []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	// See Witness. No Save that the state includes has a higher beat.
@@ -988,6 +990,13 @@ func (x *State) GetCrashes() uint32 {
 		return x.Crashes
 	}
 	return 0
+}
+
+func (x *State) GetAfterDismissal() bool {
+	if x != nil {
+		return x.AfterDismissal
+	}
+	return false
 }
 
 func (x *State) GetLastSave() []byte {
@@ -2210,7 +2219,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"\xd7\x04\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\x81\x05\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2228,7 +2237,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\vnewest_copy\x18x \x01(\bR\n" +
 	"newestCopy\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x19\n" +
-	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\x12\x1b\n" +
+	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\x12(\n" +
+	"\x0fafter_dismissal\x18\xbe\x01 \x01(\bR\x0eafterDismissal\x12\x1b\n" +
 	"\tlast_save\x18L \x01(\fR\blastSave\x12\x12\n" +
 	"\x04beat\x18\n" +
 	" \x01(\x04R\x04beat\x12\x12\n" +

@@ -216,6 +216,7 @@ func (m *State) CloneVT() *State {
 	r.NewestCopy = m.NewestCopy
 	r.Quota = m.Quota.CloneVT()
 	r.Crashes = m.Crashes
+	r.AfterDismissal = m.AfterDismissal
 	r.Beat = m.Beat
 	r.Seal = m.Seal
 	r.FailoverLease = m.FailoverLease
@@ -1242,6 +1243,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterDismissal {
+		i--
+		if m.AfterDismissal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.FailoverLease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverLease))
@@ -2666,6 +2679,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.FailoverLease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverLease))
+	}
+	if m.AfterDismissal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5122,6 +5138,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterDismissal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterDismissal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,7 +101,9 @@ type Placement struct {
 	// A Save of the generation was refused, so it must end. Its host may have dropped it already, and be yet to say so.
 	Refused bool `protobuf:"varint,76,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The shard's beat when this was written. A scan for uncopied state skips an actor that has slept since before the watermark.
-	Beat          uint64 `protobuf:"varint,170,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,170,opt,name=beat,proto3" json:"beat,omitempty"`
+	// A node disconnected the generation's host on an operator's word, while its tasks were at work.
+	Dismissed     bool `protobuf:"varint,190,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *Placement) GetBeat() uint64 {
 		return x.Beat
 	}
 	return 0
+}
+
+func (x *Placement) GetDismissed() bool {
+	if x != nil {
+		return x.Dismissed
+	}
+	return false
 }
 
 // Session is one host's standing with one shard. Deleting it declares the host dead.
@@ -2284,7 +2293,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xd6\x02\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xf5\x02\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2300,7 +2309,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\vreserved_in\x18K \x01(\x04R\n" +
 	"reservedIn\x12\x18\n" +
 	"\arefused\x18L \x01(\bR\arefused\x12\x13\n" +
-	"\x04beat\x18\xaa\x01 \x01(\x04R\x04beat\"\xdb\x01\n" +
+	"\x04beat\x18\xaa\x01 \x01(\x04R\x04beat\x12\x1d\n" +
+	"\tdismissed\x18\xbe\x01 \x01(\bR\tdismissed\"\xdb\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

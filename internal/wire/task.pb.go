@@ -557,10 +557,12 @@ func (x *TaskCall) GetWaiter() *TaskRef {
 }
 
 type TaskOutcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ended         bool                   `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
-	Result        []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ended  bool                   `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
+	Result []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Error  *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The task has no room for another waiter, so this one will not be told of its end, and must ask often.
+	Untold        bool `protobuf:"varint,50,opt,name=untold,proto3" json:"untold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *TaskOutcome) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *TaskOutcome) GetUntold() bool {
+	if x != nil {
+		return x.Untold
+	}
+	return false
 }
 
 // Output is one batch: what a task has emitted between two Saves.
@@ -1043,11 +1052,12 @@ const file_berth_v1_task_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"E\n" +
 	"\bTaskCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12)\n" +
-	"\x06waiter\x18\x02 \x01(\v2\x11.berth.v1.TaskRefR\x06waiter\"b\n" +
+	"\x06waiter\x18\x02 \x01(\v2\x11.berth.v1.TaskRefR\x06waiter\"z\n" +
 	"\vTaskOutcome\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12%\n" +
-	"\x05error\x18\x03 \x01(\v2\x0f.berth.v1.ErrorR\x05error\"W\n" +
+	"\x05error\x18\x03 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x16\n" +
+	"\x06untold\x182 \x01(\bR\x06untold\"W\n" +
 	"\x06Output\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -118,7 +118,11 @@ func TestAFailingHookBacksOff(t *testing.T) {
 		}
 		s.shard.Finish(s.now, s.running, nil, wire.Errorf(wire.CodeActorError, "no"))
 		s.ack()
-		s.pass(seconds * time.Second)
+		wait := (&actor{key: testKey}).backOff(uint32(i + 1))
+		if most := seconds * time.Second; wait > most || wait <= most*3/4 || (wait == most) != (i == 0) {
+			t.Errorf("wait %d is %v", i+1, wait)
+		}
+		s.pass(wait)
 		s.want(fmt.Sprintf("alarm x after %d failures", i), fmt.Sprintf("save %d in term 1: alarm:x due=%d", i+2, s.wall().UnixMilli()))
 	}
 }

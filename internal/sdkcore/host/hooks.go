@@ -78,6 +78,9 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 // failForHook ends the call that a failed hook ran for.
 func (s *Shard) failForHook(c *Call, err *wire.Error) {
 	s.putOff(c, err)
+	if c.submitted != nil {
+		c.submitted.hookFailed = true
+	}
 	s.hold(c, nil, err)
 }
 

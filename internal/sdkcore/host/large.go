@@ -122,6 +122,20 @@ func (all largeMessages) download(s *Shard, event *wire.SocketEvent) []byte {
 	return nil
 }
 
+// answerDownload reports whether a request was about a large post, and has been answered while a handler runs. That may stream for minutes.
+// A gateway knows of a post only once it is saved, so the answer shows nothing that could be lost.
+func (s *Shard) answerDownload(a *actor, at attempt, m *wire.Request) bool {
+	if a.work == nil || a.work.running == nil || a.sockets == nil || len(a.sockets.large) == 0 || !s.leasedFor(a) {
+		return false
+	}
+	event := new(wire.SocketEvent)
+	if event.UnmarshalVT(m.Body) != nil || event.Kind != wire.SocketEvent_DOWNLOAD && event.Kind != wire.SocketEvent_DOWNLOADED {
+		return false
+	}
+	s.reply(at, m, a.sockets.large.download(s, event), nil)
+	return true
+}
+
 // upload takes a piece of a connection's next message.
 func (own *sockets) upload(s *Shard, event *wire.SocketEvent) *wire.Error {
 	id, size := largeID{connection: event.Connection}, int(event.Size)

@@ -63,6 +63,24 @@ func (s *Shard) setDeadline(c *Call) {
 	c.hurried = c.Deadline < s.now+limit
 }
 
+// StartBy returns when the lease ends under which the call was given its turn. It is for Driver.Run.
+// A handler that has not started by then must ask MayStart, since the actor may be running elsewhere.
+func (s *Shard) StartBy(c *Call) time.Duration {
+	if c.actor.failoverLease != 0 {
+		return min(s.leasedUntil, s.failover.until)
+	}
+	return s.leasedUntil
+}
+
+// MayStart reports whether a handler may start now, and if not whether it may yet. It is given back the time that it has waited since it last asked.
+func (s *Shard) MayStart(now time.Duration, c *Call, waited time.Duration) (yes, later bool) {
+	if s.setTime(now); !c.running() {
+		return false, false
+	}
+	c.extend(waited)
+	return s.leasedFor(c.actor), !s.leasedFor(c.actor)
+}
+
 // TimeLeft returns how long a handler has until its deadline. Once that is not positive, the call cannot succeed.
 func (s *Shard) TimeLeft(now time.Duration, c *Call) time.Duration {
 	s.setTime(now)

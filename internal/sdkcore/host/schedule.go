@@ -69,7 +69,7 @@ func (s Schedule) OnWake(now time.Time, set *wire.Alarm) (*NextRun, error) {
 	}
 	next, err := s.After(now)
 	if err != nil && set != nil { // its run will say so, and calls need not fail meanwhile
-		return nil, nil
+		next, err = time.Time{}, nil
 	}
 	if err != nil || next.IsZero() || set != nil && roundedUp(next) >= set.At {
 		return nil, err
@@ -108,9 +108,20 @@ func (s Schedule) OnRun(now, due time.Time) (*NextRun, error) {
 // startSchedules goes by way of an alarm, so that a hook for waking which fails, or kills its host, is put off as an alarm's is.
 func (s *Shard) startSchedules(a *actor) {
 	if a.phase == serving && !a.lost && !a.garbled && len(s.alarms[a]) == 0 {
-		s.engage(a)
-		writes := alarms{SchedulePrefix: {Due: wire.Millis(s.cfg.Wall())}}
-		a.size.State += writes.growthOver(nil)
-		s.commitAlarms(a, writes)
+		s.setWakingAlarm(a)
 	}
+}
+
+// wakeSchedules sees that a generation which only runs tasks still runs its hook for waking, since that sets the schedules of a new deploy.
+func (k *tasks) wakeSchedules() {
+	if a := k.a; a.kind.Schedules && !a.woken && a.work.running == nil && k.s.alarms[a][SchedulePrefix] == nil {
+		k.s.setWakingAlarm(a)
+	}
+}
+
+func (s *Shard) setWakingAlarm(a *actor) {
+	s.engage(a)
+	writes := alarms{SchedulePrefix: {Due: wire.Millis(s.cfg.Wall())}}
+	a.size.State += writes.growthOver(nil)
+	s.commitAlarms(a, writes)
 }

@@ -28,7 +28,8 @@ type Transaction struct {
 	// the writes may have been saved all the same. Done must not block or call the Shard.
 	Done func(reply []byte, err *wire.Error)
 
-	instance *Instance // that queued it, if one did
+	instance   *Instance // that queued it, if one did
+	hookFailed bool      // so it never ran
 
 	// Only tasks set these.
 	key    string                          // of its calls to other actors, which a later generation may repeat

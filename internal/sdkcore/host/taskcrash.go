@@ -141,6 +141,19 @@ func (k *tasks) excuseHooks() {
 	}
 }
 
+// excuseDismissal gives back what the last generation would have, if it had been let stop in good order. The next change saves that.
+func (k *tasks) excuseDismissal() {
+	for _, t := range k.open {
+		switch {
+		case t.Due != 0:
+		case t.Ended():
+			t.HookRuns = max(t.HookRuns, 1) - 1
+		default:
+			t.Tries, t.RanAt = max(t.Tries, 1)-1, 0
+		}
+	}
+}
+
 // reserveLastTry returns how long a task must wait, so as to have the host to itself among those on their last tries for some time.
 func (t *TrialSlot) reserveLastTry(now, length time.Duration) (wait time.Duration) {
 	if t != nil {

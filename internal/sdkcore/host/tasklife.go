@@ -287,7 +287,7 @@ func (k *tasks) windUp(t *task) {
 			Done: func(_ []byte, err *wire.Error) {
 				if t.hooking = false; err != nil && !k.halted {
 					t.Tries++
-					t.Due, t.HookRuns = k.after(backOff(t.Tries)), 0
+					t.Due, t.HookRuns = k.after(k.a.backOff(t.Tries)), 0
 					k.change(t)
 					if t.Tries >= keptFailing {
 						k.s.noteFailing(k.a.key, true)
@@ -333,6 +333,9 @@ func (s *Shard) ringTasks(a *actor, m *wire.Ring) (only bool) {
 				k.touch(0)
 			}
 		})
+	}
+	if only && s.leasedFor(a) {
+		k.wakeSchedules()
 	}
 	return only
 }

@@ -67,6 +67,8 @@ type task struct {
 	ending  bool // see endLater
 	telling bool // its waiters, that it has ended
 	hooking bool // its hook is under way
+
+	tellAt uint64 // when to try again the waiters that could not be told, or 0
 }
 
 type waiter struct {
@@ -163,6 +165,9 @@ func (k *tasks) loaded(lastPage *wire.State) {
 	slices.SortStableFunc(k.closed, func(x, y *task) int { return cmp.Compare(x.Due, y.Due) })
 	k.noteAlarms()
 	k.awaitsRing = k.needHost()
+	if lastPage.AfterDismissal {
+		k.excuseDismissal()
+	}
 	if k.a.stateAsOf == 0 || k.a.kind.ResumesAfterLoss || k.a.kind.Replicated && lastPage.NewestCopy {
 		return
 	}
@@ -286,6 +291,9 @@ func (k *tasks) due() uint64 {
 		if t.Due != 0 {
 			due = min(due, t.Due)
 		}
+		if t.tellAt != 0 && !t.telling {
+			due = min(due, t.tellAt)
+		}
 	}
 	if len(k.closed) > 0 {
 		due = min(due, k.closed[0].Due)
@@ -323,6 +331,17 @@ func (k *tasks) whenRoom(write func()) {
 func (k *tasks) betweenTurns(write func()) {
 	k.s.engage(k.a)
 	k.forTurn = append(k.forTurn, write)
+}
+
+// beforeTurn makes a write that waits to come between turns, and reports whether there was one. Steady calls would leave it no other time.
+func (k *tasks) beforeTurn() bool {
+	if k == nil || len(k.forTurn) == 0 {
+		return false
+	}
+	write := k.forTurn[0]
+	k.forTurn[0], k.forTurn = nil, k.forTurn[1:]
+	write()
+	return true
 }
 
 // advanceTasks does all that an actor's tasks can do now. It comes after the calls, or output could keep the backlog too full for those.

@@ -182,16 +182,15 @@ func (st *Step) execute() {
 		st.Run(st.try)
 		return
 	}
-	r.k.s.submit(r.k.a, &Transaction{
-		Handler: st.Handler, key: key, work: st.work(), run: r, record: st.recordInTurn,
-		Done: func(_ []byte, err *wire.Error) {
-			if err != nil {
-				st.whenRoom(func() { st.fail(err) })
-			} else if !r.over {
-				st.deliver()
-			}
-		},
-	})
+	t := &Transaction{Handler: st.Handler, key: key, work: st.work(), run: r, record: st.recordInTurn}
+	t.Done = func(_ []byte, err *wire.Error) {
+		if err != nil {
+			st.whenRoom(func() { st.putOff(err, t.hookFailed || passing(err)) })
+		} else if !r.over {
+			st.deliver()
+		}
+	}
+	r.k.s.submit(r.k.a, t)
 }
 
 // freeNames comes before a try. The last may have had steps inside it, which this one will reach again.
@@ -265,22 +264,32 @@ func passing(err *wire.Error) bool {
 	return err.Code == wire.CodeDiskFull || err.Code == wire.CodeOverloaded || err.Code == wire.CodeTimeout || err.Code == wire.CodeHeld
 }
 
-// fail has a step tried again later. Its last failure is saved as its outcome, so that a task which catches that and goes on
-// takes the same path in every run.
+// excusedOutages is how many of a step's first failures cost no try if what it called was unavailable. Five tries then outlast a cut of 90 s.
+const excusedOutages = 3
+
 func (st *Step) fail(err *wire.Error) {
+	st.putOff(err, passing(err) || err.Code == wire.CodeUnavailable && st.saved.Failures < excusedOutages)
+}
+
+// putOff has a step tried again later. Its last failure is saved as its outcome, so that a task which catches that and goes on
+// takes the same path in every run. An excused one costs no try.
+func (st *Step) putOff(err *wire.Error, excused bool) {
 	k, t := st.run.k, st.run.task
 	st.clear()
 	if st.saved.Failures++; st.saved.Failures >= keptFailing {
 		k.s.noteFailing(k.a.key, true)
 	}
-	if passing(err) {
+	if excused {
 		st.saved.PassingFailures++
 	}
-	if final(err) || st.saved.Failures-st.saved.PassingFailures >= k.maxTries() && !passing(err) {
+	if !excused && (final(err) || st.saved.Failures-st.saved.PassingFailures >= k.maxTries()) {
 		st.finish(nil, &wire.Error{Code: wire.CodeStepFailed, Detail: err.Detail})
 		return
 	}
 	again := k.after(backOff(st.saved.Failures))
+	if st.Handler != nil {
+		again = k.after(k.a.backOff(st.saved.Failures))
+	}
 	if st.executes() { // or else that is the end of its wait
 		st.saved.Due = again
 	}

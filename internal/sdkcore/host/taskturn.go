@@ -17,7 +17,20 @@ type taskWrites struct {
 	growth    int64
 	started   []*task
 	cancelled []*task
-	events    int
+	sent      map[*task]*sentToTask
+}
+
+// sentToTask is what a handler has added to one task, towards that one's limits.
+type sentToTask struct{ events, eventBytes, outputBytes int }
+
+func (w *taskWrites) sentTo(t *task) *sentToTask {
+	if w.sent == nil {
+		w.sent = map[*task]*sentToTask{}
+	}
+	if w.sent[t] == nil {
+		w.sent[t] = new(sentToTask)
+	}
+	return w.sent[t]
 }
 
 func (c *Call) taskWrites() *taskWrites {
@@ -120,7 +133,12 @@ func (s *Shard) StartTask(c *Call, id, name string, input []byte) {
 	k := c.lookAtTasks()
 	w, open := c.tasks, len(c.tasks.started)
 	if k != nil {
-		open += len(k.open)
+		for _, t := range k.open {
+			// One that only has waiters out of reach takes no place, or a cut would keep the actor from starting any.
+			if !slices.Contains(w.cancelled, t) && (t.tellAt == 0 || t.HookOwed) {
+				open++
+			}
+		}
 	}
 	switch err := checkTaskValue("a task's input", input); {
 	case !c.running():
@@ -166,16 +184,17 @@ func (c *Call) SendEvent(id, name string, payload []byte) bool {
 	if !c.seesRunning(t) {
 		return false
 	}
-	c.tasks.events++
-	switch err := t.checkValue("an event", payload, c.tasks.bytes); {
+	sent := c.tasks.sentTo(t)
+	switch err := t.checkValue("an event", payload, sent.eventBytes); {
 	case c.err != nil:
 	case err != nil:
 		c.reject(err)
 	case !wire.ValidStepName(name):
 		c.reject(wire.Errorf(wire.CodeBadRequest, "an event's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName))
-	case len(t.events)+c.tasks.events > MaxTaskEvents:
+	case len(t.events)+sent.events >= MaxTaskEvents:
 		c.reject(wire.Errorf(wire.CodeTooLarge, "a task keeps at most %d events that it has not taken", MaxTaskEvents))
 	default:
+		sent.events, sent.eventBytes = sent.events+1, sent.eventBytes+len(name)+len(payload)+entryOverhead
 		c.tasks.add(len(name)+len(payload), func() { c.actor.tasks.deliverEvent(t, &wire.TaskEvent{Name: name, Payload: payload}) })
 		c.checkWrites()
 	}
@@ -189,9 +208,11 @@ func (c *Call) EmitTo(id string, data []byte) bool {
 		return false
 	}
 	e := &wire.OutputEvent{Data: data}
-	if err := t.checkOutput(e, c.tasks.bytes); err != nil {
+	sent := c.tasks.sentTo(t)
+	if err := t.checkOutput(e, sent.outputBytes); err != nil {
 		c.reject(err)
 	} else if c.err == nil {
+		sent.outputBytes += eventSize(e)
 		c.tasks.add(eventSize(e), func() { c.actor.tasks.emit(t, e) })
 		c.checkWrites()
 	}

@@ -16,8 +16,10 @@ import (
 const (
 	// MaxTaskEvents bounds those that a task has been sent, and no step has taken.
 	MaxTaskEvents = 256
-	// maxWaiters bounds the tasks that are told of one task's end. Any others find out when they next ask.
-	maxWaiters = 16
+	// maxWaiterBytes bounds the keys and IDs of the tasks that are told of one task's end. Any others ask each firstBackOff.
+	maxWaiterBytes = 32 << 10
+	// A waiter that is out of reach is tried again only while its task's actor has no more than so many that are not closed.
+	maxOpenTasks = 4 * MaxTasks
 	// idleAfter is how long a run must have only waited. Until then its code may be on its way from one step to the next,
 	// and a crash would leave that step undone until the wait had ended.
 	idleAfter = 500 * time.Millisecond
@@ -188,6 +190,8 @@ func (st *Step) askAfterTask() {
 				st.askAfterTask()
 			case outcome == nil:
 				st.waitOn(k.after(min(again, askAgainWithin)))
+			case outcome.Untold:
+				st.waitOn(k.after(firstBackOff))
 			default:
 				st.waitOn(k.after(again))
 			}
@@ -236,27 +240,48 @@ func (k *tasks) onTaskCall(t *task, waiter *wire.TaskRef) *wire.TaskOutcome {
 	case t.Ended():
 		result, _ := t.values.get(wire.TaskResult)
 		return &wire.TaskOutcome{Ended: true, Result: result, Error: t.Error}
-	case len(t.Waiters) < maxWaiters && waiter.SizeVT() <= 2*wire.MaxKey && !slices.ContainsFunc(t.Waiters, known):
-		t.Waiters = append(t.Waiters, waiter)
+	case slices.ContainsFunc(t.Waiters, known):
+	case waiterBytes(t.Waiters...)+waiterBytes(waiter) > maxWaiterBytes:
+		return &wire.TaskOutcome{Untold: true}
+	default:
+		t.Waiters = append(t.Waiters, &wire.TaskRef{Key: waiter.Key, Id: waiter.Id}) // without unknown fields, which are not counted
 		k.change(t)
 	}
 	return new(wire.TaskOutcome)
 }
 
-// tellWaiters forgets each waiter once it has been told, or could not be. Until then a crash has the next generation tell it.
+func waiterBytes(waiters ...*wire.TaskRef) (bytes int) {
+	for _, w := range waiters {
+		bytes += len(w.Key) + len(w.Id) + entryOverhead
+	}
+	return bytes
+}
+
+// tellWaiters forgets each waiter once it has been told, or never can be. Until then a crash has the next generation tell it.
 func (k *tasks) tellWaiters(t *task) {
-	if t.telling || len(t.Waiters) == 0 {
+	if t.telling || len(t.Waiters) == 0 || t.tellAt > k.rungAt {
 		return
 	}
 	t.telling = true
 	k.onceSaved(func() {
-		for _, waiter := range t.Waiters {
-			k.callTask(waiter, nil, func(*wire.Reply) {
-				if !k.halted {
-					t.Waiters = slices.DeleteFunc(t.Waiters, func(other *wire.TaskRef) bool { return other == waiter })
-					k.change(t)
+		unanswered := len(t.Waiters)
+		for _, waiter := range slices.Clone(t.Waiters) {
+			k.callTask(waiter, nil, func(reply *wire.Reply) {
+				if unanswered--; !k.halted {
+					k.onTold(t, waiter, reply.Error)
+					t.telling = unanswered > 0
 				}
 			})
 		}
 	})
+}
+
+// onTold keeps a waiter that is out of reach, until it must have asked by itself.
+func (k *tasks) onTold(t *task, waiter *wire.TaskRef, err *wire.Error) {
+	if err != nil && err.Retryable() && k.after(0) < t.EndedAt+millis(askEvery) && len(k.open) <= maxOpenTasks {
+		t.tellAt = k.after(firstBackOff)
+	} else if t.Waiters = slices.DeleteFunc(t.Waiters, func(other *wire.TaskRef) bool { return other == waiter }); len(t.Waiters) == 0 {
+		t.tellAt = 0
+	}
+	k.change(t)
 }

@@ -15,6 +15,8 @@ type taskPlayer struct {
 	run   *TaskRun
 	try   *Try
 	asked uint64
+
+	dismissed bool
 }
 
 func taskID(letter string) string { return strings.Repeat(letter, wire.IDLength) }
@@ -64,6 +66,26 @@ func (p *player) playTask(w []string) bool {
 		p.say("failing: %d", len(beat.FailingTaskKeys))
 	case "ask":
 		p.request(wire.TaskMethod, "", wire.Marshal(&wire.TaskCall{Id: id, Waiter: &wire.TaskRef{Key: "default/doc/other", Id: id}}), false)
+	case "crowd":
+		t := p.shard.actors[testID].tasks.byID[id]
+		for i := range number(w[2]) {
+			p.shard.actors[testID].tasks.onTaskCall(t, &wire.TaskRef{Key: fmt.Sprint("default/doc/", 10000+i), Id: id})
+		}
+		p.say("waiters: %d", len(t.Waiters))
+	case "untold":
+		p.hear(&wire.Reply{Seq: p.asked, Body: wire.Marshal(&wire.TaskOutcome{Untold: true})})
+	case "dismissed":
+		p.dismissed = true
+	case "scheduled":
+		p.kind.Schedules = true
+	case "starts":
+		for i := range number(w[1]) {
+			p.shard.StartTask(p.call, fmt.Sprintf("%020d", i), "unknown", nil)
+		}
+	case "events":
+		for range number(w[2]) {
+			p.call.SendEvent(id, "go", nil)
+		}
 	case "nudge":
 		p.request(wire.TaskMethod, "", wire.Marshal(&wire.TaskCall{Id: id}), false)
 	case "answer":

@@ -169,7 +169,7 @@ func (p *player) step(w []string) {
 	case "wake":
 		p.generation++
 		m := &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: p.generation, Accepted: true, FailoverLease: p.failoverLease}
-		m.Lost = p.kind.Restores
+		m.Lost, m.AfterDismissal = p.kind.Restores, p.dismissed
 		for _, key := range slices.Sorted(maps.Keys(p.disk)) {
 			if key[0] != wire.OutputPrefix {
 				m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: p.disk[key]})

@@ -100,8 +100,9 @@ type actor struct {
 
 	beforeSaves states.Known // the number of its state, while saved is 0
 
-	note   *wire.Restoration // as of its last Save, or nil
-	afresh bool              // it was woken with no state, and an operator has accepted that
+	note           *wire.Restoration // as of its last Save, or nil
+	afterDismissal bool              // see wire.State
+	afresh         bool              // it was woken with no state, and an operator has accepted that
 
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
 	placedEarly bool // its generation was durable before it was started
@@ -284,7 +285,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 			last.size = wire.Size{}
 		}
 		h.acceptIfReleased(b)
-		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
+		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size, afterDismissal: last.dismissed}
 		a.afresh = h.startsAfresh(b) && h.states.Blank(states.Of(b))
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
 		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
@@ -312,6 +313,7 @@ type past struct {
 	// stoppedAt is the generation as saved, not raised to this life's floor, or 0 if the placement names a host. A move
 	// may take the number of an unused reservation, so disks that show only that have not seen the move.
 	stoppedAt uint64
+	dismissed bool // see wire.Placement
 }
 
 // placement returns a live actor of this home if it is or may be awake, and its past either way.
@@ -330,7 +332,7 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 			if p.Session == 0 {
 				stoppedAt = p.Generation
 			}
-			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved, stoppedAt}
+			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved, stoppedAt, p.Dismissed}
 		}
 		a = &actor{
 			binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways,

@@ -118,6 +118,7 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 	s := h.byHost[host]
 	if s != nil && m.Dismissed {
 		s.dismissedAt = h.t.Now
+		h.working.onDismissed(s)
 		return
 	}
 	if s == nil || m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {

@@ -36,7 +36,18 @@ func (k *scheduledKinds) count(methods []string, programs int) {
 func (k *scheduledKinds) mayNeedStart(b *wire.Binding) bool {
 	h, kind := k.h, wire.KindOf(b.Key)
 	scheduled := k.hosts[kind] > 0 || len(h.byKind.of(kind)) == 0 && h.dir.NeedMethod(h.t.DC(), b.Key, wire.MethodSchedules) == nil
-	return scheduled && h.listingOf(b) == ""
+	return scheduled && !k.hasAlarm(b)
+}
+
+// hasAlarm cannot go by the actor's listing alone, since a task has one too.
+func (k *scheduledKinds) hasAlarm(b *wire.Binding) (found bool) {
+	if k.h.listingOf(b) != "" {
+		k.h.states.Scan(states.Of(b), string(wire.AlarmPrefix), nil, func(_, _ []byte) bool {
+			found = true
+			return false
+		})
+	}
+	return found
 }
 
 // awaitsState reports whether an actor may yet get newer state from a copy or a backup. A schedule's alarm is a write, and would shut that out.
@@ -57,11 +68,14 @@ func (k *scheduledKinds) leftBlank(b *wire.Binding) bool {
 
 // list is called whenever an actor gets its state here: by a create, a move, a recovery or a restore, or by starting afresh.
 func (k *scheduledKinds) list(b *wire.Binding) {
-	if h := k.h; h.dir.Owns(b) && k.mayNeedStart(b) {
-		l := startListing(b.Key)
-		h.t.Write(kv.Put, lead.Alarms, string(l), nil, nil)
-		h.t.Then(func() { h.onListed(l) })
+	if k.h.dir.Owns(b) && k.mayNeedStart(b) {
+		k.add(startListing(b.Key))
 	}
+}
+
+func (k *scheduledKinds) add(l listing) {
+	k.h.t.Write(kv.Put, lead.Alarms, string(l), nil, nil)
+	k.h.t.Then(func() { k.h.onListed(l) })
 }
 
 // knownTo reports whether an actor's host has schedules for its kind. In a rolling deploy only some do.
@@ -76,7 +90,7 @@ func (k *scheduledKinds) onDueSaved(a *actor) {
 		return
 	}
 	if l := startListing(a.binding.Key); !k.knownTo(a) {
-		k.list(a.binding)
+		k.add(l) // whether it is left with an alarm shows only once this Save is durable
 	} else if k.h.ringer.rings[l] != nil && k.h.listingOf(a.binding) != l { // an alarm for the zero time has the same listing
 		k.h.unlist(l)
 	}

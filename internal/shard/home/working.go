@@ -87,6 +87,17 @@ func (k *workingActors) check(w *workingActor) {
 	h.t.Timers.Set(&w.check, min(h.t.Now+wait, silentAt))
 }
 
+// onDismissed records that a host's tasks were stopped through no fault of their own, since it can no longer save that.
+func (k *workingActors) onDismissed(s *session) {
+	for _, a := range s.actors {
+		var p wire.Placement
+		if key, t := a.binding.Key, k.h.t; k.byKey[key] != nil && t.Unproposed() < maxSuspectBytes && t.Get(lead.Placements, key, &p) && !p.Dismissed {
+			p.Dismissed = true
+			t.Put(lead.Placements, key, &p) // putPlacement would also say that the state needs no mark for a loss
+		}
+	}
+}
+
 // forget is called when an actor's generation has ended, or no longer runs its tasks.
 func (k *workingActors) forget(key string) {
 	if w := k.byKey[key]; w != nil {

@@ -1,8 +1,9 @@
 // Work that must not stop for good.
 
-import { equal, ok } from "node:assert/strict";
-import { once } from "node:events";
+import { deepEqual, equal, ok } from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
 
@@ -40,4 +41,25 @@ test("a test's clock goes on past a hook that never returns", { timeout: 60_000 
   await cluster.actor(stuck, "a").call.plan();
   await cluster.advance(700);
   equal(aborted, 1);
+});
+
+test("a task ends though a handler that looks at it is always next", async () => {
+  const polls = new EventEmitter();
+  const worker = actor({
+    name: "worker",
+    tasks: { work: () => once(polls, "poll") },
+    methods: {
+      start: (c) => c.tasks.start("work").id,
+      async poll(c, id: string) {
+        const status = c.tasks.get(id)?.status;
+        polls.emit("poll");
+        await setImmediate();
+        return status;
+      },
+    },
+  });
+  const a = new TestCluster([worker]).actor(worker, "a");
+  const id = await a.call.start();
+  const seen = await Promise.all(Array.from({ length: 100 }, () => a.call.poll(id)));
+  deepEqual([seen[0], seen[99]], ["running", "completed"]);
 });

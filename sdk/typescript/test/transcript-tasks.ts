@@ -25,6 +25,7 @@ interface Stage {
 const [OTHER, NO] = ["default/doc/other", new Failure("actor_error", "no")];
 
 export class TaskPlayer {
+  dismissed = false;
   /** The last of each. */
   asked = 0n;
   #run!: TaskRun;
@@ -84,8 +85,30 @@ export class TaskPlayer {
         return call({ id, waiter: { key: OTHER, id } });
       case "nudge":
         return call({ id });
+      case "crowd": {
+        const task = turn.actor.storage.tasks?.byId.get(id);
+        for (let i = 0; i < Number(b); i++)
+          task?.waiters.add(create(wire.TaskRefSchema, { key: `default/doc/${10000 + i}`, id }));
+        return say(`waiters: ${task?.record.waiters.length}`);
+      }
+      case "dismissed":
+        this.dismissed = true;
+        return;
+      case "scheduled":
+        return Object.assign(kind, { scheduled: true });
+      case "starts":
+        for (let i = 0; i < Number(a); i++) taskWritesOf(turn).start(String(i).padStart(20, "0"), "unknown", NO_REPLY);
+        return;
+      case "events":
+        for (let i = 0; i < Number(b); i++) taskWritesOf(turn).send(id, "go", NO_REPLY);
+        return;
+      case "untold":
       case "answer": {
-        const outcome = create(wire.TaskOutcomeSchema, { ended: a !== "", result: Buffer.from(a) });
+        const outcome = create(wire.TaskOutcomeSchema, {
+          ended: a !== "",
+          result: Buffer.from(a),
+          untold: verb === "untold",
+        });
         return hear(create(wire.ReplySchema, { seq: this.asked, body: toBinary(wire.TaskOutcomeSchema, outcome) }));
       }
 

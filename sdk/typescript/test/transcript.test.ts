@@ -135,6 +135,7 @@ class Player implements Host {
             session: 1n,
             entries,
             accepted: true,
+            afterDismissal: this.#tasks.dismissed,
             lost: this.#kind.hooks.has("$restore"),
             failoverLease: this.#failoverLease,
           }),

@@ -6,7 +6,7 @@ import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, fromText, toArray } from "./bytes.js";
 import { type Host, NO_REPLY } from "./host.js";
 import { type Entries, scan } from "./table.js";
-import { backOff, KEPT_FAILING } from "./task.js";
+import { KEPT_FAILING, turnBackOff } from "./task.js";
 import type { Task, Turn } from "./turn.js";
 
 /** Starts the key of each alarm's entry. */
@@ -80,8 +80,19 @@ export function cancelAlarm(turn: Turn, name: string): void {
 }
 
 /** It goes by way of an alarm, so that a hook for waking which fails, or kills its host, is put off as an alarm's is. */
-export function startSchedules({ phase, storage, shard }: Actor): void {
-  if (phase !== "serving" || storage.lost || storage.garbled || listAlarms(storage.entries).length > 0) return;
+export function startSchedules(actor: Actor): void {
+  const { lost, garbled, entries } = actor.storage;
+  if (actor.phase === "serving" && !lost && !garbled && listAlarms(entries).length === 0) setWakingAlarm(actor);
+}
+
+/** Sees that a generation which only runs tasks still runs its hook for waking, since that sets the schedules of a new deploy. */
+export function wakeSchedules(actor: Actor): void {
+  const { kind, runner, storage } = actor;
+  if (kind?.scheduled && !runner.awake && !runner.running && !getAlarm(storage.entries, SCHEDULE_PREFIX))
+    setWakingAlarm(actor);
+}
+
+function setWakingAlarm({ storage, shard }: Actor): void {
   storage.writeAlone(
     keyOf(SCHEDULE_PREFIX),
     encode(create(AlarmSchema, { due: BigInt(Math.floor(shard.host.wall())) })),
@@ -110,7 +121,7 @@ export function alarmTask(entries: Entries, ring: Ring, host: Host): Task | unde
     },
     recover: (turn, { detail }) => {
       if (saved.failures + 1 >= KEPT_FAILING) turn.actor.shard.tasks.noteFailing(turn.actor.key, true);
-      const due = BigInt(Math.floor(host.wall()) + backOff(saved.failures + 1));
+      const due = BigInt(Math.floor(host.wall()) + turnBackOff(turn.actor, saved.failures + 1));
       turn.write(key, encode(withError({ ...saved, due, failures: saved.failures + 1 }, detail)));
       return NO_REPLY;
     },

@@ -11,7 +11,7 @@ import { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
 import { mayRecur, wantsRenewal } from "./renewal.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
-import { SOCKET_METHOD } from "./sockets.js";
+import { answerDownload, SOCKET_METHOD } from "./sockets.js";
 import type { Transaction } from "./submit.js";
 import { Table } from "./table.js";
 import { TASK_METHOD } from "./task-calls.js";
@@ -82,6 +82,11 @@ export class Calls {
     const earlier = this.#byKey.get(withoutFingerprint(call.idempotencyKey));
     if (earlier && earlier.idempotencyKey !== call.idempotencyKey) {
       this.#answer(attempt, KEY_IN_USE, false);
+      return;
+    }
+    const piece = earlier || this.#closed() ? undefined : answerDownload(this.#actor, request);
+    if (piece) {
+      this.#answer(attempt, piece, false);
       return;
     }
     // No handler waits for the report of a lost send, or for a word about a task.

@@ -26,6 +26,7 @@ import { asHandler, asHost, failHost } from "./origin.js";
 import { wantsRenewal } from "./renewal.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
+import { Blameless } from "./task.js";
 import { answerTaskCall, awaitsResult, TASK_METHOD } from "./task-calls.js";
 import { type Task, Turn } from "./turn.js";
 
@@ -71,6 +72,10 @@ export class Runner {
 
   get running(): boolean {
     return this.#turn !== undefined;
+  }
+
+  get awake(): boolean {
+    return this.#awake;
   }
 
   get idle(): boolean {
@@ -157,6 +162,7 @@ export class Runner {
   /** Deals with the first queued call, or runs a hook that must come before it. */
   #take(call: Call, kind: Kind): boolean {
     const { calls, storage, shard } = this.#actor;
+    if (storage.tasks?.beforeTurn()) return true;
     const now = shard.host.now();
     call.receipt = storage.receipts?.find(call.idempotencyKey, now);
     if (call.receipt || now >= call.expires) {
@@ -402,7 +408,7 @@ export class Runner {
     if (alarm) {
       const atFault = new Failure("actor_error", failure.detail); // a timeout would not put it off
       this.#settle(new Turn(this.#actor, alarm, call, Number.POSITIVE_INFINITY), atFault);
-    } else calls.hold(call, failure);
+    } else calls.hold(call, call.transaction ? new Blameless(failure.code, failure.detail) : failure);
   }
 
   /** Gives up on a handler, with a failure that needs no lease. */

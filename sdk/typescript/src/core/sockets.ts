@@ -117,16 +117,34 @@ export class Numbering {
   }
 }
 
+function decodeEvent(body: Uint8Array): wire.SocketEvent | Failure {
+  try {
+    return codecs["berth.v1.SocketEvent"].read(new Reader(view(body), 0, body.length));
+  } catch (error) {
+    return new Failure("bad_request", `not a socket's event: ${error}`);
+  }
+}
+
+/**
+ * Returns the answer to a request about a large post, if that would wait for a handler, which may stream for minutes.
+ * A gateway knows of a post only once it is saved, so the answer shows nothing that could be lost.
+ */
+export function answerDownload(actor: Actor, { method, body }: wire.Request): Uint8Array | undefined {
+  const large = actor.sockets?.large;
+  if (method !== SOCKET_METHOD || !actor.runner.running || !large || large.empty || !actor.leased) return undefined;
+  const event = decodeEvent(body);
+  const { DOWNLOAD, DOWNLOADED } = wire.SocketEvent_Kind;
+  return event instanceof Failure || (event.kind !== DOWNLOAD && event.kind !== DOWNLOADED)
+    ? undefined
+    : large.download(event);
+}
+
 /** Returns what to run for a call to `$socket`, or its outcome if nothing is to be. */
 export function socketTask(actor: Actor, body: Uint8Array): Task | Outcome {
   const { storage } = actor;
   const { entries } = storage;
-  let event: wire.SocketEvent;
-  try {
-    event = codecs["berth.v1.SocketEvent"].read(new Reader(view(body), 0, body.length));
-  } catch (error) {
-    return new Failure("bad_request", `not a socket's event: ${error}`);
-  }
+  const event = decodeEvent(body);
+  if (event instanceof Failure) return event;
   const id = event.connection;
   const known = read(entries, id, actor);
 

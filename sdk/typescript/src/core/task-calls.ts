@@ -104,10 +104,10 @@ export function callTask(
 }
 
 /** Returns the outcome of the task that a reply is about, or nothing if the reply shows nothing. */
-export function outcomeOf({ error, body }: wire.Reply): Outcome | "running" | undefined {
+export function outcomeOf({ error, body }: wire.Reply): Outcome | "running" | "untold" | undefined {
   if (error?.code === "not_found" || error?.code === "bad_request") return new Failure("not_found", NO_SUCH_TASK);
   const outcome = error ? undefined : unlessGarbled(() => fromBinary(wire.TaskOutcomeSchema, body));
-  if (!outcome?.ended) return outcome && "running";
+  if (!outcome?.ended) return outcome && (outcome.untold ? "untold" : "running");
   return outcome.error ? new Failure(outcome.error.code, outcome.error.detail) : outcome.result;
 }
 
@@ -129,7 +129,7 @@ export function answerTaskCall(actor: Actor, body: Uint8Array): Uint8Array {
     outcome = create(wire.TaskOutcomeSchema, { ended: true, error: { code: "not_found", detail: NO_SUCH_TASK } });
   else if (!call.waiter) task.nudge((step) => step.spec.task !== undefined);
   else if (task.ended) outcome = { ...outcome, ended: true, result: task.view.result, error: task.record.error };
-  else task.addWaiter(call.waiter);
+  else outcome.untold = !task.waiters.add(call.waiter);
   return toBinary(wire.TaskOutcomeSchema, outcome);
 }
 

@@ -13,6 +13,7 @@ import { Failure, NO_REPLY, type Outcome, tooLarge } from "./host.js";
 import { asHost, currentOrigin, type Origin } from "./origin.js";
 import {
   type ActorTask,
+  Blameless,
   backOff,
   earliest,
   eventSize,
@@ -24,10 +25,12 @@ import {
   STEP,
   TASK_VALUE,
   toError,
+  turnBackOff,
 } from "./task.js";
 import { callTask, outcomeOf, TaskCalls } from "./task-calls.js";
 import { Suspicion } from "./task-suspects.js";
 import { taskWritesOf } from "./task-turn.js";
+import { ASK_EVERY, ASK_OFTEN } from "./task-waiters.js";
 import type { Tasks } from "./tasks.js";
 import type { Job, Turn } from "./turn.js";
 
@@ -41,6 +44,8 @@ const MAX_NAME = 128;
 export const IDLE_AFTER = 500;
 /** Bounds the wait after a question about another task has gone unanswered. */
 const ASK_AGAIN_WITHIN = 10_000;
+/** So many of a step's first failures cost no try if what it called was unavailable. Five tries then outlast a cut of 90 s. */
+const EXCUSED_OUTAGES = 3;
 
 export const NAME_RULE = `name is 1 to ${MAX_NAME} bytes of UTF-8, on one line`;
 const twoSteps = (name: string) =>
@@ -331,13 +336,17 @@ export class Step {
     const failures = ++this.#saved.failures;
     this.run.suspicion.clear(this.spec.name);
     if (failures >= KEPT_FAILING) this.#task.noteFailing(true);
-    if (isPassing(failure)) this.#saved.passingFailures++;
-    if (isFinal(failure) || (failures - this.#saved.passingFailures >= this.#task.maxTries && !isPassing(failure))) {
+    const excused =
+      isPassing(failure) ||
+      failure instanceof Blameless ||
+      (failure.code === "unavailable" && failures <= EXCUSED_OUTAGES);
+    if (excused) this.#saved.passingFailures++;
+    if (!excused && (isFinal(failure) || failures - this.#saved.passingFailures >= this.#task.maxTries)) {
       this.finish(new Failure("step_failed", failure.detail));
       return;
     }
     const detail = `try ${failures} of the step "${this.spec.name}" failed: ${failure.detail}`;
-    const again = this.#tasks.after(backOff(failures));
+    const again = this.#tasks.after(this.spec.transaction ? turnBackOff(this.run.actor, failures) : backOff(failures));
     if (this.#executes) this.#saved.due = again; // or else that is the end of its wait
     this.#task.record.error = toError({ code: failure.code, detail });
     this.#task.change();
@@ -477,7 +486,10 @@ export class Step {
     const answered = (reply: wire.Reply) => {
       let outcome = outcomeOf(reply);
       if (outcome instanceof Uint8Array) outcome = this.#task.checkValue("the other task's result", outcome) ?? outcome;
-      const again = Math.min(Math.max(Number(tasks.after(0) - this.#saved.since), 1000), 600_000);
+      const again = Math.min(
+        Math.max(Number(tasks.after(0) - this.#saved.since), ASK_OFTEN),
+        outcome === "untold" ? ASK_OFTEN : ASK_EVERY,
+      );
       if (outcome instanceof Failure) this.finish(outcome);
       else if (outcome instanceof Uint8Array) this.keep(outcome);
       else if (this.#nudged)

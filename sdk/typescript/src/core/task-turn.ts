@@ -35,7 +35,8 @@ export class TaskWrites {
   readonly #changes: (() => void)[] = [];
   readonly #started: ActorTask[] = [];
   readonly #cancelled = new Set<ActorTask>();
-  #events = 0;
+  /** What it has added to each task, towards that one's limits. */
+  readonly #sent = new Map<ActorTask, Record<"events" | "eventBytes" | "outputBytes", number>>();
 
   constructor(turn: Turn) {
     this.#turn = turn;
@@ -68,7 +69,10 @@ export class TaskWrites {
   /** Nobody must be able to guess the ID. */
   start(id: string, name: string, input: Uint8Array): void {
     const { actor, outerKey, over } = this.#turn;
-    const open = (actor.storage.tasks?.open.length ?? 0) + this.#started.length;
+    // One that only has waiters out of reach takes no place, or a cut would keep the actor from starting any.
+    const counts = (task: ActorTask) =>
+      !this.#cancelled.has(task) && (!task.waiters.outOfReach || task.record.hookOwed);
+    const open = (actor.storage.tasks?.open.filter(counts).length ?? 0) + this.#started.length;
     if (!actor.shard.tasks.allowed) this.#turn.failure ??= new Failure("not_upgraded", NOT_UPGRADED);
     this.#turn.limit("an actor's unfinished tasks", open + 1, MAX_TASKS);
     if (over || this.#turn.failure) return;
@@ -100,18 +104,29 @@ export class TaskWrites {
     if (!task) return false;
     this.#readValues(task);
     if (!isStepName(name)) this.#turn.failure ??= new Failure("bad_request", `an event's ${NAME_RULE}`);
-    this.#turn.limit("the events that a task has not taken", task.events.length + ++this.#events, MAX_EVENTS);
-    this.#write(task.checkValue("an event", payload, this.bytes), name.length + payload.length, () =>
+    const sent = this.#sentTo(task);
+    this.#turn.limit("the events that a task has not taken", task.events.length + ++sent.events, MAX_EVENTS);
+    this.#write(task.checkValue("an event", payload, sent.eventBytes), name.length + payload.length, () =>
       task.deliverEvent(name, payload),
     );
+    sent.eventBytes += name.length + payload.length + CHANGE_OVERHEAD;
     return true;
   }
 
   emit(id: string, data: Uint8Array): boolean {
     const task = this.#unfinished(id);
     const event = Object.assign(newOutputEvent(), { data });
-    if (task) this.#write(task.checkOutput(event, this.bytes), eventSize(event), () => task.emit(event));
-    return task !== undefined;
+    if (!task) return false;
+    const sent = this.#sentTo(task);
+    this.#write(task.checkOutput(event, sent.outputBytes), eventSize(event), () => task.emit(event));
+    sent.outputBytes += eventSize(event);
+    return true;
+  }
+
+  #sentTo(task: ActorTask) {
+    const sent = this.#sent.get(task) ?? { events: 0, eventBytes: 0, outputBytes: 0 };
+    this.#sent.set(task, sent);
+    return sent;
   }
 
   #write(refusal: Failure | undefined, bytes: number, change: () => void): void {

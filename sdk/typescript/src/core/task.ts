@@ -9,10 +9,10 @@ import { type Bytes, fromArray, toArray } from "./bytes.js";
 import { entry } from "./entry.js";
 import { Failure, MAX_BODY, NO_REPLY, type Outcome, tooLarge } from "./host.js";
 import { ENTRY_CHARGE } from "./slots.js";
-import { callTask } from "./task-calls.js";
 import { type Step, TaskRun } from "./task-step.js";
 import { taskWritesOf } from "./task-turn.js";
 import type { UnreadValues } from "./task-values.js";
+import { Waiters } from "./task-waiters.js";
 import type { Tasks } from "./tasks.js";
 
 /** These start the keys of tasks' entries: see docs/host-protocol.md. */
@@ -33,9 +33,6 @@ const EVENT_OVERHEAD = 16;
 const LEAST_RECORD = 512;
 /** How long a host puts off a task whose name it does not know. */
 const UNKNOWN_TASK_WAIT = 10_000;
-/** Bounds the tasks that are told of one task's end. Any others find out when they next ask. */
-const MAX_WAITERS = 16;
-const MAX_WAITER_BYTES = 2048;
 /** Bounds a probation that is measured, since that time also counts any outage. */
 const LONGEST_PROBATION = 300_000;
 const LONGEST_SCATTER = 60_000;
@@ -49,6 +46,16 @@ const writer = new Writer();
 export const earliest = (a: bigint, b: bigint): bigint => (a < b ? a : b);
 /** Two of the longest must end before the receipts of the work's calls do. */
 export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.max(failures - 1, 0), 240_000);
+/**
+ * For work that takes the actor's turn. If two actors' work calls the other, both fail at one deadline, and with equal
+ * waits would meet at every try. So from the second on, each is up to a quarter shorter.
+ */
+export function turnBackOff({ key }: { key: string }, failures: number): number {
+  const share = failures > 1 ? createHash("sha256").update(`${key}/${failures}`).digest().readUint8() : 0;
+  return backOff(failures) - Math.floor((backOff(failures) * share) / 1024);
+}
+/** The failure of a step that is not its own, and so costs it no try. */
+export class Blameless extends Failure {}
 /** Whether another try would be of no use. */
 export const isFinal = ({ code }: Failure): boolean => code === "bad_request" || code === "too_large";
 /** Whether a failure is Berth's own, and will pass. Nothing is given up for such a one. */
@@ -84,6 +91,7 @@ export class ActorTask {
   /** Set until its values and events are in memory. */
   unread: UnreadValues | undefined;
   run: TaskRun | undefined;
+  readonly waiters = new Waiters(this);
   /** Of the events that are in no Save yet. */
   outputBytes = 0;
 
@@ -93,7 +101,6 @@ export class ActorTask {
   #output: wire.OutputEvent[] = [];
   /** It waits for a handler before it completes or fails. */
   #ending = false;
-  #tellingWaiters = false;
   #hooking = false;
 
   constructor(
@@ -278,7 +285,7 @@ export class ActorTask {
   windUp(): void {
     const { all, record } = this;
     if (!all.serving || !this.hasValues()) return;
-    this.#tellWaiters();
+    this.waiters.tell();
     if (!record.hookOwed || this.#hooking || record.due > all.rungAt) return;
     const told = () => {
       Object.assign(record, { hookOwed: false, due: 0n, tries: 0, hookRuns: 0 });
@@ -294,7 +301,7 @@ export class ActorTask {
     const done = (outcome: Outcome) => {
       this.#hooking = false;
       if (!(outcome instanceof Failure) || all.halted) return;
-      record.due = all.after(backOff(++record.tries));
+      record.due = all.after(turnBackOff(all.actor, ++record.tries));
       record.hookRuns = 0;
       this.change();
       if (record.tries >= KEPT_FAILING) this.noteFailing(true);
@@ -319,6 +326,14 @@ export class ActorTask {
     this.change();
   }
 
+  /** Gives back what the last generation would have, if it had been let stop in good order. The next change saves that. */
+  excuseDismissal(): void {
+    const { record } = this;
+    if (record.due !== 0n) return;
+    if (this.ended) record.hookRuns = Math.max(record.hookRuns - 1, 0);
+    else Object.assign(record, { tries: Math.max(record.tries - 1, 0), ranAt: 0n });
+  }
+
   deliverEvent(name: string, payload: Uint8Array): void {
     const last = this.events.at(-1);
     const entry = numbered(EVENT, last ? toArray(last.entry).readBigUInt64BE(1) + 1n : 0n);
@@ -341,14 +356,6 @@ export class ActorTask {
   nudge(concerns: (step: Step) => boolean): void {
     for (const step of this.run?.steps ?? []) if (concerns(step)) step.nudge();
     if (!this.run && this.record.tries === 0 && !this.ended && !this.#ending) this.start();
-  }
-
-  addWaiter(waiter: wire.TaskRef): void {
-    const { waiters } = this.record;
-    if (waiters.length >= MAX_WAITERS || Buffer.byteLength(waiter.key + waiter.id) > MAX_WAITER_BYTES) return;
-    if (waiters.some(({ key, id }) => key === waiter.key && id === waiter.id)) return;
-    waiters.push(waiter);
-    this.change();
   }
 
   checkOutput(event: wire.OutputEvent, earlier = 0): Failure | undefined {
@@ -523,21 +530,6 @@ export class ActorTask {
       if (outcome instanceof Failure) return this.end(wire.TaskRecord_Status.FAILED, outcome);
       this.put(RESULT, outcome);
       this.end(wire.TaskRecord_Status.COMPLETED);
-    });
-  }
-
-  /** Forgets each waiter once it has been told, or could not be. Until then a crash has the next generation tell it. */
-  #tellWaiters(): void {
-    const { all, record } = this;
-    if (this.#tellingWaiters || record.waiters.length === 0) return;
-    this.#tellingWaiters = true;
-    all.onceSaved(() => {
-      for (const waiter of record.waiters) {
-        callTask(all, waiter, undefined, () => {
-          record.waiters = record.waiters.filter((other) => other !== waiter);
-          this.change();
-        });
-      }
     });
   }
 }

@@ -9,7 +9,7 @@
 
 import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
-import { listAlarms } from "./alarms.js";
+import { listAlarms, wakeSchedules } from "./alarms.js";
 import { type Bytes, fromArray } from "./bytes.js";
 import { entry } from "./entry.js";
 import { Failure, TICK_EVERY } from "./host.js";
@@ -165,6 +165,7 @@ export class Tasks {
     this.#closed.sort((a, b) => Number(a.record.due - b.record.due));
     this.#noteAlarms();
     this.awaitsRing = this.#needHost;
+    if (lastPage.afterDismissal) for (const task of this.open) task.excuseDismissal();
     if (lastPage.keys === wire.State_Keys.NONE)
       for (const task of this.byId.values()) task.unread = new UnreadValues(task, TASK_VALUE + task.id);
     const { storage, kind } = this.actor;
@@ -202,6 +203,13 @@ export class Tasks {
     this.#forTurn.push(write);
   }
 
+  /** Makes a write that waits to come between turns, and reports whether there was one. Steady calls would leave it no other time. */
+  beforeTurn(): boolean {
+    const write = this.#forTurn.shift();
+    write?.();
+    return write !== undefined;
+  }
+
   /** Does all that the tasks can do now, and reports whether that was anything. */
   advance(lookedAt: boolean): boolean {
     const swept = this.#swept;
@@ -232,6 +240,7 @@ export class Tasks {
     // The home rings until a Save says when this generation is due.
     if (only && (this.#savedDue === 0n || (this.keepAwake && !this.awaitsRing)))
       this.whenRoom(() => storage.latest === before && storage.touch(0));
+    if (only && this.actor.leased) wakeSchedules(this.actor);
     return only;
   }
 
@@ -303,7 +312,7 @@ export class Tasks {
         if (this.#idleAt <= this.after(0)) this.#idleAt = this.after(2 * IDLE_AFTER);
         due = earliest(due, this.#idleAt);
       }
-      due = earliest(due, task.record.due || NEVER);
+      due = earliest(earliest(due, task.waiters.due), task.record.due || NEVER);
     }
     return due;
   }

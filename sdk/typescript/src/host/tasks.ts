@@ -65,7 +65,11 @@ function launch(
       return encodeResult(await begin());
     } catch (error) {
       if (!origin.over) log.error(`berth: ${origin.actor.key}: ${what} failed: ${inspect(error)}`);
-      return failureOf(error);
+      const failure = failureOf(error);
+      // A step is excused at first if what it called was out of reach.
+      return error instanceof BerthError && (error.code === "unavailable" || error.code === "timeout")
+        ? new Failure("unavailable", failure.detail)
+        : failure;
     }
   };
   const start = () =>
