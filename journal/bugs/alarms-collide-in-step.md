@@ -4,6 +4,6 @@
 
 **Cause.** Both failed at one deadline, and waited equally long.
 
-**Fix.** From the second failure, the wait of an alarm, a task's transaction or its end hook is shortened by up to a quarter, by a hash of the actor's key and the count. It is never lengthened, so two waits still end within a receipt's life. A hash keeps the core and the test kits deterministic. The first wait stays 1 s, since a quarter of that is less than a far round trip.
+**Fix.** An alarm, a task's transaction or its end hook also waits for a part of the time that its failed turn took, by a hash of the actor's key and the count. That is under 10 s, so two waits still end within a receipt's life. A hash keeps the core deterministic, and work that fails at once, as in the test kits, keeps its exact times. We first shortened each wait by up to a quarter, and the simulator rightly objected: a retry is promised not to be early.
 
-**Test.** "From an alarm's second failure, its wait is shortened by a hash of its actor's key", in `test/transcripts/alarms.txt`.
+**Test.** "An alarm also waits for a part of the time that its failed hook took", in `test/transcripts/alarms.txt`.

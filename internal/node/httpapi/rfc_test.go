@@ -99,6 +99,7 @@ func pingBehind(t *testing.T, messages int) {
 			t.Errorf("the client reads %x, %v; want a pong", frame, err)
 		}
 		a.client.Close(1000, "")
+		a.client.Ended()         // which frees memory that other tests share
 		time.Sleep(2 * patience) // until the node has hung up
 	})
 }

@@ -3,12 +3,14 @@ package httpapi
 import (
 	"bytes"
 	"io"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -110,7 +112,11 @@ func TestAClientIsNotTakenForSilentWhileTheNodeIsNotReadingIt(t *testing.T) {
 	sendAhead(t, 3) // more than can be parked
 }
 
+// This makes the account outside any bubble, since its channel could otherwise be used only in that one.
+var sharedAccount = limit.AccountOf(limit.Party{})
+
 func sendAhead(t *testing.T, large int) {
+	defer runtime.KeepAlive(sharedAccount)
 	synctest.Test(t, func(t *testing.T) {
 		const small = 500
 		a := &slowActor{doorman: make(doorman, 2*small)}
@@ -138,6 +144,7 @@ func sendAhead(t *testing.T, large int) {
 			t.Error("the node has hung up")
 		}
 		a.client.Close(1000, "")
+		a.client.Ended() // which frees memory that other tests share
 		time.Sleep(2 * patience)
 	})
 }

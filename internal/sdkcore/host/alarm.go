@@ -28,15 +28,12 @@ const (
 // Work that fails is put off, for twice as long each time. Two of the longest waits must end before the receipts of its calls do.
 const firstBackOff, longestBackOff = time.Second, 4 * time.Minute
 
-// backOff is for work that takes the actor's turn. If two actors' work calls the other, both fail at one deadline, and with equal
-// waits would meet at every try. So from the second on, each is up to a quarter shorter.
-func (a *actor) backOff(failures uint32) time.Duration {
-	wait := backOff(failures)
-	if failures > 1 {
-		share := sha256.Sum256(fmt.Appendf(nil, "%s/%d", a.key, failures))[0]
-		wait -= (wait * time.Duration(share) / 1024).Truncate(time.Millisecond)
-	}
-	return wait
+// backOff is for work whose turn has just failed. If two actors' work calls the other, both fail at one deadline, and with equal
+// waits would meet at every try. So each also waits for some part of the time that its turn took.
+func (s *Shard) backOff(a *actor, failures uint32) time.Duration {
+	took := min(s.now-cmp.Or(a.work.pace.began, s.now), wire.MaxTimeout)
+	share := sha256.Sum256(fmt.Appendf(nil, "%s/%d", a.key, failures))[0]
+	return backOff(failures) + (took * time.Duration(share) / 256).Truncate(time.Millisecond)
 }
 
 // alarms are by name, and none is ever changed in place. Among writes, nil is a deletion.
@@ -221,7 +218,7 @@ func (s *Shard) putOff(c *Call, err *wire.Error) {
 		return
 	}
 	name, old := c.Ringing()
-	wait := c.actor.backOff(old.Failures + 1)
+	wait := s.backOff(c.actor, old.Failures+1)
 	later := &wire.Alarm{Due: wire.Millis(s.cfg.Wall().Add(wait)), At: old.At, Payload: old.Payload, Token: old.Token, Failures: old.Failures + 1}
 	later.SetError(err.Detail)
 	s.commitAlarms(c.actor, alarms{name: later})

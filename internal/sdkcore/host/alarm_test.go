@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -118,11 +119,10 @@ func TestAFailingHookBacksOff(t *testing.T) {
 		}
 		s.shard.Finish(s.now, s.running, nil, wire.Errorf(wire.CodeActorError, "no"))
 		s.ack()
-		wait := (&actor{key: testKey}).backOff(uint32(i + 1))
-		if most := seconds * time.Second; wait > most || wait <= most*3/4 || (wait == most) != (i == 0) {
-			t.Errorf("wait %d is %v", i+1, wait)
+		if i == 3 { // its jitter, since only this turn took time
+			s.pass((s.kind.CallTimeout * time.Duration(sha256.Sum256([]byte(testKey + "/4"))[0]) / 256).Truncate(time.Millisecond))
 		}
-		s.pass(wait)
+		s.pass(seconds * time.Second)
 		s.want(fmt.Sprintf("alarm x after %d failures", i), fmt.Sprintf("save %d in term 1: alarm:x due=%d", i+2, s.wall().UnixMilli()))
 	}
 }

@@ -287,7 +287,7 @@ func (k *tasks) windUp(t *task) {
 			Done: func(_ []byte, err *wire.Error) {
 				if t.hooking = false; err != nil && !k.halted {
 					t.Tries++
-					t.Due, t.HookRuns = k.after(k.a.backOff(t.Tries)), 0
+					t.Due, t.HookRuns = k.after(k.s.backOff(k.a, t.Tries)), 0
 					k.change(t)
 					if t.Tries >= keptFailing {
 						k.s.noteFailing(k.a.key, true)

@@ -288,7 +288,7 @@ func (st *Step) putOff(err *wire.Error, excused bool) {
 	}
 	again := k.after(backOff(st.saved.Failures))
 	if st.Handler != nil {
-		again = k.after(k.a.backOff(st.saved.Failures))
+		again = k.after(k.s.backOff(k.a, st.saved.Failures))
 	}
 	if st.executes() { // or else that is the end of its wait
 		st.saved.Due = again

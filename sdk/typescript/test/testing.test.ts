@@ -164,7 +164,7 @@ test("an alarm wakes its actor, and backs off when it or the waking fails", asyn
   await cluster.advance(30 * DAY - 1);
   deepEqual([tower.awake, tower.alarms.length], [false, 1]);
   await cluster.advance(DAY);
-  deepEqual([tower.state, tower.alarms], [['{"loud":true} at 2856'], []]);
+  deepEqual([tower.state, tower.alarms], [['{"loud":true} at 3000'], []]);
 });
 
 test("a stream saves when it ends, and not if its reader leaves", async () => {

@@ -20,6 +20,10 @@ export class Pace {
     this.#began = now;
   }
 
+  sinceBegin(now: number): number {
+    return now - (this.#began || now);
+  }
+
   end(now: number): void {
     this.#since ??= this.#began;
     this.#before = this.#last;

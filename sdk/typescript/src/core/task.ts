@@ -5,9 +5,10 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Writer } from "../wire/fields.js";
 import { codecs, newError, newOutput } from "../wire/generated/codec.js";
 import * as wire from "../wire/messages.js";
+import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
 import { entry } from "./entry.js";
-import { Failure, MAX_BODY, NO_REPLY, type Outcome, tooLarge } from "./host.js";
+import { Failure, MAX_BODY, MAX_TIMEOUT, NO_REPLY, type Outcome, tooLarge } from "./host.js";
 import { ENTRY_CHARGE } from "./slots.js";
 import { type Step, TaskRun } from "./task-step.js";
 import { taskWritesOf } from "./task-turn.js";
@@ -47,12 +48,13 @@ export const earliest = (a: bigint, b: bigint): bigint => (a < b ? a : b);
 /** Two of the longest must end before the receipts of the work's calls do. */
 export const backOff = (failures: number): number => Math.min(1000 * 2 ** Math.max(failures - 1, 0), 240_000);
 /**
- * For work that takes the actor's turn. If two actors' work calls the other, both fail at one deadline, and with equal
- * waits would meet at every try. So from the second on, each is up to a quarter shorter.
+ * For work whose turn has just failed. If two actors' work calls the other, both fail at one deadline, and with equal
+ * waits would meet at every try. So each also waits for some part of the time that its turn took.
  */
-export function turnBackOff({ key }: { key: string }, failures: number): number {
-  const share = failures > 1 ? createHash("sha256").update(`${key}/${failures}`).digest().readUint8() : 0;
-  return backOff(failures) - Math.floor((backOff(failures) * share) / 1024);
+export function turnBackOff({ key, calls, shard }: Actor, failures: number): number {
+  const took = Math.min(calls.pace.sinceBegin(shard.host.now()), MAX_TIMEOUT);
+  const share = createHash("sha256").update(`${key}/${failures}`).digest().readUint8();
+  return backOff(failures) + Math.floor((took * share) / 256);
 }
 /** The failure of a step that is not its own, and so costs it no try. */
 export class Blameless extends Failure {}
