@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -118,6 +119,9 @@ func TestAFailingHookBacksOff(t *testing.T) {
 		}
 		s.shard.Finish(s.now, s.running, nil, wire.Errorf(wire.CodeActorError, "no"))
 		s.ack()
+		if i == 3 { // its jitter, since only this turn took time
+			s.pass((s.kind.CallTimeout * time.Duration(sha256.Sum256([]byte(testKey + "/4"))[0]) / 256).Truncate(time.Millisecond))
+		}
 		s.pass(seconds * time.Second)
 		s.want(fmt.Sprintf("alarm x after %d failures", i), fmt.Sprintf("save %d in term 1: alarm:x due=%d", i+2, s.wall().UnixMilli()))
 	}
