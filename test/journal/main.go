@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	knownIssues = "docs/known-issues.md"
+	knownIssues = "README.md"
 	generated   = "<!-- Written by `make journal`, from the pages. Do not edit. -->\n\n"
 	otherTopic  = "Other"
 )
@@ -77,7 +77,7 @@ func bugs() string {
 		}
 		fmt.Fprintf(list, "- [%s](%[1]s.md): %s\n", p.name, p.title)
 	}
-	return fmt.Sprintf("# Bugs\n\n## Open\n\nThese are the [known issues](../../%s). Some are fixed in part, as their pages say.\n\n%s\n## Fixed\n\n%s",
+	return fmt.Sprintf("# Bugs\n\n## Open\n\nThese are the [known issues](../../%s#known-issues). Some are fixed in part, as their pages say.\n\n%s\n## Fixed\n\n%s",
 		knownIssues, &open, &fixed)
 }
 

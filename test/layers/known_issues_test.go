@@ -11,7 +11,7 @@ import (
 // A bug is a known issue for just as long as a test is expected to fail because of it.
 func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 	listed := map[string]bool{}
-	for _, match := range regexp.MustCompile(`(?m)^- \[([a-z-]+)\]\(\.\./(journal/[^)]+)\)`).FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
+	for _, match := range regexp.MustCompile(`(?m)^- \[([a-z-]+)\]\((journal/[^)]+)\)`).FindAllStringSubmatch(read(t, "README.md"), -1) {
 		listed[match[1]] = true
 		read(t, match[2])
 	}
