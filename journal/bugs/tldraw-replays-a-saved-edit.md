@@ -5,6 +5,7 @@
 **Cause.** `test/tldraw/board.ts` sent the results of pushes as ephemeral messages, which a node drops behind a large one. A client notices a missing result only at its next, and then connects again and repeats the edit.
 
 **Fix.** No result is ephemeral (`outlet.ts`). That of a push with no edit waits for the next saved message, or until 1,000 have gathered.
+At first a socket's first result waited too, and `cursors.ts`, which waits for it, hung.
 
 **What lost.** To save every result would put each move of a cursor on disk. To drop only those of pushes with no edit would still make the client connect again at its next edit, and repeat that one.
 

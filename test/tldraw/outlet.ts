@@ -24,6 +24,8 @@ export class Outlet {
   editedAt = -1;
   readonly #connection: Connection;
   readonly #held: string[] = [];
+  /** Its first push announces it, which is saved anyway, so that result does not wait. */
+  #announced = false;
 
   constructor(connection: Connection) {
     this.#connection = connection;
@@ -31,11 +33,16 @@ export class Outlet {
 
   send(text: string): void {
     const results = ONLY_MOVES_AND_RESULTS.test(text) ? [...text.matchAll(RESULTS)] : undefined;
-    if (results?.every(([, clock]) => Number(clock) > this.editedAt) && this.#held.length < MAX_HELD) {
+    if (
+      this.#announced &&
+      results?.every(([, clock]) => Number(clock) > this.editedAt) &&
+      this.#held.length < MAX_HELD
+    ) {
       this.#held.push(...results.map(([result]) => result));
       const moves = text.match(MOVES);
       if (moves) this.#connection.send(`${DATA}${moves.join()}]}`, { ephemeral: true });
     } else if (text.startsWith(DATA)) {
+      this.#announced ||= text.includes('"push_result"');
       this.#connection.send(DATA + [...this.#held.splice(0), text.slice(DATA.length)].join());
     } else {
       this.#connection.send(text, { ephemeral: text === PONG });
