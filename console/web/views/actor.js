@@ -58,7 +58,11 @@ async function look(o) {
 
 /** Each change is pinned to the ID on show, so it never reaches the key's next actor, and keyed, so it is safe to repeat. */
 async function change(o, route, { id = o.seen.id, ...options }, describe) {
-  const headers = { "Berth-Actor-Id": id, "Berth-Repeats": "soon", "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const headers = {
+    "Berth-Actor-Id": id,
+    "Berth-Repeats": "soon",
+    "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-"),
+  };
   // The browser may send it twice. One copy of a call must not write after the other has been answered.
   if (route.startsWith("/call/")) headers["Berth-Attempt"] = "repeat";
   const began = performance.now();
