@@ -79,7 +79,8 @@ func TestNoGenerationIsTooLargeForADouble(t *testing.T) {
 	s.sleepAt(1)
 	next := s.latest().CloneVT()
 	next.Version, next.Generation = next.Version+1, 1<<53-2
-	next.StateLost = true // as in an adoption, since a move with no copy of the state would show a loss of data
+	s.clusterVersion = wire.Version1
+	next.StateLost = true // as in an adoption by release 0.1.0, since a move with no copy of the state would show a loss of data
 	for _, l := range s.leaders {
 		l.dir.Learn(next)
 	}

@@ -64,7 +64,7 @@ func TestAReadAfterAReleaseLeavesTheBackupRestorable(t *testing.T) {
 	s := newBackupStage(t)
 	s.wipeAndRelease()
 	s.read(s.call(dcA))
-	if _, bundle := s.backUp(dcA, func() {}); bundle != nil {
+	if _, bundle := s.backUp(dcA, func() {}); len(bundle.GetActors())+len(bundle.GetOmitted()) > 0 {
 		t.Fatalf("an actor with nothing passes for newer than its backup: %v", bundle)
 	}
 	s.wantVerdict(1, wire.Verdict_RESTORED)

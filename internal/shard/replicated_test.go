@@ -171,6 +171,22 @@ func TestAReplicatedKindsReadsDoNotRestOnAStandbyThatIsGone(t *testing.T) {
 	})
 }
 
+func TestManyAttemptsThatWaitForACopyDoNotLookLikeOverload(t *testing.T) {
+	s := newReplicatedStage(t, 1)
+	route := s.route("k")
+	s.withholdCopies()
+	for range 40 {
+		s.seq++
+		s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Request{
+			Seq: s.seq, Op: wire.Op_CALL, Key: savedKey, Id: route.Binding.Id, Generation: route.Generation, Method: "add", IdempotencyKey: "one",
+		}})
+		s.run(10 * tick)
+	}
+	if err := s.replies[s.seq].GetError(); err.GetCode() != wire.CodeNotReplicated || !err.Maybe {
+		t.Fatalf("the last gets %v", err)
+	}
+}
+
 // rejoinWithoutOne has the home restart and serve again, without having heard whether one datacenter has a newer copy.
 func (s *homeStage) rejoinWithoutOne() {
 	s.cut[dcC] = true

@@ -25,3 +25,5 @@ But the refusal is `not_replicated`, which ends a gateway's doubt as `overloaded
 To name each call's own longer wait was tried first. It blamed overload for a call that came late in the copy, and then waited behind the pile.
 
 **Tests.** `TestAWaitForACopyIsNotOverload`, a story in `test/transcripts/calls.txt` for both SDKs, and the seed.
+
+The same seed later showed a second way. A call that waited nine seconds for its copy ran out of attempts, which the host reported as `overloaded`. That now says `not_replicated` too: `TestManyAttemptsThatWaitForACopyDoNotLookLikeOverload`.

@@ -90,3 +90,11 @@ func (s *Shard) onCopyConfirmed(m *wire.CopyConfirmed) {
 
 // showsState reports whether a call's result is its handler's.
 func (c *Call) showsState() bool { return c.err == nil || c.err.Code == wire.CodeActorError }
+
+// tooManyAttempts blames a wait for a copy, if there is one, and not the load.
+func (c *Call) tooManyAttempts() *wire.Error {
+	if c.actor.work.uncopied.any() {
+		return &wire.Error{Code: wire.CodeNotReplicated, Detail: "no second datacenter has confirmed a copy of the actor's state", Maybe: true}
+	}
+	return &wire.Error{Code: wire.CodeOverloaded, Detail: "too many attempts at this call are waiting", Maybe: true}
+}

@@ -32,6 +32,7 @@ const FINAL_FAILURES = new Set([
 
 export const TIMED_OUT = new Failure("timeout", "the call ran out of time on the actor's host");
 const TOO_MANY = new Failure("overloaded", "too many calls are waiting for this actor");
+const TOO_MANY_ATTEMPTS = new Failure("overloaded", "too many attempts at this call wait");
 const COPIED_LATE = new Failure(
   "not_replicated",
   "a second datacenter confirmed a copy of the actor's state too late for this call",
@@ -95,7 +96,7 @@ export class Calls {
     const refusal = cycle
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
       : earlier
-        ? join(earlier, attempt, call)
+        ? join(earlier, attempt, call, this.#actor.storage.uncopied ? COPIED_LATE : TOO_MANY_ATTEMPTS)
         : (this.#closed() ?? this.#full());
     if (refusal) {
       this.#answer(attempt, refusal, earlier !== undefined);
@@ -314,14 +315,19 @@ export class Calls {
   }
 }
 
-function join(call: Call, attempt: Attempt, { expires, repeat, fence, request }: Call): Failure | undefined {
+function join(
+  call: Call,
+  attempt: Attempt,
+  { expires, repeat, fence, request }: Call,
+  ifFull: Failure,
+): Failure | undefined {
   const known = call.attempts.some(({ node, seq }) => node === attempt.node && seq === attempt.seq);
   if (call.stream?.opened) {
     if (known) return undefined;
     return new Failure(attempt.stream ? "stream_broken" : "unavailable", "the call is streaming to another attempt");
   }
   if (!known) {
-    if (call.attempts.length === MAX_ATTEMPTS) return new Failure("overloaded", "too many attempts at this call wait");
+    if (call.attempts.length === MAX_ATTEMPTS) return ifFull;
     call.attempts.push(attempt);
   }
   call.expires = Math.max(call.expires, expires);
