@@ -283,3 +283,20 @@ func TestAMoverThatNeverSavedIsNotHeldAfterTwoLosses(t *testing.T) {
 		t.Fatal("it is held, though its standby shows that it had saved nothing")
 	}
 }
+
+func TestARestoreNamesAnActorThatNeededItThoughThatWasRecoveredSince(t *testing.T) {
+	afterEachRecovery(t, func(s *failoverStage, fromCopy func()) {
+		file := s.homeBackUp()
+		s.wipeHomeAndStandby()
+		s.hold(false)
+		s.run(time.Second)
+		s.first = s.call(s.latest().Home)
+		s.put("two")
+		later := s.homeBackUp()
+		fromCopy()
+		s.wantOffer(file, 5, false, wire.Verdict_WRITTEN_SINCE)
+		if s.offer(later, 6, false) == wire.Verdict_WRITTEN_SINCE {
+			s.Fatal("a backup from after the loss is said to have writes that it took")
+		}
+	})
+}

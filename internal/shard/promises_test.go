@@ -82,3 +82,24 @@ func TestAKindsFirstReplicatedAnswerNeedsAMajority(t *testing.T) {
 		t.Fatal("so does a later one")
 	}
 }
+
+func TestOldDisksWaitThoughAKindIsNoLongerReplicated(t *testing.T) {
+	s := newLocalStage(t)
+	for _, h := range s.hosts {
+		h.replicated = true
+	}
+	s.deployAll(false)
+	s.first = s.call(dcA)
+	standby := s.goBackUnwitnessed(func() {
+		s.put("two")
+		for _, h := range s.hosts {
+			h.replicated = false
+		}
+	})
+	if answer := s.tryCall(dcA, savedKey); answer.Error.GetCode() != wire.CodeNotReplicated {
+		t.Fatalf("replicated write lost: a call gets {%v}", answer)
+	}
+	s.cut[standby] = false
+	s.run(3 * prologue)
+	s.wantValue("two")
+}

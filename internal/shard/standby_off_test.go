@@ -135,3 +135,24 @@ func TestAFormerHomeDoesNotVouchForWhatAnEarlierReleaseErased(t *testing.T) {
 	s.run(prologue)
 	s.wantNoEmptyStart()
 }
+
+func TestTurningTheStandbyOnEndsNoHoldOnACopyFromBeforeAnOff(t *testing.T) {
+	for name, declaredFirst := range map[string]bool{"after the declaration": true, "before it": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newLocalStage(t)
+			s.drops = func(f wire.Frame) bool { _, release := f.Body.(*wire.ReleaseCopies); return release }
+			s.setStandby(false)
+			s.put("two")
+			file := s.homeBackUp()
+			if s.cut[dcA] = true; !declaredFirst {
+				s.setStandby(true)
+			}
+			s.loseHome()
+			s.setStandby(true)
+			if s.run(copyTime); s.call(s.latest().Home) != nil {
+				t.Fatal("not held: a write would shut its backup out")
+			}
+			s.wantOffer(file, 5, false, wire.Verdict_RESTORED)
+		})
+	}
+}

@@ -171,6 +171,10 @@ func TestARecoveryThatIsInterruptedNeverRunsPartOfACopy(t *testing.T) {
 				c.fault(s, holder)
 				s.drops = nil
 				s.run(receiptsExpire)
+				if !s.standby[home].Of("default").On { // a copy that has outlasted an "off" is held
+					s.hold(false)
+					s.run(time.Second)
+				}
 				held, with := c.held, byte(2)
 				if held && loss == "old disks" { // it has its older state still
 					held, with = false, 1

@@ -1414,6 +1414,10 @@ type Restoration struct {
 	EarlierRestores []uint64 `protobuf:"fixed64,50,rep,packed,name=earlier_restores,json=earlierRestores,proto3" json:"earlier_restores,omitempty"`
 	// The revision of the copy that the actor's last recovery took.
 	RecoveredFrom *Revision `protobuf:"bytes,51,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
+	// With newest_copy: that copy had outlasted an "off", and so may be of any age. The actor is held until a restore or a release.
+	OutlastedOff bool `protobuf:"varint,52,opt,name=outlasted_off,json=outlastedOff,proto3" json:"outlasted_off,omitempty"`
+	// What the actor's last few earlier losses took, oldest first.
+	EarlierGaps   []*Gap `protobuf:"bytes,53,rep,name=earlier_gaps,json=earlierGaps,proto3" json:"earlier_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1557,73 @@ func (x *Restoration) GetRecoveredFrom() *Revision {
 	return nil
 }
 
+func (x *Restoration) GetOutlastedOff() bool {
+	if x != nil {
+		return x.OutlastedOff
+	}
+	return false
+}
+
+func (x *Restoration) GetEarlierGaps() []*Gap {
+	if x != nil {
+		return x.EarlierGaps
+	}
+	return nil
+}
+
+// Gap says that an actor went on from one revision, and next wrote after another. It lacks the writes of any state in between.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Revision              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *Revision              `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_berth_v1_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Gap) GetFrom() *Revision {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Gap) GetTo() *Revision {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 // Hold asks a leader to have the datacenters decide on a hold, or on a release.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1574,7 +1645,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_berth_v1_backup_proto_msgTypes[14]
+	mi := &file_berth_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1657,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[14]
+	mi := &file_berth_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1670,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetSeq() uint64 {
@@ -1669,7 +1740,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_berth_v1_backup_proto_msgTypes[15]
+	mi := &file_berth_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1752,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[15]
+	mi := &file_berth_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1765,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Held) GetSeq() uint64 {
@@ -1880,7 +1951,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\tUNORDERED\x10\t\x12\t\n" +
 	"\x05TAKEN\x10\n" +
 	"\x12\v\n" +
-	"\aCLAIMED\x10\x14\"\x9d\x04\n" +
+	"\aCLAIMED\x10\x14\"\xf4\x04\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -1900,7 +1971,12 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"newestCopy\x12*\n" +
 	"\x11newer_may_be_lost\x18\xb4\x01 \x01(\bR\x0enewerMayBeLost\x12)\n" +
 	"\x10earlier_restores\x182 \x03(\x06R\x0fearlierRestores\x129\n" +
-	"\x0erecovered_from\x183 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\"\xb3\x01\n" +
+	"\x0erecovered_from\x183 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12#\n" +
+	"\routlasted_off\x184 \x01(\bR\foutlastedOff\x120\n" +
+	"\fearlier_gaps\x185 \x03(\v2\r.berth.v1.GapR\vearlierGaps\"Q\n" +
+	"\x03Gap\x12&\n" +
+	"\x04from\x18\x01 \x01(\v2\x12.berth.v1.RevisionR\x04from\x12\"\n" +
+	"\x02to\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\x02to\"\xb3\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +
@@ -1930,7 +2006,7 @@ func file_berth_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_berth_v1_backup_proto_goTypes = []any{
 	(Verdict_Kind)(0),     // 0: berth.v1.Verdict.Kind
 	(*BackupHeader)(nil),  // 1: berth.v1.BackupHeader
@@ -1947,47 +2023,51 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*Restored)(nil),      // 12: berth.v1.Restored
 	(*Verdict)(nil),       // 13: berth.v1.Verdict
 	(*Restoration)(nil),   // 14: berth.v1.Restoration
-	(*Hold)(nil),          // 15: berth.v1.Hold
-	(*Held)(nil),          // 16: berth.v1.Held
-	(*Stay)(nil),          // 17: berth.v1.Stay
-	(*Entry)(nil),         // 18: berth.v1.Entry
-	(*Error)(nil),         // 19: berth.v1.Error
-	(*SkippedBeats)(nil),  // 20: berth.v1.SkippedBeats
-	(*Binding)(nil),       // 21: berth.v1.Binding
+	(*Gap)(nil),           // 15: berth.v1.Gap
+	(*Hold)(nil),          // 16: berth.v1.Hold
+	(*Held)(nil),          // 17: berth.v1.Held
+	(*Stay)(nil),          // 18: berth.v1.Stay
+	(*Entry)(nil),         // 19: berth.v1.Entry
+	(*Error)(nil),         // 20: berth.v1.Error
+	(*SkippedBeats)(nil),  // 21: berth.v1.SkippedBeats
+	(*Binding)(nil),       // 22: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
 	3,  // 1: berth.v1.Bundle.omitted:type_name -> berth.v1.Omission
 	4,  // 2: berth.v1.Bundle.elsewhere:type_name -> berth.v1.Location
 	5,  // 3: berth.v1.Bundle.blank:type_name -> berth.v1.ActorState
-	17, // 4: berth.v1.Location.stays:type_name -> berth.v1.Stay
-	18, // 5: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
-	17, // 6: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
+	18, // 4: berth.v1.Location.stays:type_name -> berth.v1.Stay
+	19, // 5: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
+	18, // 6: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
 	6,  // 7: berth.v1.ActorState.revision:type_name -> berth.v1.Revision
 	4,  // 8: berth.v1.Backup.wanted:type_name -> berth.v1.Location
 	8,  // 9: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
-	19, // 10: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	20, // 11: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
+	20, // 10: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	21, // 11: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
 	1,  // 12: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
 	11, // 13: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	18, // 14: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	17, // 15: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	19, // 14: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	18, // 15: berth.v1.Piece.stays:type_name -> berth.v1.Stay
 	6,  // 16: berth.v1.Piece.revision:type_name -> berth.v1.Revision
-	19, // 17: berth.v1.Restored.error:type_name -> berth.v1.Error
+	20, // 17: berth.v1.Restored.error:type_name -> berth.v1.Error
 	13, // 18: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
 	0,  // 19: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	19, // 20: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	20, // 20: berth.v1.Verdict.error:type_name -> berth.v1.Error
 	6,  // 21: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
 	6,  // 22: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
 	6,  // 23: berth.v1.Restoration.recovered_from:type_name -> berth.v1.Revision
-	21, // 24: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	19, // 25: berth.v1.Held.error:type_name -> berth.v1.Error
-	21, // 26: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 24: berth.v1.Restoration.earlier_gaps:type_name -> berth.v1.Gap
+	6,  // 25: berth.v1.Gap.from:type_name -> berth.v1.Revision
+	6,  // 26: berth.v1.Gap.to:type_name -> berth.v1.Revision
+	22, // 27: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	20, // 28: berth.v1.Held.error:type_name -> berth.v1.Error
+	22, // 29: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }
@@ -2005,7 +2085,7 @@ func file_berth_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_backup_proto_rawDesc), len(file_berth_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

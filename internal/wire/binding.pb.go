@@ -416,7 +416,9 @@ type Adoption struct {
 	Undeclared bool `protobuf:"varint,8,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
 	// With failover_lease: the adoptions just before this one, latest first. Their homes may never have recovered the state.
 	// There are at most directory.MaxEarlierAdoptions.
-	Earlier       []*FormerHome `protobuf:"bytes,9,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*FormerHome `protobuf:"bytes,9,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// By its proposer's setting, a copy from a lower version than this has outlasted an "off".
+	CopiedSince   uint64 `protobuf:"varint,171,opt,name=copied_since,json=copiedSince,proto3" json:"copied_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *Adoption) GetEarlier() []*FormerHome {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *Adoption) GetCopiedSince() uint64 {
+	if x != nil {
+		return x.CopiedSince
+	}
+	return 0
 }
 
 // Descent says that the state with one revision is the very one that a move gave to the binding with a generation.
@@ -952,7 +961,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\adescent\x18\xab\x01 \x01(\v2\x11.berth.v1.DescentR\adescent\"4\n" +
 	"\x06Import\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\x06R\x05state\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"\xb3\x02\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\xd7\x02\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -968,7 +977,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
 	"undeclared\x18\b \x01(\bR\n" +
 	"undeclared\x12.\n" +
-	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\"p\n" +
+	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\x12\"\n" +
+	"\fcopied_since\x18\xab\x01 \x01(\x04R\vcopiedSince\"p\n" +
 	"\aDescent\x12\x18\n" +
 	"\aarrival\x18\x01 \x01(\x04R\aarrival\x12\x1e\n" +
 	"\n" +

@@ -138,6 +138,7 @@ func (m *Adoption) CloneVT() *Adoption {
 	r.SeededUntil = m.SeededUntil
 	r.FailoverLease = m.FailoverLease
 	r.Undeclared = m.Undeclared
+	r.CopiedSince = m.CopiedSince
 	if rhs := m.Earlier; rhs != nil {
 		tmpContainer := make([]*FormerHome, len(rhs))
 		for k, v := range rhs {
@@ -743,6 +744,13 @@ func (m *Adoption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedSince))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Earlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1314,6 +1322,9 @@ func (m *Adoption) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CopiedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2938,6 +2949,25 @@ func (m *Adoption) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedSince", wireType)
+			}
+			m.CopiedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -420,7 +420,9 @@ type CopyTraits struct {
 	// The state's note, if it has one. Nodes of cluster version 2 send none.
 	Note *Restoration `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	// If set: the revision as of the actor's last write. Only its host's bookkeeping has been saved since.
-	Written       *Revision `protobuf:"bytes,4,opt,name=written,proto3" json:"written,omitempty"`
+	Written *Revision `protobuf:"bytes,4,opt,name=written,proto3" json:"written,omitempty"`
+	// Only in a Found, where the holder sets it: the copy is from before Adoption.copied_since.
+	OutlastedOff  bool `protobuf:"varint,5,opt,name=outlasted_off,json=outlastedOff,proto3" json:"outlasted_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *CopyTraits) GetWritten() *Revision {
 		return x.Written
 	}
 	return nil
+}
+
+func (x *CopyTraits) GetOutlastedOff() bool {
+	if x != nil {
+		return x.OutlastedOff
+	}
+	return false
 }
 
 // DeltasAck says that a frame is durable at the holder, except for the deltas that it lists.
@@ -2145,14 +2154,15 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	" \x01(\rR\x04page\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
 	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12%\n" +
-	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"\xa9\x01\n" +
+	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"\xce\x01\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
 	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\x12\x1f\n" +
 	"\vstate_bytes\x18\x02 \x01(\x03R\n" +
 	"stateBytes\x12)\n" +
 	"\x04note\x18\x03 \x01(\v2\x15.berth.v1.RestorationR\x04note\x12,\n" +
-	"\awritten\x18\x04 \x01(\v2\x12.berth.v1.RevisionR\awritten\"\xa8\x01\n" +
+	"\awritten\x18\x04 \x01(\v2\x12.berth.v1.RevisionR\awritten\x12#\n" +
+	"\routlasted_off\x18\x05 \x01(\bR\foutlastedOff\"\xa8\x01\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
 	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12\x17\n" +

@@ -37,6 +37,14 @@ type StandbySetting struct {
 // EverOn reports whether the standby is on, or may have been. Copies outlast an "off" until their homes release them.
 func (s StandbySetting) EverOn() bool { return s.On || s.Version > 0 }
 
+// CopiedSince returns the lowest version under which a copy can have been made with no "off" since.
+func (s StandbySetting) CopiedSince() uint64 {
+	if s.On || !s.EverOn() {
+		return s.Version
+	}
+	return s.Version + 1
+}
+
 // StandbySettings has the setting of every namespace that a node knows. It never changes: a node makes another when a
 // setting does, so comparing addresses tells whether one has. A nil one knows of no namespace yet.
 type StandbySettings struct {

@@ -125,6 +125,7 @@ func (m *CopyTraits) CloneVT() *CopyTraits {
 	r.StateBytes = m.StateBytes
 	r.Note = m.Note.CloneVT()
 	r.Written = m.Written.CloneVT()
+	r.OutlastedOff = m.OutlastedOff
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -990,6 +991,16 @@ func (m *CopyTraits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutlastedOff {
+		i--
+		if m.OutlastedOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Written != nil {
 		size, err := m.Written.MarshalToSizedBufferVT(dAtA[:i])
@@ -2640,6 +2651,9 @@ func (m *CopyTraits) SizeVT() (n int) {
 		l = m.Written.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OutlastedOff {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4169,6 +4183,26 @@ func (m *CopyTraits) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutlastedOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutlastedOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

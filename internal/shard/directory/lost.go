@@ -194,6 +194,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: firstLife,
 		SeededUntil: d.SeededUntil(b), FailoverLease: b.FailoverLease, Undeclared: !d.orphan(b), Earlier: earlierAdoptions(b),
 	}
+	claim.Adoption.CopiedSince = d.t.StandbyOf(wire.NamespaceOf(b.Key)).CopiedSince()
 	d.propose(record, claim, []*Query{q})
 }
 

@@ -3,6 +3,7 @@ package directory
 import (
 	"slices"
 
+	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -32,6 +33,7 @@ type Promises struct {
 	// spareSince is a beat after which it has counted on none but its standbys, or 0 if it has yet to look.
 	spareSince uint64
 	waiting    []awaitedPromise
+	telling    timer.Timer
 }
 
 type awaitedPromise struct {
@@ -43,6 +45,10 @@ type awaitedPromise struct {
 func newPromises(d *Directory) *Promises {
 	p := &Promises{d: d, agreed: new(wire.Promises)}
 	d.t.Get(lead.Progress, agreedPromisesKey, p.agreed)
+	p.telling.Fire = func() {
+		d.t.SaveProgress()
+		d.renewEach()
+	}
 	return p
 }
 
@@ -83,8 +89,7 @@ func (p *Promises) add(more *wire.Promises) {
 func hashKind(key string) uint32 { return uint32(wire.HashKey(wire.KindOf(key))) }
 
 func namesBoth(p *wire.Promises, kind uint32, holder wire.DC) bool {
-	_, listed := slices.BinarySearch(p.Kinds, kind)
-	return (listed || p.AllKinds) && quorum.Set(p.Holders).Has(holder)
+	return names(p, kind) && quorum.Set(p.Holders).Has(holder)
 }
 
 // named does not trust what an earlier life agreed. That may have taken a name back, and these disks have forgotten it.
@@ -96,9 +101,32 @@ func (p *Promises) named(kind uint32, holder wire.DC) bool {
 func (p *Promises) Expect(key string, holder wire.DC) {
 	if kind := hashKind(key); p.d.t.ClusterVersion() >= wire.Version3 && p.d.Serving() && !namesBoth(p.own(), kind, holder) {
 		p.add(&wire.Promises{Kinds: []uint32{kind}, Holders: uint32(quorum.Of(holder))})
-		p.d.t.SaveProgress()
-		p.d.renewEach()
+		p.d.t.Timers.Set(&p.telling, p.d.t.Now)
 	}
+}
+
+// hashWaitingKind names a kind that always waits. It stands for every holder, so that no change of standby needs a majority.
+func hashWaitingKind(kind string) uint32 {
+	return uint32(wire.HashKey(kind + "/" + wire.MethodReplicated))
+}
+
+func names(p *wire.Promises, kind uint32) bool {
+	_, listed := slices.BinarySearch(p.Kinds, kind)
+	return listed || p.AllKinds
+}
+
+// NameWaitingKind reports whether a majority knows that a kind has always waited, and otherwise begins to tell it. Hosts say so too,
+// but those that come back with old disks may have a program in which it does not. Such a name is never taken back.
+func (p *Promises) NameWaitingKind(kind string) (named bool) {
+	t, hash := p.d.t, hashWaitingKind(kind)
+	if t.ClusterVersion() < wire.Version3 || names(p.agreed, hash) {
+		return true
+	}
+	if p.d.Serving() && !names(p.own(), hash) {
+		p.add(&wire.Promises{Kinds: []uint32{hash}})
+		t.Timers.Set(&p.telling, t.Now)
+	}
+	return false
 }
 
 // Name calls done once a majority has saved a key's kind and a holder, which is usually at once, or with false if it is out of reach.
@@ -196,7 +224,8 @@ func (p *Promises) onSurveyed(m *wire.Surveyed) {
 func (p *Promises) Awaited(b *wire.Binding) (_ wire.DC, found bool) {
 	d := p.d
 	for _, peer := range d.peers {
-		if peer.unsurveyed() && !d.lost(peer) && d.Serving() && b.HomeLife < d.own().Life && namesBoth(p.own(), hashKind(b.Key), peer.dc) {
+		if peer.unsurveyed() && !d.lost(peer) && d.Serving() && b.HomeLife < d.own().Life &&
+			(namesBoth(p.own(), hashKind(b.Key), peer.dc) || names(p.own(), hashWaitingKind(wire.KindOf(b.Key)))) {
 			return peer.dc, true
 		}
 	}

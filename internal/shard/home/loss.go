@@ -23,6 +23,8 @@ const (
 	stampEvery = 250 * time.Millisecond
 	// timeLength is that of the mark's value.
 	timeLength = 8
+	// maxEarlierGaps bounds a note, which goes with each delta.
+	maxEarlierGaps = 4
 )
 
 func (h *Home) loadLosses() {
@@ -235,9 +237,12 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 
 // inherit gives the note of a new loss what still holds of the state's last note, which may be nil.
 func inherit(note, was *wire.Restoration) {
-	note.EarlierRestores = restoresIn(was)
+	note.EarlierRestores, note.EarlierGaps = restoresIn(was), was.GetEarlierGaps()
+	if gaps := note.EarlierGaps; was.GetChangedIn().Compare(was.GetRevision()) > 0 {
+		note.EarlierGaps = append(slices.Clone(gaps[max(0, len(gaps)+1-maxEarlierGaps):]), &wire.Gap{From: was.Revision, To: was.ChangedIn})
+	}
 	if unchanged(was) { // it is as old as it was
-		note.Revision = was.Revision
+		note.Revision, note.OutlastedOff = was.Revision, was.OutlastedOff
 		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(note.AsOf, was.AsOf), was.Afresh
 		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
 	}

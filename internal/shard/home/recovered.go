@@ -54,7 +54,7 @@ func (r recovered) Keep(b *wire.Binding, copied, newerMayBeLost bool) {
 	h, own := r.h, states.Of(b)
 	h.markIfOlder(b)
 	if note := h.states.Note(own); copied && unchanged(note) {
-		note.NewestCopy = true
+		note.NewestCopy, note.OutlastedOff = true, note.OutlastedOff || standbyIsOff(h, b)
 		note.NewerMayBeLost = note.NewerMayBeLost || newerMayBeLost
 		h.states.PutNote(own, note)
 	}
@@ -63,6 +63,8 @@ func (r recovered) Keep(b *wire.Binding, copied, newerMayBeLost bool) {
 	h.states.Renumber(b, last.generation)
 	h.schedules.list(b)
 }
+
+func standbyIsOff(h *Home, b *wire.Binding) bool { return !h.t.StandbyOf(wire.NamespaceOf(b.Key)).On }
 
 func (r recovered) Swapping(key string) bool { return r.h.swaps.committed(key) }
 
@@ -158,6 +160,7 @@ func (w *copyWriter) note() *wire.Restoration {
 		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), w.copy.Revision
 	default:
 		inherit(note, was)
+		note.OutlastedOff = note.OutlastedOff || standbyIsOff(h, b) || w.copy.Traits.GetOutlastedOff()
 		// A declaration accepts the loss of that home, and no earlier one.
 		note.Accepted = w.copy.Accepted && (!w.marked || was == nil || was.Accepted)
 		if a := directory.Adoption(b); a.GetUndeclared() && !w.copy.Accepted && lossLife(h.losses) <= b.HomeLife {

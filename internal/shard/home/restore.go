@@ -150,7 +150,7 @@ func (h *Home) whyNotRestorable(b *wire.Binding, token uint64, offered dated) wi
 		return wire.Verdict_RESTORED
 	case order == unordered || order == after && toChange == unordered:
 		return wire.Verdict_UNORDERED
-	case order == after && toChange == before:
+	case order == after && toChange == before, slices.ContainsFunc(note.EarlierGaps, offered.inGap):
 		h.t.Note("did not restore over newer state")
 		return wire.Verdict_WRITTEN_SINCE
 	case note.Token == 0 || note.Partial:
@@ -390,7 +390,7 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 	holds := h.dir.Holds()
 	if note := h.states.Note(states.Of(b)); !holds.Decided.GetHolds() && note.NewestCopy { // it is no former replica's leftover
 		// But a copy that has outlasted an "off" may be of any age, and must not shut out last night's backup.
-		return note.NewerMayBeLost && !h.t.StandbyOf(wire.NamespaceOf(b.Key)).On && holds.Unreleased(b) && h.leftByLoss(b)
+		return note.OutlastedOff && holds.Unreleased(b) && h.leftByLoss(b)
 	}
 	return holds.Cover(b) && h.states.Blank(states.Of(b)) || holds.CoverOlder(b) && h.leftByLoss(b)
 }

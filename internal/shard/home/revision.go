@@ -21,6 +21,11 @@ type dated struct {
 	time     uint64
 }
 
+// inGap reports whether a state has writes that a loss took.
+func (d dated) inGap(g *wire.Gap) bool {
+	return d.revision.Compare(g.From) > 0 && d.revision.Compare(g.To) < 0
+}
+
 // ordering is how one state stands to another.
 type ordering int
 
