@@ -161,7 +161,7 @@ func TestAHomeWhoseClockHasStoodStillTakesNoNameBack(t *testing.T) {
 		return f.From.DC() == dcA && !deltas && !aboutLeases(f)
 	}
 	a.Learn(adopted)
-	if s.run(8 * time.Second); !s.leaders[dcD].dir.Failover.HoldersFor(adopted.Adoption).Has(dcE) {
+	if s.run(8 * time.Second); !s.leaders[dcD].dir.Failover.HoldersFor(savedKey, adopted.Adoption).Has(dcE) {
 		t.Fatal("its name is taken back too soon")
 	}
 }

@@ -672,6 +672,9 @@ type Renew struct {
 	// If not 0, the holder's standby has all that it had saved by the time that it knew of these seats and first_lives.
 	// It is the number of the holder's failover lease.
 	CopiedUnder uint64 `protobuf:"varint,181,opt,name=copied_under,json=copiedUnder,proto3" json:"copied_under,omitempty"`
+	// In place of that, if it holds for all namespaces but a few.
+	PartlyCopiedUnder  uint64   `protobuf:"varint,186,opt,name=partly_copied_under,json=partlyCopiedUnder,proto3" json:"partly_copied_under,omitempty"`
+	UncopiedNamespaces []string `protobuf:"bytes,187,rep,name=uncopied_namespaces,json=uncopiedNamespaces,proto3" json:"uncopied_namespaces,omitempty"`
 	// Until the receiver has said that it has them.
 	Promises      *Promises `protobuf:"bytes,171,opt,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -883,6 +886,20 @@ func (x *Renew) GetCopiedUnder() uint64 {
 	return 0
 }
 
+func (x *Renew) GetPartlyCopiedUnder() uint64 {
+	if x != nil {
+		return x.PartlyCopiedUnder
+	}
+	return 0
+}
+
+func (x *Renew) GetUncopiedNamespaces() []string {
+	if x != nil {
+		return x.UncopiedNamespaces
+	}
+	return nil
+}
+
 func (x *Renew) GetPromises() *Promises {
 	if x != nil {
 		return x.Promises
@@ -907,7 +924,9 @@ type FailoverNews struct {
 	// The sender's beat when it last took any out. A higher one replaces the holders that are known, and any other adds to them.
 	HoldersSince uint64 `protobuf:"varint,7,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
 	// The number of the lease that it held then. Those that it took out may still have the only copies of earlier leases' actors.
-	HoldersLease  uint64 `protobuf:"varint,8,opt,name=holders_lease,json=holdersLease,proto3" json:"holders_lease,omitempty"`
+	HoldersLease uint64 `protobuf:"varint,8,opt,name=holders_lease,json=holdersLease,proto3" json:"holders_lease,omitempty"`
+	// The holders that count only for some namespaces, by namespace. The rest count for all. From cluster version 3.
+	HoldersApart  []*NamespaceHolders `protobuf:"bytes,9,rep,name=holders_apart,json=holdersApart,proto3" json:"holders_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +1015,13 @@ func (x *FailoverNews) GetHoldersLease() uint64 {
 		return x.HoldersLease
 	}
 	return 0
+}
+
+func (x *FailoverNews) GetHoldersApart() []*NamespaceHolders {
+	if x != nil {
+		return x.HoldersApart
+	}
+	return nil
 }
 
 // Newest is the highest version among a datacenter's hosts of one kind.
@@ -1116,8 +1142,9 @@ type Grant struct {
 	FailoverHeld    uint64 `protobuf:"varint,182,opt,name=failover_held,json=failoverHeld,proto3" json:"failover_held,omitempty"`
 	FailoverHeldFor int64  `protobuf:"varint,183,opt,name=failover_held_for,json=failoverHeldFor,proto3" json:"failover_held_for,omitempty"`
 	// What the sender has saved of FailoverNews.
-	FailoverHolders      uint32 `protobuf:"varint,184,opt,name=failover_holders,json=failoverHolders,proto3" json:"failover_holders,omitempty"`
-	FailoverHoldersSince uint64 `protobuf:"varint,185,opt,name=failover_holders_since,json=failoverHoldersSince,proto3" json:"failover_holders_since,omitempty"`
+	FailoverHolders      uint32              `protobuf:"varint,184,opt,name=failover_holders,json=failoverHolders,proto3" json:"failover_holders,omitempty"`
+	FailoverHoldersSince uint64              `protobuf:"varint,185,opt,name=failover_holders_since,json=failoverHoldersSince,proto3" json:"failover_holders_since,omitempty"`
+	FailoverHoldersApart []*NamespaceHolders `protobuf:"bytes,187,rep,name=failover_holders_apart,json=failoverHoldersApart,proto3" json:"failover_holders_apart,omitempty"`
 	// Of the holder's Promises that the sender has saved.
 	PromisesVersion uint64 `protobuf:"varint,171,opt,name=promises_version,json=promisesVersion,proto3" json:"promises_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1271,6 +1298,13 @@ func (x *Grant) GetFailoverHoldersSince() uint64 {
 		return x.FailoverHoldersSince
 	}
 	return 0
+}
+
+func (x *Grant) GetFailoverHoldersApart() []*NamespaceHolders {
+	if x != nil {
+		return x.FailoverHoldersApart
+	}
+	return nil
 }
 
 func (x *Grant) GetPromisesVersion() uint64 {
@@ -1679,7 +1713,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
 	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\x12/\n" +
-	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\x96\a\n" +
+	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\xf9\a\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1712,7 +1746,9 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x0eclosure_obeyed\x18\xf0\x01 \x01(\x04R\rclosureObeyed\x123\n" +
 	"\bfailover\x18\xb4\x01 \x01(\v2\x16.berth.v1.FailoverNewsR\bfailover\x12\"\n" +
 	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\x12/\n" +
-	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\x86\x02\n" +
+	"\x13partly_copied_under\x18\xba\x01 \x01(\x04R\x11partlyCopiedUnder\x120\n" +
+	"\x13uncopied_namespaces\x18\xbb\x01 \x03(\tR\x12uncopiedNamespaces\x12/\n" +
+	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\xc7\x02\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
@@ -1721,7 +1757,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\fhas_majority\x18\x05 \x01(\bR\vhasMajority\x12\x18\n" +
 	"\aholders\x18\x06 \x01(\rR\aholders\x12#\n" +
 	"\rholders_since\x18\a \x01(\x04R\fholdersSince\x12#\n" +
-	"\rholders_lease\x18\b \x01(\x04R\fholdersLease\"\xc3\x01\n" +
+	"\rholders_lease\x18\b \x01(\x04R\fholdersLease\x12?\n" +
+	"\rholders_apart\x18\t \x03(\v2\x1a.berth.v1.NamespaceHoldersR\fholdersApart\"\xc3\x01\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12\x1d\n" +
@@ -1730,7 +1767,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\fhas_old_host\x18\x04 \x01(\bR\n" +
 	"hasOldHost\x12%\n" +
 	"\x0epredates_tasks\x18\x05 \x01(\bR\rpredatesTasks\x12\x1a\n" +
-	"\bhostless\x18\x06 \x01(\tR\bhostless\"\xda\x04\n" +
+	"\bhostless\x18\x06 \x01(\tR\bhostless\"\xad\x05\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1a\n" +
@@ -1751,7 +1788,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rfailover_held\x18\xb6\x01 \x01(\x04R\ffailoverHeld\x12+\n" +
 	"\x11failover_held_for\x18\xb7\x01 \x01(\x03R\x0ffailoverHeldFor\x12*\n" +
 	"\x10failover_holders\x18\xb8\x01 \x01(\rR\x0ffailoverHolders\x125\n" +
-	"\x16failover_holders_since\x18\xb9\x01 \x01(\x04R\x14failoverHoldersSince\x12*\n" +
+	"\x16failover_holders_since\x18\xb9\x01 \x01(\x04R\x14failoverHoldersSince\x12Q\n" +
+	"\x16failover_holders_apart\x18\xbb\x01 \x03(\v2\x1a.berth.v1.NamespaceHoldersR\x14failoverHoldersApart\x12*\n" +
 	"\x10promises_version\x18\xab\x01 \x01(\x04R\x0fpromisesVersion\"\x80\x01\n" +
 	"\bLossPoll\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
@@ -1802,31 +1840,32 @@ func file_berth_v1_directory_proto_rawDescGZIP() []byte {
 
 var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_directory_proto_goTypes = []any{
-	(*Read)(nil),         // 0: berth.v1.Read
-	(*ReadResult)(nil),   // 1: berth.v1.ReadResult
-	(*Decided)(nil),      // 2: berth.v1.Decided
-	(*Feed)(nil),         // 3: berth.v1.Feed
-	(*Pull)(nil),         // 4: berth.v1.Pull
-	(*Survey)(nil),       // 5: berth.v1.Survey
-	(*Surveyed)(nil),     // 6: berth.v1.Surveyed
-	(*Renew)(nil),        // 7: berth.v1.Renew
-	(*FailoverNews)(nil), // 8: berth.v1.FailoverNews
-	(*Newest)(nil),       // 9: berth.v1.Newest
-	(*Grant)(nil),        // 10: berth.v1.Grant
-	(*LossPoll)(nil),     // 11: berth.v1.LossPoll
-	(*LossReport)(nil),   // 12: berth.v1.LossReport
-	(*Copy)(nil),         // 13: berth.v1.Copy
-	(*Copied)(nil),       // 14: berth.v1.Copied
-	(*Binding)(nil),      // 15: berth.v1.Binding
-	(*Seat)(nil),         // 16: berth.v1.Seat
-	(*Progress)(nil),     // 17: berth.v1.Progress
-	(*Vote)(nil),         // 18: berth.v1.Vote
-	(*Lineage)(nil),      // 19: berth.v1.Lineage
-	(*Promises)(nil),     // 20: berth.v1.Promises
-	(*Loss)(nil),         // 21: berth.v1.Loss
-	(*Entry)(nil),        // 22: berth.v1.Entry
-	(*CopyOrigin)(nil),   // 23: berth.v1.CopyOrigin
-	(*Error)(nil),        // 24: berth.v1.Error
+	(*Read)(nil),             // 0: berth.v1.Read
+	(*ReadResult)(nil),       // 1: berth.v1.ReadResult
+	(*Decided)(nil),          // 2: berth.v1.Decided
+	(*Feed)(nil),             // 3: berth.v1.Feed
+	(*Pull)(nil),             // 4: berth.v1.Pull
+	(*Survey)(nil),           // 5: berth.v1.Survey
+	(*Surveyed)(nil),         // 6: berth.v1.Surveyed
+	(*Renew)(nil),            // 7: berth.v1.Renew
+	(*FailoverNews)(nil),     // 8: berth.v1.FailoverNews
+	(*Newest)(nil),           // 9: berth.v1.Newest
+	(*Grant)(nil),            // 10: berth.v1.Grant
+	(*LossPoll)(nil),         // 11: berth.v1.LossPoll
+	(*LossReport)(nil),       // 12: berth.v1.LossReport
+	(*Copy)(nil),             // 13: berth.v1.Copy
+	(*Copied)(nil),           // 14: berth.v1.Copied
+	(*Binding)(nil),          // 15: berth.v1.Binding
+	(*Seat)(nil),             // 16: berth.v1.Seat
+	(*Progress)(nil),         // 17: berth.v1.Progress
+	(*Vote)(nil),             // 18: berth.v1.Vote
+	(*Lineage)(nil),          // 19: berth.v1.Lineage
+	(*Promises)(nil),         // 20: berth.v1.Promises
+	(*Loss)(nil),             // 21: berth.v1.Loss
+	(*NamespaceHolders)(nil), // 22: berth.v1.NamespaceHolders
+	(*Entry)(nil),            // 23: berth.v1.Entry
+	(*CopyOrigin)(nil),       // 24: berth.v1.CopyOrigin
+	(*Error)(nil),            // 25: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
 	15, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
@@ -1846,17 +1885,19 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	21, // 14: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
 	8,  // 15: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
 	20, // 16: berth.v1.Renew.promises:type_name -> berth.v1.Promises
-	16, // 17: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
-	16, // 18: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
-	15, // 19: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	22, // 20: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	23, // 21: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	24, // 22: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 17: berth.v1.FailoverNews.holders_apart:type_name -> berth.v1.NamespaceHolders
+	22, // 18: berth.v1.Grant.failover_holders_apart:type_name -> berth.v1.NamespaceHolders
+	16, // 19: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	16, // 20: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	15, // 21: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	23, // 22: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	24, // 23: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	25, // 24: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }

@@ -235,6 +235,7 @@ func (m *Renew) CloneVT() *Renew {
 	r.ClosureObeyed = m.ClosureObeyed
 	r.Failover = m.Failover.CloneVT()
 	r.CopiedUnder = m.CopiedUnder
+	r.PartlyCopiedUnder = m.PartlyCopiedUnder
 	r.Promises = m.Promises.CloneVT()
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -267,6 +268,11 @@ func (m *Renew) CloneVT() *Renew {
 		}
 		r.LateLosses = tmpContainer
 	}
+	if rhs := m.UncopiedNamespaces; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UncopiedNamespaces = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,6 +297,13 @@ func (m *FailoverNews) CloneVT() *FailoverNews {
 	r.Holders = m.Holders
 	r.HoldersSince = m.HoldersSince
 	r.HoldersLease = m.HoldersLease
+	if rhs := m.HoldersApart; rhs != nil {
+		tmpContainer := make([]*NamespaceHolders, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HoldersApart = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -350,6 +363,13 @@ func (m *Grant) CloneVT() *Grant {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Marks = tmpContainer
+	}
+	if rhs := m.FailoverHoldersApart; rhs != nil {
+		tmpContainer := make([]*NamespaceHolders, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FailoverHoldersApart = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1122,6 +1142,24 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.UncopiedNamespaces) > 0 {
+		for iNdEx := len(m.UncopiedNamespaces) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UncopiedNamespaces[iNdEx])
+			copy(dAtA[i:], m.UncopiedNamespaces[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncopiedNamespaces[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.PartlyCopiedUnder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartlyCopiedUnder))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.CopiedUnder != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedUnder))
 		i--
@@ -1358,6 +1396,18 @@ func (m *FailoverNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HoldersApart) > 0 {
+		for iNdEx := len(m.HoldersApart) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HoldersApart[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.HoldersLease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldersLease))
 		i--
@@ -1522,6 +1572,20 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FailoverHoldersApart) > 0 {
+		for iNdEx := len(m.FailoverHoldersApart) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FailoverHoldersApart[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xda
+		}
 	}
 	if m.FailoverHoldersSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverHoldersSince))
@@ -2277,6 +2341,15 @@ func (m *Renew) SizeVT() (n int) {
 	if m.CopiedUnder != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedUnder))
 	}
+	if m.PartlyCopiedUnder != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartlyCopiedUnder))
+	}
+	if len(m.UncopiedNamespaces) > 0 {
+		for _, s := range m.UncopiedNamespaces {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.VotersKnown != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersKnown))
 	}
@@ -2322,6 +2395,12 @@ func (m *FailoverNews) SizeVT() (n int) {
 	}
 	if m.HoldersLease != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldersLease))
+	}
+	if len(m.HoldersApart) > 0 {
+		for _, e := range m.HoldersApart {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2419,6 +2498,12 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.FailoverHoldersSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverHoldersSince))
+	}
+	if len(m.FailoverHoldersApart) > 0 {
+		for _, e := range m.FailoverHoldersApart {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4557,6 +4642,57 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 186:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartlyCopiedUnder", wireType)
+			}
+			m.PartlyCopiedUnder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartlyCopiedUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 187:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedNamespaces", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncopiedNamespaces = append(m.UncopiedNamespaces, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VotersKnown", wireType)
@@ -4838,6 +4974,40 @@ func (m *FailoverNews) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldersApart", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HoldersApart = append(m.HoldersApart, &NamespaceHolders{})
+			if err := m.HoldersApart[len(m.HoldersApart)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5438,6 +5608,40 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 187:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverHoldersApart", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailoverHoldersApart = append(m.FailoverHoldersApart, &NamespaceHolders{})
+			if err := m.FailoverHoldersApart[len(m.FailoverHoldersApart)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2133,7 +2133,10 @@ type FailoverHome struct {
 	HoldersSince uint64 `protobuf:"varint,6,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
 	HoldersLease uint64 `protobuf:"varint,7,opt,name=holders_lease,json=holdersLease,proto3" json:"holders_lease,omitempty"`
 	// The last of its leases from which an actor is known to have failed over. Word of that lease's end may come later.
-	LeftLease     uint64 `protobuf:"varint,8,opt,name=left_lease,json=leftLease,proto3" json:"left_lease,omitempty"`
+	LeftLease    uint64              `protobuf:"varint,8,opt,name=left_lease,json=leftLease,proto3" json:"left_lease,omitempty"`
+	HoldersApart []*NamespaceHolders `protobuf:"bytes,9,rep,name=holders_apart,json=holdersApart,proto3" json:"holders_apart,omitempty"`
+	// That home's last word that it had the state of all namespaces copied but a few.
+	PartlyCopied  *PartlyCopied `protobuf:"bytes,10,opt,name=partly_copied,json=partlyCopied,proto3" json:"partly_copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2224,6 +2227,141 @@ func (x *FailoverHome) GetLeftLease() uint64 {
 	return 0
 }
 
+func (x *FailoverHome) GetHoldersApart() []*NamespaceHolders {
+	if x != nil {
+		return x.HoldersApart
+	}
+	return nil
+}
+
+func (x *FailoverHome) GetPartlyCopied() *PartlyCopied {
+	if x != nil {
+		return x.PartlyCopied
+	}
+	return nil
+}
+
+type NamespaceHolders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Holders       uint32                 `protobuf:"varint,2,opt,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceHolders) Reset() {
+	*x = NamespaceHolders{}
+	mi := &file_berth_v1_record_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceHolders) ProtoMessage() {}
+
+func (x *NamespaceHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceHolders.ProtoReflect.Descriptor instead.
+func (*NamespaceHolders) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *NamespaceHolders) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *NamespaceHolders) GetHolders() uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return 0
+}
+
+// PartlyCopied is as in FailoverHome.
+type PartlyCopied struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Upsets             uint64                 `protobuf:"varint,1,opt,name=upsets,proto3" json:"upsets,omitempty"`
+	FromLease          uint64                 `protobuf:"varint,2,opt,name=from_lease,json=fromLease,proto3" json:"from_lease,omitempty"`
+	FromLife           uint32                 `protobuf:"varint,3,opt,name=from_life,json=fromLife,proto3" json:"from_life,omitempty"`
+	UncopiedNamespaces []string               `protobuf:"bytes,4,rep,name=uncopied_namespaces,json=uncopiedNamespaces,proto3" json:"uncopied_namespaces,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PartlyCopied) Reset() {
+	*x = PartlyCopied{}
+	mi := &file_berth_v1_record_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartlyCopied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartlyCopied) ProtoMessage() {}
+
+func (x *PartlyCopied) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartlyCopied.ProtoReflect.Descriptor instead.
+func (*PartlyCopied) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PartlyCopied) GetUpsets() uint64 {
+	if x != nil {
+		return x.Upsets
+	}
+	return 0
+}
+
+func (x *PartlyCopied) GetFromLease() uint64 {
+	if x != nil {
+		return x.FromLease
+	}
+	return 0
+}
+
+func (x *PartlyCopied) GetFromLife() uint32 {
+	if x != nil {
+		return x.FromLife
+	}
+	return 0
+}
+
+func (x *PartlyCopied) GetUncopiedNamespaces() []string {
+	if x != nil {
+		return x.UncopiedNamespaces
+	}
+	return nil
+}
+
 type LeasedActors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -2234,7 +2372,7 @@ type LeasedActors struct {
 
 func (x *LeasedActors) Reset() {
 	*x = LeasedActors{}
-	mi := &file_berth_v1_record_proto_msgTypes[23]
+	mi := &file_berth_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2384,7 @@ func (x *LeasedActors) String() string {
 func (*LeasedActors) ProtoMessage() {}
 
 func (x *LeasedActors) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[23]
+	mi := &file_berth_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2397,7 @@ func (x *LeasedActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedActors.ProtoReflect.Descriptor instead.
 func (*LeasedActors) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeasedActors) GetLease() uint64 {
@@ -2477,7 +2615,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\aR\x05kinds\x12\x1b\n" +
 	"\tall_kinds\x18\x03 \x01(\bR\ballKinds\x12\x18\n" +
-	"\aholders\x18\x04 \x01(\rR\aholders\"\xaf\x02\n" +
+	"\aholders\x18\x04 \x01(\rR\aholders\"\xad\x03\n" +
 	"\fFailoverHome\x12.\n" +
 	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
 	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
@@ -2487,7 +2625,19 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rholders_since\x18\x06 \x01(\x04R\fholdersSince\x12#\n" +
 	"\rholders_lease\x18\a \x01(\x04R\fholdersLease\x12\x1d\n" +
 	"\n" +
-	"left_lease\x18\b \x01(\x04R\tleftLease\":\n" +
+	"left_lease\x18\b \x01(\x04R\tleftLease\x12?\n" +
+	"\rholders_apart\x18\t \x03(\v2\x1a.berth.v1.NamespaceHoldersR\fholdersApart\x12;\n" +
+	"\rpartly_copied\x18\n" +
+	" \x01(\v2\x16.berth.v1.PartlyCopiedR\fpartlyCopied\"J\n" +
+	"\x10NamespaceHolders\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
+	"\aholders\x18\x02 \x01(\rR\aholders\"\x93\x01\n" +
+	"\fPartlyCopied\x12\x16\n" +
+	"\x06upsets\x18\x01 \x01(\x04R\x06upsets\x12\x1d\n" +
+	"\n" +
+	"from_lease\x18\x02 \x01(\x04R\tfromLease\x12\x1b\n" +
+	"\tfrom_life\x18\x03 \x01(\rR\bfromLife\x12/\n" +
+	"\x13uncopied_namespaces\x18\x04 \x03(\tR\x12uncopiedNamespaces\":\n" +
 	"\fLeasedActors\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05countB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
@@ -2504,39 +2654,41 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_berth_v1_record_proto_goTypes = []any{
-	(*Record)(nil),       // 0: berth.v1.Record
-	(*Placement)(nil),    // 1: berth.v1.Placement
-	(*Session)(nil),      // 2: berth.v1.Session
-	(*Program)(nil),      // 3: berth.v1.Program
-	(*Suspect)(nil),      // 4: berth.v1.Suspect
-	(*Arrival)(nil),      // 5: berth.v1.Arrival
-	(*CopyOrigin)(nil),   // 6: berth.v1.CopyOrigin
-	(*Losses)(nil),       // 7: berth.v1.Losses
-	(*Loss)(nil),         // 8: berth.v1.Loss
-	(*Swap)(nil),         // 9: berth.v1.Swap
-	(*Remains)(nil),      // 10: berth.v1.Remains
-	(*Progress)(nil),     // 11: berth.v1.Progress
-	(*Stream)(nil),       // 12: berth.v1.Stream
-	(*Watermark)(nil),    // 13: berth.v1.Watermark
-	(*SkippedBeats)(nil), // 14: berth.v1.SkippedBeats
-	(*Skips)(nil),        // 15: berth.v1.Skips
-	(*Rejoin)(nil),       // 16: berth.v1.Rejoin
-	(*Seat)(nil),         // 17: berth.v1.Seat
-	(*Unsurveyed)(nil),   // 18: berth.v1.Unsurveyed
-	(*History)(nil),      // 19: berth.v1.History
-	(*Residency)(nil),    // 20: berth.v1.Residency
-	(*Promises)(nil),     // 21: berth.v1.Promises
-	(*FailoverHome)(nil), // 22: berth.v1.FailoverHome
-	(*LeasedActors)(nil), // 23: berth.v1.LeasedActors
-	(*Binding)(nil),      // 24: berth.v1.Binding
-	(*Stay)(nil),         // 25: berth.v1.Stay
+	(*Record)(nil),           // 0: berth.v1.Record
+	(*Placement)(nil),        // 1: berth.v1.Placement
+	(*Session)(nil),          // 2: berth.v1.Session
+	(*Program)(nil),          // 3: berth.v1.Program
+	(*Suspect)(nil),          // 4: berth.v1.Suspect
+	(*Arrival)(nil),          // 5: berth.v1.Arrival
+	(*CopyOrigin)(nil),       // 6: berth.v1.CopyOrigin
+	(*Losses)(nil),           // 7: berth.v1.Losses
+	(*Loss)(nil),             // 8: berth.v1.Loss
+	(*Swap)(nil),             // 9: berth.v1.Swap
+	(*Remains)(nil),          // 10: berth.v1.Remains
+	(*Progress)(nil),         // 11: berth.v1.Progress
+	(*Stream)(nil),           // 12: berth.v1.Stream
+	(*Watermark)(nil),        // 13: berth.v1.Watermark
+	(*SkippedBeats)(nil),     // 14: berth.v1.SkippedBeats
+	(*Skips)(nil),            // 15: berth.v1.Skips
+	(*Rejoin)(nil),           // 16: berth.v1.Rejoin
+	(*Seat)(nil),             // 17: berth.v1.Seat
+	(*Unsurveyed)(nil),       // 18: berth.v1.Unsurveyed
+	(*History)(nil),          // 19: berth.v1.History
+	(*Residency)(nil),        // 20: berth.v1.Residency
+	(*Promises)(nil),         // 21: berth.v1.Promises
+	(*FailoverHome)(nil),     // 22: berth.v1.FailoverHome
+	(*NamespaceHolders)(nil), // 23: berth.v1.NamespaceHolders
+	(*PartlyCopied)(nil),     // 24: berth.v1.PartlyCopied
+	(*LeasedActors)(nil),     // 25: berth.v1.LeasedActors
+	(*Binding)(nil),          // 26: berth.v1.Binding
+	(*Stay)(nil),             // 27: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	24, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	26, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	6,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	25, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	27, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
 	8,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
 	8,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
 	17, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
@@ -2544,12 +2696,14 @@ var file_berth_v1_record_proto_depIdxs = []int32{
 	12, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
 	14, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
 	18, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	23, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	25, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
+	23, // 11: berth.v1.FailoverHome.holders_apart:type_name -> berth.v1.NamespaceHolders
+	24, // 12: berth.v1.FailoverHome.partly_copied:type_name -> berth.v1.PartlyCopied
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -2564,7 +2718,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

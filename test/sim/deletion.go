@@ -32,6 +32,9 @@ func (w *world) withParcels(record *wire.Namespace) []*wire.Namespace {
 	if own.Name, w.imports.last = parcelSpace, record; w.imports.begun {
 		own.Deleted, own.Standby, own.StandbyVersion = true, wire.StandbyOff, 1<<20
 	}
+	if w.uneven.used && !w.residency.used {
+		own.Datacenters, own.DatacentersVersion = uint32(w.uneven.parcelsIn), w.uneven.version
+	}
 	return []*wire.Namespace{record, own}
 }
 

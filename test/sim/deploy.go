@@ -25,8 +25,12 @@ func (w *world) planDeploys() {
 	}
 }
 
-func (w *world) drawHostVersion() uint64 {
+func (w *world) drawHostVersion(dc *datacenter) uint64 {
 	switch {
+	case w.uneven.unfit == dc:
+		return 0
+	case w.uneven.used && !w.deploys.on:
+		return lastHostVersion
 	case !w.deploys.on:
 		return 0
 	case w.deploys.finished || w.plan.hostsWitness:

@@ -286,11 +286,7 @@ func (w *world) requireFailover(alive []*datacenter, limit time.Duration) {
 	b := w.latest[k.name]
 	home := w.datacenters[b.Home]
 	g, others := home.groups[k.shard], slices.DeleteFunc(slices.Clone(alive), func(dc *datacenter) bool { return dc == home })
-	var left quorum.Set
-	for _, dc := range others {
-		left = left.With(dc.index)
-	}
-	if !g.voters().Quorum(left) {
+	if !g.isQuorum(others) {
 		return
 	}
 
@@ -301,6 +297,22 @@ func (w *world) requireFailover(alive []*datacenter, limit time.Duration) {
 		w.failf("needless failover: %s loses its lease in a fault of %v", home.name, harmlessCut)
 	}
 
+	w.requireAnswerElsewhere(k, b, others, limit)
+	w.awaitRecoveries(alive)
+	w.awaitCopies(alive)
+}
+
+func (g *group) isQuorum(some []*datacenter) bool {
+	var set quorum.Set
+	for _, dc := range some {
+		set = set.With(dc.index)
+	}
+	return g.voters().Quorum(set)
+}
+
+// requireAnswerElsewhere silences an actor's home until one of the others has had a call answered.
+func (w *world) requireAnswerElsewhere(k *key, b *wire.Binding, others []*datacenter, limit time.Duration) {
+	home := w.datacenters[b.Home]
 	began, outage := w.now, w.inflict(w.silence(home, w.IntN(4)))
 	w.require(func(e errands) { e.do(pick(w, others...), k, wire.Op_CALL) })
 	if now := w.latest[k.name]; w.now-began > limit || now.Id != b.Id || now.Home == b.Home {
@@ -308,6 +320,4 @@ func (w *world) requireFailover(alive []*datacenter, limit time.Duration) {
 	}
 	w.note("sim: a failover was in time")
 	w.end(outage)
-	w.awaitRecoveries(alive)
-	w.awaitCopies(alive)
 }

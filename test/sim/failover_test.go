@@ -27,3 +27,10 @@ func TestFailoverWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(15), mixe
 func TestFailoverOfLazyActors(t *testing.T) {
 	cover(t, seedsToRun(30), inTurn(allFailOver|lazySeeds, 0, linkSeeds, longSeeds, alarmSeeds, shapeSeeds), nil)
 }
+
+func TestFailoverInAnUnevenCluster(t *testing.T) {
+	seeds := inTurn(allFailOver|unevenSeeds, 0, longSeeds, importSeeds, importSeeds|longSeeds, importSeeds|deletionSeeds, residencySeeds)
+	cover(t, seedsToRun(15), seeds, []string{passedOverUnfit})
+}
+
+const passedOverUnfit = "sim: an actor passed over an unfit datacenter"

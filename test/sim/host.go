@@ -35,7 +35,7 @@ func (w *world) startHost(dc *datacenter, index int) {
 	h := &host{number: uint16(len(w.hosts)), tried: map[string]bool{}}
 	h.process = w.newProcess(dc, firstHost+index, wire.HostAddr(uint64(h.number)), fmt.Sprintf(hostName, dc.index, h.number))
 	h.receive, h.hangUp, h.restart = h.onFrame, h.closeLinks, func() { w.startHost(dc, index) }
-	h.config = hosting.Config{Addr: h.addr, Name: h.name, Version: w.drawHostVersion(), Wall: h.wall, Kinds: []*hosting.Kind{w.counterKind()}}
+	h.config = hosting.Config{Addr: h.addr, Name: h.name, Version: w.drawHostVersion(dc), Wall: h.wall, Kinds: []*hosting.Kind{w.counterKind()}}
 	if w.lazy != nil {
 		h.config.JournalPart = w.lazy.journalPart
 	}

@@ -27,7 +27,7 @@ func TestEachFeatureHasItsOwnBit(t *testing.T) {
 	for _, bit := range []uint64{
 		afreshSeeds, agentSeeds, alarmSeeds, boundSeeds, conditionSeeds, deletionSeeds, deploySeeds, evacuationSeeds, failoverSeeds, growthSeeds,
 		handoverSeeds, importSeeds, lazySeeds, linkSeeds, longSeeds, memorySeeds, nodeMemorySeeds, replicatedKindSeeds, residencySeeds, restoreSeeds,
-		retirementSeeds, scheduleSeeds, shapeSeeds, spaceSeeds, sqlSeeds, standbySeeds, storeSeeds, surgeSeeds, switchSeeds, taskSeeds, turnoverSeeds, unsavedSeeds, wakeSeeds,
+		retirementSeeds, scheduleSeeds, shapeSeeds, spaceSeeds, sqlSeeds, standbySeeds, storeSeeds, surgeSeeds, switchSeeds, taskSeeds, turnoverSeeds, unevenSeeds, unsavedSeeds, wakeSeeds,
 	} {
 		if taken&bit != 0 {
 			t.Errorf("two features have the bit %#x", bit)

@@ -231,6 +231,7 @@ func (w *world) healAll() {
 	w.awaitCopies(alive)
 	w.outgrowTinyQueue(alive)
 	w.requireFailover(alive, promisedFailover)
+	w.requireFitHome(alive)
 	w.requireFailoverBackups(alive)
 	// A request that was given up on may yet create an actor, so it can take more than one round.
 	for w.anyActor() {

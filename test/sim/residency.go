@@ -213,10 +213,11 @@ func (g *group) noteMoveIn(f wire.Frame) {
 }
 
 // listSuits reports whether a bare majority must do all that it must without a list. That takes one of the list's datacenters,
-// and no actor that is still being moved in.
+// or for a replicated kind two, and no actor that is still being moved in.
 func (w *world) listSuits(quorum []*datacenter) bool {
 	r := &w.residency
-	return !r.used || r.met && slices.ContainsFunc(quorum, func(dc *datacenter) bool { return r.within.Allows(dc.index) })
+	inside := len(slices.DeleteFunc(slices.Clone(quorum), func(dc *datacenter) bool { return !r.within.Allows(dc.index) }))
+	return !r.used || r.met && (inside > 1 || inside == 1 && !w.plan.standby.kindsWait)
 }
 
 // widenResidency comes once faults have stopped. If too few of the list's datacenters are left, the operator first adds others.

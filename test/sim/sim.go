@@ -23,6 +23,7 @@
 // or with replicatedKindSeeds too has every kind wait (replicated_kinds.go), and with failoverSeeds also fail over (failover.go),
 // or with switchSeeds too has that turned off and on, which must lose nothing (switched.go),
 // or with residencySeeds too has a list of the datacenters that may hold state (residency.go);
+// one with failoverSeeds and unevenSeeds has idle namespaces, and a datacenter with no host or outdated ones (uneven.go);
 // one with shapeSeeds has one or two datacenters, or some that do not vote (shapes.go);
 // one with scheduleSeeds has actors that only their schedules wake (schedules.go);
 // one with growthSeeds adds datacenters and changes the voters (growth.go), and with retirementSeeds too retires one (retirement.go);
@@ -125,6 +126,7 @@ func (w *world) play() (err error) {
 	w.troubleStandby()
 	w.troubleFailover()
 	w.troubleResidency()
+	w.troubleIdleNamespaces()
 	w.troubleEvacuation()
 	w.grow()
 	w.turnNodesOver()

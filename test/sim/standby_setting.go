@@ -32,7 +32,8 @@ func (w *world) setStandby(on bool, spread time.Duration) {
 func (w *world) publish(record *wire.Namespace, spread time.Duration) {
 	s := &w.standbySetting
 	record.Datacenters, record.DatacentersVersion = uint32(w.residency.within), w.residency.version
-	change := standbyChange{wire.NewStandbySettings(w.withParcels(record)...), w.now, map[wire.Addr]time.Duration{}}
+	w.uneven.last = record
+	change := standbyChange{wire.NewStandbySettings(append(w.withParcels(record), w.uneven.idle...)...), w.now, map[wire.Addr]time.Duration{}}
 	if spread > 0 {
 		for _, node := range w.cluster.Nodes() {
 			change.heardAt[node] = w.now + w.upTo(spread)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
@@ -22,6 +23,7 @@ func (g *group) inspectUsage(b kv.Batch) {
 	if !changesUsage(b) {
 		return
 	}
+	g.inspectLeasedActors()
 	var (
 		stored wire.Usage
 		want   wire.Use
@@ -43,6 +45,29 @@ func (g *group) inspectUsage(b kv.Batch) {
 	}
 	if stored.Use() != want || stored.UnderstatedIn != 0 {
 		g.w.failf("wrong usage: shard %d of %s counts {%v}, and stores %+v", g.shard, g.dc.name, &stored, want)
+	}
+}
+
+// inspectLeasedActors requires the same of each home's count of the actors that fail over.
+func (g *group) inspectLeasedActors() {
+	if !g.w.failovers.used {
+		return
+	}
+	var surplus [maxDCs]int64
+	start, end := g.data.span(string(lead.Bindings), string(lead.Bindings+1))
+	for _, e := range g.data.entries[start:end] {
+		var r wire.Record
+		if lead.Decode(e.value, &r); r.Binding.Live() && r.Binding.FailoverLease != 0 {
+			surplus[r.Binding.Home]--
+		}
+	}
+	for _, home := range g.w.datacenters {
+		for _, leased := range recordOf[wire.FailoverHome](g.data, lead.Progress, fmt.Sprint("/failover/", home.index)).GetActors() {
+			surplus[home.index] += leased.Count
+		}
+		if n := surplus[home.index]; n != 0 {
+			g.w.failf("wrong count: shard %d of %s counts %d too many actors of %s as failing over", g.shard, g.dc.name, n, home.name)
+		}
 	}
 }
 

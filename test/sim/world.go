@@ -59,6 +59,7 @@ type world struct {
 	receiptsSaved  map[string]time.Duration // see noteReceipts
 	replicated     replicated
 	failovers      failovers
+	uneven         uneven
 	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds | replicatedKindSeeds | residencySeeds
 
 	shortOfMemory   bool // the seed has memorySeeds
@@ -107,7 +108,7 @@ type datacenter struct {
 const features = turnoverSeeds | lazySeeds | sqlSeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds
+	failoverSeeds | unevenSeeds | shapeSeeds | growthSeeds | retirementSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -188,6 +189,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&failoverSeeds != 0 && w.plan.standby.kindsWait {
 		w.planFailover()
+	}
+	if seed&unevenSeeds != 0 && w.failovers.used {
+		w.planUneven()
 	}
 	if seed&standbySeeds != 0 && seed&residencySeeds != 0 && w.plan.datacenters > 2 {
 		w.planResidency()

@@ -29,8 +29,10 @@ func failoverKey(dc wire.DC) string { return failoverKeys + strconv.Itoa(int(dc)
 
 // Failover is one shard's part in every home's failover lease, its own included.
 type Failover struct {
-	// Home must be set before the first event.
+	// These must be set before the first event.
 	Home FailoverHome
+	// Behind lists the namespaces whose standbys may lack something that was saved up to a beat.
+	Behind func(beat uint64) []string
 
 	d      *Directory
 	leases [quorum.MaxDatacenters]*failoverLease // read from the store when first needed
@@ -50,8 +52,6 @@ type FailoverHome interface {
 	FailsOver(kind string) bool
 	// Extended is called when the home's lease has grown, with how much was left of it before.
 	Extended(left time.Duration)
-	// CopiedPast reports whether the standby has all that was saved up to a beat.
-	CopiedPast(beat uint64) bool
 }
 
 // failoverLease is the present lease of one home.
@@ -155,14 +155,18 @@ func (f *Failover) leaseless(dc wire.DC) bool {
 // fill adds to a Renew.
 func (f *Failover) fill(m *wire.Renew) *wire.Renew {
 	number := f.of(f.d.t.DC()).number()
-	if f.allCopied() {
+	if uncopied, known := f.uncopied(); known && len(uncopied) == 0 {
 		m.CopiedUnder = number
+	} else if known && len(uncopied) <= maxUncopiedNamed {
+		m.PartlyCopiedUnder, m.UncopiedNamespaces = number, uncopied
 	}
 	if asks := f.asks(); asks || f.suspects != 0 {
 		m.Failover = &wire.FailoverNews{Held: f.d.t.Now < f.heldUntil, Suspects: uint32(f.suspects), SuspectedLeases: f.sumOfNumbers(f.suspects)}
 		if asks {
 			m.Failover.Lease, m.Failover.HasMajority = number, f.hasMajority()
-			f.nameHolders(m.Failover)
+			own := &f.of(f.d.t.DC()).saved
+			m.Failover.Holders, m.Failover.HoldersApart = own.Holders, own.HoldersApart
+			m.Failover.HoldersSince, m.Failover.HoldersLease = own.HoldersSince, own.HoldersLease
 		}
 	}
 	return m

@@ -10,7 +10,7 @@ import (
 )
 
 // Nothing in this file is needed for safety. It decides when to end a lease: once every other datacenter in reach has said that
-// it suspects the home. None says so unless the actors could then be recovered, since a failover would only stop them for longer.
+// it suspects the home. None says so unless some namespace's actors could then be recovered, since a failover would only stop them for longer.
 const (
 	// A home is suspected once it has sent nothing for suspectSilent, which outlasts any grant. One that is heard gets longer
 	// to show that it has a lease. It has none just after a short cut, or while it rejoins after a restart.
@@ -31,6 +31,7 @@ type leaseWatch struct {
 	asks        bool // for a lease
 	hasMajority bool
 	kinds       map[string]bool // that fail over there
+	namespaces  []string        // of those
 }
 
 func (f *Failover) hear(from *failoverLease, news *wire.FailoverNews) {
@@ -52,6 +53,7 @@ func (f *Failover) hear(from *failoverLease, news *wire.FailoverNews) {
 
 func (w *leaseWatch) noteKinds(newest []*wire.Newest) {
 	clear(w.kinds)
+	w.namespaces = w.namespaces[:0]
 	for _, n := range newest {
 		if !n.FailsOver {
 			continue
@@ -59,8 +61,9 @@ func (w *leaseWatch) noteKinds(newest []*wire.Newest) {
 		if w.kinds == nil {
 			w.kinds = map[string]bool{}
 		}
-		w.kinds[n.Kind] = true
+		w.kinds[n.Kind], w.namespaces = true, append(w.namespaces, wire.NamespaceOf(n.Kind))
 	}
+	w.namespaces = slices.Compact(w.namespaces)
 }
 
 // suspectAt returns when a home becomes a suspect, unless it is heard.
@@ -78,19 +81,39 @@ func (f *Failover) suspectAt(home *peer) time.Duration {
 	return min(max(since, home.spokeAt)+suspectSilent, max(since, w.heldAt)+suspectLeaseless)
 }
 
-// hinders returns the datacenters because of which a home's actors could not be recovered now, as far as this shard knows.
-func (f *Failover) hinders(home wire.DC) quorum.Set {
-	d := f.d
-	missing := f.absent(home) & f.Holders(home)
-	if f.of(home).saved.Upsets != f.upsets(home) {
-		return missing.With(d.t.DC())
+// hinders returns the datacenters because of which a home's actors of one namespace could not be recovered now, as far as this shard knows.
+func (f *Failover) hinders(home wire.DC, namespace string) quorum.Set {
+	missing := f.absent(home) & f.of(home).names().of(namespace)
+	if f.inDoubt(home, namespace) {
+		return missing.With(f.d.t.DC())
 	}
 	return missing
 }
 
-// mayEnd reports whether a home's lease could end without that home.
-func (f *Failover) mayEnd(home wire.DC) bool {
-	return f.d.consensus.Voters.Quorum(f.d.InReach()&^quorum.Of(home)) && f.hinders(home) == 0
+// tenantsOf lists the namespaces that are likely to have actors under a home's lease. The empty name stands for any.
+func (f *Failover) tenantsOf(home wire.DC) (namespaces []string) {
+	l := f.of(home)
+	for _, namespace := range l.watch.namespaces {
+		if f.d.t.Usage(namespace).GetActors() > 0 && (l.names().of(namespace) != 0 || f.inDoubt(home, namespace)) {
+			namespaces = append(namespaces, namespace)
+		}
+	}
+	if namespaces != nil {
+		return namespaces
+	}
+	for _, own := range l.saved.HoldersApart { // this leader may never have heard the home
+		namespaces = append(namespaces, own.Namespace)
+	}
+	if namespaces == nil || l.names().common != 0 {
+		namespaces = append(namespaces, "")
+	}
+	return namespaces
+}
+
+// mayEnd reports whether a home's lease could end without that home, to the good of any of some namespaces.
+func (f *Failover) mayEnd(home wire.DC, namespaces ...string) bool {
+	return f.d.consensus.Voters.Quorum(f.d.InReach()&^quorum.Of(home)) &&
+		slices.ContainsFunc(namespaces, func(namespace string) bool { return f.hinders(home, namespace) == 0 })
 }
 
 // Expected reports whether an actor of another home should soon run elsewhere, if that home is out of reach.
@@ -100,7 +123,7 @@ func (f *Failover) Expected(b *wire.Binding) bool {
 	}
 	// Some other datacenter may have a reason to hold back. Callers are then refused at once, like those of any cut-off home.
 	home := f.d.peer(b.Home)
-	return home != nil && f.mayEnd(b.Home) && f.d.t.Now < f.suspectAt(home)+wire.MaxTimeout
+	return home != nil && f.mayEnd(b.Home, wire.NamespaceOf(b.Key)) && f.d.t.Now < f.suspectAt(home)+wire.MaxTimeout
 }
 
 // reviewSuspects tells the others at once of any change, and sets the timer for the next that falls before a Renew.
@@ -114,7 +137,7 @@ func (f *Failover) reviewSuspects() {
 			continue
 		}
 		at := f.suspectAt(p)
-		if d.t.Now >= at && f.mayEnd(p.dc) {
+		if d.t.Now >= at && f.mayEnd(p.dc, f.tenantsOf(p.dc)...) {
 			f.suspects, at = f.suspects.With(p.dc), l.grantedUntil
 			f.proposeEnd(p)
 		} else {
@@ -169,14 +192,16 @@ func (f *Failover) staysHome(b *wire.Binding) bool {
 // needCopies returns an error unless an orphan's state could be recovered now. Its home may still have that state, so
 // it is better left there.
 func (f *Failover) needCopies(b *wire.Binding) *wire.Error {
-	d, why := f.d, ""
+	d, why, namespace := f.d, "", wire.NamespaceOf(b.Key)
 	if b.Home == d.t.DC() { // it leaves the actor to the others
 		return f.NeedLease(b)
 	}
-	if missing := f.hinders(b.Home) &^ quorum.Of(d.t.DC()); missing != 0 {
+	if missing := f.hinders(b.Home, namespace) &^ quorum.Of(d.t.DC()); missing != 0 {
 		why = "the newest copy of its state may be in " + d.t.Cluster.List(wire.Within(missing)) + ", which cannot be reached either"
-	} else if !d.t.StandbyOf(wire.NamespaceOf(b.Key)).On {
+	} else if !d.t.StandbyOf(namespace).On {
 		why = "its namespace has no standby"
+	} else if f.inDoubt(b.Home, namespace) && has(f.of(b.Home).saved.PartlyCopied.GetUncopiedNamespaces(), namespace) {
+		why = "it has yet to copy that namespace's state again" // the lease has ended for another's sake
 	} else {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 // A failover has no operator's consent, so it must lose no answered write. Such a write is in its home and in one other datacenter.
 // If that other has since rejoined, or been declared lost, the newest copy that is left may be an older one, and look no different.
 // So each of those *upsets* puts the home's copies in doubt, until the home says that it has copied everything again.
+// It may leave some namespaces out of that word, so that one which cannot be copied keeps no other from failing over.
 
 func (f *Failover) load(l *failoverLease) { f.d.t.Get(lead.Progress, l.key, &l.saved) }
 func (f *Failover) save(l *failoverLease) { f.d.t.Put(lead.Progress, l.key, &l.saved) }
@@ -83,29 +84,78 @@ func (f *Failover) upsets(home wire.DC) uint64 {
 	return uint64(f.d.own().Life) + sumOf(f.d.firstLife) - uint64(f.d.firstLife[home])
 }
 
+// maxUncopiedNamed bounds the namespaces that a Renew leaves out. With more, it says that none is copied.
+const maxUncopiedNamed = 64
+
 // copiedState is how far this home has come with copying its state since the last upset anywhere.
 type copiedState struct {
 	upsets, beat uint64
-	done         bool
+	known        bool
+	uncopied     []string // it only shrinks; replaced, and never changed
 }
 
-func (f *Failover) allCopied() bool {
-	upsets := 1 + sumOf(f.d.firstLife) + sumOf(f.d.consensus.Lives) // never 0, so a new leader starts over
-	if upsets != f.copied.upsets {
-		f.copied = copiedState{upsets: upsets, beat: f.d.t.OwnBeat()}
+// uncopied lists the namespaces whose state it has yet to copy since then.
+func (f *Failover) uncopied() (_ []string, known bool) {
+	c := &f.copied
+	if upsets := 1 + sumOf(f.d.firstLife) + sumOf(f.d.consensus.Lives); upsets != c.upsets { // never 0, so a new leader starts over
+		*c = copiedState{upsets: upsets, beat: f.d.t.OwnBeat()}
 	}
-	f.copied.done = f.copied.done || f.Home.CopiedPast(f.copied.beat)
-	return f.copied.done
+	if f.d.t.StandbySettings().Known() && (!c.known || len(c.uncopied) > 0) {
+		c.uncopied, c.known = slices.DeleteFunc(f.behind(c.beat), func(namespace string) bool { return c.known && !has(c.uncopied, namespace) }), true
+	}
+	return c.uncopied, c.known
+}
+
+// behind lists, in order, the namespaces that may have state here from up to a beat which their standbys lack.
+func (f *Failover) behind(beat uint64) []string {
+	all := slices.DeleteFunc(append(f.Behind(beat), f.d.t.UnknownNamespaces()...), func(namespace string) bool { return !f.mayHaveActors(namespace) })
+	slices.Sort(all)
+	return all
+}
+
+// mayHaveActors is false only if a search of a namespace would find no actor of this home's, of any kind. A standby would then be
+// seeded at once, so it makes no difference whether there is one.
+func (f *Failover) mayHaveActors(namespace string) bool {
+	d, here := f.d, f.d.t.DC()
+	list := d.t.Residency(namespace)
+	keptOut := list.GetMet() && !wire.Within(list.Datacenters).Allows(here) && f.Orphans(here) == 0 // release 0.2.0 passed over orphans
+	_, unsurveyed := d.Unsurveyed()
+	return d.t.Usage(namespace).GetActors() > 0 && !keptOut || unsurveyed || d.MayRegainActors()
 }
 
 // noteCopied takes a Renew that was admitted, and whose sender therefore knew of this shard's life.
 func (f *Failover) noteCopied(home wire.DC, m *wire.Renew) {
-	l := f.of(home)
-	if m.CopiedUnder == 0 || l.saved.Upsets == f.upsets(home) || sumOf(m.FirstLives) != sumOf(f.d.firstLife) {
-		return
+	l, upsets := f.of(home), f.upsets(home)
+	switch partly := l.saved.PartlyCopied; {
+	case l.saved.Upsets == upsets || sumOf(m.FirstLives) != sumOf(f.d.firstLife):
+	case m.CopiedUnder != 0:
+		l.saved.Upsets, l.saved.CopiedFromLease, l.saved.CopiedFromLife = upsets, max(m.CopiedUnder, l.number()), f.d.firstLife[home]
+		f.save(l)
+	case m.PartlyCopiedUnder != 0 && (partly.GetUpsets() != upsets || fewerOf(partly.UncopiedNamespaces, m.UncopiedNamespaces)):
+		l.saved.PartlyCopied = &wire.PartlyCopied{
+			Upsets: upsets, FromLease: max(m.PartlyCopiedUnder, l.number()), FromLife: f.d.firstLife[home], UncopiedNamespaces: m.UncopiedNamespaces,
+		}
+		f.save(l)
 	}
-	l.saved.Upsets, l.saved.CopiedFromLease, l.saved.CopiedFromLife = f.upsets(home), max(m.CopiedUnder, l.number()), f.d.firstLife[home]
-	f.save(l)
+}
+
+// fewerOf reports whether some of one sorted list is missing from another.
+func fewerOf(was, now []string) bool {
+	return slices.ContainsFunc(was, func(namespace string) bool { return !has(now, namespace) })
+}
+
+// copiedFrom returns the lease and the life from which a home's word holds that it has copied a namespace since the last upset.
+func (f *Failover) copiedFrom(home wire.DC, namespace string) (lease uint64, life uint32, copied bool) {
+	saved, upsets := &f.of(home).saved, f.upsets(home)
+	if partly := saved.PartlyCopied; namespace != "" && partly != nil && partly.Upsets == upsets && !has(partly.UncopiedNamespaces, namespace) {
+		return partly.FromLease, partly.FromLife, true
+	}
+	return saved.CopiedFromLease, saved.CopiedFromLife, saved.Upsets == upsets
+}
+
+func (f *Failover) inDoubt(home wire.DC, namespace string) bool {
+	_, _, copied := f.copiedFrom(home, namespace)
+	return !copied
 }
 
 // MaxEarlierAdoptions is how many failovers in a row may find an actor unrecovered, before its state counts as possibly older.
@@ -129,9 +179,9 @@ func earlierAdoptions(b *wire.Binding) []*wire.FormerHome {
 }
 
 // Doubts returns wire.Found.Doubtful for the actor of an adoption.
-func (f *Failover) Doubts(last *wire.Adoption) (bits uint32) {
+func (f *Failover) Doubts(key string, last *wire.Adoption) (bits uint32) {
 	for i, a := range FormerHomes(last) {
-		if f.doubts(a) {
+		if f.doubts(key, a) {
 			bits |= 1 << i
 		}
 	}
@@ -139,13 +189,14 @@ func (f *Failover) Doubts(last *wire.Adoption) (bits uint32) {
 }
 
 // doubts is about its own disks, in the former home.
-func (f *Failover) doubts(a *wire.FormerHome) bool {
+func (f *Failover) doubts(key string, a *wire.FormerHome) bool {
 	d := f.d
 	if a.Home == d.t.DC() {
 		_, unsurveyed := d.Unsurveyed()
 		return unsurveyed || !f.intactSince(a.HomeLife)
 	}
-	return f.Upset(a.Home, a.HomeLife) || a.FailoverLease < f.of(a.Home).saved.CopiedFromLease
+	fromLease, _, _ := f.copiedFrom(a.Home, wire.NamespaceOf(key))
+	return f.Upset(key, a.Home, a.HomeLife) || a.FailoverLease < fromLease
 }
 
 // intactSince reports whether this shard knows of no loss of its own data since it had a life.
@@ -159,8 +210,8 @@ func (f *Failover) MayYetVouch(last *wire.Adoption) bool {
 	return unsurveyed && slices.ContainsFunc(FormerHomes(last), func(a *wire.FormerHome) bool { return a.Home == f.d.t.DC() && f.intactSince(a.HomeLife) })
 }
 
-// Upset reports whether copies may have gone missing since another home, in a given life or a later one, last had all of its state copied.
-func (f *Failover) Upset(home wire.DC, life uint32) bool {
-	saved := &f.of(home).saved
-	return home != f.d.t.DC() && (saved.Upsets != f.upsets(home) || life < saved.CopiedFromLife)
+// Upset reports whether copies may have gone missing since another home, in a given life or a later one, last had all of a key's namespace copied.
+func (f *Failover) Upset(key string, home wire.DC, life uint32) bool {
+	_, fromLife, copied := f.copiedFrom(home, wire.NamespaceOf(key))
+	return home != f.d.t.DC() && (!copied || life < fromLife)
 }

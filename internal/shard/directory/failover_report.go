@@ -11,10 +11,12 @@ func (f *Failover) Report() (homes []*wire.FailoverReport) {
 			continue
 		}
 		r := &wire.FailoverReport{Home: dc, Lease: l.number(), Last: l.ending.GetFailover(), Actors: l.actorsUnder(l.number()), Orphans: f.Orphans(dc)}
-		if r.Holders = l.saved.Holders; own {
+		for _, namespace := range f.tenantsOf(dc) {
+			r.Holders |= uint32(l.names().of(namespace))
+			r.Doubtful = r.Doubtful || !own && f.inDoubt(dc, namespace)
+		}
+		if own {
 			r.Stopped = r.Actors > 0 && d.t.Now >= max(f.heldUntil, d.listeningSince+FailoverLease) // a new leader's hosts have the last one's
-		} else {
-			r.Doubtful = l.saved.Upsets != f.upsets(dc)
 		}
 		homes = append(homes, r)
 	}

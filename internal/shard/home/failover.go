@@ -45,9 +45,6 @@ func (k *FailoverKinds) Enrolling(key string) bool {
 	return c != nil && c.togglesLease && c.Binding.FailoverLease == 0
 }
 
-// CopiedPast reports whether the standby has all that was saved up to a beat.
-func (k *FailoverKinds) CopiedPast(beat uint64) bool { return k.h.Replicated.Standby.CopiedPast(beat) }
-
 // Extended tells hosts of a lease that had run out, or nearly.
 func (k *FailoverKinds) Extended(left time.Duration) {
 	if left >= shortLease {

@@ -64,6 +64,17 @@ func (t *Term) Usage(namespace string) *wire.Usage {
 	return nil
 }
 
+// UnknownNamespaces lists those that have actors in this shard, and whose settings the node has yet to hear.
+func (t *Term) UnknownNamespaces() (names []string) {
+	for name, c := range t.usage.counts {
+		if c.Actors > 0 && !t.StandbyOf(name).Known {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (t *Term) saveUsage(b *batch) {
 	for _, c := range t.usage.unsaved {
 		stored := c.CloneVT()

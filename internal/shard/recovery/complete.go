@@ -51,7 +51,7 @@ func (r *Recoverer) spared(b *wire.Binding, source *wire.Adoption) quorum.Set {
 	if source.FailoverLease == 0 {
 		return former
 	}
-	within, named := namedHolders, f.HoldersFor(source)
+	within, named := namedHolders, f.HoldersFor(b.Key, source)
 	if j := r.jobs[b.Key]; j != nil {
 		within, named = j.scope, named|j.search.evidence.named
 	}
@@ -93,7 +93,7 @@ func (r *Recoverer) complete(b *wire.Binding, s *search) bool {
 	silent := r.t.Cluster.Everyone() &^ quorum.Set(r.dir.Lost()) &^ answered
 
 	// Going back to the home that wrote the copy, each must have answered nothing newer. Either it or its holders can show that.
-	holdersVouch, doubtsNow := false, r.dir.Failover.Doubts(source)
+	holdersVouch, doubtsNow := false, r.dir.Failover.Doubts(b.Key, source)
 	for i, a := range directory.FormerHomes(source) {
 		home, wrote, missing := quorum.Of(a.Home), best.GetArrival() == a.Generation, silent
 		if i == 0 && wrote { // a home names the holders of only its own state

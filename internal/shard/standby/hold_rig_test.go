@@ -96,6 +96,7 @@ func (r *holderRig) elect() {
 	dir := directory.Open(t)
 	r.Holder = NewHolder(t, dir, states.Open(t))
 	dir.Changed = func(was *wire.Record, next *wire.Binding) { r.OnBinding(was.Binding, next) }
+	dir.Failover.Behind = func(uint64) []string { return nil }
 	dir.Newest, dir.LateLosses = func() []*wire.Newest { return nil }, func() []*wire.Loss { return nil }
 	dir.Failover.Home = noHome{}
 }
@@ -103,8 +104,7 @@ func (r *holderRig) elect() {
 // noHome stands in for the home, which the rig leaves out.
 type noHome struct{ directory.FailoverHome }
 
-func (noHome) Wanted() bool           { return false }
-func (noHome) CopiedPast(uint64) bool { return false }
+func (noHome) Wanted() bool { return false }
 
 // commitOne reports whether there was a batch to commit.
 func (r *holderRig) commitOne() bool {
