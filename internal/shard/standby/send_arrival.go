@@ -1,12 +1,14 @@
 package standby
 
 import (
+	"slices"
+
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
 // Sending a large actor whole after its move takes long enough to fail every call that waits for a copy. But its former home has
-// kept the very state that arrived. So its Saves go there as deltas: for good if that is the standby, and otherwise by the detour,
+// kept the very state that arrived. So its Saves go there as deltas: for good if that is the standby, and otherwise by a detour,
 // until the standby has the state too. If the former home says that it lacks the state, that goes whole, as after any mismatch.
 
 // maxArrivals bounds a list that each waiter searches.
@@ -40,23 +42,25 @@ func (s *sender) useEvacuatedCopy(key string) bool {
 	return found && s.useEarlierCopy(a, former)
 }
 
-// useEarlierCopy reports false if the detour leads elsewhere, or is full.
+// useEarlierCopy reports false if the detour to there is full.
 func (s *sender) useEarlierCopy(a *queued, at wire.DC) bool {
-	switch {
-	case s.detour == nil:
-		s.detour = newOutbound(s)
-		s.detour.address(at, 0)
-	case s.detour.to != at || len(s.detour.arrivals) == maxArrivals:
+	d := s.openDetour(at)
+	if len(d.arrivals) == maxArrivals {
 		return false
 	}
-	s.detour.check(a.binding, a.namespace, s.now()).keepUntil = s.t.Now + detourLife
-	s.detour.arrivals = append(s.detour.arrivals, a.binding.Key)
+	d.check(a.binding, a.namespace, s.now()).keepUntil = s.t.Now + detourLife
+	d.arrivals = append(d.arrivals, a.binding.Key)
 	return true
 }
 
+// earlierCopyOf returns the detour that leads to an arrival's earlier copy, or nil.
+func (s *sender) earlierCopyOf(key string) *outbound {
+	return s.detourThat(func(d *outbound) bool { return slices.Contains(d.arrivals, key) })
+}
+
 // unsentArrival reports whether the standby has yet to get an actor that has arrived, and if so keeps it in the detour's queue.
-func (s *sender) unsentArrival(key string) bool {
-	a, detoured := s.main.actors[key], s.detour.actors[key]
+func (s *sender) unsentArrival(d *outbound, key string) bool {
+	a, detoured := s.main.actors[key], d.actors[key]
 	if a == nil || a.acked.Revision != nil && !a.whole || detoured == nil {
 		return false
 	}

@@ -187,8 +187,8 @@ func (s *sender) follow(stream *wire.Stream) {
 	if stream != nil {
 		s.main.address(stream.Standby, stream.Number)
 	}
-	if s.detour != nil && stream != nil && s.detour.to == stream.Standby {
-		s.closeDetour()
+	if d := s.detourTo(stream.GetStandby()); d != nil && stream != nil {
+		s.closeDetour(d)
 	}
 	for _, ns := range s.ordered {
 		s.resume(ns)

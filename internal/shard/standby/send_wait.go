@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -82,8 +83,10 @@ func (s *sender) waitable(b *wire.Binding) bool {
 }
 
 func (s *sender) alreadyCopied(b *wire.Binding, number states.SaveNumber) (Copied, bool) {
-	if a := s.detour.find(b.Key); a != nil && a.caughtUp() && s.detour.open() {
-		return a.acked, true
+	for _, d := range s.detours {
+		if a := d.actors[b.Key]; a != nil && a.caughtUp() && d.open() {
+			return a.acked, true
+		}
 	}
 	if s.main.actors[b.Key] != nil || s.standbyFails() { // a silent standby may have been destroyed, with all that it had
 		return Copied{}, false
@@ -117,7 +120,7 @@ func (o *outbound) attach(w *waiter) {
 	// A scan answers for any earlier change. Dating this by the watermark would hold that still for as long as any call waits.
 	a := o.check(w.binding, ns, s.now())
 	a.surplus = a.surplus || isNew && len(o.all) > o.maxActors()
-	if o == s.detour {
+	if o != s.main {
 		a.whole, a.keepUntil = a.whole || isNew, s.t.Now+detourLife
 	}
 	a.waiters = append(a.waiters, w)
@@ -136,11 +139,11 @@ func (a *queued) awaited() bool {
 
 // divert also sends a waiter's actor by the detour, if the standby takes nothing.
 func (s *sender) divert(w *waiter) {
-	arrived := s.detour != nil && slices.Contains(s.detour.arrivals, w.binding.Key)
-	if w.afterBeat != 0 || !s.standbyFails() && !arrived && !s.useEvacuatedCopy(w.binding.Key) {
+	key := w.binding.Key
+	if w.afterBeat != 0 || !s.standbyFails() && s.earlierCopyOf(key) == nil && !s.useEvacuatedCopy(key) {
 		return
 	}
-	if s.detour == nil {
+	if len(s.detours) == 0 {
 		tried := func(dc wire.DC) bool { return s.main.addressed && dc == s.main.to || s.waits.failed&(1<<dc) != 0 }
 		to, found := s.nearest(tried)
 		if !found {
@@ -151,12 +154,11 @@ func (s *sender) divert(w *waiter) {
 			return
 		}
 		s.t.Note("sent state round a silent standby")
-		s.detour = newOutbound(s)
-		s.detour.address(to, 0)
+		s.openDetour(to)
 	}
-	if w.detoured != s.detour && s.waitable(w.binding) {
-		w.detoured = s.detour
-		s.detour.attach(w)
+	if d := cmp.Or(s.earlierCopyOf(key), s.detours[0]); w.detoured != d && s.waitable(w.binding) {
+		w.detoured = d
+		d.attach(w)
 	}
 }
 
@@ -165,24 +167,44 @@ func (s *sender) standbyFails() bool {
 	return s.main.noRoom || s.main.silent() || !s.main.reachable() && s.t.Now >= s.main.answeredAt+silentAfter
 }
 
-func (s *sender) closeDetour() {
-	s.detour.close()
-	s.detour = nil
+func (s *sender) detourThat(matches func(*outbound) bool) *outbound {
+	if i := slices.IndexFunc(s.detours, matches); i >= 0 {
+		return s.detours[i]
+	}
+	return nil
+}
+
+func (s *sender) detourTo(dc wire.DC) *outbound {
+	return s.detourThat(func(d *outbound) bool { return d.to == dc })
+}
+
+func (s *sender) openDetour(to wire.DC) *outbound {
+	d := s.detourTo(to)
+	if d == nil {
+		d = newOutbound(s)
+		d.address(to, 0)
+		s.detours = append(s.detours, d)
+	}
+	return d
+}
+
+// closeDetour leaves alone any list that is being ranged over.
+func (s *sender) closeDetour(d *outbound) {
+	d.close()
+	s.detours = slices.DeleteFunc(slices.Clone(s.detours), func(other *outbound) bool { return other == d })
 }
 
 // reviewWaiters runs at each tick.
 func (s *sender) reviewWaiters() {
-	if d := s.detour; d != nil {
-		d.arrivals = slices.DeleteFunc(d.arrivals, func(key string) bool { return !s.unsentArrival(key) })
-	}
-	switch d := s.detour; {
-	case d == nil:
-	case !d.open() || d.noRoom || !s.allowed(d.to) && !s.standbyFails() && len(d.arrivals) == 0:
-		s.waits.failed |= 1 << d.to
-		s.closeDetour()
-	case len(d.all) == 0:
-		s.waits.failed = 0
-		s.closeDetour()
+	for _, d := range s.detours {
+		switch d.arrivals = slices.DeleteFunc(d.arrivals, func(key string) bool { return !s.unsentArrival(d, key) }); {
+		case !d.open() || d.noRoom || !s.allowed(d.to) && !s.standbyFails() && len(d.arrivals) == 0:
+			s.waits.failed |= 1 << d.to
+			s.closeDetour(d)
+		case len(d.all) == 0:
+			s.waits.failed = 0
+			s.closeDetour(d)
+		}
 	}
 	inReach := s.inReach()
 	for _, w := range s.waits.all {
