@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,4 +148,25 @@ func TestAnActorDoesNotFailOverToADatacenterThatCanGetNoLease(t *testing.T) {
 	s.cut[dcA] = true
 	s.run(8 * time.Second)
 	s.wantRunning("one")
+}
+
+func TestAHomeSaysBeforehandThatItsActorsHaveNowhereToGo(t *testing.T) {
+	for want, change := range map[string]func(*failoverStage){
+		"fewer than two other": func(s *failoverStage) { s.listAll(1<<dcA | 1<<dcB) },
+		"is off":               func(s *failoverStage) { s.setStandby(false) },
+		"has a host":           func(s *failoverStage) { s.replaceHosts(unfitHosts["no host"], dcB, dcC, dcD, dcE) },
+		"new enough":           func(s *failoverStage) { s.replaceHosts(unfitHosts["older hosts"], dcB, dcC, dcD, dcE) },
+	} {
+		t.Run(want, func(t *testing.T) {
+			s := newUnevenStage(t, true)
+			obstacle := func() string { return s.leaders[dcA].dir.Failover.Report()[0].Obstacle }
+			if obstacle() != "" {
+				t.Fatalf("with nothing wrong, it says %q", obstacle())
+			}
+			change(s)
+			if s.run(time.Second); !strings.Contains(obstacle(), want) {
+				t.Errorf("it says %q", obstacle())
+			}
+		})
+	}
 }

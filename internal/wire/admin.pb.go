@@ -1927,7 +1927,9 @@ type FailoverReport struct {
 	// Only of another: copies of its actors may be missing, so the shard would not end its lease.
 	Doubtful bool `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// As in FailoverHome.
-	Holders       uint32 `protobuf:"varint,8,opt,name=holders,proto3" json:"holders,omitempty"`
+	Holders uint32 `protobuf:"varint,8,opt,name=holders,proto3" json:"holders,omitempty"`
+	// Only of its own home: why the actors of some kind would have nowhere to go on.
+	Obstacle      string `protobuf:"bytes,9,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2016,6 +2018,13 @@ func (x *FailoverReport) GetHolders() uint32 {
 		return x.Holders
 	}
 	return 0
+}
+
+func (x *FailoverReport) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
 }
 
 var File_berth_v1_admin_proto protoreflect.FileDescriptor
@@ -2192,7 +2201,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
 	"\x06actors\x18\x02 \x01(\x04R\x06actors\x12\x16\n" +
 	"\x06copies\x18\x03 \x01(\x04R\x06copies\x12\x1a\n" +
-	"\bobstacle\x18\x04 \x01(\tR\bobstacle\"\xe4\x01\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\"\x80\x02\n" +
 	"\x0eFailoverReport\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12&\n" +
@@ -2201,7 +2210,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\aorphans\x18\x05 \x01(\x03R\aorphans\x12\x18\n" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12\x18\n" +
-	"\aholders\x18\b \x01(\rR\aholdersB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\aholders\x18\b \x01(\rR\aholders\x12\x1a\n" +
+	"\bobstacle\x18\t \x01(\tR\bobstacleB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_admin_proto_rawDescOnce sync.Once

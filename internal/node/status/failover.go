@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -65,7 +66,7 @@ func (a *assembly) failover(home wire.DC) *Failover {
 				if r.Actors > 0 {
 					holders |= quorum.Set(r.Holders)
 				}
-				if r.Stopped {
+				if f.Obstacle = cmp.Or(f.Obstacle, r.Obstacle); r.Stopped {
 					f.StoppedShards++
 				}
 			}
@@ -77,7 +78,7 @@ func (a *assembly) failover(home wire.DC) *Failover {
 	for _, r := range latest {
 		f.Actors += r.Actors
 	}
-	f.Obstacle, f.Last = a.obstacleToFailover(home, doubters, holders), lastFailover(a.dcName(home), latest)
+	f.Obstacle, f.Last = cmp.Or(a.obstacleToFailover(home, doubters, holders), f.Obstacle), lastFailover(a.dcName(home), latest)
 	return &f
 }
 
@@ -150,6 +151,6 @@ func (a *assembly) diagnoseFailovers() {
 	}
 	for _, obstacle := range slices.Compact(slices.Sorted(slices.Values(obstacles))) {
 		a.report(Warning, "", fmt.Sprintf("The actors of %s cannot fail over now: %s.", list(hindered[obstacle]), obstacle),
-			"A failover needs three voters, and each datacenter that holds their copies, unless that is declared lost. Until then only `berth dc declare-lost` gives those actors a new home.")
+			"A failover needs three voters, a datacenter that can run them, another as its standby, and each datacenter that holds their copies, unless that is declared lost. Until then only `berth dc declare-lost` gives those actors a new home.")
 	}
 }

@@ -40,6 +40,7 @@ type Failover struct {
 	heldUntil time.Duration // this home's present lease
 	copied    copiedState
 	naming    naming
+	outlook   outlook
 	suspects  quorum.Set // as last told to the others
 	review    timer.Timer
 	recount   *leaseRecount // nil unless one is under way
