@@ -89,7 +89,7 @@ func (p *Promises) add(more *wire.Promises) {
 func hashKind(key string) uint32 { return uint32(wire.HashKey(wire.KindOf(key))) }
 
 func namesBoth(p *wire.Promises, kind uint32, holder wire.DC) bool {
-	return names(p, kind) && quorum.Set(p.Holders).Has(holder)
+	return namesKind(p, kind) && quorum.Set(p.Holders).Has(holder)
 }
 
 // named does not trust what an earlier life agreed. That may have taken a name back, and these disks have forgotten it.
@@ -110,7 +110,7 @@ func hashWaitingKind(kind string) uint32 {
 	return uint32(wire.HashKey(kind + "/" + wire.MethodReplicated))
 }
 
-func names(p *wire.Promises, kind uint32) bool {
+func namesKind(p *wire.Promises, kind uint32) bool {
 	_, listed := slices.BinarySearch(p.Kinds, kind)
 	return listed || p.AllKinds
 }
@@ -119,10 +119,10 @@ func names(p *wire.Promises, kind uint32) bool {
 // but those that come back with old disks may have a program in which it does not. Such a name is never taken back.
 func (p *Promises) NameWaitingKind(kind string) (named bool) {
 	t, hash := p.d.t, hashWaitingKind(kind)
-	if t.ClusterVersion() < wire.Version3 || names(p.agreed, hash) {
+	if t.ClusterVersion() < wire.Version3 || namesKind(p.agreed, hash) {
 		return true
 	}
-	if p.d.Serving() && !names(p.own(), hash) {
+	if p.d.Serving() && !namesKind(p.own(), hash) {
 		p.add(&wire.Promises{Kinds: []uint32{hash}})
 		t.Timers.Set(&p.telling, t.Now)
 	}
@@ -225,7 +225,7 @@ func (p *Promises) Awaited(b *wire.Binding) (_ wire.DC, found bool) {
 	d := p.d
 	for _, peer := range d.peers {
 		if peer.unsurveyed() && !d.lost(peer) && d.Serving() && b.HomeLife < d.own().Life &&
-			(namesBoth(p.own(), hashKind(b.Key), peer.dc) || names(p.own(), hashWaitingKind(wire.KindOf(b.Key)))) {
+			(namesBoth(p.own(), hashKind(b.Key), peer.dc) || namesKind(p.own(), hashWaitingKind(wire.KindOf(b.Key)))) {
 			return peer.dc, true
 		}
 	}
