@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
+)
+
+// cutAMove cuts A off once a move to B has reached some point, and requires that the actor then answers on one side.
+func cutAMove(t *testing.T, reached func(s *backupStage, last wire.Message) bool) {
+	s := newBackupStage(t)
+	s.write(s.call(dcA), 1, 1)
+	s.drops = func(f wire.Frame) bool {
+		s.cut[dcA] = s.cut[dcA] || reached(s, f.Body)
+		return s.cut[dcA] && (f.From.DC() == dcA || f.To.DC() == dcA)
+	}
+	s.send(wire.Frame{
+		From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: &wire.Ask{Op: wire.Op_MOVE, Key: savedKey, Version: 1, Home: dcB, Token: 7},
+	})
+	if s.run(25 * time.Second); !s.cut[dcA] {
+		t.Fatal("the move never got so far")
+	}
+	answered := false
+	s.onAnswer = func(m wire.Message) { answered = answered || m.(*wire.Answer).Host != 0 }
+	for _, dc := range []wire.DC{dcA, dcB} {
+		s.send(wire.Frame{From: wire.NodeAddr(dc, gatewayNode), To: wire.LeaderAddr(dc), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey}})
+	}
+	if s.run(time.Second); !answered {
+		t.Error("the actor answers on neither side of the cut")
+	}
+}
+
+func TestAnActorServesInACutThatComesBeforeItsMoveIsProposed(t *testing.T) {
+	cutAMove(t, func(_ *backupStage, m wire.Message) bool { _, copied := m.(*wire.Copied); return copied })
+}
+
+func TestAnActorServesInACutThatComesAsItsMoveIsProposed(t *testing.T) {
+	knownbug.Expect(t, "cut-off-home-stops", "answers on neither side")
+	cutAMove(t, func(s *backupStage, _ wire.Message) bool { return s.leaders[dcA].dir.InFlight(savedKey) })
+}
