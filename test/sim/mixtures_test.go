@@ -23,7 +23,7 @@ func everyFeature(n uint64) []uint64 {
 }
 
 func TestEachFeatureHasItsOwnBit(t *testing.T) {
-	var taken uint64
+	taken := uint64(SocketSeeds) // a feature with one of its bits would take the sockets out of those seeds
 	for _, bit := range []uint64{
 		afreshSeeds, agentSeeds, alarmSeeds, boundSeeds, conditionSeeds, deletionSeeds, deploySeeds, evacuationSeeds, failoverSeeds, growthSeeds,
 		handoverSeeds, importSeeds, lazySeeds, linkSeeds, longSeeds, memorySeeds, nodeMemorySeeds, replicatedKindSeeds, residencySeeds, restoreSeeds,

@@ -12,7 +12,7 @@ import (
 // unevenSeeds is the bit of a seed with failoverSeeds whose namespaces and datacenters differ. It has idle namespaces whose settings keep
 // changing, and its parcels, if any, have a list of their own, and so other standbys. Neither excuses anything.
 // Once faults stop, one datacenter loses its hosts or gets outdated ones, and no actor may then go there.
-const unevenSeeds = 1 << 28
+const unevenSeeds = 1 << 26
 
 const (
 	idleNamespaces = 3
