@@ -12,6 +12,8 @@ import (
 // unevenSeeds is the bit of a seed with failoverSeeds whose namespaces and datacenters differ. It has idle namespaces whose settings keep
 // changing, and its parcels, if any, have a list of their own, and so other standbys. Neither excuses anything.
 // Once faults stop, one datacenter loses its hosts or gets outdated ones, and no actor may then go there.
+//
+// It is not among the features, whose bits are taken out before a seed is compared with SocketSeeds: some recorded socket seeds have it.
 const unevenSeeds = 1 << 26
 
 const (

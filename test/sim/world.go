@@ -108,7 +108,7 @@ type datacenter struct {
 const features = turnoverSeeds | lazySeeds | sqlSeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	failoverSeeds | unevenSeeds | shapeSeeds | growthSeeds | retirementSeeds
+	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
