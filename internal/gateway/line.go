@@ -33,6 +33,9 @@ const (
 	// A key gets extra places only while its actor can run all the calls that it has been sent in this long.
 	// Calls that queued at a slow actor would be repeated after patience, and would be in doubt if they timed out there.
 	burstWork = timeout / 4
+
+	// slowCopy is longer than a commit and a round trip to any standby.
+	slowCopy = 500 * time.Millisecond
 )
 
 // line is one key's calls.
@@ -45,6 +48,8 @@ type line struct {
 	pace    pace
 	gained  float64    // places, beyond minPlaces
 	waiting []*request // oldest first; some may have finished
+
+	slowCopy bool // its kind is replicated, and its last Save took slowCopy to get to a second datacenter
 }
 
 // pace tells a slow actor from one that has paused once, to wake or to stream: only the first is slow in two spans running.
@@ -125,7 +130,7 @@ func (g *Gateway) place(r *request, id string) bool {
 	case r.closesCycle(id): // the line cannot move until the host has refused it
 		g.seat(l, r, placed)
 	case l.hopeless(r, r.deadline-g.now):
-		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
+		g.fail(r, g.lineRefusal(l.slowCopy))
 		return false
 	case len(l.waiting) == 0 && g.canSeat(l):
 		g.seat(l, r, placed)
@@ -163,6 +168,21 @@ func (g *Gateway) closeLine(key string, l *line) {
 	if len(g.spareLines) < maxSpareLines {
 		g.spareLines = append(g.spareLines, l)
 	}
+}
+
+// timeCopy takes a host's reply. It may be called on nil.
+func (l *line) timeCopy(m *wire.Reply) {
+	if l != nil && m.SavingUs > 0 {
+		l.slowCopy = m.Replicated && m.SavingUs >= wire.Microseconds(slowCopy)
+	}
+}
+
+// lineRefusal blames a line on the wait for a second datacenter, if that is what holds it up, and not on the load.
+func (g *Gateway) lineRefusal(waitsForCopies bool) *wire.Error {
+	if waitsForCopies {
+		return notReplicated("too many calls are waiting for a second datacenter to confirm this actor's state")
+	}
+	return g.refusal(lineFull, "too many calls are waiting for this actor")
 }
 
 var errStillInLine = wire.Errorf(wire.CodeTimeout, "the actor's earlier calls took too long")
@@ -219,12 +239,13 @@ func (g *Gateway) leaveLine(r *request) {
 			g.use(w.tenant, usage{inLine: -1, load: w.cost})
 		}
 	}
+	waitsForCopies := l.slowCopy
 	if l.places == 0 {
 		g.closeLine(r.Key, l)
 	}
 	for _, w := range late {
 		if w.standing == waiting { // one that left to wait for a copy, and came back, is listed twice but must end once
-			g.fail(w, g.refusal(lineFull, "too many calls are waiting for this actor"))
+			g.fail(w, g.lineRefusal(waitsForCopies))
 		}
 	}
 	for _, w := range next {

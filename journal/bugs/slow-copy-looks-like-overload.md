@@ -27,3 +27,4 @@ To name each call's own longer wait was tried first. It blamed overload for a ca
 **Tests.** `TestAWaitForACopyIsNotOverload`, a story in `test/transcripts/calls.txt` for both SDKs, and the seed.
 
 The same seed later showed a second way. A call that waited nine seconds for its copy ran out of attempts, which the host reported as `overloaded`. That now says `not_replicated` too: `TestManyAttemptsThatWaitForACopyDoNotLookLikeOverload`.
+And a third: the gateway's line took the time that Saves had waited for their copies for the actor's own slowness. Its refusal says `not_replicated` while those take over half a second. The seed is the test.

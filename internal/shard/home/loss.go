@@ -242,7 +242,8 @@ func inherit(note, was *wire.Restoration) {
 		note.EarlierGaps = append(slices.Clone(gaps[max(0, len(gaps)+1-maxEarlierGaps):]), &wire.Gap{From: was.Revision, To: was.ChangedIn})
 	}
 	if unchanged(was) { // it is as old as it was
-		note.Revision, note.OutlastedOff = was.Revision, was.OutlastedOff
+		note.Revision = was.Revision
+		note.OutlastedOff = was.OutlastedOff
 		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(note.AsOf, was.AsOf), was.Afresh
 		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
 	}

@@ -30,6 +30,20 @@ test("a replicated kind waits for a copy of what it has loaded, and of what it h
   );
 });
 
+test("many attempts that wait for a copy do not look like overload", async () => {
+  const story = new Story(counter);
+  await story.lease();
+  await story.hear(create(StateSchema, { ...named, session: 1n, lastSave: Buffer.from("loaded") }));
+  await story.hear(confirmed("loaded"));
+  await story.call("add", { idempotencyKey: "one" });
+  await story.hear(create(SavedSchema, { ...named, seq: 1n, lastSave: Buffer.from("first") }));
+  for (let i = 0; i < 32; i++) await story.call("add", { idempotencyKey: "one" });
+  deepEqual(
+    story.replies.map(({ error }) => [error?.code, error?.maybe]),
+    [["not_replicated", true]],
+  );
+});
+
 test("a misspelt durability is refused", async () => {
   const durability = "replicate" as "replicated";
   throws(() => compile([actor({ name: "k", durability, methods: { get() {} } })], console), /durability/);
