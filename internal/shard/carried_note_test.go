@@ -263,6 +263,9 @@ func TestABlankActorWhoseHomeIsDeclaredLostBeforeItsFailoverHasLostNothing(t *te
 	s.run(copyTime)
 	s.drops = aboutTheEnding
 	s.loseHome()
+	if s.latest().Home == dcA {
+		t.Fatal("nobody adopts it, so its schedules never start")
+	}
 	if s.wantRunning(""); s.latest().Adoption.Undeclared {
 		t.Fatal("it failed over first")
 	}

@@ -92,9 +92,9 @@ func (f *Failover) addHolders(home wire.DC, holders quorum.Set) (added bool) {
 // Holders returns the datacenters that a home is known here to have named.
 func (f *Failover) Holders(home wire.DC) quorum.Set { return quorum.Set(f.of(home).saved.Holders) }
 
-// WouldHaveCopy reports whether an actor's lease has ended, and this datacenter would have its copy if it had saved anything.
+// WouldHaveCopy reports whether an actor that fails over is an orphan, and this datacenter would have its copy if it had saved anything.
 func (f *Failover) WouldHaveCopy(b *wire.Binding) bool {
-	return f.Ended(b) && f.Holders(b.Home).Has(f.d.t.DC())
+	return b.FailoverLease != 0 && f.d.Orphan(b) && f.Holders(b.Home).Has(f.d.t.DC())
 }
 
 // HoldersFor returns the datacenters that may hold a counted copy of an actor that has failed over, as far as is known here.
