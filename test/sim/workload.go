@@ -263,6 +263,9 @@ func (w *world) record(op *operation, reply *wire.Reply) {
 			w.failf("crossed replies: operation %d got the result of %d", op.Number, ran)
 		}
 		w.recordDecline(op, result.execution)
+		if op.conditional && w.executions[result.execution].Generation < reply.Generation { // its repeat would have written
+			op.Flags |= check.Replayed
+		}
 		w.lookBack(op, reply)
 		w.recordReplicated(op, reply)
 		op.Generation, op.Host, op.Count = reply.Generation, hostNumber(reply.Host), result.count

@@ -180,6 +180,8 @@ const (
 	MetReceiptWait
 	// FailsOver marks an operation on a key whose kind fails over by itself.
 	FailsOver
+	// Replayed marks a call that wrote nothing in an earlier generation, and whose repeat got that run's saved reply.
+	Replayed
 )
 
 // Code is OK, or the code of an error.

@@ -273,7 +273,7 @@ func (k *key) checkHandovers(e epoch) {
 			if op.Kind != Call {
 				continue
 			}
-			if inherited != nil && !op.Has(Write) && op.Count < inherited.Count {
+			if inherited != nil && !op.Has(Write) && !op.Has(Replayed) && op.Count < inherited.Count {
 				k.violate(P6, proof(inherited, op), "generation %d lacks an edit of generation %d", op.Generation, inherited.Generation)
 				return
 			}
