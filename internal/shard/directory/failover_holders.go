@@ -160,10 +160,10 @@ func (f *Failover) noteKnownHolders(from wire.DC, m *wire.Grant) {
 // Holders returns the datacenters that a home is known here to have named, for any namespace.
 func (f *Failover) Holders(home wire.DC) quorum.Set { return f.of(home).names().all() }
 
-// WouldHaveCopy reports whether an actor's lease has ended, and this datacenter would have its copy if any did.
+// WouldHaveCopy reports whether an actor that fails over is an orphan, and this datacenter would have its copy if any did.
 func (f *Failover) WouldHaveCopy(b *wire.Binding) bool {
 	holders := f.of(b.Home).names().of(wire.NamespaceOf(b.Key))
-	return f.Ended(b) && (holders == 0 || holders.Has(f.d.t.DC()))
+	return b.FailoverLease != 0 && f.d.Orphan(b) && (holders == 0 || holders.Has(f.d.t.DC()))
 }
 
 // HoldersFor returns the datacenters that may hold a counted copy of an actor that has failed over, as far as is known here.
