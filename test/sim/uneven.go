@@ -9,12 +9,12 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// unevenSeeds is the bit of a seed with failoverSeeds whose namespaces and datacenters differ. It has idle namespaces whose settings keep
+// unevenSeeds marks a seed with failoverSeeds whose namespaces and datacenters differ. It has idle namespaces whose settings keep
 // changing, and its parcels, if any, have a list of their own, and so other standbys. Neither excuses anything.
 // Once faults stop, one datacenter loses its hosts or gets outdated ones, and no actor may then go there.
 //
-// It is not among the features, whose bits are taken out before a seed is compared with SocketSeeds: some recorded socket seeds have it.
-const unevenSeeds = 1 << 26
+// No single bit is free of recorded seeds, so it takes three. They are not among the features, or socket seeds would lose them.
+const unevenSeeds = 1<<26 | 1<<22 | 1<<21
 
 const (
 	idleNamespaces = 3

@@ -190,7 +190,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&failoverSeeds != 0 && w.plan.standby.kindsWait {
 		w.planFailover()
 	}
-	if seed&unevenSeeds != 0 && w.failovers.used {
+	if seed&unevenSeeds == unevenSeeds && w.failovers.used {
 		w.planUneven()
 	}
 	if seed&standbySeeds != 0 && seed&residencySeeds != 0 && w.plan.datacenters > 2 {
