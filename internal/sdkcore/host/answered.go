@@ -36,7 +36,7 @@ func (c *Call) receiptKey() string {
 
 // wasAnswered reports whether a call has one of those marks.
 func (s *Shard) wasAnswered(c *Call) bool {
-	if !c.hasCallersKey() {
+	if !c.hasCallersKey() || !s.notesCalls && c.actor.work.outcalls != nil { // an older node drops onlyReads, so its calls may write
 		return false
 	}
 	withReply, without := answerMarks(c.Request.IdempotencyKey)

@@ -44,3 +44,29 @@ func TestARepeatOfACallThatWroteThroughItsInstanceDoesNotRun(t *testing.T) {
 	s.call("goal")
 	s.want("#2 scored")
 }
+
+func TestARepeatOfACallThatChangedNothingLetsNoOtherActorWrite(t *testing.T) {
+	s, wallet := awakeStory(t), awakeStory(t)
+	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
+	buy := func() {
+		m := s.request("order")
+		m.KeepReceipt = true
+		s.hear(nodeA, m)
+	}
+	buy()
+	s.finish("sold out")
+	s.ack()
+	buy()
+	s.callWallet()
+	charge := wallet.request(s.inner.IdempotencyKey)
+	charge.KeepReceipt, charge.UnheardMs = true, s.inner.UnheardMs
+	wallet.hear(nodeA, charge)
+	if wallet.finish("paid", "n=1"); wallet.reply.GetError().GetCode() != wire.CodeKeyReused {
+		t.Fatalf("the wallet answers {%v}", wallet.reply)
+	}
+	s.hear(s.leader, &wire.Reply{Seq: s.inner.Seq, Error: wallet.reply.Error})
+	s.skip()
+	s.finish("the charge failed")
+	s.renew()
+	s.want("#2 sold out")
+}

@@ -32,11 +32,18 @@ func (from callOrigin) familyOf(to callIdentity, which, key string) *wire.Family
 		return nil
 	}
 	family := &wire.Family{Key: from.actor.innerKey(cmp.Or(from.family.GetKey(), from.key), to, "0"), Named: from.family.GetNamed() << 1, Bodies: from.family.GetBodies()}
-	if which[0] == '=' {
-		name := from.actor.innerKey(from.key, callIdentity{key: to.key, method: to.method}, which)[:nameLength]
-		family.Named, family.Bodies = family.Named|1, family.Bodies+(name + key)[:wire.NamedBodyLength]
+	if name := from.nameOf(to, which); name != "" {
+		family.Named, family.Bodies = family.Named|1, family.Bodies+(name[:nameLength] + key)[:wire.NamedBodyLength]
 	}
 	return family
+}
+
+// nameOf returns what stands for a call with an ID whatever its body, and nothing for any other.
+func (from callOrigin) nameOf(to callIdentity, which string) string {
+	if which[0] != '=' {
+		return ""
+	}
+	return from.actor.innerKey(from.key, callIdentity{key: to.key, method: to.method}, which)
 }
 
 // A mark is a receipt with no reply. namedMark says that a call of a family has written, with an ID somewhere in its chain.

@@ -41,10 +41,10 @@ func (s *Shard) noteKept(a *actor) {
 	}
 }
 
-// mayHaveForgotten reports whether a call may have had a receipt that has expired.
+// mayHaveForgotten reports whether a call may have had a receipt that has expired, or must be refused as if so.
 func (s *Shard) mayHaveForgotten(c *Call) bool {
-	if c.Request.UnheardMs == 0 {
-		return false
+	if unheard := c.Request.UnheardMs; unheard == 0 || unheard == onlyReads {
+		return unheard == onlyReads
 	}
 	now := wire.Millis(s.cfg.Wall())
 	sent := (now - min(c.Request.UnheardMs, now)) / millis(time.Minute)
@@ -55,6 +55,18 @@ func (s *Shard) mayHaveForgotten(c *Call) bool {
 		}
 	}
 	return false
+}
+
+// onlyReads is the UnheardMs of a call that may not write at all, and nor may those that it leads to.
+const onlyReads = 1 << 53
+
+// unheardToPass returns the UnheardMs of a handler's calls. If its own writes would be refused, so must theirs be,
+// or half of its work would be done.
+func (s *Shard) unheardToPass(c *Call) uint64 {
+	if s.wasAnswered(c) || s.mayHaveForgotten(c) {
+		return onlyReads
+	}
+	return c.Request.UnheardMs
 }
 
 // effectToTell says to a call's sender whether the receipts that a repeat would need are fresh.

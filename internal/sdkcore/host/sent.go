@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"encoding/binary"
 	"strconv"
 	"strings"
@@ -20,6 +21,8 @@ const (
 	surelyKept = 9 * time.Minute
 	// maxSentNotes bounds an actor's. Beyond it, one note stands for all the further calls of a piece of work.
 	maxSentNotes = 1 << 10
+	// notesPerSave bounds those that a run lets wait for a later Save.
+	notesPerSave = 64
 	anyCall      = "****************" // as long as what a note's key has of its call's
 )
 
@@ -27,7 +30,7 @@ const (
 const (
 	sentOnly  = iota
 	sentActed // it has written, or led to a write, or may have
-	sentDone  // it has done so and succeeded, and its reply follows
+	sentDone  // it has done so and succeeded, and the start of its key follows, and then its reply
 )
 
 // notes are an actor's entries under wire.ReceiptPrefix that are not slots. They have a slot's form, so that the homes of
@@ -156,6 +159,7 @@ func (s *Shard) stillOwed(a *actor, work string) (owed bool) {
 // sending is what a call of repeated work knows of its note.
 type sending struct {
 	key     string // of the note; empty if it has none of its own
+	call    string // the start of its idempotency key, since calls with one ID share a note
 	at      uint64 // when it was made, on a wall clock
 	isNew   bool   // the note is
 	unheard uint64 // see wire.Request.UnheardMs
@@ -163,17 +167,17 @@ type sending struct {
 }
 
 // noteSending comes before a call leaves. While room is short it saves nothing, or the work that would free some could not run.
-func (s *Shard) noteSending(calls *outcalls, from callOrigin, idempotencyKey string) (m sending) {
+func (s *Shard) noteSending(calls *outcalls, from callOrigin, name string) (m sending) {
 	if from.work == "" || !s.notesCalls {
 		return sending{unheard: from.unheard}
 	}
 	a := from.actor
-	m.key, m.at = from.work+idempotencyKey[:len(anyCall)], wire.Millis(s.cfg.Wall())
+	m.key, m.at = from.work+name[:len(anyCall)], wire.Millis(s.cfg.Wall())
 	old, noted := a.note(m.key)
 	further, overflowed := a.note(from.work + anyCall)
 	switch {
 	case noted:
-	case overflowed:
+	case overflowed && calls.cover == "":
 		m.key, old, noted = "", further, !calls.overflowed
 	case s.shortOfRoom(a):
 		return sending{}
@@ -181,10 +185,16 @@ func (s *Shard) noteSending(calls *outcalls, from callOrigin, idempotencyKey str
 		s.ensureReceipts(a)
 		key := m.key
 		if a.withNotes().count >= maxSentNotes {
-			key, m.key, calls.overflowed = from.work+anyCall, "", true
+			key, m.key, calls.overflowed, calls.cover = from.work+anyCall, "", true, ""
+		} else if a.kind.Replicated && calls.turn != nil && calls.cover == "" {
+			calls.cover = from.work + anyCall
+			a.setNote(calls.cover, note{m.at, []byte{sentOnly}})
 		}
 		a.setNote(key, note{m.at, []byte{sentOnly}})
-		m.isNew, a.work.backlog.receiptBytes = true, a.work.backlog.receiptBytes+receiptSize(key, nil)
+		if calls.cover == "" || calls.noted%notesPerSave == 0 {
+			a.work.backlog.receiptBytes += receiptSize(key, nil)
+		}
+		m.isNew, calls.noted = true, calls.noted+1
 	}
 	if noted && m.at > old.at+millis(surelyKept) {
 		m.unheard = m.at - old.at
@@ -195,6 +205,14 @@ func (s *Shard) noteSending(calls *outcalls, from callOrigin, idempotencyKey str
 	return m
 }
 
+// dropCover ends a turn. A replicated kind's would run out of time if each call waited for the copy of its note, so it first saves
+// one that stands for any call. Their own are saved no later than the deletion of that.
+func (o *outcalls) dropCover() {
+	if o.cover != "" && o.turn.actor.receipts != nil {
+		o.turn.actor.setNote(o.cover, note{})
+	}
+}
+
 // noteResult returns what the work is to get for a call's result.
 func (o *outcall) noteResult(result *wire.Reply) *wire.Reply {
 	m, a := o.sending, o.caller
@@ -203,13 +221,15 @@ func (o *outcall) noteResult(result *wire.Reply) *wire.Reply {
 	}
 	old, noted := a.note(m.key)
 	done := o.effect == wire.Reply_KEPT && result.Error == nil
+	header := append([]byte{sentDone}, m.call...)
 	switch {
 	case m.unheard != 0: // what this renews may not be all that the call did, so the note stays old
-		if !done && noted && old.data[0] == sentDone {
-			return &wire.Reply{Body: append([]byte{}, old.data[1:]...)}
+		if reply, has := bytes.CutPrefix(old.data, header); has && !done {
+			return &wire.Reply{Body: append([]byte{}, reply...)}
 		}
 	case done && len(result.Body) <= maxKeptReply:
-		a.setNote(m.key, note{m.at, append([]byte{sentDone}, result.Body...)})
+		a.setNote(m.key, note{m.at, append(header, result.Body...)})
+	case !done && noted && old.data[0] == sentDone: // it may have failed before some of its own calls, and not renewed those
 	case o.effect == wire.Reply_KEPT:
 		a.setNote(m.key, note{m.at, []byte{sentActed}})
 	case !noted || old.data[0] != sentOnly:

@@ -91,3 +91,44 @@ func TestTheNotesOfAnActorAreBounded(t *testing.T) {
 		t.Errorf("with %d notes, the last call is repeated as {%v}", len(s.disk)-before, s.inner)
 	}
 }
+
+func TestANamedCallWithAnotherBodySaysThatItWasSentLongAgo(t *testing.T) {
+	s := alarmStory(t)
+	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
+	run := func(body string) {
+		s.ring(1000)
+		s.shard.CallWithID(s.now, s.running, "invoice", "default/wallet/ann", "charge", []byte(body), nil, func(*wire.Reply) {})
+	}
+	s.pass(time.Second)
+	run("at noon")
+	s.ack()
+	s.away(time.Hour)
+	if run("at one"); s.inner.GetUnheardMs() != millis(time.Hour) {
+		t.Fatalf("the run an hour later sent {%v}", s.inner)
+	}
+}
+
+func TestOnlyTheFirstCallOfAReplicatedAlarmWaitsForACopy(t *testing.T) {
+	s := alarmStory(t)
+	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
+	s.pass(time.Second)
+	s.ring(1000)
+	call := func() {
+		s.kind.Replicated = true // but not for the story's home, which confirms no copies
+		s.callWallet()
+		s.kind.Replicated = false
+	}
+	if call(); s.inner != nil {
+		t.Fatal("the first call left before any note was saved")
+	}
+	s.ack()
+	if call(); s.inner == nil {
+		t.Fatal("the second call waits for a Save too")
+	}
+	s.away(time.Hour)
+	s.ring(1000)
+	call()
+	if call(); s.inner.GetUnheardMs() != millis(time.Hour) {
+		t.Fatalf("an hour later, the second call is {%v}", s.inner)
+	}
+}

@@ -252,3 +252,97 @@ test("a step that meets a held actor loses no try", async () => {
   await story.saved(4);
   equal(tries, 2);
 });
+
+test("a repeat of a call that changed nothing lets no other actor write, and reads others afresh", async () => {
+  const till = actor({
+    name: "till",
+    state: { total: 0 },
+    methods: { add: (c) => ++c.state.total, total: (c) => c.state.total },
+  });
+  const tillOf = (c: Handler) => c.actor<typeof till>("till", "a").call;
+  const shop = actor({
+    name: "shop",
+    state: { stock: 0 },
+    methods: {
+      restock: (c) => ++c.state.stock,
+      buy: async (c) => (c.state.stock ? [--c.state.stock, await tillOf(c).add()] : "sold out"),
+      takings: (c) => tillOf(c).total(),
+    },
+  });
+  const a = new TestCluster([till, shop], { log }).actor(shop, "a");
+  const buy = () => a.call.buy(undefined, { idempotencyKey: "order" });
+  const takings = () => a.call.takings(undefined, { idempotencyKey: "poll" });
+  await buy();
+  await a.call.restock();
+  deepEqual([await buy(), await takings(), a.state.stock], ["sold out", 0, 1]);
+  await a.call.buy();
+  equal(await takings(), 1);
+});
+
+test("a named call with another body is refused after a long gap", async () => {
+  const pay = async (c: Handler) => (c.now() === 0 || c.now() > HOUR / 2) && charge(c, 1 + c.now(), "due");
+  deepEqual(await failingAlarm(pay), { total: 1, done: false });
+});
+
+test("an actor that may have forgotten a call lets no other write for it", async () => {
+  const billing = actor({
+    name: "billing",
+    state: { issued: 0 },
+    sleepAfter: 1e9,
+    methods: { bill: (c) => c.actor<Wallet>("wallet", `${++c.state.issued}`).call.charge(1) },
+  });
+  const plan = actor({
+    name: "plan",
+    methods: { start: (c) => c.alarms.set("due", 0) },
+    async onAlarm(c) {
+      if (c.now() === 0 || c.now() > HOUR) await c.actor<typeof billing>("billing", "a").call.bill();
+      if (c.now() <= HOUR) throw new Error("the mail is down");
+    },
+  });
+  const cluster = new TestCluster([wallet, billing, plan], { now: 0, log });
+  await cluster.actor(plan, "a").call.start();
+  await cluster.advance(HOUR + 10 * MINUTE);
+  await cluster.actor(wallet, "2").call.charge(0);
+  deepEqual([cluster.actor(wallet, "1").state.total, cluster.actor(wallet, "2").state.total], [1, 0]);
+});
+
+test("only the first call of a replicated alarm waits for a copy", async () => {
+  const invoice = actor({
+    name: "invoice",
+    durability: "replicated",
+    methods: { issue() {} },
+    async onAlarm(c) {
+      for (const cents of [1, 2]) await charge(c, cents);
+    },
+  });
+  const story = new Story(invoice);
+  const value = toBinary(wire.AlarmSchema, create(wire.AlarmSchema, { token: "1.4" }));
+  const copied = () => story.hear(create(wire.CopyConfirmedSchema, { id: "id", generation: 1n }));
+  await story.lease();
+  await story.hear(UPGRADED);
+  await story.state([create(wire.EntrySchema, { key: Buffer.from("lbill"), value })]);
+  await copied();
+  await story.ring();
+  await story.saved(1);
+  equal(story.requests.length, 0);
+  await copied();
+  await story.hear(create(wire.ReplySchema, { seq: (await innerCall(story))?.seq }));
+  equal(String((await innerCall(story))?.body), "2");
+});
+
+test("a replicated alarm that has failed for long may still make a new call", async () => {
+  const invoice = actor({
+    name: "invoice",
+    durability: "replicated",
+    methods: { issue: (c) => c.alarms.set("due", 0) },
+    async onAlarm(c) {
+      if (c.now() === 0 || c.now() > HOUR) for (const cents of [1, 10]) await charge(c, cents);
+      if (c.now() <= HOUR) throw new Error("the mail is down");
+      await charge(c, 100);
+    },
+  });
+  const cluster = new TestCluster([wallet, invoice], { now: 0, log });
+  await cluster.actor(invoice, "a").call.issue();
+  await cluster.advance(HOUR + 10 * MINUTE);
+  equal(cluster.actor(wallet, "ann").state.total, 111);
+});

@@ -22,8 +22,9 @@ const markOf = (idempotencyKey: Bytes): Bytes => `?${idempotencyKey.replaceAll("
 const hasCallersKey = ({ request }: Call): boolean =>
   request.keepReceipt && !request.briefReply && request.idempotencyKey !== "" && !mayRecur(request) && !request.stream;
 
-export function wasAnswered({ storage }: Actor, call: Call): boolean {
+export function wasAnswered({ storage, shard }: Actor, call: Call): boolean {
   if (!hasCallersKey(call)) return false;
+  if (call.called && !shard.notesCalls) return false; // an older node drops ONLY_READS, so its calls may write
   const mark = markOf(call.idempotencyKey);
   return storage.remembers(mark) || storage.remembers(markOf(mark));
 }

@@ -19,6 +19,8 @@ export interface Attempt {
 
 /** One call of an actor, however many attempts at it have arrived. A Ring or a queued transaction is a call with none. */
 export class Call {
+  /** Its handler has called another actor. */
+  called = false;
   readonly idempotencyKey: Bytes;
   /** Those not yet answered. */
   attempts: Attempt[] = [];

@@ -4,7 +4,9 @@
 
 import type { Request } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
+import { wasAnswered } from "./answered.js";
 import { fromArray, NO_BYTES, toArray } from "./bytes.js";
+import type { Call } from "./call.js";
 import { MayBeDone } from "./family.js";
 import type { Notes } from "./notes.js";
 import { LIFE } from "./receipts.js";
@@ -17,6 +19,13 @@ const PAIR = 8;
 export const MAY_BE_FORGOTTEN = new MayBeDone(
   "this call was sent long ago and may have taken effect then, but its target no longer remembers, so it has not been made again: catch this error, and ask the actor what it has done",
 );
+
+/** The `unheardMs` of a call that may not write at all, and nor may those that it leads to. */
+const ONLY_READS = 1n << 53n;
+
+/** That of a handler's calls. If its own writes would be refused, so must theirs be, or half of its work would be done. */
+export const unheardToPass = (actor: Actor, call: Call): bigint =>
+  wasAnswered(actor, call) || mayHaveForgotten(actor, call.request) ? ONLY_READS : call.request.unheardMs;
 
 const listOf = (notes: Notes | undefined): Buffer => toArray(notes?.get(FORGOTTEN_KEY)?.data ?? NO_BYTES);
 
@@ -37,9 +46,10 @@ export function noteKept(notes: Notes, age: number, wall: number): void {
   if (data !== notes.get(FORGOTTEN_KEY)?.data) notes.set(FORGOTTEN_KEY, { at: 0, data });
 }
 
-/** Whether a call may have had a receipt that has expired. */
+/** Whether a call may have had a receipt that has expired, or must be refused as if so. */
 export function mayHaveForgotten({ storage, shard: { host } }: Actor, { unheardMs }: Request): boolean {
   if (!unheardMs) return false;
+  if (unheardMs === ONLY_READS) return true;
   const sent = Math.floor((host.wall() - Number(unheardMs)) / MINUTE);
   const age = storage.receipts?.age(host.now()) ?? 0;
   for (let list = listOf(storage.notes); expired(list, age); list = list.subarray(PAIR)) {

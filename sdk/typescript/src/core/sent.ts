@@ -21,9 +21,11 @@ import type { Job } from "./turn.js";
 const SURELY_KEPT = 540_000;
 /** Bounds an actor's. Beyond it, one note stands for all the further calls of a piece of work. */
 const MAX_NOTES = 1024;
+/** Bounds those that a run lets wait for a later Save. */
+const NOTES_PER_SAVE = 64;
 /** As long as what a note's key has of its call's. */
 const ANY_CALL = "*".repeat(16);
-/** What a note knows of its call: nothing more; that it has or may have led to a write; that it has done so, and gave the reply that follows. */
+/** What a note knows of its call: nothing more; that it has or may have led to a write; that it has done so, and the start of its key and its reply follow. */
 const [SENT, ACTED, DONE] = ["\0", "\x01", "\x02"] as [Bytes, Bytes, Bytes];
 
 const alarmWork = (key: string, { token }: Alarm): string => `${ALARM}${token.split("/").at(-1)}/${key.slice(1)}`;
@@ -66,6 +68,8 @@ export function dropSpent(notes: Notes, storage: Storage): void {
 export interface Sending {
   /** Of the note, unless it has none of its own. */
   readonly key: string | undefined;
+  /** The start of its idempotency key, since calls with one ID share a note. */
+  readonly call: string;
   /** When it was made, on a wall clock. */
   readonly at: number;
   /** The note is. */
@@ -90,8 +94,13 @@ export class SentCalls {
   readonly #work: string;
   /** This run has made the note for all further calls. */
   #overflowed = false;
+  /** It has made that to stand for its calls' own until it ends. */
+  #covered = false;
+  readonly #wantsCover: boolean;
+  #noted = 0;
 
-  constructor(actor: Actor, work: string) {
+  constructor(actor: Actor, work: string, wantsCover: boolean) {
+    this.#wantsCover = wantsCover;
     this.#actor = actor;
     this.#work = work;
   }
@@ -100,33 +109,60 @@ export class SentCalls {
    * Comes before a call, which must then wait for the actor's last Save.
    * While room is short it saves nothing, or the work that would free some could not run.
    */
-  begin(idempotencyKey: string): Sending | undefined {
+  begin(name: string, idempotencyKey: string): Sending | undefined {
     const { storage, shard } = this.#actor;
     if (!shard.notesCalls) return undefined;
-    const [own, shared] = [this.#work + idempotencyKey.slice(0, ANY_CALL.length), this.#work + ANY_CALL];
+    const [own, shared] = [this.#work + name.slice(0, ANY_CALL.length), this.#work + ANY_CALL];
     const [notes, at] = [storage.withNotes(), Math.max(Math.floor(shard.host.wall()), 0)];
-    const key = notes.get(own) || (!notes.get(shared) && notes.count < MAX_NOTES) ? own : undefined;
-    const old = notes.get(key ?? shared);
+    const key = notes.get(own) || ((this.#covered || !notes.get(shared)) && notes.count < MAX_NOTES) ? own : undefined;
+    const old = key || !this.#covered ? notes.get(key ?? shared) : undefined;
     if (!old) {
       if (shard.quotas.shortOfRoom(this.#actor.key)) return undefined;
       this.#overflowed ||= !key;
       notes.set(key ?? shared, { at, data: SENT });
-      storage.touch(own.length);
+      if (this.#wantsCover && !this.#covered) notes.set(shared, { at, data: SENT });
+      this.#covered = this.#wantsCover && !this.#overflowed;
+      if (!this.#covered || this.#noted++ % NOTES_PER_SAVE === 0) storage.touch(own.length);
       asHost(() => queueMicrotask(() => this.#actor.advance()));
     }
     const age = old && (key || !this.#overflowed) ? at - old.at : 0;
-    return { key, at, isNew: !old, unheardMs: age > SURELY_KEPT ? age : 0 };
+    return {
+      key,
+      call: idempotencyKey.slice(0, ANY_CALL.length),
+      at,
+      isNew: !old,
+      unheardMs: age > SURELY_KEPT ? age : 0,
+    };
+  }
+
+  /**
+   * Ends a turn. A replicated kind's would run out of time if each call waited for the copy of its note, so it first saves
+   * one that stands for any call. Their own are saved no later than the deletion of that.
+   */
+  dropCover(): void {
+    if (this.#covered) this.#actor.storage.notes?.delete(this.#work + ANY_CALL);
+    this.#covered = false;
   }
 
   /** Returns the reply that the work is to get in place of a call's result, if any. */
-  end({ key, at, isNew, unheardMs }: Sending, { effect, reply, answered, maybe }: Result): Uint8Array | undefined {
+  end(
+    { key, call, at, isNew, unheardMs }: Sending,
+    { effect, reply, answered, maybe }: Result,
+  ): Uint8Array | undefined {
     if (!key) return undefined;
     const notes = this.#actor.storage.withNotes();
     const [old, done] = [notes.get(key), effect === Reply_Effect.KEPT && reply];
+    const header = DONE + call;
     // What this renews may not be all that the call did, so the note stays old.
-    if (unheardMs) return !done && old?.data[0] === DONE ? toArray(old.data.slice(1) as Bytes) : undefined;
+    if (unheardMs)
+      return !done && old?.data.startsWith(header) ? toArray(old.data.slice(header.length) as Bytes) : undefined;
+    // It may have failed before some of its own calls, and not renewed those.
+    if (!done && old?.data[0] === DONE) return undefined;
     if (effect === Reply_Effect.KEPT) {
-      notes.set(key, { at, data: done && done.length <= MAX_KEPT_REPLY ? ((DONE + fromArray(done)) as Bytes) : ACTED });
+      notes.set(key, {
+        at,
+        data: done && done.length <= MAX_KEPT_REPLY ? ((header + fromArray(done)) as Bytes) : ACTED,
+      });
     } else if (old?.data === SENT) {
       if (effect === Reply_Effect.UNKNOWN) notes.set(key, { at: old.at, data: ACTED });
       else if (answered || (isNew && !maybe)) notes.delete(key);
