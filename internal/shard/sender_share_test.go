@@ -68,3 +68,18 @@ func TestEmptyNamespacesDoNotSlowASeeding(t *testing.T) {
 	}
 	s.wantCopied(1, savers...)
 }
+
+// Each Save is too large for the queue, and the next comes before the answer to the probe that it caused.
+func TestALargeActorWhoseSavesAreAllDroppedIsCopied(t *testing.T) {
+	s := newSenderStage(t)
+	w := s.newSaver("k")
+	s.fill(w, 2)
+	s.run(2 * time.Second)
+	s.leaders[0].t.StandbyQueueBytes = 64 << 10
+	for end := s.now + 6*time.Second; s.now < end; s.run(10 * time.Millisecond) {
+		s.save(w, &wire.Entry{Key: []byte("u0"), Value: make([]byte, 40<<10)})
+	}
+	if s.lag() > 3*time.Second {
+		t.Fatalf("the copy is %v behind", s.lag())
+	}
+}

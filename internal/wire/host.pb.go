@@ -456,8 +456,11 @@ type Quota struct {
 	HookRoom    int64 `protobuf:"varint,78,opt,name=hook_room,json=hookRoom,proto3" json:"hook_room,omitempty"`
 	// If it is larger than `actor_bytes`, it takes the place of that for an actor whose keys are loaded on demand.
 	LazyActorBytes int64 `protobuf:"varint,140,opt,name=lazy_actor_bytes,json=lazyActorBytes,proto3" json:"lazy_actor_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The standby's copy is falling behind. For this many nanoseconds from now, refuse as "overloaded" each new call of a method
+	// whose last call wrote, other than to delete.
+	WritePause    int64 `protobuf:"varint,190,opt,name=write_pause,json=writePause,proto3" json:"write_pause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -556,6 +559,13 @@ func (x *Quota) GetHookRoom() int64 {
 func (x *Quota) GetLazyActorBytes() int64 {
 	if x != nil {
 		return x.LazyActorBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetWritePause() int64 {
+	if x != nil {
+		return x.WritePause
 	}
 	return 0
 }
@@ -2164,7 +2174,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
-	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xdb\x02\n" +
+	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xfd\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -2177,7 +2187,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\x12!\n" +
 	"\flimits_hooks\x18M \x01(\bR\vlimitsHooks\x12\x1b\n" +
 	"\thook_room\x18N \x01(\x03R\bhookRoom\x12)\n" +
-	"\x10lazy_actor_bytes\x18\x8c\x01 \x01(\x03R\x0elazyActorBytes\"\xb5\x01\n" +
+	"\x10lazy_actor_bytes\x18\x8c\x01 \x01(\x03R\x0elazyActorBytes\x12 \n" +
+	"\vwrite_pause\x18\xbe\x01 \x01(\x03R\n" +
+	"writePause\"\xb5\x01\n" +
 	"\tDiskLimit\x12\x1b\n" +
 	"\tno_growth\x18\x01 \x01(\bR\bnoGrowth\x12\x1b\n" +
 	"\tno_writes\x18\x02 \x01(\bR\bnoWrites\x12\x14\n" +

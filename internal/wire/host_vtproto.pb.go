@@ -115,6 +115,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.LimitsHooks = m.LimitsHooks
 	r.HookRoom = m.HookRoom
 	r.LazyActorBytes = m.LazyActorBytes
+	r.WritePause = m.WritePause
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -903,6 +904,13 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WritePause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WritePause))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LazyActorBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LazyActorBytes))
@@ -2497,6 +2505,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.LazyActorBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LazyActorBytes))
 	}
+	if m.WritePause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WritePause))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3996,6 +4007,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LazyActorBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritePause", wireType)
+			}
+			m.WritePause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WritePause |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1506,6 +1506,9 @@ type Watermark struct {
 	// The first failover lease that the home has held since it seeded this stream under this setting, or 0. The actors of
 	// earlier leases may have left it before that.
 	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
+	// Only in a home's own record of a seeding that is under way: it holds for the keys before this one, which are about so many.
+	SeededUntil   []byte `protobuf:"bytes,190,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
+	SeededKeys    uint64 `protobuf:"varint,191,opt,name=seeded_keys,json=seededKeys,proto3" json:"seeded_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1588,20 @@ func (x *Watermark) GetDatacentersVersion() uint64 {
 func (x *Watermark) GetFailoverLease() uint64 {
 	if x != nil {
 		return x.FailoverLease
+	}
+	return 0
+}
+
+func (x *Watermark) GetSeededUntil() []byte {
+	if x != nil {
+		return x.SeededUntil
+	}
+	return nil
+}
+
+func (x *Watermark) GetSeededKeys() uint64 {
+	if x != nil {
+		return x.SeededKeys
 	}
 	return 0
 }
@@ -2431,7 +2448,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\vdatacenters\x18\x05 \x01(\rR\vdatacenters\x12\x1d\n" +
 	"\n" +
 	"stalled_ms\x18\x06 \x01(\x04R\tstalledMs\x12\x16\n" +
-	"\x06failed\x18\a \x01(\rR\x06failed\"\xef\x01\n" +
+	"\x06failed\x18\a \x01(\rR\x06failed\"\xb5\x02\n" +
 	"\tWatermark\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\asetting\x18\x02 \x01(\x04R\asetting\x12\x16\n" +
@@ -2439,7 +2456,10 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12%\n" +
 	"\x0ecomplete_until\x18\x05 \x01(\x04R\rcompleteUntil\x12/\n" +
 	"\x13datacenters_version\x18\x1e \x01(\x04R\x12datacentersVersion\x12&\n" +
-	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\"2\n" +
+	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12\"\n" +
+	"\fseeded_until\x18\xbe\x01 \x01(\fR\vseededUntil\x12 \n" +
+	"\vseeded_keys\x18\xbf\x01 \x01(\x04R\n" +
+	"seededKeys\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +

@@ -429,6 +429,12 @@ func (m *Watermark) CloneVT() *Watermark {
 	r.CompleteUntil = m.CompleteUntil
 	r.DatacentersVersion = m.DatacentersVersion
 	r.FailoverLease = m.FailoverLease
+	r.SeededKeys = m.SeededKeys
+	if rhs := m.SeededUntil; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SeededUntil = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2001,6 +2007,22 @@ func (m *Watermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeededKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeededKeys))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.SeededUntil) > 0 {
+		i -= len(m.SeededUntil)
+		copy(dAtA[i:], m.SeededUntil)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SeededUntil)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.FailoverLease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverLease))
 		i--
@@ -3161,6 +3183,13 @@ func (m *Watermark) SizeVT() (n int) {
 	}
 	if m.FailoverLease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverLease))
+	}
+	l = len(m.SeededUntil)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SeededKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeededKeys))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6929,6 +6958,59 @@ func (m *Watermark) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailoverLease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeededUntil", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SeededUntil = append(m.SeededUntil[:0], dAtA[iNdEx:postIndex]...)
+			if m.SeededUntil == nil {
+				m.SeededUntil = []byte{}
+			}
+			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeededKeys", wireType)
+			}
+			m.SeededKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeededKeys |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

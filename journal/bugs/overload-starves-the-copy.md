@@ -18,3 +18,18 @@ Saves that found no place in the queue needed a scan, which came last and waited
 `TestBusyActorsDoNotKeepAMissedSaveFromBeingCopied` and `TestOverdueSavesGetMoreOfTheLeadersTime`, in `internal/shard`, fail without these.
 
 That alone was not enough. In the same case the lag still reached 30 s in 40, and the oldest lost write was 19 s old.
+
+## Slowing the writers
+
+A trace then showed that time was no longer the limit: the sender used under 30 ms of credit a second. Both of its windows, of 1.3 MB each, were full, and a frame took up to 3.9 s to be answered. That includes the home's own commit, for which it waits.
+
+So after a second with over 1.5 s of lag, the heaviest namespaces pay for each Save with two that are acknowledged, by count and by bytes (`standby/send_slow.go`). While one is in debt, its `Quota` has a `write_pause`, and its hosts refuse new calls of the methods that last wrote.
+A pause ends a second after the last acknowledgement. A cut, a full standby, an election, a seeding and a recovery each excuse the lag until the watermark has passed them.
+
+Two options were rejected untried. Reporting the lag to gateways as a backlog would refuse reads too. The disk's pause refuses after the handler, as `disk_full`.
+
+In one run, which counted only Saves, the lag stayed at or under 4.3 s for 75 s, and the oldest lost write was under 0.1 s old.
+
+It costs writers about half of the copy's rate while they are slowed, and a method that only sometimes writes may have a read refused. Older hosts ignore the field. Alarms, tasks and sockets' messages are not slowed, and [a long scan](scan-outlasts-the-slowing.md) can still hold the lag high.
+
+The tests are `slowing_test.go`, in `internal/shard` and `internal/sdkcore/host`, and `slowing.test.ts`.

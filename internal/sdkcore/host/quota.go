@@ -18,6 +18,7 @@ type quota struct {
 	hooksPausedUntil             time.Duration
 	lazyActorBytes               int64
 	freesReceipts                bool
+	slowing                      slowing
 }
 
 // limitOf returns the most that an actor may store.
@@ -47,6 +48,7 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 		*q = quota{
 			m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()),
 			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes, m.FreesReceipts,
+			q.slowing.paused(s.now, time.Duration(m.WritePause)),
 		}
 	}
 }
@@ -58,6 +60,7 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	if waking && s.hooksNeedRoom(a) {
 		c.writes = c.writes.changing(a) // one that puts back what is there then needs no room
 	}
+	s.noteWriter(c, growth, reply)
 	if !c.wrote() {
 		return nil
 	}

@@ -32,6 +32,8 @@ func (h *Home) quota(namespace string) *wire.Quota {
 		Room: s.Quotas.StateBytes - s.Used.StateBytes, ReceiptsFull: receiptsFull(s),
 		Disk: h.diskLimit(use), LazyActorBytes: s.Quotas.LazyActorBytes,
 	}
+	pause, _ := h.Replicated.Standby.WritePause(namespace)
+	q.WritePause = int64(pause)
 	if q.FreesReceipts = receiptsShort(s); q.FreesReceipts {
 		h.receipts.include(namespace)
 	}
@@ -50,6 +52,12 @@ func (h *Home) quota(namespace string) *wire.Quota {
 		limitHooks(q, roomWithin(h.tolerance(space), excess))
 	}
 	return q
+}
+
+// slowed reports whether an actor's namespace writes faster than it is copied, so that its host must hear of each pause at once.
+func (h *Home) slowed(a *actor) bool {
+	_, slowed := h.Replicated.Standby.WritePause(wire.NamespaceOf(a.binding.Key))
+	return slowed
 }
 
 func limitHooks(q *wire.Quota, room int64) {

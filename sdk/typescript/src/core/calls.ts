@@ -91,7 +91,7 @@ export class Calls {
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
       : earlier
         ? join(earlier, attempt, call)
-        : (this.#closed() ?? this.#full());
+        : (this.#closed() ?? this.#full() ?? this.#actor.shard.quotas.refuseWriter(this.#actor, request));
     if (refusal) {
       this.#answer(attempt, refusal, earlier !== undefined);
     } else if (!earlier) {

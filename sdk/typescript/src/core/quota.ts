@@ -1,13 +1,14 @@
 // A host enforces its namespace's quotas on state, by what the home last told it: see "Quotas" in docs/host-protocol.md.
 
 import { fromBinary } from "@bufbuild/protobuf";
-import { AlarmSchema, type Quota, SocketEvent_Kind } from "../wire/messages.js";
+import { AlarmSchema, type Quota, type Request, SocketEvent_Kind } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { ALARM } from "./alarms.js";
 import { type Bytes, toArray } from "./bytes.js";
 import { DATABASE } from "./cache.js";
 import { Failure } from "./host.js";
 import { ENTRY_CHARGE } from "./slots.js";
+import { Slowing } from "./slowing.js";
 import { MAX_WRITTEN_VALUES, type Turn } from "./turn.js";
 
 /** Of an alarm only the payload counts, so that an actor that may not grow can still put it off or set it again. */
@@ -47,6 +48,8 @@ const NOT_UPGRADED = new Failure(
   "too_large",
   "the call wrote more than 2097152 bytes, which is the limit until `berth upgrade finish`",
 );
+
+const OUTRUNS_COPY = new Failure("overloaded", "the namespace writes faster than its standby's copy can follow");
 
 const MAX_DELETE_BYTES = 4 << 10;
 /** A home counts an actor's receipts only to within so many bytes. */
@@ -106,12 +109,25 @@ const pausesHook = ({ quota, hooksPausedUntil }: Known, { growth, written }: Nee
 /** One shard's last word about each namespace, less what its actors here have grown by since. */
 export class Quotas {
   readonly #byNamespace = new Map<string, Known>();
+  readonly #slowed = new Map<string, Slowing>();
 
   learn(quota: Quota | undefined, now: number): void {
     if (!quota) return;
     const pausedUntil = now + Number(quota.disk?.pause ?? 0n) / 1e6;
     const hooksPausedUntil = now + Number(quota.disk?.hookPause ?? 0n) / 1e6;
     this.#byNamespace.set(quota.namespace, { quota, room: Number(quota.room), pausedUntil, hooksPausedUntil });
+    if (quota.writePause > 0n && !this.#slowed.has(quota.namespace)) this.#slowed.set(quota.namespace, new Slowing());
+    const slowing = this.#slowed.get(quota.namespace);
+    if (slowing) slowing.until = now + Number(quota.writePause) / 1e6;
+  }
+
+  /** Returns a refusal if a new call must give way to the standby's copy. */
+  refuseWriter({ key, shard }: Actor, request: Request): Failure | undefined {
+    return this.#slowing(key)?.refuses(key, request, shard.host.now()) ? OUTRUNS_COPY : undefined;
+  }
+
+  #slowing(key: string): Slowing | undefined {
+    return this.#slowed.size > 0 ? this.#slowed.get(key.slice(0, key.indexOf("/"))) : undefined;
   }
 
   /** Whether an actor's hook for waking would be refused, if it wrote what it did last time. Asleep, it could not even be read. */
@@ -167,6 +183,11 @@ export class Quotas {
     const { key, storage } = turn.actor;
     // A node of release 0.1.0 could give the actor to a host that ignores journals.
     if (turn.needsJournal && !turn.actor.shard.tasks.allowed) return NOT_UPGRADED;
+    this.#slowing(key)?.note(
+      key,
+      turn.call?.request.method ?? "",
+      turn.wrote && !deletes(turn, storage.growth(turn), replyBytes) && !relievesDatabase(turn),
+    );
     const known = turn.wrote && this.#byNamespace.get(key.slice(0, key.indexOf("/")));
     if (!known) return undefined;
     const { quota, room } = known;

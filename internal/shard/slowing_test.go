@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
+)
+
+// floodStage has more writers than its sender's window can carry. They pause when the home says so, as hosts do.
+type floodStage struct {
+	*senderStage
+	savers         []*saver
+	writes, paused int
+	longestLag     time.Duration
+}
+
+func newFloodStage(t *testing.T) *floodStage {
+	s := &floodStage{senderStage: newSenderStage(t)}
+	s.savers = s.newSavers(1500)
+	s.writeAtOnce(s.savers)
+	s.run(3 * time.Second)
+	s.leaders[0].t.StandbyQueueBytes = 64 << 10
+	return s
+}
+
+func (s *floodStage) flood(d time.Duration, perSecond int) {
+	for end := s.now + d; s.now < end; s.run(20 * time.Millisecond) {
+		s.longestLag = max(s.longestLag, s.lag())
+		if pause, _ := s.leaders[0].sender.WritePause("default"); pause > 0 {
+			s.paused++
+			continue
+		}
+		for range perSecond / 50 {
+			s.save(s.savers[s.writes%len(s.savers)], &wire.Entry{Key: []byte("u"), Value: make([]byte, 8<<10)})
+			s.writes++
+		}
+	}
+}
+
+func TestWritersThatOutrunTheCopyAreSlowed(t *testing.T) {
+	knownbug.Expect(t, "scan-outlasts-the-slowing", `the lag reached [12]\d\.\d+s, with \d{4} writes and [1-9]\d* pauses`)
+	s := newFloodStage(t)
+	s.flood(30*time.Second, 400)
+	t.Log(s.longestLag, s.writes, s.paused)
+	if s.paused == 0 || s.longestLag > 10*time.Second || s.writes < 1500 {
+		t.Fatalf("the lag reached %v, with %d writes and %d pauses", s.longestLag, s.writes, s.paused)
+	}
+}
+
+func TestACutEndsASlowingAndItsBacklogBeginsNone(t *testing.T) {
+	s := newFloodStage(t)
+	if s.flood(6*time.Second, 400); s.paused == 0 {
+		t.Fatal("nobody was slowed")
+	}
+	s.loses = isDeltas
+	s.flood(1200*time.Millisecond, 400)
+	s.paused = 0
+	s.flood(5*time.Second, 400)
+	s.loses = nil
+	if s.flood(10*time.Second, 50); s.paused > 0 {
+		t.Fatalf("%d pauses", s.paused)
+	}
+}
+
+func TestASeedingSlowsNobody(t *testing.T) {
+	s := newFloodStage(t)
+	s.setStandby(false)
+	s.writeAtOnce(s.savers)
+	s.run(time.Second)
+	s.setStandby(true)
+	s.run(500 * time.Millisecond)
+	if s.flood(6*time.Second, 50); s.paused > 0 || s.longestLag < 3*time.Second {
+		t.Fatalf("%d pauses, at a lag of %v", s.paused, s.longestLag)
+	}
+}
