@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"berth.dev/berth/test/knownbug"
 )
 
 // actortest makes the thorough check, and so would hide a fault in the one that every host makes.
@@ -116,6 +118,28 @@ func TestEveryHostReportsALateChangeInsideATypeWithItsOwnEncoding(t *testing.T) 
 		if logged := lateChangeIsLogged(left, change); logged != (name != "the program's") {
 			t.Errorf("%s has changed, and logged is %t", name, logged)
 		}
+	}
+}
+
+// enclosed keeps its number in a closure.
+type enclosed struct{ add func(int) int }
+
+func (e enclosed) MarshalJSON() ([]byte, error) { return json.Marshal(e.add(0)) }
+
+func (e *enclosed) UnmarshalJSON(data []byte) error {
+	var n int
+	e.add = func(more int) int { n += more; return n }
+	return json.Unmarshal(data, &n)
+}
+
+func TestEveryHostReportsALateChangeInsideAClosure(t *testing.T) {
+	knownbug.Expect(t, "late-write-is-silent", "the change is lost, and nothing is logged")
+	var left enclosed
+	if err := json.Unmarshal([]byte("1"), &left); err != nil {
+		t.Fatal(err)
+	}
+	if !lateChangeIsLogged(left, func(e *enclosed) { e.add(1) }) {
+		t.Error("the change is lost, and nothing is logged")
 	}
 }
 

@@ -28,3 +28,5 @@ The four tests of lost state in `run_test.go` and the helper `refusal` were chec
 That check found that the stand-in gateways of `actor/node_test.go` and `internal/shard/home_stage_test.go` passed any fence, which would hide a wrong one. They now pass one only after a loss.
 
 That change was checked independently in turn, with a host that fences every call though nothing was lost. Tests that use either stand-in pass with the old conditions, and fail with the new.
+
+**Still open.** An answered call can run again on an actor that has lost state and has not yet been told. `TestAnAnsweredCallDoesNotRunAgainAfterALossThatNobodySaw` shows it, and is expected to fail.

@@ -23,3 +23,5 @@ While a datacenter does not answer, the backups of those whose files have its ac
 
 **Attacked.** A tester of backups ran scheduled backups on separate processes through some 50 losses: old disks, empty disks, and datacenters that were declared lost and replaced, with moves and releases in between. No backup failed after a release.
 Nor did any of 114 under constant moves, destroys and power cuts. One hole was found, and is fixed: [restore-frees-newer-file](restore-frees-newer-file.md).
+
+**Still open.** A moved actor leaves its old home's backup after a round, even if its new home has none yet. Back up every datacenter in each round. `TestAMovedActorStaysInABackupUntilItsNewHomeHasOne` shows it, and is expected to fail.

@@ -6,4 +6,4 @@
 
 **Left to try.** Refresh a note only if every call behind it was renewed, which needs the actor in the middle to know what its earlier runs sent.
 
-**Test.** None yet.
+**Test.** `TestAChainThatKeepsFailingBetweenTwoCallsChargesOnce` shows it, and is expected to fail.

@@ -6,4 +6,4 @@
 
 **Left to try.** Forward such calls by way of the leader, and have the status name the link. Neither has been tried.
 
-**Test.** None yet.
+**Test.** `TestANodeThatDoesNotHearAHostIsAProblem` shows it, and is expected to fail.

@@ -31,3 +31,5 @@ Bindings, `Progress` and `Hold` have new fields.
 
 **Limits.** A release with no name covers every datacenter's losses so far.
 An actor that has no state because its home's disks went back to before it was made is not held.
+
+**Still open.** An actor with no copy, whose home's disks go back to before it was made, is not held. A write can shut its backup out. `TestAnActorIsHeldIfItsHomesDisksGoBackToBeforeItWasMade` shows it, and is expected to fail.

@@ -13,3 +13,5 @@ and fails in a cut. After a declaration of loss the actors [come back by themsel
 
 **Tests.** `TestAWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter` was expected to fail. It became `TestAReplicatedWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter`, in `internal/shard`, which destroys the home at the moment of the answer, and not a second later.
 `TestActorsOutliveTheirDatacenter` does the same with real processes.
+
+**Still open.** An answered `local` write that has not yet been copied dies with its datacenter: normally the last second's, or a whole cut's. Ask for `replicated`. `TestAnAnsweredLocalWriteOutlivesItsHome` shows it, and is expected to fail.

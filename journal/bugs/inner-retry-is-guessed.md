@@ -50,3 +50,5 @@ A loop that has no ID, and goes on until it likes an answer, stays as it was. It
 **The tests.** `TestANamedCallWithAnotherBodyIsRefusedForAsLongAsItIsRepeated` and `repeated-work.test.ts`.
 
 **The cost.** 72 more bytes of marks for each named call in a chain. A program that uses one ID for several bodies now gets an error.
+
+**Still open.** A handler that runs again can write twice to another actor, if its call has no ID and it changes the body or loops until it likes the answer. Give such calls IDs. `TestACallWithNoIDChargesOnceThoughItsBodyChanges` shows it, and is expected to fail.

@@ -27,3 +27,5 @@ Two tests had demanded that a write or send during the encoding be late. That mo
 
 **Attacked.** No new fault was found by reading. The test that moved to the host's core had lost its late alarms and its late part, and has them again.
 The Go half of `trail` now writes only once its call has ended, since a program has no hook between the two instants. That test of the core is what covers the time between.
+
+**Still open.** A Go goroutine that outlives its handler can have half of its work saved. Wait for it before returning. `TestAGoroutineThatRunsOnHasAllOfItsWorkSavedOrNone` shows it, and is expected to fail.

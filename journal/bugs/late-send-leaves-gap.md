@@ -35,3 +35,5 @@ The first design read the option from the kind, and marked each inherited entry 
 **What to do.** Send only from a handler. To send later, set an alarm. The host logs each late send with its stack.
 
 **Attacked.** Both hosts were read for a bound socket under a move, a repeated connect and a change of language, and no fault was found. Generations only rise, and a repeated connect gets the position of its first run, which precedes the close.
+
+**Still open.** A send from a timer can be lost while later messages arrive and the socket stays open. Use bound sockets. `TestNoSendOvertakesALostOne` shows it, and is expected to fail.

@@ -22,3 +22,5 @@ A call decodes such a state once more, or twice if that memory has a map or furt
 **What remains.** A production host misses a change that only the type's own encoding can see, as one inside a closure or a `sync.Map`. It may miss one that replaces a map's key with another of the same value.
 To run that encoding beside a late writer could end the host, with all its other actors.
 A change that comes after the check is missed everywhere, and no later check can be the last. Such a change is never saved, and no caller was told of it, since [a transaction ends at one instant](late-change-is-saved.md).
+
+**Still open.** In Go, a change to the state after its handler has returned is lost. Nothing is logged if it is inside a closure or a `sync.Map`, or comes after the host's check. `TestEveryHostReportsALateChangeInsideAClosure` shows it, and is expected to fail.

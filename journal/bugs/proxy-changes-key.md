@@ -27,3 +27,5 @@ The TypeScript client also refuses a name or method with a slash, where it used 
 **Tests.** `TestBehindAProxy` runs the shipped configuration in nginx, and a proxy that decodes twice, drops parameters, resolves dots and folds case. `TestAKeyInTheQueryArrivesAsItWasSent`, `TestWhatWouldBeMisreadIsRefused`.
 
 **Attacked.** A token for one key was tried on the twin route with a second key, an escaped parameter's name, a semicolon, a key that was escaped twice and an empty one. Each was refused: `TestANarrowedTokenReachesOnlyItsKeyThroughTheQuery`.
+
+**Still open.** Behind a proxy that cleans paths, a plain HTTP request for the key `/report`, even a destroy, reaches `report`. Use the shipped configuration. `TestAKeyInThePathReachesNoOtherActorThroughAProxyThatCleansIt` shows it, and is expected to fail.

@@ -21,3 +21,5 @@ Reading the cause showed two worse cases, which tests then confirmed. In both th
 
 **Tests.** `TestASecondFailoverDoesNotHideTheFirstHomesLoss`, `TestAnActorThatFailedOverTwiceIsHeldOnceItsFirstHomeIsLost` and `TestAnEarlierReleaseDoesNotCoverTheLossInALaterFailover`, each with a mutant.
 A first form of them passed without the fix. It let any datacenter adopt the actor, even one that it then wiped.
+
+**Still open.** After more than five failovers with no recovery between, the first home's loss is forgotten, and no hold or release reaches the actor. `TestAnActorThatFailedOverSixTimesIsHeldOnceItsFirstHomeIsLost` shows it, and is expected to fail.

@@ -17,3 +17,5 @@ This was left over from [the fix for old watermarks](old-watermark-starts-actors
 **What is left.** That last case: if the two were cut off before the first copy and are then both lost, no survivor can tell that from a home that was cut off alone. The actor starts empty, and is given a true time.
 
 **Test.** `TestAnActorWhoseHomeAndUnseededStandbyAreBothLostIsHeld` failed before the fix. Its second story requires that the loss of the home alone still holds nobody.
+
+**Still open.** If a home and its new standby are cut off together and then both lost, an actor starts empty and is not held, so a write shuts its backup out. `TestAnActorIsHeldThoughItsHomeAndNewStandbyWereCutOffBeforeTheirLoss` shows it, and is expected to fail.

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
+)
+
+// wantServedWithin asks the actor's home for it each second, until it names a host.
+func (s *backupStage) wantServedWithin(limit time.Duration) {
+	s.Helper()
+	served := false
+	s.onAnswer = func(m wire.Message) {
+		answer, _ := m.(*wire.Answer)
+		served = served || answer.GetHost() != 0
+	}
+	began := s.now
+	for ; !served; s.run(time.Second) {
+		if s.now-began > 2*time.Minute {
+			s.Fatal("never served")
+		}
+		home := s.latest().Home
+		if s.cut[home] {
+			home = s.anyBut()
+		}
+		s.send(wire.Frame{From: wire.NodeAddr(home, gatewayNode), To: wire.LeaderAddr(home), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey}})
+	}
+	if took := s.now - began; took > limit {
+		s.Fatalf("served only after %v", took)
+	}
+}
+
+func TestABusyActorServesSoonAfterAShortRollback(t *testing.T) {
+	knownbug.Expect(t, "recovery-waits-for-receipts", `served only after [12]\ds`)
+	s := newCopiedStage(t, 1)
+	old := s.copyDisk(dcA)
+	s.write(s.call(dcA), 2, 1)
+	s.putBack(old)
+	s.wantServedWithin(10 * time.Second)
+}
+
+func TestARecoveryDoesNotWaitForAnEvacuatedDatacenter(t *testing.T) {
+	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
+	s := newCopiedStage(t, 1)
+	s.cut[s.evacuateStandby()] = true
+	s.destroyDatacenter(dcA, receiptsExpire)
+	s.wantServedWithin(time.Minute)
+}
+
+func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
+	knownbug.Expect(t, "dead-hosts-never-fail-over", "never served")
+	s := newFailoverStage(t)
+	s.run(prologue)
+	for _, h := range s.hosts {
+		h.frozen = h.dc == dcA
+	}
+	s.run(2 * prologue)
+	s.wantServedWithin(time.Minute)
+}
