@@ -23,12 +23,15 @@ func (k *key) refusedByAList(op *Op) bool {
 // recoveryMayWait reports whether an operation met one of the two things for which a recovery may wait: receipts that its copy
 // lacks, or a datacenter that is neither in the home's reach nor declared lost. Any other takes a few round trips, and fails no call.
 func (k *key) recoveryMayWait(op *Op, c *conditions) bool {
-	if op.Kind == Lookup || op.Kind == LookupAuth || op.Kind == GetOrCreate { // these need no state
-		return false
-	}
-	if op.Has(MetReceiptWait) {
-		return true
-	}
+	return op.needsState() && (op.Has(MetReceiptWait) || k.mayMissADatacenter(op, c))
+}
+
+func (op *Op) needsState() bool {
+	return op.Kind != Lookup && op.Kind != LookupAuth && op.Kind != GetOrCreate
+}
+
+// mayMissADatacenter reports whether one was neither in reach of the home of an operation's actor nor declared lost.
+func (k *key) mayMissADatacenter(op *Op, c *conditions) bool {
 	for home := range k.possibleHomes(op, c).all() {
 		for dc := range (c.everyone &^ c.rehomed).all() {
 			if c.down.Has(dc) || c.neighbours(home)&c.neighbours(dc) == 0 || c.freshCut && c.severed[home].Has(dc) {
@@ -67,11 +70,16 @@ func (k *key) mayLackAMajority(op *Op, c *conditions) bool {
 	return false
 }
 
-// mayHaveRejoined reports whether that home's nodes had ever stopped. No cut makes a shard rejoin.
+// mayHaveRejoined reports whether that home may have lost the memory of its commits. No cut or pause does that,
+// nor does the restart of one node beside two that have run all along.
 func (k *key) mayHaveRejoined(op *Op, c *conditions) bool {
-	return slices.ContainsFunc(k.faults, func(f Fault) bool {
-		return f.Nodes > 0 && f.Kind != Pause && f.In&k.possibleHomes(op, c) != 0 && f.Start <= op.Answered
-	})
+	homes, hit, stopped := k.possibleHomes(op, c), 0, false
+	for _, f := range k.faults {
+		if f.Nodes > 0 && f.In&homes != 0 && f.Start <= op.Answered {
+			hit, stopped = hit+f.Nodes, stopped || f.Kind != Pause
+		}
+	}
+	return stopped && k.tooMany(hit)
 }
 
 // mayLackAStandby reports whether a replicated call may have found no second datacenter for its actor's home to copy to.

@@ -72,7 +72,7 @@ func (k *key) judge(op *Op) verdict {
 		return noStandby
 	case op.Code == NotReplicated && op.Has(WantsReplicated) && k.mayLackAMajority(op, &c):
 		return unnamed
-	case op.Code == NotReplicated && k.mayHaveRejoined(op, &c) && k.recoveryMayWait(op, &c):
+	case op.Code == NotReplicated && op.needsState() && k.mayHaveRejoined(op, &c) && k.mayMissADatacenter(op, &c):
 		return noHolder
 	case (op.Code == StaleActor || c.cutAt(c.everyone)) && k.changeUnderWay(op):
 		return changing

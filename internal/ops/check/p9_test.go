@@ -30,3 +30,11 @@ func TestAReplicatedCallMayFailOnlyWithNoStandbyInReach(t *testing.T) {
 	script{write(1, a, 1), refused.hangs(), fault(Cut, 19, 30, usEast)}.holds(t, "it times out before the cut is noticed")
 	script{write(1, a, 1), refused.hangs(), fault(Cut, 5, 30, usEast)}.breaks(t, "it times out long after that", P5)
 }
+
+func TestALocalCallWaitsForAHolderOnlyAfterARejoin(t *testing.T) {
+	cut := script{write(1, a, 1), write(120, a, 0).fails(NotReplicated), fault(Cut, 110, 130, usEast)}
+	cut.breaks(t, "no node has restarted", P5)
+	cut.and(fault(Restart, 5, 10, usEast).nodes(1)).breaks(t, "one node of three has restarted", P5)
+	cut.and(fault(Pause, 5, 10, usEast).nodes(3)).breaks(t, "all have been paused", P5)
+	cut.and(fault(Restart, 5, 10, usEast).nodes(3), fault(Cut, 4, 130, usWest)).holds(t, "all have restarted while another datacenter was away")
+}
