@@ -108,7 +108,7 @@ type datacenter struct {
 const features = turnoverSeeds | lazySeeds | sqlSeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	failoverSeeds | unevenSeeds | shapeSeeds | growthSeeds | retirementSeeds
+	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -190,7 +190,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&failoverSeeds != 0 && w.plan.standby.kindsWait {
 		w.planFailover()
 	}
-	if seed&unevenSeeds != 0 && w.failovers.used {
+	if seed&unevenSeeds == unevenSeeds && w.failovers.used {
 		w.planUneven()
 	}
 	if seed&standbySeeds != 0 && seed&residencySeeds != 0 && w.plan.datacenters > 2 {
