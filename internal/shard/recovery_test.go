@@ -780,9 +780,11 @@ func TestAnActorThatHasLostItsStateNeverPassesForOneThatSavedNothing(t *testing.
 
 // The standby is seeded while a restore has left the actor with half of a state, which cannot be sent.
 func TestAnActorWithHalfAStateNeverPassesForOneThatSavedNothing(t *testing.T) {
-	s := newCopiedStage(t, 4)
+	t.Parallel()
+	s := newStageOfFive(t) // a standby that had been on would have left a record
+	s.onRing = func(*host, *wire.Ring) {}
+	s.write(s.call(0), 1, 4)
 	file := s.homeBackUp()
-	s.setStandby(false)
 	s.run(copyTime)
 	s.wipe()
 	s.homeRestore(file, 1, 3)
