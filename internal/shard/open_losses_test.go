@@ -178,3 +178,11 @@ func TestAnImportFillsAnActorThatAnEarlyCallHasMade(t *testing.T) {
 	s.call(dcA)
 	s.wantImport(false, wire.Verdict_RESTORED)
 }
+
+func TestAFounderOnAnExactImageGivesNoKeyASecondActor(t *testing.T) {
+	knownbug.Expect(t, "founder-goes-back-to-being-alone", "one key has the actors")
+	s, _ := forkInACut(t, 2)
+	if a, b := s.leaders[dcA].dir.Binding(grownKey), s.leaders[dcB].dir.Binding(grownKey); a != nil && b != nil && a.Id != b.Id {
+		t.Fatalf("one key has the actors %s and %s", a.Id, b.Id)
+	}
+}

@@ -58,3 +58,5 @@ In the first it must come back with no operator, and create K when asked. So it 
 The guarantees state exactly this. It also covers macOS and file systems with no time of birth, where a copy looks like an image.
 
 **Tests.** `TestAFounderOnAnExactImageServesAloneOnlyUntilTheHeal` holds that remainder. The others in its file show the fixes, as do `TestAFounderOnDisksFromWhenItWasAloneTellsNobodyItsNamespaces` and, on real processes, `TestAFounderOnACopiedFolderWaitsForAnOperator`.
+
+**Still open.** A cluster's first datacenter, started in a cut on disk images from before it grew, gives keys a second actor until the heal. Delete those images. `TestAFounderOnAnExactImageGivesNoKeyASecondActor` shows it, and is expected to fail.

@@ -12,3 +12,5 @@ A typed state is one key that every delta writes, so that could last for the act
 **What is left.** An old value of up to 1 KiB can still lie beneath its successor, until a delta leaves that key alone, or the key or the copy is deleted.
 
 **Test.** `TestASmallEntryDoesNotKeepTheLargeOneThatItReplaces`, in `internal/shard/standby`, failed before the fix.
+
+**Still open.** Up to 1 KiB that an actor has cleared can stay on its standby's disk. `TestAClearedValueOfAKilobyteLeavesTheCopy` shows it, and is expected to fail.
