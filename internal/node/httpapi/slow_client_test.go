@@ -183,3 +183,22 @@ func TestAListenerThatIsFarBehindInItsBuffersStaysConnected(t *testing.T) {
 		}
 	})
 }
+
+// No pong can be written inside a frame, and some libraries give up a connection whose pong has waited for 5 s.
+func TestAClientIsNotPingedInTheMiddleOfItsMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 100
+		a := &slowActor{doorman: make(doorman, 100)}
+		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		defer way.client.Close()
+		_, _ = way.client.Write(clientFrame(2, size)[:size/2])
+		synctest.Wait()
+		frame := make([]byte, 2+size)
+		for range 2 * pingEveryBytes / size {
+			a.client.Deliver(&wire.Post{Data: make([]byte, size)})
+			if _, err := io.ReadFull(way.client, frame); err != nil || frame[0] != finalBit|2 {
+				t.Fatalf("it reads %x, %v; want a message", frame[:2], err)
+			}
+		}
+	})
+}

@@ -40,6 +40,8 @@ type socket struct {
 	pong    chan struct{}
 	// pongsOwed counts the pings among its messages that the client has yet to answer.
 	pongsOwed atomic.Int64
+	// midMessage is set while one of the client's messages has partly arrived.
+	midMessage atomic.Bool
 	// tookPiece is like heard, for a piece of a large message that has been written.
 	tookPiece atomic.Bool
 	backlog   *backlog

@@ -122,6 +122,8 @@ func (s *socket) readMessage(hangUp func(), conn *websocket.Conn) (kind int, dat
 		s.unfinished.Reset(maxMessageTime)
 	}
 	defer s.unfinished.Stop()
+	s.midMessage.Store(true)
+	defer s.midMessage.Store(false)
 	data, reserved, err = readPayload(s.meter, io.LimitReader(message, wire.MaxPost+1), wire.MaxPost+1)
 	if len(data) > wire.MaxPost {
 		data, reserved, err = s.readRest(data, message)
@@ -197,12 +199,13 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 }
 
 // pingAmongMessages lets a client that only listens show that it is reading. The ping of watch waits behind all that TCP has
-// buffered, which can take a slow client minutes. One that has messages unhandled may be unable to write a pong, and is spared.
+// buffered, which can take a slow client minutes. One that is in the middle of a message, or has some unhandled, may be unable
+// to write a pong, and is spared.
 func (s *socket) pingAmongMessages(conn *websocket.Conn) {
 	s.mu.Lock()
 	listens := s.unhandled+s.parked.bytes == 0
 	s.mu.Unlock()
-	if listens && !s.leaving.Load() {
+	if listens && !s.midMessage.Load() && !s.leaving.Load() {
 		s.pongsOwed.Add(1)
 		_ = conn.WriteControl(websocket.PingMessage, nil, time.Time{}) // the next write fails too
 	}
