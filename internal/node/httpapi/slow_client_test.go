@@ -202,3 +202,31 @@ func TestAClientIsNotPingedInTheMiddleOfItsMessage(t *testing.T) {
 		}
 	})
 }
+
+// readToPing has a client read messages until it has been pinged.
+func readToPing(t *testing.T, a *slowActor, client io.Reader) {
+	const longHeader, ping = 10, 2
+	a.client.Deliver(&wire.Post{Data: make([]byte, pingEveryBytes)})
+	got := make([]byte, longHeader+pingEveryBytes+ping)
+	if _, err := io.ReadFull(client, got); err != nil || got[len(got)-ping] != finalBit|opcodePing {
+		t.Fatalf("it reads no ping: %v", err)
+	}
+}
+
+func TestAClientMayAnswerAPingAfterItsClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &slowActor{doorman: make(doorman, 100)}
+		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		readToPing(t, a, way.client)
+		_, _ = way.client.Write(clientFrame(opcodeClose, 0))
+		if frame, err := nextFrame(way.client); err != nil || frame[0] != finalBit|opcodeClose {
+			t.Fatalf("it reads %x, %v", frame, err)
+		}
+		for _, open := range []bool{true, false} {
+			time.Sleep(patience - time.Second)
+			if _, err := way.client.Write(clientFrame(opcodePong, 0)); (err == nil) != open {
+				t.Fatalf("a pong gets %v; want the connection open: %v", err, open)
+			}
+		}
+	})
+}

@@ -41,6 +41,9 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	s.awaitParked()
 	s.Close(end.code, end.reason)
 	actor.Close(end.code, end.reason)
+	if end.echoed && s.pongsOwed.Load() > 0 {
+		awaitHangUp(conn)
+	}
 	if !end.answering {
 		hangUp()
 	}
@@ -57,6 +60,7 @@ type ending struct {
 	reason    string
 	answering bool // the client is owed the node's close
 	unread    bool // it has yet to send its own
+	echoed    bool // its own has been echoed
 }
 
 func refusal(code uint32, reason string) ending {
