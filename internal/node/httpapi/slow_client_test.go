@@ -230,3 +230,19 @@ func TestAClientMayAnswerAPingAfterItsClose(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAPongThatIsOwedGivesMoreTimeToReachTheClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &slowActor{doorman: make(doorman, 100)}
+		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+		readToPing(t, a, way.client)
+		a.client.Close(4000, "done")
+		_, _ = nextFrame(way.client)
+		for i, open := range []bool{true, true, false} {
+			time.Sleep(patience - time.Second)
+			if _, err := way.client.Write(clientFrame(opcodePong, 0)); (err == nil) != open {
+				t.Fatalf("pong %d gets %v", i, err)
+			}
+		}
+	})
+}

@@ -265,6 +265,9 @@ func (s *socket) onPong(string) error {
 		s.pongsOwed.Add(-1)
 		s.meter.used(framingBytes) // it was asked for, so it is no waste
 		s.heard.Store(true)
+		if s.wroteClose() { // It is reading what TCP has buffered, which its next pong would lose if the node had hung up.
+			s.hangUp.Reset(patience)
+		}
 	}
 	select {
 	case s.pong <- struct{}{}:
