@@ -13,8 +13,8 @@
 | **The proxy hashes a header that the client chooses** | Chosen. |
 
 **Fix.** The client sends `Berth-Affinity`, and changes it whenever it would have left a node. After 2 s of silence it asks `/healthz` under new values until one is answered, and sends its second attempt with that.
-A load balancer that ignores the header still gets the second attempt.
+It sends none [if no node seems frozen](one-url-doubles-a-slow-call.md).
 
-**Cost.** A client with one URL now repeats a request that takes over 2 s, as one with several always did. Its HTTP requests go to one node at a time.
+**Cost.** The HTTP requests of a client with one URL go to one node at a time.
 
 **Tests.** "a client with one url leaves a frozen node behind it" in `sdk/typescript/test/proxy.test.ts`, and `TestBehindAProxy`.

@@ -101,3 +101,17 @@ test("a client with one url leaves a frozen node behind it, and stays away", asy
   equal(await outcome(handle.getOrCreate()), "answered");
   equal(silences, 3);
 });
+
+test("a client with one url sends no copy of a slow request whose node answers", async () => {
+  let requests = 0;
+  const fetch: typeof globalThis.fetch = async (_, init) => {
+    if (init?.method !== "GET") {
+      requests++;
+      await new Promise((resolve) => setTimeout(resolve, 2600));
+    }
+    return Response.json({ id: "id", home: "dc", urls: [] });
+  };
+  const handle = new HttpClient({ url: "http://proxy", fetch }).actor("room", "k");
+  equal(await outcome(handle.getOrCreate()), "answered");
+  equal(requests, 1);
+});

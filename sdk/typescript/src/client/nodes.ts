@@ -140,6 +140,7 @@ export class Nodes {
       throw unanswered(url, attempt, down, false);
     }
     const flights: Flight[] = [{}];
+    const affinity = this.#affinity.header;
     const first = this.#request(url, attempt, read, flights[0] as Flight);
     if (attempt.streams || attempt.left <= PATIENCE) return first;
 
@@ -151,7 +152,12 @@ export class Nodes {
       timer = setTimeout(async () => {
         this.leave(url);
         const began = performance.now();
-        if (this.#list.all.length === 1) await this.#affinity.seek(this.#http, url);
+        while (this.#list.all.length === 1 && !(await this.#affinity.findsBetter(this.#http, url, affinity))) {
+          if (over) return;
+          await new Promise((again) => {
+            timer = setTimeout(again, PATIENCE);
+          });
+        }
         const left = attempt.left - patience - (performance.now() - began);
         if (over || left <= 0) return;
         const flight = {};
