@@ -17,7 +17,7 @@ Only proposers ask, so a stale answer costs time and never safety.
 - **Listing every hosted kind in each Renew.** That makes a list as long as the catalog in every healthy cluster, which [once stalled nodes](bugs/many-shards-multiply-hosts-work.md), and needs a flag that the list is whole.
   A datacenter names its *hostless* kinds instead. That is usually nothing, and a node of 0.2.0, which names none, is judged by its catalog as before. The name has a field of its own, since 0.2.0 takes any entry under `kind` for a host.
 - **Always demanding a live host.** A kind that has been retired everywhere could then never be evacuated, nor could actors be imported while hosts are stopped. So a host is demanded only if some datacenter in reach has one.
-  A failover always demands one, since the silent home may have hosts.
+  A failover always demands one, since the silent home may have hosts. So does [a move of an actor that needs a version](bugs/host-restart-strands-evacuees.md).
 - **Leaving a lost datacenter's actor without a home until a host starts.** Its state would have one copy meanwhile. It takes a home by the catalog as a last resort.
 - **Asking the holder for an orphan's version before adopting.** That is a round trip in every failover. A proposer first tries the version that the home last announced. If no datacenter has that, a holder goes by its copy, and the others leave the actor to the holder.
 

@@ -170,3 +170,20 @@ func TestAHomeSaysBeforehandThatItsActorsHaveNowhereToGo(t *testing.T) {
 		})
 	}
 }
+
+func TestAnActorThatWaitsToLeaveStaysWhileItsHostRestarts(t *testing.T) {
+	for way, leave := range map[string]func(*failoverStage){
+		"a list":        func(s *failoverStage) { s.listAll(inBC) },
+		"an evacuation": (*failoverStage).evacuateA,
+	} {
+		t.Run(way, func(t *testing.T) {
+			s := newUnevenStage(t, false)
+			s.replaceHosts(unfitHosts["no host"], dcB, dcC, dcD, dcE)
+			leave(s)
+			s.replaceHosts(unfitHosts["no host"], dcA)
+			if s.run(10 * time.Second); s.latest().Home != dcA {
+				t.Errorf("stranded in %c", fiveNames[s.latest().Home])
+			}
+		})
+	}
+}

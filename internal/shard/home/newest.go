@@ -45,7 +45,11 @@ func (h *Home) HostsOf(kind string) *wire.Newest {
 // Needs returns what one of this home's actors asks of its next.
 func (h *Home) Needs(b *wire.Binding) directory.Needs {
 	_, last := h.placement(b)
-	return directory.Needs{Key: b.Key, HostVersion: last.hostVersion, FailsOver: b.FailoverLease != 0, HasTasks: func() bool { return hasTasks(h, b, last) }}
+	n := directory.Needs{Key: b.Key, HostVersion: last.hostVersion, FailsOver: b.FailoverLease != 0, HasTasks: func() bool { return hasTasks(h, b, last) }}
+	if n.HostVersion > 0 { // The only hosts that are new enough may be restarting, and no catalog says where they were.
+		n.Host = directory.Always
+	}
+	return n
 }
 
 type newestBasis struct {
