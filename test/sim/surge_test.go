@@ -51,9 +51,18 @@ func TestALightLoadOfWritesThatEachTakeManySavesIsServed(t *testing.T) {
 	withManySaves(t, func(w *world) violation {
 		return afterWarmUp(w, func() {
 			w.prepareSurge()
+			w.finishJournals()
 			w.runLightLoad(w.surge.callCost)
 		})
 	})
+}
+
+// finishJournals lets the calls that woke the actors finish their Saves. Half of each one's follow its answer,
+// and on a slow node those of 200 calls would be a surge.
+func (w *world) finishJournals() {
+	w.surge.slow = false
+	w.runFor(surgeRecovery)
+	w.surge.slow = true
 }
 
 func firstSurge(w *world) violation { return afterWarmUp(w, w.runSurge) }
