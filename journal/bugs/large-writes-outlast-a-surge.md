@@ -49,3 +49,6 @@ After the surge all three seeds still fail, so the bug is real:
 | 156429855747901792 | 18 | 126 | 7 |
 
 The mixed seeds keep this mixture, and still reckon with 8 ms, so about one in 1,500 of them fails.
+
+The light load's test was wrong too. The 200 calls that wake its actors left their journals to the slow node, which got 221 Saves for 2 requests in the first half second, and was 1.6 to 2 s behind throughout.
+So it began with a surge, and 7 of 24 neighbouring seeds failed once other fixes had shifted their courses. It now lets those journals end first, with the same seeds, load and limits, and all 24 pass.
