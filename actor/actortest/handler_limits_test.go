@@ -127,10 +127,36 @@ type encodedScores map[string]int
 func (s encodedScores) MarshalJSON() ([]byte, error) { return json.Marshal(map[string]int(s)) }
 
 func TestALateChangeInsideATypeWithItsOwnEncodingIsReported(t *testing.T) {
-	logged := captureLog(t)
 	kept := encodedScores{"ann": 0}
-	h := actortest.NewHost(actor.Spec[encodedScores]{Name: "game", Methods: actor.Methods[encodedScores]{
-		"start": func(_ *actor.Context, s *encodedScores, _ []byte) ([]byte, error) {
+	wantLateChangeReported(t, kept, func() { kept["ann"]++ })
+}
+
+// enclosedScore keeps its value where only its own encoding can see it.
+type enclosedScore struct{ get func() int }
+
+func (s enclosedScore) MarshalJSON() ([]byte, error) {
+	if s.get == nil {
+		return json.Marshal(0)
+	}
+	return json.Marshal(s.get())
+}
+
+func (s *enclosedScore) UnmarshalJSON(text []byte) error {
+	var score int
+	s.get = func() int { return score }
+	return json.Unmarshal(text, &score)
+}
+
+func TestALateChangeInsideAClosureIsReported(t *testing.T) {
+	score := 1
+	wantLateChangeReported(t, enclosedScore{func() int { return score }}, func() { score++ })
+}
+
+func wantLateChangeReported[S any](t *testing.T, kept S, change func()) {
+	t.Helper()
+	logged := captureLog(t)
+	h := actortest.NewHost(actor.Spec[S]{Name: "game", Methods: actor.Methods[S]{
+		"start": func(_ *actor.Context, s *S, _ []byte) ([]byte, error) {
 			*s = kept
 			return nil, nil
 		},
@@ -140,7 +166,7 @@ func TestALateChangeInsideATypeWithItsOwnEncodingIsReported(t *testing.T) {
 	if _, err := a.Call("start", nil); err != nil {
 		t.Fatal(err)
 	}
-	kept["ann"]++
+	change()
 	if a.Sleep(); !strings.Contains(logged.String(), "a change to the state was lost") {
 		t.Error("the change is lost, and nothing is logged")
 	}

@@ -716,10 +716,29 @@ func TestAnOrphanWhoseOnlyCopyIsLostBeforeItIsRecoveredIsHeld(t *testing.T) {
 	}
 }
 
+// newStageWithoutStandby is like newCopiedStage, but its standby has never been on. Only then does a home look for no copy after a loss.
+func newStageWithoutStandby(t *testing.T, pages int) *backupStage {
+	t.Parallel()
+	s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+	s.onRing = func(*host, *wire.Ring) {}
+	s.write(s.call(0), 1, pages)
+	s.run(copyTime)
+	return s
+}
+
 func TestTheSweepComesBackForAnActorWhoseMoveFails(t *testing.T) {
 	s := newCopiedStage(t, 1)
 	s.setStandby(false)
 	s.run(copyTime)
+	wantRecoveryAfterAFailedMove(t, s)
+}
+
+func TestTheFirstSweepComesBackForAnActorWhoseMoveFails(t *testing.T) {
+	wantRecoveryAfterAFailedMove(t, newStageWithoutStandby(t, 1))
+}
+
+func wantRecoveryAfterAFailedMove(t *testing.T, s *backupStage) {
+	t.Helper()
 	s.putBack(s.copyDisk(0))
 	s.drops = func(f wire.Frame) bool { // the marks are never acknowledged, and the leases never lapse
 		renew, ok := f.Body.(*wire.Renew)

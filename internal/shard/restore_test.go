@@ -235,6 +235,19 @@ func TestAnInterruptedRestoreCountsForNothing(t *testing.T) {
 	}
 }
 
+// A leader that gives a restore up erases its pages. The next one finds them only when it wakes the actor.
+func TestARestoreThatAnElectionInterruptsCountsForNothing(t *testing.T) {
+	s := newBackupStage(t)
+	s.wipeAndRelease()
+	s.restore(1, savedPages-1)
+	s.changeLeader(0)
+	s.run(wire.MaxTimeout)
+	if woken := s.call(0).woken; len(woken.Entries) > 0 || !woken.Lost {
+		t.Fatalf("torn state: a host is given %d entries", len(woken.Entries))
+	}
+	s.wantVerdict(2, wire.Verdict_RESTORED)
+}
+
 func TestAHoldOutlastsTheDisksOfItsDatacenter(t *testing.T) {
 	s := newBackupStage(t)
 	if s.hold(true); s.call(0) == nil {
