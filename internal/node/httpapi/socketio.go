@@ -41,6 +41,9 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	s.awaitParked()
 	s.Close(end.code, end.reason)
 	actor.Close(end.code, end.reason)
+	if end.echoed && s.pongsOwed.Load() > 0 {
+		awaitHangUp(conn)
+	}
 	if !end.answering {
 		hangUp()
 	}
@@ -57,6 +60,7 @@ type ending struct {
 	reason    string
 	answering bool // the client is owed the node's close
 	unread    bool // it has yet to send its own
+	echoed    bool // its own has been echoed
 }
 
 func refusal(code uint32, reason string) ending {
@@ -122,6 +126,8 @@ func (s *socket) readMessage(hangUp func(), conn *websocket.Conn) (kind int, dat
 		s.unfinished.Reset(maxMessageTime)
 	}
 	defer s.unfinished.Stop()
+	s.midMessage.Store(true)
+	defer s.midMessage.Store(false)
 	data, reserved, err = readPayload(s.meter, io.LimitReader(message, wire.MaxPost+1), wire.MaxPost+1)
 	if len(data) > wire.MaxPost {
 		data, reserved, err = s.readRest(data, message)
@@ -197,12 +203,13 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 }
 
 // pingAmongMessages lets a client that only listens show that it is reading. The ping of watch waits behind all that TCP has
-// buffered, which can take a slow client minutes. One that has messages unhandled may be unable to write a pong, and is spared.
+// buffered, which can take a slow client minutes. One that is in the middle of a message, or has some unhandled, may be unable
+// to write a pong, and is spared.
 func (s *socket) pingAmongMessages(conn *websocket.Conn) {
 	s.mu.Lock()
 	listens := s.unhandled+s.parked.bytes == 0
 	s.mu.Unlock()
-	if listens && !s.leaving.Load() {
+	if listens && !s.midMessage.Load() && !s.leaving.Load() {
 		s.pongsOwed.Add(1)
 		_ = conn.WriteControl(websocket.PingMessage, nil, time.Time{}) // the next write fails too
 	}
@@ -258,6 +265,9 @@ func (s *socket) onPong(string) error {
 		s.pongsOwed.Add(-1)
 		s.meter.used(framingBytes) // it was asked for, so it is no waste
 		s.heard.Store(true)
+		if s.wroteClose() { // It is reading what TCP has buffered, which its next pong would lose if the node had hung up.
+			s.hangUp.Reset(patience)
+		}
 	}
 	select {
 	case s.pong <- struct{}{}:
