@@ -4,8 +4,6 @@
 
 **Cause.** TCP had buffered them all, and the node hung up 30 s after the close. The client's next pong to a ping among them reset the connection.
 
-**Fix.** Once the close is written, each pong that is owed starts the 30 s again. No ping follows a close, so that ends.
+**Fix.** The [pings after each 64 KiB](ephemeral-closes-slow-socket.md) are undone. Starting the 30 s again at each pong passed the outside test, but lets a client keep a closed socket's connection for very long.
 
-**Cost.** A closed socket's connection can last 30 s more for each 64 KiB whose ping is unanswered.
-
-**Test.** `TestOnlyAPongThatIsOwedGivesMoreTimeToReachTheClose`.
+**Test.** `TestMessagesAloneBringNoPing`.

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 
 	"github.com/gorilla/websocket"
 
@@ -20,18 +19,15 @@ func (s *socket) echo(conn *websocket.Conn, closed *websocket.CloseError) ending
 		return ending{code: own.Code, reason: own.Reason, answering: true}
 	}
 	_ = sendClose(conn, uint32(closed.Code), closed.Text) // a failure means that the client has gone
-	return ending{code: uint32(closed.Code), reason: closed.Text, echoed: true}
+	return ending{code: uint32(closed.Code), reason: closed.Text}
 }
 
 // writeClose writes the node's own close. The reader hangs up once the client has answered it.
 func (s *socket) writeClose(conn *websocket.Conn, post *wire.Post) {
 	s.tellReader(func() { s.ownClose = cmp.Or(s.ownClose, post) })
-	if post.Code != wire.CloseAbnormal { // no frame may have that code
-		if err := sendClose(conn, post.Code, post.Reason); err == nil || errors.Is(err, websocket.ErrCloseSent) {
-			return
-		}
+	if post.Code == wire.CloseAbnormal || sendClose(conn, post.Code, post.Reason) != nil { // no frame may have that code
+		_ = conn.Close() // it may be closed already
 	}
-	_ = conn.Close() // it may be closed already
 }
 
 func (s *socket) wroteClose() bool {

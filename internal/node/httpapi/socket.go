@@ -21,8 +21,6 @@ const (
 
 	// A client that has been silent for one or two of these is pinged.
 	pingEvery = 15 * time.Second
-	// So is one that has been sent this much.
-	pingEveryBytes = 64 << 10
 	// A silent one then has this long to answer; and as long to read its last messages and its close.
 	patience = 30 * time.Second
 	// maxMessageTime is how long a client has to finish a message that it has begun, however it answers pings.
@@ -38,10 +36,6 @@ type socket struct {
 	leaving atomic.Bool // the client's close has come, and nothing after it is read
 	pinging atomic.Bool // a ping is being written
 	pong    chan struct{}
-	// pongsOwed counts the pings among its messages that the client has yet to answer.
-	pongsOwed atomic.Int64
-	// midMessage is set while one of the client's messages has partly arrived.
-	midMessage atomic.Bool
 	// tookPiece is like heard, for a piece of a large message that has been written.
 	tookPiece atomic.Bool
 	backlog   *backlog

@@ -41,9 +41,6 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	s.awaitParked()
 	s.Close(end.code, end.reason)
 	actor.Close(end.code, end.reason)
-	if end.echoed && s.pongsOwed.Load() > 0 {
-		awaitHangUp(conn)
-	}
 	if !end.answering {
 		hangUp()
 	}
@@ -60,7 +57,6 @@ type ending struct {
 	reason    string
 	answering bool // the client is owed the node's close
 	unread    bool // it has yet to send its own
-	echoed    bool // its own has been echoed
 }
 
 func refusal(code uint32, reason string) ending {
@@ -126,8 +122,6 @@ func (s *socket) readMessage(hangUp func(), conn *websocket.Conn) (kind int, dat
 		s.unfinished.Reset(maxMessageTime)
 	}
 	defer s.unfinished.Stop()
-	s.midMessage.Store(true)
-	defer s.midMessage.Store(false)
 	data, reserved, err = readPayload(s.meter, io.LimitReader(message, wire.MaxPost+1), wire.MaxPost+1)
 	if len(data) > wire.MaxPost {
 		data, reserved, err = s.readRest(data, message)
@@ -171,7 +165,7 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 		defer beating.stop()
 		send = beating.send
 	}
-	for unpinged := 0; ; {
+	for {
 		post, kind := s.next(), websocket.BinaryMessage
 		if post.Code != 0 {
 			s.writeClose(conn, post.Post)
@@ -195,23 +189,6 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 			s.tellReader(func() { s.unwritable = true })
 			return
 		}
-		if unpinged += len(post.Data) + framingBytes; unpinged >= pingEveryBytes {
-			unpinged = 0
-			s.pingAmongMessages(conn)
-		}
-	}
-}
-
-// pingAmongMessages lets a client that only listens show that it is reading. The ping of watch waits behind all that TCP has
-// buffered, which can take a slow client minutes. One that is in the middle of a message, or has some unhandled, may be unable
-// to write a pong, and is spared.
-func (s *socket) pingAmongMessages(conn *websocket.Conn) {
-	s.mu.Lock()
-	listens := s.unhandled+s.parked.bytes == 0
-	s.mu.Unlock()
-	if listens && !s.midMessage.Load() && !s.leaving.Load() {
-		s.pongsOwed.Add(1)
-		_ = conn.WriteControl(websocket.PingMessage, nil, time.Time{}) // the next write fails too
 	}
 }
 
@@ -261,14 +238,6 @@ func (s *socket) answers(ctx context.Context, conn *websocket.Conn) bool {
 }
 
 func (s *socket) onPong(string) error {
-	if s.pongsOwed.Load() > 0 {
-		s.pongsOwed.Add(-1)
-		s.meter.used(framingBytes) // it was asked for, so it is no waste
-		s.heard.Store(true)
-		if s.wroteClose() { // It is reading what TCP has buffered, which its next pong would lose if the node had hung up.
-			s.hangUp.Reset(patience)
-		}
-	}
 	select {
 	case s.pong <- struct{}{}:
 	default:

@@ -77,16 +77,6 @@ func (c *hijacked) Write(p []byte) (written int, err error) {
 	return written + n, err
 }
 
-// awaitHangUp ends the node's side of a connection, and reads until it is closed. A client may answer pings after it has sent
-// its close. If the node had hung up, TCP would reset the connection, and drop the echo that the client had yet to read.
-func awaitHangUp(conn *websocket.Conn) {
-	c := conn.NetConn().(*hijacked)
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		_ = half.CloseWrite() // the read sees a broken connection too
-	}
-	_, _ = io.Copy(io.Discard, c) // the meter charges it as waste
-}
-
 // sendClose writes a close frame, after any message that is being written.
 func sendClose(conn *websocket.Conn, code uint32, reason string) error {
 	return conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(int(code), reason), time.Time{})
