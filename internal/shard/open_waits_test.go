@@ -59,3 +59,33 @@ func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
 	s.run(2 * prologue)
 	s.wantServedWithin(time.Minute)
 }
+
+func TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder(t *testing.T) {
+	knownbug.Expect(t, "failover-follows-the-homes-older-host", "stranded in c")
+	s := newUnevenStage(t, true)
+	s.replaceHosts(unfitHosts["older hosts"], dcA, dcC)
+	s.run(prologue)
+	s.cut[dcA] = true
+	for range 60 {
+		s.send(wire.Frame{From: wire.NodeAddr(dcC, gatewayNode), To: wire.LeaderAddr(dcC), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey}})
+		s.run(100 * time.Millisecond)
+	}
+	if home := s.latest().Home; s.tryCall(home, savedKey).Host == 0 {
+		t.Errorf("stranded in %c", fiveNames[home])
+	}
+}
+
+func TestAnActorWithNoReplicatedCallServesAfterARestartWithItsStandbyAway(t *testing.T) {
+	knownbug.Expect(t, "one-replicated-call-stops-its-kind", "a local call gets .*not_replicated")
+	const key = kind + "local"
+	s := newLocalStage(t)
+	s.putReplicated("one")
+	s.create(key, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
+	s.run(copyTime)
+	s.cut[s.standbyOf(dcA)] = true
+	s.restart(dcA)
+	s.run(3 * prologue)
+	if err := s.tryCall(dcA, key).Error; err != nil {
+		t.Fatalf("a local call gets %v", err)
+	}
+}
