@@ -49,7 +49,8 @@ type line struct {
 	gained  float64    // places, beyond minPlaces
 	waiting []*request // oldest first; some may have finished
 
-	slowCopy bool // its kind is replicated, and its last Save took slowCopy to get to a second datacenter
+	generation uint64 // the latest that has replied
+	slowCopy   bool   // its kind is replicated, and its last Save took slowCopy to get to a second datacenter
 }
 
 // pace tells a slow actor from one that has paused once, to wake or to stream: only the first is slow in two spans running.
@@ -65,6 +66,13 @@ func (p *pace) count(now time.Duration) time.Duration {
 		*p = pace{since: now, last: (now - p.since) / time.Duration(p.replies), before: p.last}
 	}
 	return min(p.last, p.before)
+}
+
+// follow takes a reply's generation. Each one pauses to wake, so two pauses running say nothing unless they are the same one's.
+func (l *line) follow(generation uint64) {
+	if generation > l.generation {
+		l.generation, l.pace.last, l.pace.before = generation, 0, 0
+	}
 }
 
 func (l *line) hasRoom() bool { return l.places < minPlaces+int(l.gained) }

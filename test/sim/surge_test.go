@@ -57,6 +57,17 @@ func TestALightLoadOfWritesThatEachTakeManySavesIsServed(t *testing.T) {
 	})
 }
 
+// The burst is that of the calls that wake the actors.
+func TestALightLoadIsServedSoonAfterABurstOfJournals(t *testing.T) {
+	knownbug.Expect(t, "journals-outlast-a-burst", "after a surge, operation")
+	withManySaves(t, func(w *world) violation {
+		return afterWarmUp(w, func() {
+			w.prepareSurge()
+			w.runLightLoad(w.surge.callCost)
+		})
+	})
+}
+
 // finishJournals lets the calls that woke the actors finish their Saves. Half of each one's follow its answer,
 // and on a slow node those of 200 calls would be a surge.
 func (w *world) finishJournals() {
