@@ -3,7 +3,7 @@
 <!-- topic: Knowing that it is right -->
 
 Outside tests showed 164 bugs in `75e64305`, although its audit had passed 21 of 21 runs. Most need no fault, and many need two features together.
-Of those, 151 are fixed, 9 are fixed in part and 4 are open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
+Of those, 150 are fixed, 9 are fixed in part and 5 are open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
 
 ## Outside tests
 
@@ -15,16 +15,17 @@ Each was made on real processes by a tester who wrote none of the code. The supp
 | The operator's tools | `75e64305` | About 90,700 calls | 8 | | Parts of 2 |
 | A record, against each promise | `75e64305` | 61,870 requests, 461 faults. 204 promises held, 8 broke, 14 were not checked | 8 | | 4, and part of 1 |
 | Fixes of copies and recovery | New | 85,770 requests, over 80 faults | 4 | 1 | 0 |
-| Fixes of repeats and values | New | A wallet that balanced in 7 runs, with 42 host kills | 5 | 2 | Part of 1 |
-| Fixes of commands and placement | New | 13 runs, 5 cuts, about 35 host stops. Most commands were only read | 2 | 1 | 1 |
+| Fixes of repeats and values | New | A wallet that balanced in 7 runs, with 42 host kills | 5 | 2 | 1 |
+| Fixes of commands and placement | New | 13 runs, 5 cuts, about 35 host stops. Most commands were only read | 2 | 1 | 1, and part of 1 |
 | Fixes of sockets and guards | New | 144,471 messages, 3,315 calls, 10 faults | 4 | 4 | 0 |
+| A record again, against each promise | New | 43,308 requests, 420 faults and operations. No loss or wrong answer. 186 promises held, 8 broke, 32 were not checked | 1 | 1 | 1 |
 
 The fixes of the last five rows' finds have had no outside test of their own, and nor has the slowing of writers.
 A reader who wrote none of the changes [checked the changed tests, and the documents against the promises](changed-tests-checked.md).
 
 ## Lessons
 
-- **Fixes breed bugs where they add traffic.** Three came from pings that were added to spare slow listeners, and one from a second copy of a slow request. Each passed its own test and script.
+- **Fixes breed bugs where they add traffic.** Three came from pings that were added to spare slow listeners, and one from a second copy of a slow request. Each passed its own test and script. The pings were taken out again, since the old bug was milder.
 - **A check can go quiet.** A new bit of the simulator's seeds overlapped that of sockets, and turned them off. Only the tests that demand rare branches noticed.
 - **A packaging fault shows only when installed.** The top `package.json` repeats the SDK's, with other paths, and a new entry was copied unchanged. `TestInstalling` caught it.
 
@@ -43,13 +44,13 @@ Speed has not yet been timed against `75e64305`. These figures are single runs o
    - Work whose call stays in doubt for over 9 minutes may fail for good, with no way out for an operator. After outages of 11 minutes, 22 to 26 of 34 jobs stayed unfinished. [Its own page](repeated-work.md) has a design that would not.
    - One replicated call makes its whole kind wait after a restart with the standby away.
    - `local` writes that outrun their copy are refused. A namespace cannot decline that, the status does not show it, and no seed is known to reach it.
-2. On a full disk or quota no note of a call is saved, so a late repeat can still take effect twice.
+2. On a full disk or quota no note of a call is saved, so a late repeat can still take effect twice. A host of `75e64305` ignores "may only read", so a keyed repeat can still make its actors write. In TypeScript it does not count notes either, and may be distrusted for over 8 KiB of them. Neither has a test, and `docs/host-protocol.md` lacks the newest details of notes.
 3. No test mixes releases over the new notes and marks, and the simulator has no direction for them. In one run with two old datacenters, 77 actors were told of a loss that they had not had.
 4. "Off" still erases copies that were set aside before it.
 5. Go orders steps' failures by timing, and one outside run on crowded cores saw another order. `actortest` can move its clock early on a busy machine.
 6. P5's verdict `unnamed` excuses more than the product needs. The audit was not run.
-7. Not yet run: 20,000 fresh seeds, the soak, `TestAnHoursCut`, the audit's 31 idle scenarios, and failover's ten seconds at size.
-8. Each bug's script was rerun once, on the tree of its own fix. They have not all been rerun on the merged code, and that of failover-counts-state-twice not at all.
+7. Of about 700 fresh seeds, 900737552019951997 failed with an incomplete backup just after a move. It has not been traced, and **may be a loss**. Not yet run: 20,000 fresh seeds, the soak, `TestAnHoursCut`, the audit's 31 idle scenarios, and failover's ten seconds at size.
+8. Each bug's script was rerun once, on the tree of its own fix. They have not all been rerun on the merged code, and those of failover-counts-state-twice and named-call-charges-again not at all.
 
 ## Scripts that are themselves wrong
 
@@ -217,7 +218,7 @@ Nobody else has checked those two copies.
 | [task-limits-count-other-tasks](bugs/task-limits-count-other-tasks.md) | PROMISE | Fixed |
 | [wake-hook-uses-up-task-tries](bugs/wake-hook-uses-up-task-tries.md) | PROMISE | Fixed |
 | [suspension-fails-tasks](bugs/suspension-fails-tasks.md) | PROMISE | Fixed |
-| [ephemeral-closes-slow-socket](bugs/ephemeral-closes-slow-socket.md) | PROMISE | Fixed |
+| [ephemeral-closes-slow-socket](bugs/ephemeral-closes-slow-socket.md) | PROMISE | Open: its fix bred worse bugs, and was undone |
 | [backlog-fails-the-ping](bugs/backlog-fails-the-ping.md) | PROMISE | Fixed |
 | [refresh-waits-behind-messages](bugs/refresh-waits-behind-messages.md) | PROMISE | Fixed in part |
 | [dead-sockets-close-one-by-one](bugs/dead-sockets-close-one-by-one.md) | PROMISE | Fixed |

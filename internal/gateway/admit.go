@@ -280,7 +280,6 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
 	if r.standing >= placed {
 		saving := time.Duration(m.SavingUs) * time.Microsecond
-		r.line.follow(m.Generation)
 		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable() || m.Error.GetCode() == wire.CodeCallCycle)
 		if r.Method == wire.SocketMethod && m.Error == nil {
 			r.line.sockets.ended(g.now - saving)

@@ -49,30 +49,24 @@ type line struct {
 	gained  float64    // places, beyond minPlaces
 	waiting []*request // oldest first; some may have finished
 
-	generation uint64 // the latest that has replied
-	slowCopy   bool   // its kind is replicated, and its last Save took slowCopy to get to a second datacenter
+	slowCopy bool // its kind is replicated, and its last Save took slowCopy to get to a second datacenter
 }
 
 // pace tells a slow actor from one that has paused once, to wake or to stream: only the first is slow in two spans running.
 type pace struct {
 	since        time.Duration
+	lastSince    time.Duration
 	replies      int
 	last, before time.Duration // from one reply to the next, in the two spans before this
 }
 
 // count takes a reply, and returns the time from one reply to the next, by the quicker of the last two spans.
+// A span ends at the first reply of a bunch, though the rest of that bunch took the same time.
 func (p *pace) count(now time.Duration) time.Duration {
 	if p.replies++; now-p.since >= paceSpan {
-		*p = pace{since: now, last: (now - p.since) / time.Duration(p.replies), before: p.last}
+		*p = pace{since: now, lastSince: p.since, last: (now - p.since) / time.Duration(p.replies), before: p.last}
 	}
-	return min(p.last, p.before)
-}
-
-// follow takes a reply's generation. Each one pauses to wake, so two pauses running say nothing unless they are the same one's.
-func (l *line) follow(generation uint64) {
-	if generation > l.generation {
-		l.generation, l.pace.last, l.pace.before = generation, 0, 0
-	}
+	return min(p.last, p.before, (now-p.lastSince)/time.Duration(1+p.replies))
 }
 
 func (l *line) hasRoom() bool { return l.places < minPlaces+int(l.gained) }
@@ -106,7 +100,10 @@ func (g *Gateway) seat(l *line, r *request, as standing) {
 // hopeless reports whether a call would spend most of its time behind the others. If all were let
 // in, each would reach a slow actor with no time left, and none would be answered.
 func (l *line) hopeless(r *request, left time.Duration) bool {
-	claimed := r.Method == wire.SocketMethod && l.sockets.hasRoom(l.each, left)
+	claimed := l.each*time.Duration(l.calls+len(l.waiting)-l.sockets.events) < left/4 // callers have a share, as sockets do
+	if r.Method == wire.SocketMethod {
+		claimed = l.sockets.hasRoom(l.each, left)
+	}
 	return len(l.waiting) >= maxLine || !claimed && l.each*time.Duration(l.calls+len(l.waiting)) > left/2
 }
 

@@ -44,3 +44,13 @@ func TestSocketsKeepTheirShareBehindAnotherGatewaysCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestCallersHaveAShareOfALineThatSocketsKeepFull(t *testing.T) {
+	l, call := &line{each: 100 * time.Millisecond, calls: 60}, &request{Request: &wire.Request{Method: "add"}}
+	for l.sockets.events = l.calls; !l.hopeless(call, wire.MaxTimeout); {
+		l.calls++
+	}
+	if calls := l.calls - l.sockets.events; calls != 25 {
+		t.Errorf("the line takes %d calls, want 25", calls)
+	}
+}
