@@ -3,12 +3,17 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/home"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
+
+// leaseWait allows for two rounds of Renews, and a round trip.
+const leaseWait = 1500 * time.Millisecond
 
 // onBackup proves its lead once for each backup, since a later leader may have acknowledged writes that this one lacks.
 // By then the store is also rid of whatever a rejoin found to be out of date.
@@ -18,13 +23,33 @@ func (l *Leader) onBackup(from wire.Addr, m *wire.Backup) {
 		l.t.SendNow(from, &wire.BackedUp{Seq: m.Seq, Error: err})
 	case len(m.Wanted) > wire.MaxBundle:
 		l.t.SendNow(from, &wire.BackedUp{Seq: m.Seq, Error: wire.Errorf(wire.CodeBadRequest, "at most %d actors may be asked for at once", wire.MaxBundle)})
+	case m.Saved != 0:
+		l.dir.Bulletins.NoteBackup(l.t.DC(), m.Saved)
+		l.t.Send(from, &wire.BackedUp{Seq: m.Seq})
 	case m.Term == l.t.Number():
 		l.home.Backup(from, m)
 	default:
 		l.catchUp(m.Wanted, func() {
-			l.home.OnceDated(func() { l.home.Backup(from, m) })
+			l.onceLeased(m, l.t.Now+leaseWait, func() {
+				l.home.OnceDated(func() { l.home.Backup(from, m) })
+			})
 		})
 	}
+}
+
+// onceLeased waits a little for the failover lease of the actors that a backup names. A home asks for none until it has a use
+// for one, so it may lack it with no fault, just after such an actor has moved in.
+func (l *Leader) onceLeased(m *wire.Backup, giveUp time.Duration, done func()) {
+	f := l.dir.Failover
+	awaits := func(w *wire.Location) bool {
+		b := l.dir.Binding(w.Key)
+		return l.dir.Owns(b) && !f.Covers(b) && b.FailoverLease == f.Obtainable()
+	}
+	if m.Earlier != nil || l.t.Now >= giveUp || !slices.ContainsFunc(m.Wanted, awaits) {
+		done()
+		return
+	}
+	l.t.Timers.Set(&timer.Timer{Fire: func() { l.onceLeased(m, giveUp, done) }}, l.t.Now+lead.ConfirmEvery)
 }
 
 // catchUp tries to learn the moves that another datacenter has told a backup of, and then calls done.

@@ -244,6 +244,8 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 	s := newBackupStage(t)
 	s.moveTo(1)
 	s.run(2 * time.Second)
+	s.ask(1, &wire.Backup{Saved: s.wall()})
+	s.run(time.Second)
 	if answer := s.ask(0, &wire.Backup{RoundSeconds: 1}).(*wire.BackedUp); len(answer.Data) != 0 {
 		t.Fatalf("the backup has %d bytes", len(answer.Data))
 	}
@@ -372,5 +374,15 @@ func TestALargeActorIsBackedUpAndRestoredAPageAtATime(t *testing.T) {
 		if len(got) != 1 || !bytes.HasSuffix(got[0].Key, from) || !bytes.Equal(got[0].Value, bytes.Repeat([]byte{1}, wire.PageBytes)) {
 			t.Fatalf("page %d was not restored", page)
 		}
+	}
+}
+
+func TestABackupWaitsForAFailoverLeaseThatIsOnItsWay(t *testing.T) {
+	s := newFailoverStage(t)
+	s.drops = func(f wire.Frame) bool { _, grant := f.Body.(*wire.Grant); return grant && f.To.DC() == dcA }
+	s.leadOn(t, dcA, s.diskOf(dcA), false)
+	s.after(300*time.Millisecond, func() { s.drops = nil })
+	if _, bundle := s.backUp(dcA, func() {}); len(bundle.Actors) != 1 {
+		t.Fatalf("incomplete backup: it omits %v", bundle.Omitted)
 	}
 }

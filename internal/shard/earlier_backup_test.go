@@ -351,3 +351,31 @@ func TestNoNumberOfLaterLossesFreesAFileThatTheFirstNeeds(t *testing.T) {
 		t.Fatal("a file is kept after both releases")
 	}
 }
+
+func TestAMovedActorStaysInABackupUntilItsNewHomeHasOne(t *testing.T) {
+	s := newBackupStage(t)
+	file := s.fileOfA()
+	if err := s.moveTo(dcB); err != nil {
+		t.Fatal(err)
+	}
+	s.run(2 * time.Second)
+	if !s.keeps(file, time.Second) && s.takeFile(io.Discard, time.Second).Actors == 0 {
+		t.Fatal("no file has the actor")
+	}
+
+	ofB := backup.NewTaker(io.Discard, s.wall(), backup.Options{})
+	for m := ofB.Next(); m != nil; m = ofB.Next() {
+		if err := ofB.Take(m, s.ask(dcB, m).(*wire.BackedUp)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s.run(time.Second); s.takeFile(io.Discard, time.Second).Actors == 0 {
+		t.Fatal("no file has the actor: b's has not been saved")
+	}
+	s.ask(dcB, backup.NewNotice(ofB).Next())
+	s.run(time.Second)
+	s.changeLeader(dcA)
+	if s.keeps(file, time.Second) || s.takeFile(io.Discard, time.Second).Actors != 0 {
+		t.Fatal("a still answers for an actor that b has backed up")
+	}
+}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"io"
 	"testing"
 	"time"
 
@@ -155,19 +154,6 @@ func TestAnActorThatFailedOverSixTimesIsHeldOnceItsFirstHomeIsLost(t *testing.T)
 	s.drops = nil
 	if s.run(10 * time.Second); s.call(s.latest().Home) != nil {
 		t.Fatal("not held: its hook may shut its backup out")
-	}
-}
-
-func TestAMovedActorStaysInABackupUntilItsNewHomeHasOne(t *testing.T) {
-	knownbug.Expect(t, "backup-drops-moved-actor", "no file has the actor")
-	s := newBackupStage(t)
-	file := s.fileOfA()
-	if err := s.moveTo(dcB); err != nil {
-		t.Fatal(err)
-	}
-	s.run(2 * time.Second)
-	if !s.keeps(file, time.Second) && s.takeFile(io.Discard, time.Second).Actors == 0 {
-		t.Fatal("no file has the actor")
 	}
 }
 

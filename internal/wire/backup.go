@@ -65,6 +65,14 @@ func WithLife(lives []uint32, dc DC, life uint32) []uint32 {
 	return raised
 }
 
+// OfDC returns a datacenter's entry in a list, which may be too short to have one.
+func OfDC[T any](list []T, dc DC) (entry T) {
+	if int(dc) < len(list) {
+		return list[dc]
+	}
+	return entry
+}
+
 // MergeLives returns the later life of each datacenter. It changes neither list.
 func MergeLives(a, b []uint32) []uint32 {
 	for dc, life := range b {

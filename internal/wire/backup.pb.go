@@ -650,7 +650,9 @@ type Backup struct {
 	// The range also covers actors that left the datacenter no longer ago than this.
 	RoundSeconds uint32 `protobuf:"varint,9,opt,name=round_seconds,json=roundSeconds,proto3" json:"round_seconds,omitempty"`
 	// If set: read no state. The wanted actors are in a file that is to be replaced, and the answer lists as omitted those that may need it.
-	Earlier       *EarlierBundle `protobuf:"bytes,12,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier *EarlierBundle `protobuf:"bytes,12,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// If not 0: read nothing. A whole backup of the datacenter with this time has been saved.
+	Saved         uint64 `protobuf:"varint,13,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +755,13 @@ func (x *Backup) GetEarlier() *EarlierBundle {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *Backup) GetSaved() uint64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
 }
 
 // EarlierBundle says where and when a Bundle of an earlier backup was read.
@@ -1861,7 +1870,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xbd\x02\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xd3\x02\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1874,7 +1883,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12*\n" +
 	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
 	"\rround_seconds\x18\t \x01(\rR\froundSeconds\x121\n" +
-	"\aearlier\x18\f \x01(\v2\x17.berth.v1.EarlierBundleR\aearlierJ\x04\b\x06\x10\aJ\x04\b\n" +
+	"\aearlier\x18\f \x01(\v2\x17.berth.v1.EarlierBundleR\aearlier\x12\x14\n" +
+	"\x05saved\x18\r \x01(\x04R\x05savedJ\x04\b\x06\x10\aJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"M\n" +
 	"\rEarlierBundle\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x12\n" +

@@ -214,6 +214,7 @@ func (m *Backup) CloneVT() *Backup {
 	r.Term = m.Term
 	r.RoundSeconds = m.RoundSeconds
 	r.Earlier = m.Earlier.CloneVT()
+	r.Saved = m.Saved
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1081,6 +1082,11 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Saved != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Saved))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Earlier != nil {
 		size, err := m.Earlier.MarshalToSizedBufferVT(dAtA[:i])
@@ -2455,6 +2461,9 @@ func (m *Backup) SizeVT() (n int) {
 	if m.Earlier != nil {
 		l = m.Earlier.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Saved != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Saved))
 	}
 	if m.Part != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Part))
@@ -4451,6 +4460,25 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saved", wireType)
+			}
+			m.Saved = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Saved |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)

@@ -676,9 +676,12 @@ type Renew struct {
 	PartlyCopiedUnder  uint64   `protobuf:"varint,186,opt,name=partly_copied_under,json=partlyCopiedUnder,proto3" json:"partly_copied_under,omitempty"`
 	UncopiedNamespaces []string `protobuf:"bytes,187,rep,name=uncopied_namespaces,json=uncopiedNamespaces,proto3" json:"uncopied_namespaces,omitempty"`
 	// Until the receiver has said that it has them.
-	Promises      *Promises `protobuf:"bytes,171,opt,name=promises,proto3" json:"promises,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Promises *Promises `protobuf:"bytes,171,opt,name=promises,proto3" json:"promises,omitempty"`
+	// The holder's own entries of Bulletins.
+	LossReportedIn uint32 `protobuf:"varint,172,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	BackedUpAt     uint64 `protobuf:"varint,173,opt,name=backed_up_at,json=backedUpAt,proto3" json:"backed_up_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Renew) Reset() {
@@ -905,6 +908,20 @@ func (x *Renew) GetPromises() *Promises {
 		return x.Promises
 	}
 	return nil
+}
+
+func (x *Renew) GetLossReportedIn() uint32 {
+	if x != nil {
+		return x.LossReportedIn
+	}
+	return 0
+}
+
+func (x *Renew) GetBackedUpAt() uint64 {
+	if x != nil {
+		return x.BackedUpAt
+	}
+	return 0
 }
 
 // FailoverNews is the part of a Renew that concerns failover leases.
@@ -1658,6 +1675,61 @@ func (x *Copied) GetRefusal() *Error {
 	return nil
 }
 
+// Bulletins is what each datacenter has said of its part of a shard. See internal/shard/directory/bulletins.go.
+type Bulletins struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By datacenter, as in its Progress.
+	LossReportedIn []uint32 `protobuf:"varint,1,rep,packed,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	// By datacenter: when its last whole backup began, in milliseconds since 1970, or 0.
+	BackedUpAt    []uint64 `protobuf:"varint,2,rep,packed,name=backed_up_at,json=backedUpAt,proto3" json:"backed_up_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulletins) Reset() {
+	*x = Bulletins{}
+	mi := &file_berth_v1_directory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletins) ProtoMessage() {}
+
+func (x *Bulletins) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_directory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletins.ProtoReflect.Descriptor instead.
+func (*Bulletins) Descriptor() ([]byte, []int) {
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Bulletins) GetLossReportedIn() []uint32 {
+	if x != nil {
+		return x.LossReportedIn
+	}
+	return nil
+}
+
+func (x *Bulletins) GetBackedUpAt() []uint64 {
+	if x != nil {
+		return x.BackedUpAt
+	}
+	return nil
+}
+
 var File_berth_v1_directory_proto protoreflect.FileDescriptor
 
 const file_berth_v1_directory_proto_rawDesc = "" +
@@ -1713,7 +1785,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
 	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\x12/\n" +
-	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\xf9\a\n" +
+	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\xc7\b\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1748,7 +1820,10 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\fcopied_under\x18\xb5\x01 \x01(\x04R\vcopiedUnder\x12/\n" +
 	"\x13partly_copied_under\x18\xba\x01 \x01(\x04R\x11partlyCopiedUnder\x120\n" +
 	"\x13uncopied_namespaces\x18\xbb\x01 \x03(\tR\x12uncopiedNamespaces\x12/\n" +
-	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\xc7\x02\n" +
+	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\x12)\n" +
+	"\x10loss_reported_in\x18\xac\x01 \x01(\rR\x0elossReportedIn\x12!\n" +
+	"\fbacked_up_at\x18\xad\x01 \x01(\x04R\n" +
+	"backedUpAt\"\xc7\x02\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
@@ -1824,7 +1899,11 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\x04R\x04page\x12\x12\n" +
 	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12)\n" +
-	"\arefusal\x18A \x01(\v2\x0f.berth.v1.ErrorR\arefusalB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\arefusal\x18A \x01(\v2\x0f.berth.v1.ErrorR\arefusal\"W\n" +
+	"\tBulletins\x12(\n" +
+	"\x10loss_reported_in\x18\x01 \x03(\rR\x0elossReportedIn\x12 \n" +
+	"\fbacked_up_at\x18\x02 \x03(\x04R\n" +
+	"backedUpAtB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_directory_proto_rawDescOnce sync.Once
@@ -1838,7 +1917,7 @@ func file_berth_v1_directory_proto_rawDescGZIP() []byte {
 	return file_berth_v1_directory_proto_rawDescData
 }
 
-var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_berth_v1_directory_proto_goTypes = []any{
 	(*Read)(nil),             // 0: berth.v1.Read
 	(*ReadResult)(nil),       // 1: berth.v1.ReadResult
@@ -1855,44 +1934,45 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*LossReport)(nil),       // 12: berth.v1.LossReport
 	(*Copy)(nil),             // 13: berth.v1.Copy
 	(*Copied)(nil),           // 14: berth.v1.Copied
-	(*Binding)(nil),          // 15: berth.v1.Binding
-	(*Seat)(nil),             // 16: berth.v1.Seat
-	(*Progress)(nil),         // 17: berth.v1.Progress
-	(*Vote)(nil),             // 18: berth.v1.Vote
-	(*Lineage)(nil),          // 19: berth.v1.Lineage
-	(*Promises)(nil),         // 20: berth.v1.Promises
-	(*Loss)(nil),             // 21: berth.v1.Loss
-	(*NamespaceHolders)(nil), // 22: berth.v1.NamespaceHolders
-	(*Entry)(nil),            // 23: berth.v1.Entry
-	(*CopyOrigin)(nil),       // 24: berth.v1.CopyOrigin
-	(*Error)(nil),            // 25: berth.v1.Error
+	(*Bulletins)(nil),        // 15: berth.v1.Bulletins
+	(*Binding)(nil),          // 16: berth.v1.Binding
+	(*Seat)(nil),             // 17: berth.v1.Seat
+	(*Progress)(nil),         // 18: berth.v1.Progress
+	(*Vote)(nil),             // 19: berth.v1.Vote
+	(*Lineage)(nil),          // 20: berth.v1.Lineage
+	(*Promises)(nil),         // 21: berth.v1.Promises
+	(*Loss)(nil),             // 22: berth.v1.Loss
+	(*NamespaceHolders)(nil), // 23: berth.v1.NamespaceHolders
+	(*Entry)(nil),            // 24: berth.v1.Entry
+	(*CopyOrigin)(nil),       // 25: berth.v1.CopyOrigin
+	(*Error)(nil),            // 26: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
-	15, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
-	15, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
-	15, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
-	15, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
-	16, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
-	17, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
-	15, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
-	18, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
-	15, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
+	16, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
+	16, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
+	16, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
+	16, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
+	17, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
+	18, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
+	16, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
+	19, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
+	16, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
 	10, // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
-	19, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
-	20, // 11: berth.v1.Surveyed.promises:type_name -> berth.v1.Promises
-	16, // 12: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	20, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
+	21, // 11: berth.v1.Surveyed.promises:type_name -> berth.v1.Promises
+	17, // 12: berth.v1.Renew.seats:type_name -> berth.v1.Seat
 	9,  // 13: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	21, // 14: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
+	22, // 14: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
 	8,  // 15: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
-	20, // 16: berth.v1.Renew.promises:type_name -> berth.v1.Promises
-	22, // 17: berth.v1.FailoverNews.holders_apart:type_name -> berth.v1.NamespaceHolders
-	22, // 18: berth.v1.Grant.failover_holders_apart:type_name -> berth.v1.NamespaceHolders
-	16, // 19: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
-	16, // 20: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
-	15, // 21: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	23, // 22: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	24, // 23: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	25, // 24: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	21, // 16: berth.v1.Renew.promises:type_name -> berth.v1.Promises
+	23, // 17: berth.v1.FailoverNews.holders_apart:type_name -> berth.v1.NamespaceHolders
+	23, // 18: berth.v1.Grant.failover_holders_apart:type_name -> berth.v1.NamespaceHolders
+	17, // 19: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	17, // 20: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	16, // 21: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	24, // 22: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	25, // 23: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	26, // 24: berth.v1.Copied.refusal:type_name -> berth.v1.Error
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -1917,7 +1997,7 @@ func file_berth_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_directory_proto_rawDesc), len(file_berth_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

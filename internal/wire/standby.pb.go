@@ -873,7 +873,9 @@ type CopySetAside struct {
 	CompleteUntil uint64      `protobuf:"varint,3,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	Traits        *CopyTraits `protobuf:"bytes,4,opt,name=traits,proto3" json:"traits,omitempty"`
 	// The holder's age in milliseconds at which to erase it.
-	Expires       uint64 `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	Expires uint64 `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	// It has kept its namespace's list of datacenters from being met while the standby was on, so the operator has been told of it.
+	BlocksList    bool `protobuf:"varint,6,opt,name=blocks_list,json=blocksList,proto3" json:"blocks_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +943,13 @@ func (x *CopySetAside) GetExpires() uint64 {
 		return x.Expires
 	}
 	return 0
+}
+
+func (x *CopySetAside) GetBlocksList() bool {
+	if x != nil {
+		return x.BlocksList
+	}
+	return false
 }
 
 // Coverage has a holder's latest watermarks of one namespace from one seat: one for each datacenter that has had it, oldest first.
@@ -1085,7 +1094,10 @@ type SeatWatermark struct {
 	// It came in a LostWatermarks, so the copies that it stands for are not here.
 	PassedOn bool `protobuf:"varint,3,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	// The beat of that datacenter's last release of a copy here. A watermark stands only if it is later.
-	ReleasedAt    uint64 `protobuf:"varint,4,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	ReleasedAt uint64 `protobuf:"varint,4,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	// By datacenter: the latest life that the holder knew of when this came. It is emptied once no other can have been a later standby
+	// unknown to all the rest. See internal/shard/standby/hold_partial.go.
+	Lives         []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1158,13 @@ func (x *SeatWatermark) GetReleasedAt() uint64 {
 		return x.ReleasedAt
 	}
 	return 0
+}
+
+func (x *SeatWatermark) GetLives() []uint32 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
 }
 
 // Transfer is a holder's note of a delta or a whole state that comes in pages.
@@ -1402,9 +1421,11 @@ type FoundCopy struct {
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Found []*Found               `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
 	// How long the sender's own actors' writes wait because it has too much to do.
-	QueueingUs    uint32 `protobuf:"varint,3,opt,name=queueing_us,json=queueingUs,proto3" json:"queueing_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueingUs uint32 `protobuf:"varint,3,opt,name=queueing_us,json=queueingUs,proto3" json:"queueing_us,omitempty"`
+	// As in the sender's Progress. A Renew with the same news might come after the recovery has ended.
+	LossReportedIn uint32 `protobuf:"varint,4,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FoundCopy) Reset() {
@@ -1454,6 +1475,13 @@ func (x *FoundCopy) GetFound() []*Found {
 func (x *FoundCopy) GetQueueingUs() uint32 {
 	if x != nil {
 		return x.QueueingUs
+	}
+	return 0
+}
+
+func (x *FoundCopy) GetLossReportedIn() uint32 {
+	if x != nil {
+		return x.LossReportedIn
 	}
 	return 0
 }
@@ -2206,13 +2234,15 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
 	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1a\n" +
 	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\x12\"\n" +
-	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\xc1\x01\n" +
+	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\xe2\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
 	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\x12,\n" +
 	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x04R\aexpires\"\xd0\x01\n" +
+	"\aexpires\x18\x05 \x01(\x04R\aexpires\x12\x1f\n" +
+	"\vblocks_list\x18\x06 \x01(\bR\n" +
+	"blocksList\"\xd0\x01\n" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
@@ -2224,14 +2254,15 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1f\n" +
 	"\vholder_life\x18\x02 \x01(\rR\n" +
 	"holderLife\x12-\n" +
-	"\x05since\x18\x03 \x01(\v2\x17.berth.v1.SeatWatermarkR\x05since\"\x9f\x01\n" +
+	"\x05since\x18\x03 \x01(\v2\x17.berth.v1.SeatWatermarkR\x05since\"\xb5\x01\n" +
 	"\rSeatWatermark\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\x01 \x01(\rR\tfirstLife\x121\n" +
 	"\twatermark\x18\x02 \x01(\v2\x13.berth.v1.WatermarkR\twatermark\x12\x1b\n" +
 	"\tpassed_on\x18\x03 \x01(\bR\bpassedOn\x12\x1f\n" +
 	"\vreleased_at\x18\x04 \x01(\x04R\n" +
-	"releasedAt\"\xce\x01\n" +
+	"releasedAt\x12\x14\n" +
+	"\x05lives\x18\x05 \x03(\rR\x05lives\"\xce\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1b\n" +
@@ -2251,12 +2282,13 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\thome_life\x18\x03 \x01(\rR\bhomeLife\x12\x18\n" +
 	"\aarrival\x18\x04 \x01(\x04R\aarrival\x12\x18\n" +
 	"\asetting\x18\x05 \x01(\x04R\asetting\x12$\n" +
-	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"i\n" +
+	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"\x93\x01\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
 	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\x12\x1f\n" +
 	"\vqueueing_us\x18\x03 \x01(\rR\n" +
-	"queueingUs\"\x9a\x04\n" +
+	"queueingUs\x12(\n" +
+	"\x10loss_reported_in\x18\x04 \x01(\rR\x0elossReportedIn\"\x9a\x04\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +

@@ -241,6 +241,7 @@ func (m *CopySetAside) CloneVT() *CopySetAside {
 	r.CompleteUntil = m.CompleteUntil
 	r.Traits = m.Traits.CloneVT()
 	r.Expires = m.Expires
+	r.BlocksList = m.BlocksList
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -318,6 +319,11 @@ func (m *SeatWatermark) CloneVT() *SeatWatermark {
 	r.Watermark = m.Watermark.CloneVT()
 	r.PassedOn = m.PassedOn
 	r.ReleasedAt = m.ReleasedAt
+	if rhs := m.Lives; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Lives = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -413,6 +419,7 @@ func (m *FoundCopy) CloneVT() *FoundCopy {
 	r := new(FoundCopy)
 	r.Nonce = m.Nonce
 	r.QueueingUs = m.QueueingUs
+	r.LossReportedIn = m.LossReportedIn
 	if rhs := m.Found; rhs != nil {
 		tmpContainer := make([]*Found, len(rhs))
 		for k, v := range rhs {
@@ -1388,6 +1395,16 @@ func (m *CopySetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlocksList {
+		i--
+		if m.BlocksList {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Expires != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expires))
 		i--
@@ -1582,6 +1599,26 @@ func (m *SeatWatermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Lives) > 0 {
+		var pksize2 int
+		for _, num := range m.Lives {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Lives {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.ReleasedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
@@ -1862,6 +1899,11 @@ func (m *FoundCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LossReportedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossReportedIn))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.QueueingUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingUs))
@@ -2813,6 +2855,9 @@ func (m *CopySetAside) SizeVT() (n int) {
 	if m.Expires != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expires))
 	}
+	if m.BlocksList {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2886,6 +2931,13 @@ func (m *SeatWatermark) SizeVT() (n int) {
 	}
 	if m.ReleasedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
+	}
+	if len(m.Lives) > 0 {
+		l = 0
+		for _, e := range m.Lives {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2995,6 +3047,9 @@ func (m *FoundCopy) SizeVT() (n int) {
 	}
 	if m.QueueingUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueingUs))
+	}
+	if m.LossReportedIn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossReportedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5236,6 +5291,26 @@ func (m *CopySetAside) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BlocksList = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5677,6 +5752,82 @@ func (m *SeatWatermark) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Lives = append(m.Lives, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Lives) == 0 {
+					m.Lives = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Lives = append(m.Lives, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -6344,6 +6495,25 @@ func (m *FoundCopy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueingUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossReportedIn", wireType)
+			}
+			m.LossReportedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossReportedIn |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,9 +19,19 @@ Dropping the older rule, that a backup is not whole if it lacks a held actor whi
 **Cost.** A backup that replaces a file asks one more question for each record of that file, twelve at a time, and one of each other home that the record's actors are in. These read no state, and memory holds only their keys.
 While a datacenter does not answer, the backups of those whose files have its actors fail, and each leaves one more file. `Backup` and `Location` have new fields. The file's format is the same.
 
-**Limits.** The command cannot see other datacenters' files. An actor that is intact in its new home leaves the old home's file after a round, whether or not the new home has been backed up.
-
 **Attacked.** A tester of backups ran scheduled backups on separate processes through some 50 losses: old disks, empty disks, and datacenters that were declared lost and replaced, with moves and releases in between. No backup failed after a release.
 Nor did any of 114 under constant moves, destroys and power cuts. One hole was found, and is fixed: [restore-frees-newer-file](restore-frees-newer-file.md).
 
-**Still open.** A moved actor leaves its old home's backup after a round, even if its new home has none yet. Back up every datacenter in each round. `TestAMovedActorStaysInABackupUntilItsNewHomeHasOne` shows it, and is expected to fail.
+**What that left.** An actor that was intact in its new home left the old home's file after a round, whether or not the new home had been backed up. It was then in no file. A reading of the documents found that.
+
+**The second fix.** The command cannot see other datacenters' files, so the cluster remembers. Once a whole backup is saved, the command tells each shard (`ops/backup/notice.go`), which tells the other datacenters (`shard/directory/bulletins.go`).
+A backup covers every actor that has ever left its datacenter, until the present home has a whole backup from after the actor's last move. Two clocks are compared, so that must be later by an hour, or by the round if that is shorter.
+
+| Rejected | Why |
+|---|---|
+| A shard counts a backup once it has been read to its end | A backup that always fails to be saved would count. |
+| Keep the old file, and fail | It would fail for ever where one datacenter is never backed up, and the actor's copy would get ever older. |
+
+**Its cost.** One more question for each shard, and about 10 bytes in each `Renew`. If a datacenter is never backed up, the actors that have gone there are read over the wide area in each backup of their former homes, which fail while it is away.
+
+**Its test.** `TestAMovedActorStaysInABackupUntilItsNewHomeHasOne`. `TestABackupLeavesOutAnActorThatLeftBeforeTheRound` required the bug, and now backs up the new home first.

@@ -259,6 +259,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		3170534137668831031, 3170534137668831919, // a replicated call failed, though an evacuated datacenter was in reach
 		864691300261137822, 864691300261137786, // an actor that had only staged a write failed over, and passed for lost
 		1649267441712, 1649267442090, // a home with a fast clock put a task off
+		900737552019951997,    // a backup left out an actor whose new home had only just asked for a failover lease
 		9570153510439715,      // a lone datacenter's deposed leader gave out a destroyed actor
 		28, 61, 332, 347, 384, // a move was made twice
 		24, 137, 227, 472, 804, 998, 2564, 2908, 3190, 4021, // the first fix of that was wrong

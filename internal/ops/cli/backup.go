@@ -82,6 +82,9 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
+	if err := s.askAll(ctx, backup.NewNotice(taker), unpaced); err != nil {
+		fmt.Fprintf(s.Notes, "The cluster was not told of this backup, so actors that have moved here stay in their former homes' backups too: %v\n", err)
+	}
 	contents := contentsOf(&taker.Header, taker.Tally)
 	switch {
 	case contents.Failed > 0:
@@ -118,7 +121,9 @@ func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond fl
 	return taker, buffered.Flush()
 }
 
-// asker is a backup.Taker or a backup.Checker.
+func unpaced(*wire.BackedUp) error { return nil }
+
+// asker is a backup.Taker, a backup.Checker or a backup.Notice.
 type asker interface {
 	Next() *wire.Backup
 	Take(question *wire.Backup, answer *wire.BackedUp) error
@@ -249,7 +254,7 @@ func (s *Session) nameFor(ctx context.Context, path string, taker *backup.Taker)
 
 // check returns an actor that may need the file which is about to be replaced, or nil.
 func (s *Session) check(ctx context.Context, checker *backup.Checker) (*wire.Omission, error) {
-	err := s.askAll(ctx, checker, func(*wire.BackedUp) error { return nil })
+	err := s.askAll(ctx, checker, unpaced)
 	return checker.Needed, errors.Join(err, checker.Err)
 }
 

@@ -37,6 +37,7 @@ type Directory struct {
 	Closure   *Closure
 	Failover  *Failover
 	Promises  *Promises
+	Bulletins *Bulletins
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -86,7 +87,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadLosses()
 	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)
 	d.Failover = newFailover(d)
-	d.Promises = newPromises(d)
+	d.Promises, d.Bulletins = newPromises(d), newBulletins(t)
 	d.loadNamespaces()
 	d.loadCreateFences()
 	if t.Suspect || t.Progress.Rejoining {

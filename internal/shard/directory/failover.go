@@ -262,6 +262,14 @@ func (f *Failover) Held() uint64 {
 	return 0
 }
 
+// Obtainable returns that number, or 0 if this home knows of a reason why it would not get the lease within a round trip or two.
+func (f *Failover) Obtainable() uint64 {
+	if !f.hasMajority() {
+		return 0
+	}
+	return f.of(f.d.t.DC()).number()
+}
+
 // Covers reports whether an actor needs no lease, or is this home's under the one that it holds.
 func (f *Failover) Covers(b *wire.Binding) bool {
 	t := f.d.t

@@ -19,8 +19,8 @@ import (
 // leader holds only a page of it, whatever its size.
 //
 // An actor can move from a datacenter whose backup has yet to begin to one whose backup is over. So a backup also covers
-// the actors that have left during the round of backups, and those that may be arriving. The leader says where they
-// are, and the command reads them from their homes. journal/moves-between-backups.md shows why that leaves no gap.
+// the actors that have left during the round of backups or since their home's last, and those that may be arriving. The leader says
+// where they are, and the command reads them from their homes. journal/moves-between-backups.md shows why that leaves no gap.
 const (
 	// Every datacenter's backup may be reading a large actor here at once.
 	maxReadings = 8
@@ -56,6 +56,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), prospects: h.Recovery.Prospects(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.dir.Failover.Held(),
+		obtainableLease: h.dir.Failover.Obtainable(), backups: h.dir.Bulletins.Backups(),
 		answersFor: slices.Collect(quorum.Set(h.dir.Closure.Record().GetLeaving()).With(h.t.DC()).All()),
 	}
 	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), h.datedAt
@@ -178,6 +179,8 @@ type bundleReader struct {
 	life, intactSince uint32
 	now               uint64
 	failoverLease     uint64
+	obtainableLease   uint64
+	backups           []uint64  // see directory.Bulletins
 	answersFor        []wire.DC // this datacenter, and those that may be retired before their turn in the round
 
 	bundle *wire.Bundle
@@ -225,7 +228,7 @@ func (r *bundleReader) readRange() (next []byte) {
 	return r.h.dir.ScanLive(r.request.From, func(b *wire.Binding) bool {
 		// However long ago an actor left, the last file from here may be all that there is of it until it has been restored.
 		awaited := leftSince(b, here, 0) && r.holds.Unreleased(b)
-		left := slices.ContainsFunc(r.answersFor, func(dc wire.DC) bool { return leftSince(b, dc, r.roundStart) })
+		left := slices.ContainsFunc(r.answersFor, func(dc wire.DC) bool { return leftSince(b, dc, r.coversSince(b)) })
 		if b.Home == here || arriving[b.Key] || left || awaited {
 			r.add(b)
 		} else if r.holds.Orphan(b) && r.holdsCopy(b) {
@@ -233,6 +236,16 @@ func (r *bundleReader) readRange() (next []byte) {
 		}
 		return !r.full()
 	})
+}
+
+// coversSince returns how long ago an actor may have left, and still be in this backup. The file that this replaces may be the only
+// one with the actor, so there is no limit until its present home has been backed up since it came there.
+func (r *bundleReader) coversSince(b *wire.Binding) uint64 {
+	slack := min(clockSlack, r.now-r.roundStart)
+	if len(b.LeftAt) > 0 && wire.OfDC(r.backups, b.Home) <= slices.Max(b.LeftAt)+slack {
+		return 0
+	}
+	return r.roundStart
 }
 
 // readWanted reads actors that another datacenter has said are here, and returns the key of the first that did not fit.
@@ -270,6 +283,10 @@ func (r *bundleReader) add(b *wire.Binding) {
 		return
 	}
 	if b.FailoverLease != 0 && b.FailoverLease != r.failoverLease {
+		if b.FailoverLease == r.obtainableLease && len(r.request.Wanted) == 0 { // a question that names the actor waits for the lease
+			r.addElsewhere(b, nil)
+			return
+		}
 		r.omit(b, "the actor fails over by itself, and may be running elsewhere, since this home has no lease for it; back up again once `berth status` shows no failover")
 		return
 	}
