@@ -21,7 +21,7 @@ With `switchSeeds`, 75 of 600 seeds failed. Some of those failed on a check of t
 | End "off" with a decided fact, "no copies are left" | Not built. It would spare a recovery the wait for a second datacenter that is down, which is the wait that the default setting has anyway. |
 | Wait for cluster version 3 | Not needed. An older holder erases as it always did, and an older home releases nothing until it is upgraded. |
 
-Copies that were set aside before the "off" still go with it. No recovery reads those, and that is the documented way to be rid of them after a salvage.
+At first the copies that were set aside before the "off" still went with it. [Now only those do](bugs/off-erases-set-aside-copies.md) that a list of datacenters has failed for.
 
 **Cost.** "Off" frees space only while the home is in reach, and leaves a record of under 100 bytes for each live actor. After a loss, a namespace that was ever on waits for every datacenter that is not declared lost.
 So does one that an earlier release created as off. One that was never on waits about a second, for its node's next census.

@@ -66,9 +66,9 @@ func TestAFileIsKeptForAnActorThatHasMovedAndLostItsState(t *testing.T) {
 	for name, story := range map[string]func(*backupStage){
 		"empty disks":         func(s *backupStage) { s.moveTo(dcB); s.lead(s.T, dcB, true); s.run(2 * prologue) },
 		"old disks":           (*backupStage).loseMoveToB,
-		"it starts afresh":    func(s *backupStage) { s.loseMoveToB(); s.write(s.call(dcB), 2, 1) },
+		"it starts afresh":    func(s *backupStage) { s.loseMoveToB(); s.write(s.callUnheld(dcB), 2, 1) },
 		"it moves on":         func(s *backupStage) { s.loseMoveToB(); s.moveTo(dcC) },
-		"it writes and moves": func(s *backupStage) { s.loseMoveToB(); s.write(s.call(dcB), 2, 1); s.moveTo(dcC) },
+		"it writes and moves": func(s *backupStage) { s.loseMoveToB(); s.write(s.callUnheld(dcB), 2, 1); s.moveTo(dcC) },
 		"it comes back":       func(s *backupStage) { s.loseMoveToB(); s.moveTo(dcA) },
 	} {
 		t.Run(name, func(t *testing.T) {

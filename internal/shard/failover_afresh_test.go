@@ -128,3 +128,43 @@ func TestAnEarlierReleaseDoesNotCoverTheLossInALaterFailover(t *testing.T) {
 		t.Fatal("not told: nothing wakes it")
 	}
 }
+
+func TestAFailoverEndsNoHoldForARestore(t *testing.T) {
+	s := newFailoverStage(t)
+	s.wipeHomeAndStandby()
+	s.failOver()
+	if s.call(s.latest().Home) != nil {
+		t.Fatal("not held: its hook may shut its backup out")
+	}
+	if s.releaseOf(dcA, false); s.call(s.latest().Home) == nil {
+		t.Fatal("still held after the release")
+	}
+}
+
+func TestAnActorThatFailedOverSixTimesIsHeldOnceItsFirstHomeIsLost(t *testing.T) {
+	for name, loseA := range map[string]func(*failoverStage){
+		"it comes back empty": func(s *failoverStage) { s.wipe() },
+		"it is declared lost": func(s *failoverStage) { s.lose(dcA, s.latest().Home) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, told := newFailoverStage(t), false
+			s.onRing = func(_ *host, m *wire.Ring) { told = told || m.TellsOfLoss }
+			standby := s.standbyOf(dcA)
+			for range directory.MaxEarlierAdoptions + 2 {
+				s.failOverUnrecovered(standby)
+			}
+			s.lead(t, standby, true)
+			s.run(2 * prologue)
+			loseA(s)
+			s.run(4 * prologue)
+			s.drops = nil
+			if s.run(10 * time.Second); s.call(s.latest().Home) != nil {
+				t.Fatal("not held: its hook may shut its backup out")
+			}
+			s.releaseOf(dcA, true)
+			if s.run(10 * time.Second); !told {
+				t.Fatal("not told: nothing wakes it")
+			}
+		})
+	}
+}

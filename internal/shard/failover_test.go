@@ -445,7 +445,7 @@ func TestAWatermarkFromAfterAFailoverDoesNotProveThatNothingWasSaved(t *testing.
 	s.run(4 * prologue)
 	s.drops = nil
 	s.run(5 * time.Second)
-	if mark := entryOf(s.call(s.latest().Home).woken.Entries, wire.OlderKey); mark != nil && lead.ParseNumber(mark) != 0 {
+	if mark := entryOf(s.callOnceReleased(s.latest().Home).woken.Entries, wire.OlderKey); mark != nil && lead.ParseNumber(mark) != 0 {
 		t.Fatalf("wrong time: an empty state passes for complete until %d", lead.ParseNumber(mark))
 	}
 }

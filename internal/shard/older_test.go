@@ -195,7 +195,11 @@ func TestARollbackKeepsAnArrivalOnlyIfItIsWhole(t *testing.T) {
 			t.Fatalf("the test missed the moment at which %d pages had arrived", pages)
 		}
 		s.putBack(s.copyDisk(1))
-		woken := s.call(1).woken
+		call := s.call
+		if pages < savedPages {
+			call = s.callOnceReleased
+		}
+		woken := call(1).woken
 		if pages == savedPages && (s.pagesIn(1) != pages || markOf(woken.Entries) == 0) {
 			t.Error("a whole copy is erased, or not marked")
 		} else if pages < savedPages && (len(woken.Entries) > 0 || !woken.Lost) {
@@ -385,7 +389,7 @@ func TestAMoveThatLostItsCopyIsALoss(t *testing.T) {
 			s.declareLost(dcB, dcE)
 			s.run(prologue)
 			s.wantRejoined(dcA, true)
-			if woken := s.call(dcA).woken; len(woken.Entries) > 0 || !woken.Lost {
+			if woken := s.callOnceReleased(dcA).woken; len(woken.Entries) > 0 || !woken.Lost {
 				t.Errorf("not told: the actor has %d entries, and is told of a loss: %v", len(woken.Entries), woken.Lost)
 			}
 		})

@@ -2,9 +2,7 @@ package shard
 
 import (
 	"testing"
-	"time"
 
-	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
 )
@@ -20,63 +18,6 @@ func TestAnAnsweredLocalWriteOutlivesItsHome(t *testing.T) {
 	s.destroyDatacenter(dcA, receiptsExpire)
 	s.run(copyTime)
 	s.wantPages(2, 1)
-}
-
-func TestAFailoverEndsNoHoldForARestore(t *testing.T) {
-	knownbug.Expect(t, "failed-over-actor-is-not-held", "not held: its hook may shut its backup out")
-	s := newFailoverStage(t)
-	s.wipeHomeAndStandby()
-	s.failOver()
-	if s.call(s.latest().Home) != nil {
-		t.Fatal("not held: its hook may shut its backup out")
-	}
-}
-
-func TestAnActorIsHeldThoughItsHomeAndNewStandbyWereCutOffBeforeTheirLoss(t *testing.T) {
-	knownbug.Expect(t, "unseeded-standby-starts-actors-empty", "not held: it had state, and the error is <nil>")
-	s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
-	s.setStandby(true)
-	s.run(prologue)
-	next := s.anyBut(s.standbyOf(dcA))
-	inside := func(a wire.Addr) bool { return a.DC() == dcA || a.DC() == next }
-	s.create(savedKey)
-	s.run(copyTime)
-	s.drops = func(f wire.Frame) bool { return inside(f.From) != inside(f.To) }
-	s.leaders[dcA].t.StandbyTimeout = 10 * time.Second
-	s.run(20 * time.Second)
-	s.create(savedKey, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
-	if s.run(copyTime); !s.leaders[next].holder.HasCopy(savedKey) {
-		t.Fatal("the new standby has no copy")
-	}
-	s.cut[next] = true
-	s.destroyDatacenter(dcA, prologue)
-	s.destroyDatacenter(next, 0)
-	s.run(prologue)
-	if err := s.tryCall(s.anyBut(), savedKey).Error; err.GetCode() != wire.CodeHeld {
-		t.Fatalf("not held: it had state, and the error is %v", err)
-	}
-}
-
-// wantRestorableAfterACall lets a call write unless the actor is held, and then restores a file.
-func (s *backupStage) wantRestorableAfterACall(file homeBackup) {
-	s.Helper()
-	if h := s.call(dcA); h != nil {
-		s.tell(h)
-		s.write(h, 3, 1)
-	}
-	if verdict := s.homeRestore(file, 2, 2*savedPages); verdict != wire.Verdict_RESTORED {
-		s.Fatalf("shut out: the backup's verdict is %v", verdict)
-	}
-}
-
-func TestAnActorIsHeldIfItsHomesDisksGoBackToBeforeItWasMade(t *testing.T) {
-	knownbug.Expect(t, "hold-comes-too-late", "shut out: the backup's verdict is")
-	s := &backupStage{stage: newStage(t, 3), T: t}
-	old := s.copyDisk(dcA)
-	s.write(s.call(dcA), 1, 1)
-	file := s.homeBackUp()
-	s.putBack(old)
-	s.wantRestorableAfterACall(file)
 }
 
 func TestAnInterruptedRestoreCanBeRepeatedAfterARelease(t *testing.T) {
@@ -137,23 +78,6 @@ func TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted(t *testing.T) {
 		if !s.call(dcA).woken.NewestCopy {
 			t.Fatalf("with a restart (%v), a whole copy is not called the newest", restart)
 		}
-	}
-}
-
-func TestAnActorThatFailedOverSixTimesIsHeldOnceItsFirstHomeIsLost(t *testing.T) {
-	knownbug.Expect(t, "second-failover-hid-a-loss", "not held: its hook may shut its backup out")
-	s := newFailoverStage(t)
-	standby := s.standbyOf(dcA)
-	for range directory.MaxEarlierAdoptions + 2 {
-		s.failOverUnrecovered(standby)
-	}
-	s.lead(t, standby, true)
-	s.run(2 * prologue)
-	s.lose(dcA, s.latest().Home)
-	s.run(4 * prologue)
-	s.drops = nil
-	if s.run(10 * time.Second); s.call(s.latest().Home) != nil {
-		t.Fatal("not held: its hook may shut its backup out")
 	}
 }
 

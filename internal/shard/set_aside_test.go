@@ -39,3 +39,30 @@ func TestAMoveFromOldDisksSetsTheNewerCopyAside(t *testing.T) {
 		t.Fatalf("%d copies are set aside", s.setAside())
 	}
 }
+
+func TestOffErasesACopyThatIsSetAsideOnlyOnceAListHasFailedForIt(t *testing.T) {
+	s := newLocalStage(t)
+	standby := s.goBackUnwitnessed(func() { s.put("two") })
+	if err := s.backupStage.moveTo(s.anyBut()); err != nil {
+		t.Fatal(err)
+	}
+	s.cut[standby] = false
+	s.run(6 * prologue)
+	others := uint32(1<<len(fiveNames)-1) &^ (1 << standby)
+	for _, step := range []struct {
+		on   bool
+		list uint32
+		kept int
+	}{{false, 0, 1}, {true, 0, 1}, {false, others, 1}, {true, others, 1}, {false, others, 0}} {
+		s.standbyVersion++
+		settings := wire.NewStandbySettings(&wire.Namespace{
+			Name: "default", Standby: wire.ChooseStandby(step.on), StandbyVersion: s.standbyVersion, Datacenters: step.list,
+		})
+		for dc := range s.standby {
+			s.standby[dc] = settings
+		}
+		if s.run(2 * prologue); s.setAside() != step.kept {
+			t.Fatalf("%d copies are set aside after %+v", s.setAside(), step)
+		}
+	}
+}

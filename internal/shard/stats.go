@@ -112,7 +112,7 @@ func (l *Leader) Pending() int { return l.dir.Pending() + l.home.Pending() }
 func (l *Leader) Lost() uint32 { return l.dir.Lost() }
 
 // Holding reports whether actors that have lost their state wait for a restore.
-func (l *Leader) Holding() bool { return l.dir.Holding() }
+func (l *Leader) Holding() bool { return l.dir.Holding() || l.home.Held.Unreleased(l.dir) }
 
 // Losses lists the times that the shard has found that it had lost data. The list is never changed, so any thread may keep it.
 func (l *Leader) Losses() *wire.Losses { return l.home.Losses() }

@@ -1,9 +1,16 @@
-# An actor that fails over from an emptied home is not held
+# An actor that failed over from an emptied home was not held
 
-**This bug is open.** A reading of the documents and the journal found it [written down as a limit](../../docs/reference/failover.md). An actor that fails over with no copy, from a home that lost its disks and was never declared lost, is not held. Its hook can shut its backup out.
+Found by a reading of the documents, which had it as a limit.
 
-**Cause.** Its adopter goes by declarations, and does not know that the former home began again with nothing.
+**How it showed.** An actor failed over with no copy, from a home that had lost its disks and was never declared lost. Its hook ran at its next call, and could shut its backup out.
 
-**Left to try.** Holding by `lossBehind` was tried and undone: the simulator showed holds after mere rollbacks. A home could tell its peers, in `Renew`, in which life it was emptied.
+**Cause.** Its adopter went by declarations, and did not know of the former home's loss.
 
-**Test.** `TestAFailoverEndsNoHoldForARestore` shows it, and is expected to fail.
+**Fix.** Each datacenter tells the others of the last loss that it has reported (`shard/directory/bulletins.go`), and [the rule for actors with nothing](hold-comes-too-late.md) counts those of its former homes.
+That news is also in each answer to a recovery. One that finds nothing has heard from every datacenter, so the hold cannot come too late.
+
+To hold for any new life of a former home was tried earlier, and undone: a mere restart begins one.
+
+**Cost.** Such an actor waits for an operator. `Renew` and `FoundCopy` have a new field, which a node of 0.2.0 does not send.
+
+**Test.** `TestAFailoverEndsNoHoldForARestore`.

@@ -30,6 +30,14 @@ A release now [covers only lives that have served](release-covers-unseen-loss.md
 Bindings, `Progress` and `Hold` have new fields.
 
 **Limits.** A release with no name covers every datacenter's losses so far.
-An actor that has no state because its home's disks went back to before it was made is not held.
 
-**Still open.** An actor with no copy, whose home's disks go back to before it was made, is not held. A write can shut its backup out. `TestAnActorIsHeldIfItsHomesDisksGoBackToBeforeItWasMade` shows it, and is expected to fail.
+**What that left.** Only some losses held: a declaration, empty disks, and a rollback where shards may have moved. An actor whose home's disks went back to before its first write started empty, and its hook could shut its backup out. A reading of the documents found that.
+
+**The second fix** is one rule. An actor that has lost its state and has none is held until every loss that it has met is released (`shard/home/hold.go`): its home's, a late one of an earlier home, and that of a home which it [failed over from](failed-over-actor-is-not-held.md).
+A move takes their names along, and a backup counts the actor as missed. The status reports a rollback as before, and calls it a hold once an actor has been refused for it.
+
+**Its cost.** After a rollback with the standby off, an actor that had never saved waits for a release, since it looks the same.
+
+**Its tests.** `TestAnActorIsHeldIfItsHomesDisksGoBackToBeforeItWasMade` and `TestAnActorThatARollbackHasEmptiedIsHeldWhereverItMoves`. The simulator now requires this hold, and its operator releases it.
+`TestARollbackKeepsAnArrivalOnlyIfItIsWhole`, `TestAMoveThatLostItsCopyIsALoss` and `TestAWatermarkFromAfterAFailoverDoesNotProveThatNothingWasSaved` woke such an actor at once. They now require the hold, release it, and go on as before.
+Two stories of `TestAFileIsKeptForAnActorThatHasMovedAndLostItsState` need a write before the release, so they start from the note that 0.2.0 would have left.

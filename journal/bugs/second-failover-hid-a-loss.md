@@ -17,9 +17,9 @@ Reading the cause showed two worse cases, which tests then confirmed. In both th
 | A release must name every former home that has begun another life | A mere restart begins one, and the list also has homes from which the actor was recovered whole long ago. |
 | A release that names any of them is enough | An old release would then cover a new loss. |
 
-**What is left.** A binding names its last five homes. An actor that fails over more often than that in a row, with no recovery between, can still lose track of the first. That has no test.
-
 **Tests.** `TestASecondFailoverDoesNotHideTheFirstHomesLoss`, `TestAnActorThatFailedOverTwiceIsHeldOnceItsFirstHomeIsLost` and `TestAnEarlierReleaseDoesNotCoverTheLossInALaterFailover`, each with a mutant.
 A first form of them passed without the fix. It let any datacenter adopt the actor, even one that it then wiped.
 
-**Still open.** After more than five failovers with no recovery between, the first home's loss is forgotten, and no hold or release reaches the actor. `TestAnActorThatFailedOverSixTimesIsHeldOnceItsFirstHomeIsLost` shows it, and is expected to fail.
+**What that left.** A binding names its last five homes, so a sixth failover with no recovery between lost track of the first.
+Now a full list stands for every datacenter that the actor has ever left, which the binding has anyway (`behindFailovers`). That may hold it for a loss which it had nothing to do with, but only if it has no state.
+`TestAnActorThatFailedOverSixTimesIsHeldOnceItsFirstHomeIsLost` requires the hold, and that a release wakes the actor.

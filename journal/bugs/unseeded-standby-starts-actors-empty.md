@@ -14,8 +14,13 @@ This was left over from [the fix for old watermarks](old-watermark-starts-actors
 | Believe the old watermark if the latest holder answers | Rejected. A standby in between may have had the copy, and be lost. So each holder is remembered. |
 | Acknowledge nothing until others have saved the announcement | Rejected. Two datacenters that are cut off together would then copy nothing, which loses more than it saves. |
 
-**What is left.** That last case: if the two were cut off before the first copy and are then both lost, no survivor can tell that from a home that was cut off alone. The actor starts empty, and is given a true time.
+**What that left.** That last case: the two were cut off before the first copy, and were then both lost. No survivor has heard the announcement.
+
+**The second fix.** But the survivors do know that a second datacenter has lost its data. A holder saves, with each watermark, the lives that it knew of. The watermark shows no actor to be empty once another datacenter has been declared lost, or has reported a loss, in a later life.
+It becomes final, and is passed on, once its home has been declared lost and all the others have been heard from since. So a later loss still holds nobody.
+
+**Cost.** If two datacenters are lost together, their actors that had never saved wait for a release, whichever were the standbys. Two that are destroyed at once look just like two that were cut off first.
 
 **Test.** `TestAnActorWhoseHomeAndUnseededStandbyAreBothLostIsHeld` failed before the fix. Its second story requires that the loss of the home alone still holds nobody.
 
-**Still open.** If a home and its new standby are cut off together and then both lost, an actor starts empty and is not held, so a write shuts its backup out. `TestAnActorIsHeldThoughItsHomeAndNewStandbyWereCutOffBeforeTheirLoss` shows it, and is expected to fail.
+`TestAnActorIsHeldThoughItsHomeAndNewStandbyWereCutOffBeforeTheirLoss` failed before the second.

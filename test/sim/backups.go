@@ -60,10 +60,32 @@ func (d *disk) leftByLoss(prefix string) bool {
 
 func (d *disk) blank(prefix string) bool { return len(d.state(prefix)) == 0 || d.partial(prefix) }
 
-// unreleased reports whether a shard has lost all that an actor had, here or in an earlier home, and no operator has released that.
+// unreleased reports whether an actor has been through a loss, here or in an earlier home, that no operator has released.
 func (d *disk) unreleased(b *wire.Binding) bool {
+	var all wire.Losses
+	d.record(lead.Losses, "", &all)
 	hold, emptiedIn := d.binding("/hold"), d.progress().EmptyUntilLife
-	return !hold.Releases(b.LostLives) || b.HomeLife < emptiedIn && !hold.Releases(wire.WithLife(nil, b.Home, emptiedIn))
+	return !hold.Releases(b.LostLives) || b.HomeLife < emptiedIn && !hold.Releases(wire.WithLife(nil, b.Home, emptiedIn)) ||
+		slices.ContainsFunc(all.Losses, func(loss *wire.Loss) bool {
+			return b.HomeLife < loss.Life && !hold.Releases(wire.WithLife(nil, b.Home, loss.FoundIn))
+		})
+}
+
+// hasEmptiedActor reports whether a shard's disks have an actor that a loss has left with nothing, and some loss is not released.
+func (g *group) hasEmptiedActor() bool {
+	unreleased := func(dc *datacenter) bool {
+		return !g.data.binding("/hold").Releases(wire.WithLife(nil, dc.index, dc.groups[g.shard].data.progress().LossReportedIn))
+	}
+	if !slices.ContainsFunc(g.w.datacenters, unreleased) {
+		return false
+	}
+	for _, k := range g.w.keys {
+		b := g.data.binding(k.name)
+		if b.Live() && b.Home == g.dc.index && (b.StateLost || len(b.Stays) > 0 || g.data.unreleased(b)) && g.data.blank(statePrefix(b)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *disk) holding(dc wire.DC) bool {

@@ -304,7 +304,7 @@ func (w *world) hold(dc *datacenter, want *wire.Hold, done func(ok bool)) {
 // holding reports whether any shard's disks have a hold that is yet to be released.
 func (w *world) holding() bool {
 	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
-		return dc.loss == nil && slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.holding(dc.index) })
+		return dc.loss == nil && slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.holding(dc.index) || g.hasEmptiedActor() })
 	})
 }
 

@@ -29,14 +29,15 @@ type Holds struct {
 
 	here       wire.DC
 	firstLife  []uint32
-	emptiedIn  uint32 // the last life that began after the loss of all of the shard's disks
-	leftoverIn uint32 // the last of those that began from a copy
+	reported   []uint32 // see Bulletins.Losses
+	emptiedIn  uint32   // the last life that began after the loss of all of the shard's disks
+	leftoverIn uint32   // the last of those that began from a copy
 }
 
 // Holds returns those that are in force.
 func (d *Directory) Holds() Holds {
 	return Holds{
-		Decided: d.hold, here: d.t.DC(), firstLife: d.Closure.lostLives(),
+		Decided: d.hold, here: d.t.DC(), firstLife: d.Closure.lostLives(), reported: d.Bulletins.Losses(),
 		emptiedIn: d.emptiedIn(), leftoverIn: d.t.Progress.LeftoverUntilLife,
 	}
 }
@@ -53,15 +54,8 @@ func (h Holds) Orphan(b *wire.Binding) bool {
 // Losses names the last loss that took all of an actor's state, and the earlier ones unless those are released.
 // Otherwise a release that names the last would not start the actor afresh, for a loss that was dealt with long ago.
 func (h Holds) Losses(b *wire.Binding) []uint32 {
-	known := b.LostLives
 	// The recovery of an actor that has failed over may have waited for a former home, until that was declared lost.
-	if last := Adoption(b); last != nil {
-		for _, a := range FormerHomes(last) {
-			if a.Undeclared && int(a.Home) < len(h.firstLife) && a.HomeLife < h.firstLife[a.Home] {
-				known = wire.WithLife(known, a.Home, h.firstLife[a.Home])
-			}
-		}
-	}
+	known := wire.MergeLives(b.LostLives, behindFailovers(b, h.firstLife))
 	earlier := known
 	if h.Decided.Releases(earlier) {
 		earlier = nil
@@ -75,7 +69,28 @@ func (h Holds) Losses(b *wire.Binding) []uint32 {
 	return known
 }
 
-// Unreleased reports whether an operator has yet to release one of those.
+// ReportedBehind names the losses that were reported by the homes which an actor has failed over from.
+func (h Holds) ReportedBehind(b *wire.Binding) []uint32 { return behindFailovers(b, h.reported) }
+
+// behindFailovers returns those of some losses that may have befallen an actor in a home which it has failed over from.
+func behindFailovers(b *wire.Binding, losses []uint32) (met []uint32) {
+	last := Adoption(b)
+	if last == nil {
+		return nil
+	}
+	homes := FormerHomes(last)
+	for i, life := range losses {
+		dc := wire.DC(i)
+		listed := slices.ContainsFunc(homes, func(a *wire.FormerHome) bool { return a.Home == dc && a.Undeclared && a.HomeLife < life })
+		// A full list may have dropped any home that the actor has ever left.
+		if listed || life > 0 && len(last.Earlier) == MaxEarlierAdoptions && wire.OfDC(b.LeftAt, dc) != 0 {
+			met = wire.WithLife(met, dc, life)
+		}
+	}
+	return met
+}
+
+// Unreleased reports whether an operator has yet to release one of an actor's Losses.
 func (h Holds) Unreleased(b *wire.Binding) bool { return !h.Decided.Releases(h.Losses(b)) }
 
 // Cover reports whether an actor that has lost its state must not start afresh.

@@ -81,6 +81,12 @@ func (d *Directory) hears(p *peer) bool {
 	return !d.lost(p) && !p.unsurveyed() && d.t.Now-max(p.heardAt, d.listeningSince) < silence
 }
 
+// HeardEveryone reports whether each datacenter that is not lost has been heard to serve, and more lately than any can
+// have been that is declared lost by now.
+func (d *Directory) HeardEveryone() bool {
+	return d.peersThat(func(p *peer) bool { return !d.lost(p) && (p.heardAt == 0 || d.t.Now-p.heardAt >= silence/2) }) == 0
+}
+
 // silent returns the datacenters that are not lost, and have not been heard to serve of late. Unlike Hears, it assumes nothing.
 func (d *Directory) silent() quorum.Set {
 	return d.peersThat(func(p *peer) bool { return !d.lost(p) && d.t.Now-p.heardAt >= silence })

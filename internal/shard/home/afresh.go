@@ -66,14 +66,14 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 	lives = wire.MergeLives(lives, livesOfStays(b))
 	// One that has failed over lacks writes only if a former home has lost them too, which its binding does not say.
 	if a := lastFailover(b); a != nil {
-		lives = wire.MergeLives(lives, h.lossBehind(a))
+		lives = wire.MergeLives(lives, h.lossBehind(b, a))
 	}
 	return len(lives) > 0 && holds.Decided.StartsAfresh(lives)
 }
 
 // lossBehind names the loss of the latest of a failover's former homes that can have had one, or is nil.
 // A home that is still in the same life has lost nothing, so the actor left it before recovering from the one before.
-func (h *Home) lossBehind(a *wire.Adoption) []uint32 {
+func (h *Home) lossBehind(b *wire.Binding, a *wire.Adoption) []uint32 {
 	if h.dir.DeclaredSince(a) {
 		return wire.WithLife(nil, a.Home, a.FirstLife)
 	}
@@ -87,7 +87,7 @@ func (h *Home) lossBehind(a *wire.Adoption) []uint32 {
 			return lives
 		}
 	}
-	return nil
+	return h.dir.Holds().ReportedBehind(b) // that of a home which the list has dropped
 }
 
 // lastFailover returns the adoption by which an actor left a home that nobody had declared lost, or nil.

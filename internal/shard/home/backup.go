@@ -322,7 +322,7 @@ func (r *bundleReader) add(b *wire.Binding) {
 			return
 		}
 		lost := everLostState(b, r.intactSince, r.losses)
-		held := lost && r.holds.Cover(b) && !read.hasNothing()
+		held := lost && awaitsRelease(r.holds, r.losses, b) && !read.hasNothing()
 		if held || read.note.Replacing {
 			r.omit(b, wire.AwaitsRestore)
 		} else if !lost && b.Import == nil || read.hasNothing() { // any other lacks state that it should have

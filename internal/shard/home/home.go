@@ -25,6 +25,8 @@ type Home struct {
 	Failover *FailoverKinds
 	// OldHosts knows which kinds have hosts of release 0.1.0.
 	OldHosts OldHosts
+	// Held knows whether any actor has been refused for a loss that is yet to be released.
+	Held HeldActors
 
 	// Tails sends tasks' output to its readers.
 	Tails *Tails
@@ -261,6 +263,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		h.markIfOlder(b)
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
+			h.Held.add(lossesMet(h.dir.Holds(), h.losses, b))
 			return Route{}, h.errHeld(b)
 		}
 		if err := h.mayWake(b, last); err != nil {

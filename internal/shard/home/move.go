@@ -220,7 +220,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved := c.successor()
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
 	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
-	moved.Stays, moved.LostLives = out.stays, h.dir.Holds().Losses(c.Binding)
+	moved.Stays, moved.LostLives = out.stays, lossesToCarry(h, c.Binding)
 	moved.SecondCopies, moved.Leftover = out.secondCopies, h.dir.Holds().Leftover(c.Binding)
 	moved.PastLosses = wire.MergeLives(moved.PastLosses, livesOfLosses(h.losses, c.Binding))
 	moved.UntoldFailover = untoldFailover(h, c.Binding)

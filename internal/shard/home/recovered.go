@@ -164,7 +164,7 @@ func (w *copyWriter) note() *wire.Restoration {
 		// A declaration accepts the loss of that home, and no earlier one.
 		note.Accepted = w.copy.Accepted && (!w.marked || was == nil || was.Accepted)
 		if a := directory.Adoption(b); a.GetUndeclared() && !w.copy.Accepted && lossLife(h.losses) <= b.HomeLife {
-			note.LostLives = wire.MergeLives(note.LostLives, h.lossBehind(a))
+			note.LostLives = wire.MergeLives(note.LostLives, h.lossBehind(b, a))
 		}
 	}
 	note.RecoveredFrom = w.copy.Revision

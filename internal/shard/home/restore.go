@@ -378,29 +378,3 @@ func (h *Home) eraseForRestore(b *wire.Binding) {
 func (h *Home) halfReplaced(b *wire.Binding) bool {
 	return h.stateLost(b) && h.states.Note(states.Of(b)).Replacing
 }
-
-// heldForRestore reports whether an actor must not go on before a restore has reached it.
-func (h *Home) heldForRestore(b *wire.Binding) bool {
-	if h.halfReplaced(b) || awaitsImport(h, b) {
-		return true
-	}
-	if !h.stateLost(b) {
-		return false
-	}
-	holds := h.dir.Holds()
-	if note := h.states.Note(states.Of(b)); !holds.Decided.GetHolds() && note.NewestCopy { // it is no former replica's leftover
-		// But a copy that has outlasted an "off" may be of any age, and must not shut out last night's backup.
-		return note.OutlastedOff && holds.Unreleased(b) && h.leftByLoss(b)
-	}
-	return holds.Cover(b) && h.states.Blank(states.Of(b)) || holds.CoverOlder(b) && h.leftByLoss(b)
-}
-
-func (h *Home) errHeld(b *wire.Binding) *wire.Error {
-	if awaitsImport(h, b) {
-		return errAwaitsImport()
-	}
-	if h.halfReplaced(b) { // no release ends this
-		return wire.Errorf(wire.CodeHeld, "a restore of the actor was interrupted, and it waits for an operator to run that `berth restore` again")
-	}
-	return wire.Errorf(wire.CodeHeld, "%s", wire.AwaitsRestore)
-}

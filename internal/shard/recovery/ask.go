@@ -205,6 +205,9 @@ func (r *Recoverer) choose(j *job) {
 	if s.watermark.Compare(s.announced) < 0 { // it is a former standby's, and what the last one had is lost
 		s.seeded = 0
 	}
+	if r.Holder.LostSince(source.Home, s.watermark) { // it may be, unknown to all who are left
+		s.seeded = 0
+	}
 	s.seeded = max(s.seeded, source.SeededUntil)
 	complete := r.complete(b, s)
 	if !complete && r.widen(j) {

@@ -405,6 +405,7 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 func (r *Recoverer) Receive(from wire.DC, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.FoundCopy:
+		r.dir.Bulletins.NoteLoss(from, m.LossReportedIn)
 		r.noteQueueing(time.Duration(m.QueueingUs) * time.Microsecond)
 		for _, found := range m.Found {
 			if m.Nonce == r.nonce {

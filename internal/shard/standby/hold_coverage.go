@@ -126,7 +126,7 @@ func (h *Holder) PassOnWatermarks() {
 		for _, namespace := range h.t.StandbySettings().On() {
 			_, all := h.coverage.of(wire.DC(home), namespace)
 			for _, w := range all.Watermarks {
-				if w.FirstLife < firstLife && stands(all, w) {
+				if w.FirstLife < firstLife && stands(all, w) && h.settle(wire.DC(home), w) {
 					lost = append(lost, w.CloneVT())
 				}
 			}

@@ -11,6 +11,9 @@ import (
 // A new standby has no watermark to announce until it has been seeded, and a datacenter that stands in for a silent one never has.
 // Either may have an actor's only copy. If it were lost with the home, a former standby's watermark would let that actor start empty.
 // So such a partial holder announces itself too. Once it has lost data, no watermark from before its announcement counts.
+//
+// Nobody hears the announcement if the holder is cut off with the home. So a watermark does not count either once any other
+// datacenter has lost data since, unless each was heard from after the home's loss had been declared.
 
 const (
 	announcePartialEvery = time.Second
@@ -64,4 +67,34 @@ func (c *coverage) partialAfter(w *wire.SeatWatermark, home wire.DC, life uint32
 		}
 	}
 	return later
+}
+
+// livesNow returns wire.SeatWatermark.Lives for a watermark that has just come.
+func (h *Holder) livesNow() []uint32 {
+	lives := slices.Clone(h.t.Progress.FirstLives)
+	for dc := range lives {
+		lives[dc] = max(lives[dc], h.t.Life(wire.DC(dc)))
+	}
+	return lives
+}
+
+// LostSince reports whether a datacenter other than its home has lost data since a watermark, which may be nil.
+func (h *Holder) LostSince(home wire.DC, w *wire.SeatWatermark) bool {
+	losses := wire.MergeLives(h.dir.Bulletins.Losses(), h.t.Progress.FirstLives)
+	for i, life := range w.GetLives() {
+		if dc := wire.DC(i); dc != home && wire.OfDC(losses, dc) > life {
+			return true
+		}
+	}
+	return false
+}
+
+// settle makes a lost home's watermark final if it can, and reports whether it is.
+func (h *Holder) settle(home wire.DC, w *wire.SeatWatermark) bool {
+	if len(w.Lives) > 0 && h.dir.HeardEveryone() && !h.LostSince(home, w) {
+		w.Lives = nil
+		key, all := h.coverage.of(home, w.Watermark.Namespace)
+		h.t.Put(lead.Coverage, key, all)
+	}
+	return len(w.Lives) == 0
 }

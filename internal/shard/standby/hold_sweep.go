@@ -44,7 +44,7 @@ func (s *sweeper) step() {
 	}
 	var keys []string
 	s.next = s.records.scan(s.next, MaxSpares, func(key string, r *wire.CopyRecord) {
-		if s.newlyOff(key, r) || s.spares.spare(key, r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
+		if s.newlyOff(key, r) || s.listChanged(key, r) || s.spares.spare(key, r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
 			keys = append(keys, key)
 		}
 	})
@@ -77,11 +77,28 @@ func (s *sweeper) newlyOff(key string, r *wire.CopyRecord) bool {
 	return turnedOff(s.t, key, r) && r.Setting < s.t.StandbyOf(wire.NamespaceOf(key)).Version
 }
 
+func (s *sweeper) unlisted(key string) bool {
+	return !s.t.StandbyOf(wire.NamespaceOf(key)).Within.Allows(s.t.DC())
+}
+
+// listChanged reports whether some wire.CopySetAside.BlocksList is out of date.
+func (s *sweeper) listChanged(key string, r *wire.CopyRecord) bool {
+	return slices.ContainsFunc(r.SetAside, func(old *wire.CopySetAside) bool {
+		return s.t.StandbyOf(wire.NamespaceOf(key)).On && old.BlocksList != s.unlisted(key)
+	})
+}
+
 func (s *sweeper) tend(key string, r *wire.CopyRecord) {
-	// No recovery can want those that were set aside. The copy itself waits for its home's release. If that sets it aside,
-	// the operator cannot have known, so it is kept.
+	if s.listChanged(key, r) {
+		for _, old := range r.SetAside {
+			old.BlocksList = s.unlisted(key)
+		}
+		s.records.put(key, r)
+	}
+	// Those that are set aside may be all that is left of some writes. So an "off" erases only the ones that a list has failed for,
+	// whose error says so. The copy itself waits for its home's release.
 	if s.newlyOff(key, r) {
-		s.records.dropSetAside(r, func(*wire.CopySetAside) bool { return true })
+		s.records.dropSetAside(r, (*wire.CopySetAside).GetBlocksList)
 		r.Setting = s.t.StandbyOf(wire.NamespaceOf(key)).Version
 		s.records.put(key, r)
 	}
