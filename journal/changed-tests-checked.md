@@ -47,3 +47,11 @@ The audit is unchanged, and its Y7 rightly forbids the wait for a holder.
 | A request takes effect at most once | [A move over HTTP from TypeScript is no longer in its binding](bugs/fetch-destroys-run-out.md) | No proof. A late attempt could move the actor again after a failover. It has not been shown. |
 
 Three figures changed with no proof, for the sake of other promises: the longest back-off is 4 minutes, hooks may have 2,048 alarms, and SQL's deletes and migrations may pass a quota by a bounded amount.
+
+## Tests that depended on the machine
+
+Their author lists these. The last column is for a reader who did not write them.
+
+| Test | What was wrong | What it does now | Second reading |
+|---|---|---|---|
+| `TestAsManyStepsAsAnActorMayHaveCallAtOnce` | It allowed 15 s of wall time, and CI took longer under the race detector. A profile shows linear work: 1.3 s for 65,536 calls, and 9.6 s with the detector. | The same workload, with a mark on each call that any visit wipes. It allows no visit by another step's event, and now also while calls are answered. It fails if every event visits every step. | |
