@@ -109,7 +109,7 @@ func (a *Actor) refuse(m *wire.Request) *wire.Error {
 		return wire.Errorf(wire.CodeUnknownName, "the host does not run %s", wire.KindOf(a.key))
 	case m.NoCreate && a.id == "":
 		return wire.Errorf(wire.CodeNotFound, "the key has no actor")
-	case !slices.Contains(a.h.host.Kinds[i].Methods, m.Method):
+	case m.Method != wire.OwedMethod && !slices.Contains(a.h.host.Kinds[i].Methods, m.Method):
 		return wire.Errorf(wire.CodeUnknownMethod, "%s has no method %q", wire.KindOf(a.key), m.Method)
 	}
 	return nil

@@ -115,8 +115,7 @@ func TestACallIsNotRepeatedAfterALongGap(t *testing.T) {
 	for _, c := range []struct {
 		kind  string
 		cents int
-		done  bool // the reply was short enough for the caller to keep
-	}{{"wallet", 1, true}, {"relay", 1, true}, {"wallet", 2000, false}} {
+	}{{"wallet", 1}, {"relay", 1}, {"wallet", 2000}} {
 		var last error
 		total, done := failingAlarm(func(ctx *actor.Context, failures int) error {
 			if failures == 0 || ctx.Now().Sub(epoch) > 30*time.Minute {
@@ -124,7 +123,7 @@ func TestACallIsNotRepeatedAfterALongGap(t *testing.T) {
 			}
 			return last
 		})
-		if total != c.cents || done != c.done || !done && !strings.Contains(fmt.Sprint(last), "no longer remembers") {
+		if total != c.cents || !done {
 			t.Errorf("%+v: %d charged, done is %v, and the last error %v", c, total, done, last)
 		}
 	}
@@ -141,5 +140,53 @@ func TestACallThatHasNeverWrittenIsMadeAfterALongGap(t *testing.T) {
 	})
 	if total != 11 || !done {
 		t.Errorf("%d charged, and done is %v", total, done)
+	}
+}
+
+func TestAChainThatKeepsFailingBetweenTwoCallsChargesOnce(t *testing.T) {
+	stock, runs := walletKind, 0
+	stock.Name = "stock"
+	order := func(ctx *actor.Context, _ *int, cents int) (any, error) {
+		runs++
+		down := ctx.Now().Sub(epoch) < time.Hour
+		err := charge(ctx, "stock", "", 1)
+		if err == nil && (runs == 1 || !down) {
+			err = charge(ctx, "wallet", "", cents)
+		}
+		if down {
+			err = errors.New("the mail is down")
+		}
+		return nil, err
+	}
+	const price = 1000
+	h := actortest.NewHost(walletKind, stock, actor.Spec[int]{Name: "order", Methods: actor.Methods[int]{"charge": actor.JSON(order)}}, actor.Spec[int]{
+		Name: "invoice",
+		Methods: actor.Methods[int]{"issue": func(ctx *actor.Context, _ *int, _ []byte) ([]byte, error) {
+			ctx.SetAlarm("due", ctx.Now(), nil)
+			return nil, nil
+		}},
+		OnAlarm: func(ctx *actor.Context, _ *int, _ actor.Alarm) error { return charge(ctx, "order", "", price) },
+	})
+	defer h.Close()
+	_, _ = h.Actor("invoice", "a").Call("issue", nil)
+	wallet := h.Actor("wallet", "ann")
+	for range 70 {
+		h.Advance(time.Minute)
+		_, _ = wallet.Call("charge", []byte("1")) // only a wallet in use lets its receipts expire
+	}
+	if charges := actortest.State[int](wallet) / price; charges != 1 {
+		t.Errorf("the wallet was charged %d times", charges)
+	}
+}
+
+func TestANamedCallWithAnotherBodyIsRefusedAfterALongGap(t *testing.T) {
+	total, _ := failingAlarm(func(ctx *actor.Context, failures int) error {
+		if failures == 0 || ctx.Now().Sub(epoch) > 30*time.Minute {
+			return charge(ctx, "relay", "due", 1+failures)
+		}
+		return nil
+	})
+	if total != 1 {
+		t.Errorf("%d charged", total)
 	}
 }

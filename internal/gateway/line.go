@@ -122,7 +122,7 @@ func (r *request) places() int { return 1 + len(r.Body)/placeBytes }
 
 // closesCycle reports whether a call is to an actor that is waiting for it. No handler waits for a host's own methods.
 func (r *request) closesCycle(id string) bool {
-	return slices.Contains(r.Chain, id) && r.Method != wire.SocketMethod && r.Method != wire.TaskMethod
+	return slices.Contains(r.Chain, id) && r.Method != wire.SocketMethod && !betweenHosts(r.Request)
 }
 
 // place reports whether a call may go to its host now. If not, it waits its turn or is refused.

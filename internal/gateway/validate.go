@@ -47,14 +47,14 @@ func validateOp(m *wire.Request) *wire.Error {
 		return badRequest("that is not an actor ID")
 	case m.Id != "" && finds:
 		return badRequest("only a call, destroy, reschedule or move can be pinned to an ID")
-	case len(m.Method) > wire.MaxName, m.Op == wire.Op_CALL && !wire.ValidName(m.Method) && m.Method != wire.SocketMethod && !betweenTasks(m):
+	case len(m.Method) > wire.MaxName, m.Op == wire.Op_CALL && !wire.ValidName(m.Method) && m.Method != wire.SocketMethod && !betweenHosts(m):
 		return badRequest("a method is " + nameRule)
 	case (m.Op == wire.Op_MOVE || m.Op == wire.Op_DECLARE_LOST) && m.Home == "":
 		return badRequest("the request must name a home")
 	case !wire.ValidIdempotencyKey(m.IdempotencyKey), !wire.ValidIdempotencyKey(m.Family.GetKey()):
 		return badRequest("an idempotency key is at most 256 bytes of UTF-8")
 	case len(m.Family.GetBodies()) > (wire.MaxChain+2)*wire.NamedBodyLength, // a step's call has no place in a chain
-		len(m.Chain) > wire.MaxChain+1 || slices.ContainsFunc(m.Chain, func(id string) bool { return !wire.ValidID(id) }):
+		len(m.Work) > wire.MaxWork, len(m.Chain) > wire.MaxChain+1 || slices.ContainsFunc(m.Chain, func(id string) bool { return !wire.ValidID(id) }):
 		return badRequest("that is not a chain of actors")
 	case len(m.Body) > wire.MaxBody && m.Method != wire.SocketMethod: // whose body is a message and a little more
 		return wire.Errorf(wire.CodeTooLarge, "a body is at most %d bytes", wire.MaxBody)
@@ -62,8 +62,10 @@ func validateOp(m *wire.Request) *wire.Error {
 	return nil
 }
 
-// betweenTasks reports whether a call is one host's word to another about a task. Only a host's request has a chain.
-func betweenTasks(m *wire.Request) bool { return m.Method == wire.TaskMethod && len(m.Chain) > 0 }
+// betweenHosts reports whether a call is one host's word to another, which runs no handler. Only a host's request has a chain.
+func betweenHosts(m *wire.Request) bool {
+	return (m.Method == wire.TaskMethod || m.Method == wire.OwedMethod) && len(m.Chain) > 0
+}
 
 func badRequest(detail string) *wire.Error {
 	return &wire.Error{Code: wire.CodeBadRequest, Detail: detail}

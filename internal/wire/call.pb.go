@@ -111,57 +111,6 @@ func (Op) EnumDescriptor() ([]byte, []int) {
 	return file_berth_v1_call_proto_rawDescGZIP(), []int{0}
 }
 
-type Reply_Effect int32
-
-const (
-	Reply_EFFECT_UNSPECIFIED Reply_Effect = 0
-	// The call has written, or has led to a write, and the receipt of that is fresh.
-	Reply_KEPT Reply_Effect = 1
-	// A call that it led to may have written.
-	Reply_UNKNOWN Reply_Effect = 2
-)
-
-// Enum value maps for Reply_Effect.
-var (
-	Reply_Effect_name = map[int32]string{
-		0: "EFFECT_UNSPECIFIED",
-		1: "KEPT",
-		2: "UNKNOWN",
-	}
-	Reply_Effect_value = map[string]int32{
-		"EFFECT_UNSPECIFIED": 0,
-		"KEPT":               1,
-		"UNKNOWN":            2,
-	}
-)
-
-func (x Reply_Effect) Enum() *Reply_Effect {
-	p := new(Reply_Effect)
-	*p = x
-	return p
-}
-
-func (x Reply_Effect) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Reply_Effect) Descriptor() protoreflect.EnumDescriptor {
-	return file_berth_v1_call_proto_enumTypes[1].Descriptor()
-}
-
-func (Reply_Effect) Type() protoreflect.EnumType {
-	return &file_berth_v1_call_proto_enumTypes[1]
-}
-
-func (x Reply_Effect) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Reply_Effect.Descriptor instead.
-func (Reply_Effect) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{3, 0}
-}
-
 // Request goes from a client to a gateway. A call goes on, in the same shape,
 // to a gateway of the actor's home and then to its host.
 type Request struct {
@@ -216,9 +165,12 @@ type Request struct {
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
 	// Of a call by an actor, unless its own key is that of its family. A client's is ignored.
 	Family *Family `protobuf:"bytes,42,opt,name=family,proto3" json:"family,omitempty"`
-	// Of a call by an actor: it, or one that led to it, may have taken effect this long ago, and its receipt may have expired since.
-	// A client's is ignored.
-	UnheardMs uint64 `protobuf:"varint,43,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	// Of a call by an actor: an encoded Work, if Berth repeats the work that made it, or one that led to it.
+	// Its receipt is then kept until that work is over. A client's is ignored.
+	Work []byte `protobuf:"bytes,44,opt,name=work,proto3" json:"work,omitempty"`
+	// Of a call by an actor: it fails with "idempotency_key_reused" if it would write, as do those that it leads to.
+	// A gateway then gives a host its method after a "?", so that one which does not know this runs nothing. A client's is ignored.
+	OnlyReads bool `protobuf:"varint,45,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"`
 	// An earlier attempt at the same operation was admitted, so an overloaded gateway has more room for this one.
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
@@ -436,11 +388,18 @@ func (x *Request) GetFamily() *Family {
 	return nil
 }
 
-func (x *Request) GetUnheardMs() uint64 {
+func (x *Request) GetWork() []byte {
 	if x != nil {
-		return x.UnheardMs
+		return x.Work
 	}
-	return 0
+	return nil
+}
+
+func (x *Request) GetOnlyReads() bool {
+	if x != nil {
+		return x.OnlyReads
+	}
+	return false
 }
 
 func (x *Request) GetResumed() bool {
@@ -577,6 +536,60 @@ func (x *Family) GetBodies() string {
 	return ""
 }
 
+// Work is an alarm, a step or a hook that Berth repeats until it is done. See "Calls between actors" in docs/host-protocol.md.
+type Work struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The full key of the actor that owes it.
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name          []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Work) Reset() {
+	*x = Work{}
+	mi := &file_berth_v1_call_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Work) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Work) ProtoMessage() {}
+
+func (x *Work) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_call_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Work.ProtoReflect.Descriptor instead.
+func (*Work) Descriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Work) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Work) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // Trace is W3C Trace Context's two headers. A gateway drops one that is long, or not printable ASCII.
 type Trace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -588,7 +601,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_berth_v1_call_proto_msgTypes[2]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +613,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[2]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +626,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Trace) GetParent() string {
@@ -664,16 +677,14 @@ type Reply struct {
 	// The state that this shows is in two datacenters. It is set by the gateway that has waited for that, or by the host of a replicated kind.
 	Replicated bool `protobuf:"varint,17,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	// Host to gateway, for a call with `replicated`: the home's name for the last Save of the state that this shows.
-	LastSave []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
-	// Only for a call by an actor that has keep_receipt.
-	Effect        Reply_Effect `protobuf:"varint,43,opt,name=effect,proto3,enum=berth.v1.Reply_Effect" json:"effect,omitempty"`
+	LastSave      []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_berth_v1_call_proto_msgTypes[3]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +696,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[3]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +709,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetSeq() uint64 {
@@ -827,13 +838,6 @@ func (x *Reply) GetLastSave() []byte {
 	return nil
 }
 
-func (x *Reply) GetEffect() Reply_Effect {
-	if x != nil {
-		return x.Effect
-	}
-	return Reply_EFFECT_UNSPECIFIED
-}
-
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of the codes in internal/wire/errors.go, which also says which are retryable.
@@ -859,7 +863,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +875,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +888,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Error) GetCode() string {
@@ -958,7 +962,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +974,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +987,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ticket) GetDatacenter() uint32 {
@@ -1064,7 +1068,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1080,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1093,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -1287,7 +1291,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_berth_v1_call_proto_msgTypes[7]
+	mi := &file_berth_v1_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1303,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[7]
+	mi := &file_berth_v1_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1316,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -1424,7 +1428,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xed\a\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x81\b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1458,9 +1462,10 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12(\n" +
-	"\x06family\x18* \x01(\v2\x10.berth.v1.FamilyR\x06family\x12\x1d\n" +
+	"\x06family\x18* \x01(\v2\x10.berth.v1.FamilyR\x06family\x12\x12\n" +
+	"\x04work\x18, \x01(\fR\x04work\x12\x1d\n" +
 	"\n" +
-	"unheard_ms\x18+ \x01(\x04R\tunheardMs\x12\x18\n" +
+	"only_reads\x18- \x01(\bR\tonlyReads\x12\x18\n" +
 	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
 	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
@@ -1476,10 +1481,13 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06Family\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\rR\x05named\x12\x16\n" +
-	"\x06bodies\x18\x03 \x01(\tR\x06bodies\"5\n" +
+	"\x06bodies\x18\x03 \x01(\tR\x06bodies\",\n" +
+	"\x04Work\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xe4\x04\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xfb\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1505,12 +1513,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"replicated\x18\x11 \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
-	"\tlast_save\x18\x12 \x01(\fR\blastSave\x12.\n" +
-	"\x06effect\x18+ \x01(\x0e2\x16.berth.v1.Reply.EffectR\x06effect\"7\n" +
-	"\x06Effect\x12\x16\n" +
-	"\x12EFFECT_UNSPECIFIED\x10\x00\x12\b\n" +
-	"\x04KEPT\x10\x01\x12\v\n" +
-	"\aUNKNOWN\x10\x02J\x04\b\x10\x10\x11\"\xd2\x01\n" +
+	"\tlast_save\x18\x12 \x01(\fR\blastSaveJ\x04\b\x10\x10\x11\"\xd2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1610,41 +1613,40 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 	return file_berth_v1_call_proto_rawDescData
 }
 
-var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_berth_v1_call_proto_goTypes = []any{
-	(Op)(0),           // 0: berth.v1.Op
-	(Reply_Effect)(0), // 1: berth.v1.Reply.Effect
-	(*Request)(nil),   // 2: berth.v1.Request
-	(*Family)(nil),    // 3: berth.v1.Family
-	(*Trace)(nil),     // 4: berth.v1.Trace
-	(*Reply)(nil),     // 5: berth.v1.Reply
-	(*Error)(nil),     // 6: berth.v1.Error
-	(*Ticket)(nil),    // 7: berth.v1.Ticket
-	(*Ask)(nil),       // 8: berth.v1.Ask
-	(*Answer)(nil),    // 9: berth.v1.Answer
-	(*Binding)(nil),   // 10: berth.v1.Binding
+	(Op)(0),         // 0: berth.v1.Op
+	(*Request)(nil), // 1: berth.v1.Request
+	(*Family)(nil),  // 2: berth.v1.Family
+	(*Work)(nil),    // 3: berth.v1.Work
+	(*Trace)(nil),   // 4: berth.v1.Trace
+	(*Reply)(nil),   // 5: berth.v1.Reply
+	(*Error)(nil),   // 6: berth.v1.Error
+	(*Ticket)(nil),  // 7: berth.v1.Ticket
+	(*Ask)(nil),     // 8: berth.v1.Ask
+	(*Answer)(nil),  // 9: berth.v1.Answer
+	(*Binding)(nil), // 10: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
-	3,  // 1: berth.v1.Request.family:type_name -> berth.v1.Family
+	2,  // 1: berth.v1.Request.family:type_name -> berth.v1.Family
 	4,  // 2: berth.v1.Request.trace:type_name -> berth.v1.Trace
 	6,  // 3: berth.v1.Reply.error:type_name -> berth.v1.Error
 	10, // 4: berth.v1.Reply.binding:type_name -> berth.v1.Binding
-	1,  // 5: berth.v1.Reply.effect:type_name -> berth.v1.Reply.Effect
-	0,  // 6: berth.v1.Ask.op:type_name -> berth.v1.Op
-	10, // 7: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	7,  // 8: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
-	6,  // 9: berth.v1.Answer.error:type_name -> berth.v1.Error
-	10, // 10: berth.v1.Answer.binding:type_name -> berth.v1.Binding
-	5,  // 11: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	10, // 12: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
-	7,  // 13: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	0,  // 5: berth.v1.Ask.op:type_name -> berth.v1.Op
+	10, // 6: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	7,  // 7: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
+	6,  // 8: berth.v1.Answer.error:type_name -> berth.v1.Error
+	10, // 9: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	5,  // 10: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
+	10, // 11: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	7,  // 12: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_call_proto_init() }
@@ -1658,8 +1660,8 @@ func file_berth_v1_call_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

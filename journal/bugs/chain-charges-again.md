@@ -1,9 +1,9 @@
-# A call at the end of a chain takes effect again after a long gap
+# A call at the end of a chain took effect again after a long gap
 
-**This bug is open.** Found by an outside test of repeated work. An alarm called an order, which called its stock and then a busy wallet. The work then failed, and for 11 minutes later tries failed between the two calls. The wallet was then charged again, with no error. It showed in 8 of 8 cases, in both SDKs, and 0.2.0 has it too.
+Found by an outside test of repeated work. An alarm called an order, which called its stock and then a busy wallet. The work then failed, and for 11 minutes later tries failed between the two calls. The wallet was then charged again, with no error. It showed in 8 of 8 cases, in both SDKs, and 0.2.0 has it too.
 
-**Cause,** by reading only. The stock's renewed receipt makes the order's reply say that receipts were kept (`effectToTell`). So `noteResult` refreshes the alarm's note while the wallet's receipt expires.
+**The cause.** The alarm had one note for its call. The stock's renewed receipt made the order's reply say that receipts were kept, so the note was refreshed while the wallet's receipt expired.
 
-**Left to try.** Refresh a note only if every call behind it was renewed, which needs the actor in the middle to know what its earlier runs sent.
+**The fix.** Notes are gone. Every call in the chain names the alarm, and [its receipt lasts until that is over](../repeated-work.md), which also has the cost.
 
-**Test.** `TestAChainThatKeepsFailingBetweenTwoCallsChargesOnce` shows it, and is expected to fail.
+**The tests.** `TestAChainThatKeepsFailingBetweenTwoCallsChargesOnce`, and its like in `repeated-work.test.ts`.

@@ -8,7 +8,7 @@ Found by an outside test that built a product from the documents.
 
 **The fix.** A repeat by another actor saves a kept receipt anew, with its marks, if that is over 30 s old. The longest back-off of any work is now 4 minutes, so one try may miss its call.
 To have only the caller remember its replies lost: the actor that fails may be in the middle of a chain, where it saves nothing.
-Longer gaps need [a note at the caller](../repeated-work.md).
+For longer gaps, [a receipt lasts until its work is over](../repeated-work.md). Renewal is left for hooks for waking, and for calls that pass an older node.
 
 **The tests.** `TestAnAlarmThatKeepsFailingChargesOnce` and `repeated-work.test.ts`.
 

@@ -6,8 +6,6 @@ Found by an outside test of repeated work.
 
 **The cause.** A note was found by the call's idempotency key, which names the body. The repeat got a new note, and the target's marks had expired.
 
-**The fix.** Calls with one ID, actor and method share a note. A reply in a note is saved with the start of its call's key, or one body would be told of another's success.
+**The fix.** At first, calls with one ID, actor and method shared a note. Notes are gone now, and [the target's marks last until the work is over](../repeated-work.md).
 
-**The tests.** `TestANamedCallWithAnotherBodySaysThatItWasSentLongAgo` and `repeated-work.test.ts`.
-
-**The cost.** 16 bytes in each note that has a reply. No release has saved notes.
+**The tests.** `TestANamedCallWithAnotherBodyIsRefusedAfterALongGap` and `repeated-work.test.ts`.

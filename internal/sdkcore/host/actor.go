@@ -166,6 +166,7 @@ func (s *Shard) advance(a *actor) {
 	if w.outcalls != nil {
 		s.pursue(w.outcalls)
 	}
+	s.askWhatIsOwed(a)
 	if a.cache != nil {
 		s.askForPage(w.page)
 		s.askForPage(a.tasks.valuesPage())
@@ -173,7 +174,7 @@ func (s *Shard) advance(a *actor) {
 	s.lineUp(a, a.bulkyQuestion())
 	s.ask(a)
 	if a.phase == serving {
-		if w.quiet() && a.tasks.quiet() && w.page == nil {
+		if w.quiet() && a.tasks.quiet() && w.page == nil && len(a.receipts.questions()) == 0 {
 			s.disengage(a)
 		}
 		s.arm(a)
@@ -249,6 +250,7 @@ func (s *Shard) stop(a *actor) {
 	a.phase = stopping
 	w.early.resumeOverdue(w, never)
 	a.tasks.stop()
+	a.receipts.eachQuestion(s.dropOutcalls)
 	s.turnAway(&w.recalling)
 	s.turnAway(&w.queued)
 	if w.farewell == nothingOwed && a.kind.Sleeps {
@@ -275,6 +277,7 @@ func (s *Shard) evict(a *actor) {
 		return
 	}
 	a.tasks.drop()
+	a.receipts.eachQuestion(s.dropOutcalls)
 	if w := a.work; w != nil {
 		if c := w.running; c != nil {
 			s.abandon(c)
@@ -312,7 +315,7 @@ func (s *Shard) evict(a *actor) {
 func (s *Shard) arm(a *actor) {
 	due := max(a.receipts.nextExpiry(), s.now+1) // those that one step has left wait for another
 	if a.work == nil {
-		due = min(due, a.sleepAt())
+		due = min(due, a.sleepAt(), a.nextQuestion())
 	}
 	if a.size.Receipts >= wire.ReceiptStep { // its namespace may run short of room for them
 		due = min(due, s.now+wire.BriefReceiptLife)
@@ -335,6 +338,9 @@ func (s *Shard) onTimer(a *actor) {
 	}
 	s.dropReceipts(a)
 	switch frees := a.work == nil && s.freesReceipts(a); {
+	case s.now >= a.nextQuestion():
+		s.engage(a)
+		s.advance(a)
 	case frees && len(a.receipts.spent) > 0:
 		s.saveAge(a)
 	case a.work != nil || s.now < a.sleepAt():

@@ -36,13 +36,21 @@ func (c *Call) receiptKey() string {
 
 // wasAnswered reports whether a call has one of those marks.
 func (s *Shard) wasAnswered(c *Call) bool {
-	if !c.hasCallersKey() || !s.notesCalls && c.actor.work.outcalls != nil { // an older node drops onlyReads, so its calls may write
+	if !c.hasCallersKey() || !s.passesOnlyReads && c.actor.work.outcalls != nil { // an older node drops OnlyReads, so its calls may write
 		return false
 	}
 	withReply, without := answerMarks(c.Request.IdempotencyKey)
 	_, short := c.actor.receipts.find(withReply, s.now)
 	_, long := c.actor.receipts.find(without, s.now)
 	return short || long
+}
+
+// onlyReads reports whether a handler's writes would be refused. So must those of its calls be, or half of its work would be done.
+func (s *Shard) onlyReads(c *Call) bool { return c.Request.OnlyReads || s.wasAnswered(c) }
+
+// refusesWrite reports whether a call that may only read has failed for that. A host of an earlier release does not find its method.
+func refusesWrite(err *wire.Error) bool {
+	return err.GetCode() == wire.CodeKeyReused || err.GetCode() == wire.CodeUnknownMethod
 }
 
 var errAnswered = wire.Errorf(wire.CodeKeyReused,

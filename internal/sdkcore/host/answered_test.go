@@ -59,7 +59,8 @@ func TestARepeatOfACallThatChangedNothingLetsNoOtherActorWrite(t *testing.T) {
 	buy()
 	s.callWallet()
 	charge := wallet.request(s.inner.IdempotencyKey)
-	charge.KeepReceipt, charge.UnheardMs = true, s.inner.UnheardMs
+	charge.KeepReceipt, charge.OnlyReads = true, s.inner.OnlyReads
+	charge.Method = wire.OnlyReadsPrefix + charge.Method
 	wallet.hear(nodeA, charge)
 	if wallet.finish("paid", "n=1"); wallet.reply.GetError().GetCode() != wire.CodeKeyReused {
 		t.Fatalf("the wallet answers {%v}", wallet.reply)
@@ -69,4 +70,12 @@ func TestARepeatOfACallThatChangedNothingLetsNoOtherActorWrite(t *testing.T) {
 	s.finish("the charge failed")
 	s.renew()
 	s.want("#2 sold out")
+
+	buy()
+	s.callWallet()
+	s.hear(s.leader, &wire.Reply{Seq: s.inner.Seq, Error: wire.Errorf(wire.CodeUnknownMethod, "says a host of an earlier release")})
+	s.skip()
+	s.finish("the charge failed")
+	s.renew()
+	s.want("#3 sold out")
 }

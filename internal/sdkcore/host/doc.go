@@ -32,7 +32,7 @@
 // use up before it says that first word (shard/ticket.go, node/httpapi/stream.go: useTicket).
 //
 // For a handler's call to another actor, the host is the client, and the node that leads the calling actor's shard is
-// the gateway (outcall.go). Work that Berth repeats first saves a note of each call (sent.go).
+// the gateway (outcall.go). The calls of work that Berth repeats name it (owed.go), and their receipts last as long (lasting.go).
 //
 // # A task
 //

@@ -103,8 +103,8 @@ func (s *Shard) refuseClash(c *Call) bool {
 	if mark == "" {
 		return false
 	}
-	if found, _ := c.actor.receipts.find(mark, s.now); s.wantsRenewal(c, found) {
-		c.actor.work.backlog.addMarks(kept, mark)
+	if s.wantsRenewal(c, mark) {
+		c.actor.work.backlog.addMarks(c, kept, mark)
 	}
 	s.hold(c.actor.work.queued.pop(), nil, mayBeDone(detail))
 	s.flush(c.actor)
@@ -126,13 +126,13 @@ func marksOf(family *wire.Family) []string {
 	return marks
 }
 
-func (b *backlog) addMarks(class int, marks ...string) {
+func (b *backlog) addMarks(of *Call, class int, marks ...string) {
 	for _, mark := range marks {
 		if b.marks == nil {
 			b.marks = map[string]bool{}
 		}
 		b.marks[mark] = true
-		b.writers[class] = append(b.writers[class], &Call{Request: &wire.Request{IdempotencyKey: mark}})
-		b.receiptBytes += receiptSize(mark, nil)
+		b.writers[class] = append(b.writers[class], &Call{Request: &wire.Request{IdempotencyKey: mark, Work: of.Request.Work}})
+		b.receiptBytes += receiptSize(mark, nil) + len(of.Request.Work)
 	}
 }

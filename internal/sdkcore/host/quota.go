@@ -151,7 +151,7 @@ func (s *Shard) couldNotWake(a *actor) bool {
 // freesReceipts reports whether an actor should stay awake for its receipts to expire, since its namespace is short of room for them.
 func (s *Shard) freesReceipts(a *actor) bool {
 	q := s.quotas[wire.NamespaceOf(a.key)]
-	return q != nil && q.freesReceipts && a.size.Receipts >= wire.ReceiptStep && a.receipts.any()
+	return q != nil && q.freesReceipts && a.size.Receipts >= wire.ReceiptStep && a.receipts.mayShrink(s.now)
 }
 
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned

@@ -13,9 +13,14 @@ import (
 const renewAfter = 30 * time.Second
 
 // wantsRenewal reports whether a receipt or a mark that another actor's call has found is to be saved anew.
-// Berth repeats some work without end, and the first repeat after the receipt had expired would take effect again.
-func (s *Shard) wantsRenewal(c *Call, found slotUse) bool {
-	return c.mayRecur() && found.expires-s.now < receiptLife[kept]-renewAfter && c.actor.work.backlog.size() < maxBacklog && !s.shortOfRoom(c.actor)
+// That is for repeats whose work has no name, such as a hook for waking that keeps failing, or whose name an older node has dropped.
+func (s *Shard) wantsRenewal(c *Call, key string) bool {
+	a := c.actor
+	if !c.mayRecur() || a.receipts.lasts(key) {
+		return false
+	}
+	found, _ := a.receipts.find(key, s.now)
+	return found.expires-s.now < receiptLife[kept]-renewAfter && a.work.backlog.size() < maxBacklog && !s.shortOfRoom(a)
 }
 
 // mayRecur reports whether an actor has made the call, and may make it again much later.
@@ -57,7 +62,7 @@ func (s *Shard) recallAgain(a *actor) {
 		w.recalls = nil
 	}
 	w.recalling.filter(func(c *Call) bool {
-		if s.now >= min(c.expires, c.receipt.expires) {
+		if s.now >= c.expires || s.now >= c.receipt.expires && !a.receipts.lasts(c.receiptKey()) {
 			s.timeOut(c)
 			s.forget(c)
 			return false
@@ -87,7 +92,7 @@ func (s *Shard) onRecalled(m *wire.Recalled) {
 		}
 		delete(a.work.recalls, sl.number)
 		if first.idempotencyKey == c.receiptKey() {
-			if s.wantsRenewal(c, c.receipt) {
+			if s.wantsRenewal(c, first.idempotencyKey) {
 				a.work.backlog.addReceipt(c, first.reply)
 			}
 			s.hold(c, first.reply, nil)

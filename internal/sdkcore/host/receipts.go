@@ -47,8 +47,8 @@ type receipts struct {
 
 	fencedUntil time.Duration // the age at which its last saved fence expires. Most actors have none to look for.
 
-	memory *memoryFences // nil unless room has been short, or state was lost
-	notes  *notes        // nil until it has any
+	memory  *memoryFences // nil unless room has been short, or state was lost
+	lasting *lasting      // nil unless it has receipts of work that Berth repeats
 }
 
 // receipt has no pointers, so the garbage collector skips it.
@@ -108,17 +108,23 @@ func (r *receipts) count() int {
 	if r.many != nil {
 		count += r.many.count
 	}
+	if r.lasting != nil {
+		count += r.lasting.count
+	}
 	return count
 }
 
 func (r *receipts) any() bool { return r != nil && r.count()+len(r.spent) > 0 }
 
-// find returns a call's receipt, with its expiry on this host's clock.
+// find returns a call's receipt, with its expiry on this host's clock. For one that lasts, that may be past.
 func (r *receipts) find(idempotencyKey string, now time.Duration) (slotUse, bool) {
 	if r.count() == 0 {
 		return slotUse{}, false
 	}
 	key, age := digestOf(idempotencyKey), now-r.born
+	if found, ok := r.lasting.find(key); ok {
+		return slotUse{found.slot, r.born + found.expires}, true
+	}
 	if r.many != nil {
 		found, ok := r.many.index[key]
 		return slotUse{found.slot, r.born + found.expires}, ok && age < found.expires
@@ -153,6 +159,9 @@ func (r *receipts) nextExpiry() time.Duration {
 // addSlot takes slots in any order, but is cheapest if each expires after the last of its class.
 func (r *receipts) addSlot(sl slot) {
 	use, live := slotUse{sl.number, sl.savedAt + receiptLife[sl.class]}, &r.live[sl.class]
+	if r.next = max(r.next, sl.number+1); sl.class == kept && r.addLasting(sl, use) {
+		return
+	}
 	if n := len(*live); n >= receiptsPerStep || n > 0 && (*live)[n-1].expires > use.expires {
 		r.ensureIndex()
 		heap.Push(&r.many.earlier, *live)
@@ -169,7 +178,6 @@ func (r *receipts) addSlot(sl slot) {
 			r.ensureIndex()
 		}
 	})
-	r.next = max(r.next, sl.number+1)
 }
 
 func (r *receipts) ensureIndex() {

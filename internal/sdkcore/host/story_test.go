@@ -125,9 +125,7 @@ func describe(entries []*wire.Entry) (text string) {
 		case wire.AlarmPrefix, wire.DueKey[0]:
 			name = describeAlarm(e)
 		case prefixReceipt:
-			if name = "note"; len(e.Key) == wire.SlotKeyLength {
-				name = fmt.Sprint("slot", e.Key[8])
-			}
+			name = fmt.Sprint("slot", e.Key[8])
 		}
 		if e.Deleted {
 			name = "-" + name

@@ -352,7 +352,7 @@ func (s *Shard) CallFromStep(now time.Duration, try *Try, key, method string, bo
 		return
 	}
 	s.inRun(now, r, func() {
-		from := callOrigin{actor: r.k.a, key: try.Key, work: try.step.work(), keepReceipt: true, replicated: r.Kind.Replicated}
+		from := callOrigin{actor: r.k.a, key: try.Key, work: r.k.a.workNamed(try.step.work()), keepReceipt: true, replicated: r.Kind.Replicated}
 		s.addOutcall(r.k.caller(&try.calls), from, "", key, method, body, nil, done)
 	})
 }

@@ -178,34 +178,95 @@ test("a call is not repeated after a long gap", async () => {
     failingAlarm(async (c) => (c.now() === 0 || c.now() > HOUR / 2) && pay(c));
   deepEqual(await withGap((c) => charge(c, 1)), { total: 1, done: true });
   deepEqual(await withGap((c) => throughRelay(c, 1)), { total: 1, done: true });
-  deepEqual(await withGap((c) => charge(c, 2000)), { total: 2000, done: false }, "a reply that is too long to keep");
+  deepEqual(await withGap((c) => charge(c, 2000)), { total: 2000, done: true }, "a long reply");
   deepEqual(await withGap((c) => charge(c, c.now() === 0 ? 1 : 10)), { total: 11, done: true }, "a new call");
 });
 
-test("a call says that its host died long ago", async () => {
+test("an alarm is owed until its end is saved", async () => {
   const invoice = actor({
     name: "invoice",
     methods: { issue: (c) => c.alarms.set("due", 0) },
     onAlarm: (c) => charge(c, 1),
   });
   const first = await Story.awake(invoice);
-  await first.hear(UPGRADED);
   await first.call("issue");
   await first.saved(1);
-  deepEqual(await first.ring(), ["save 2"]);
-  await first.saved(2);
-  equal((await innerCall(first))?.unheardMs, 0n);
+  deepEqual(await first.ring(), ["request"], "it saves nothing, so a full disk makes no difference");
+  const work = (await innerCall(first))?.work;
 
   const next = new Story(invoice);
-  next.time += HOUR;
+  const ask = () => next.call("$owed", { idempotencyKey: "", body: work });
   await next.lease();
-  await next.hear(UPGRADED);
   await next.state(first.saves.flatMap(({ entries }) => entries));
+  deepEqual(await ask(), ["reply 1: true"]);
   await next.ring();
   const call = await innerCall(next);
-  equal(call?.unheardMs, BigInt(HOUR));
+  deepEqual(call?.work, work);
   await next.hear(create(wire.ReplySchema, { seq: call?.seq }));
-  equal(next.saves[0]?.receiptBytes, first.saves[0]?.receiptBytes, "the note goes with its alarm");
+  deepEqual([await ask(), await next.saved(1)], [[], ["reply 2: false"]]);
+});
+
+for (const [name, answer, kept] of [
+  ["it is owed", { body: Buffer.from("true") }, true],
+  ["nobody answers", undefined, true],
+  ["its actor has an old host", { error: { code: "unknown_method" } }, true],
+  ["it is over", { body: Buffer.from("false") }, false],
+  ["its actor is destroyed", { error: { code: "not_found" } }, false],
+] as const) {
+  test(`a receipt of repeated work is ${kept ? "kept" : "freed"} if ${name}`, async () => {
+    const story = await Story.awake(
+      actor({ name: "till", state: { n: 0 }, sleepAfter: 1e9, methods: { add: (c) => ++c.state.n } }),
+    );
+    const work = toBinary(
+      wire.WorkSchema,
+      create(wire.WorkSchema, { key: "default/invoice/a", name: Buffer.from("l1.1/due") }),
+    );
+    const call = () => story.call("add", { idempotencyKey: "a".repeat(64), keepReceipt: true, work });
+    const pass = async (time: number) => {
+      await story.wait(time);
+      await story.lease();
+      await story.wait(100);
+    };
+    await call();
+    await story.saved(1);
+    await pass(9 * MINUTE);
+    equal(story.requests.length, 0);
+    await pass(2 * MINUTE);
+    const [question] = story.requests;
+    deepEqual([question?.key, question?.method, question?.noCreate], ["default/invoice/a", "$owed", true]);
+    if (answer) await story.hear(create(wire.ReplySchema, { seq: question?.seq, ...answer }));
+    await pass(HOUR);
+    deepEqual(await call(), [kept ? "recall" : "save 2"]);
+    await pass(HOUR);
+    await story.order(wire.Order_Kind.EVICT);
+    equal(story.shard.host.receipts.left, 1000);
+  });
+}
+
+test("a chain that keeps failing between two calls charges once, though its wallet restarts", async () => {
+  const order = actor({
+    name: "order",
+    methods: {
+      async place(c) {
+        await c.actor<Wallet>("wallet", "stock").call.charge(1);
+        if (c.now() === 0 || c.now() >= HOUR) await charge(c, 1);
+        if (c.now() < HOUR) throw new Error("the mail is down");
+      },
+    },
+  });
+  const invoice = actor({
+    name: "invoice",
+    methods: { issue: (c) => c.alarms.set("due", 0) },
+    onAlarm: (c) => c.actor<typeof order>("order", "a").call.place(),
+  });
+  const cluster = new TestCluster([wallet, order, invoice], { now: 0, log });
+  const ann = cluster.actor(wallet, "ann");
+  await cluster.actor(invoice, "a").call.issue();
+  await cluster.advance(MINUTE);
+  ann.crash();
+  await ann.call.charge(0);
+  await cluster.advance(HOUR + 10 * MINUTE);
+  deepEqual([ann.state.total, cluster.actor(invoice, "a").alarms], [1, []]);
 });
 
 test("a step that fails long after its call does not make that again", async () => {
@@ -241,15 +302,15 @@ test("a step that meets a held actor loses no try", async () => {
   const story = await Story.awake(order);
   await story.hear(UPGRADED);
   await story.call("place");
-  for (const seq of [1, 2]) await story.saved(seq);
+  await story.saved(1);
   const error = { code: "held_for_restore" };
   await story.hear(create(wire.ReplySchema, { seq: (await innerCall(story))?.seq, error }));
   giveUp("the wallet is held");
   await story.said();
-  await story.saved(3);
+  await story.saved(2);
   await story.wait(1000);
   await story.ring();
-  await story.saved(4);
+  await story.saved(3);
   equal(tries, 2);
 });
 
@@ -284,7 +345,7 @@ test("a named call with another body is refused after a long gap", async () => {
   deepEqual(await failingAlarm(pay), { total: 1, done: false });
 });
 
-test("an actor that may have forgotten a call lets no other write for it", async () => {
+test("an actor in the middle of a chain does not run again after a long gap", async () => {
   const billing = actor({
     name: "billing",
     state: { issued: 0 },
@@ -304,30 +365,6 @@ test("an actor that may have forgotten a call lets no other write for it", async
   await cluster.advance(HOUR + 10 * MINUTE);
   await cluster.actor(wallet, "2").call.charge(0);
   deepEqual([cluster.actor(wallet, "1").state.total, cluster.actor(wallet, "2").state.total], [1, 0]);
-});
-
-test("only the first call of a replicated alarm waits for a copy", async () => {
-  const invoice = actor({
-    name: "invoice",
-    durability: "replicated",
-    methods: { issue() {} },
-    async onAlarm(c) {
-      for (const cents of [1, 2]) await charge(c, cents);
-    },
-  });
-  const story = new Story(invoice);
-  const value = toBinary(wire.AlarmSchema, create(wire.AlarmSchema, { token: "1.4" }));
-  const copied = () => story.hear(create(wire.CopyConfirmedSchema, { id: "id", generation: 1n }));
-  await story.lease();
-  await story.hear(UPGRADED);
-  await story.state([create(wire.EntrySchema, { key: Buffer.from("lbill"), value })]);
-  await copied();
-  await story.ring();
-  await story.saved(1);
-  equal(story.requests.length, 0);
-  await copied();
-  await story.hear(create(wire.ReplySchema, { seq: (await innerCall(story))?.seq }));
-  equal(String((await innerCall(story))?.body), "2");
 });
 
 test("a replicated alarm that has failed for long may still make a new call", async () => {

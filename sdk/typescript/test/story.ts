@@ -96,12 +96,7 @@ export class Story {
     return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries, crashes, ...loss }));
   }
 
-  call(
-    method: string,
-    more: Partial<
-      Pick<wire.Request, "idempotencyKey" | "stream" | "stateSent" | "timeoutMs" | "timeoutFrom" | "repeat" | "fence">
-    > = {},
-  ) {
+  call(method: string, more: Exclude<MessageInitShape<typeof wire.RequestSchema>, wire.Request> = {}) {
     const request = {
       ...this.#named,
       op: wire.Op.CALL,

@@ -22,12 +22,18 @@ const markOf = (idempotencyKey: Bytes): Bytes => `?${idempotencyKey.replaceAll("
 const hasCallersKey = ({ request }: Call): boolean =>
   request.keepReceipt && !request.briefReply && request.idempotencyKey !== "" && !mayRecur(request) && !request.stream;
 
-export function wasAnswered({ storage, shard }: Actor, call: Call): boolean {
+function wasAnswered({ storage, shard }: Actor, call: Call): boolean {
   if (!hasCallersKey(call)) return false;
-  if (call.called && !shard.notesCalls) return false; // an older node drops ONLY_READS, so its calls may write
+  if (call.called && !shard.passesOnlyReads) return false; // an older node drops onlyReads, so its calls may write
   const mark = markOf(call.idempotencyKey);
   return storage.remembers(mark) || storage.remembers(markOf(mark));
 }
+
+/** Whether a handler's writes would be refused. So must those of its calls be, or half of its work would be done. */
+export const onlyReads = (actor: Actor, call: Call): boolean => call.request.onlyReads || wasAnswered(actor, call);
+
+/** Whether a call that may only read has failed for that. A host of an earlier release does not find its method. */
+export const refusesWrite = (code: string): boolean => code === ANSWERED.code || code === "unknown_method";
 
 /** Has the first reply read for a call that has failed with ANSWERED, and reports whether that was kept. */
 export function recallAnswer({ storage, calls, shard }: Actor, call: Call): boolean {

@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { newReply } from "../wire/generated/codec.js";
-import { ErrorSchema, type Reply, Reply_Effect, type Request, type Ring } from "../wire/messages.js";
+import { ErrorSchema, type Reply, type Request, type Ring } from "../wire/messages.js";
 import type { Generation } from "./actor.js";
 import { type Bytes, fromText } from "./bytes.js";
 import { Failure, type Host, microseconds, NO_REPLY, type Outcome } from "./host.js";
@@ -35,8 +35,6 @@ export class Call {
   outcome: Outcome = NO_REPLY;
   /** It wrote, now or in an earlier attempt. */
   wrote = false;
-  /** Of its calls to other actors. */
-  led = Reply_Effect.EFFECT_UNSPECIFIED;
   /** One of its attempts says that others may be on their way. */
   repeat: boolean;
   /** The latest fence that any of its attempts may pass. */

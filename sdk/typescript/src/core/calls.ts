@@ -1,15 +1,16 @@
 import { create } from "@bufbuild/protobuf";
 import { toMilliseconds } from "../wire/frame.js";
 import { newRequest } from "../wire/generated/codec.js";
-import { RecallSchema, Reply_Effect, type Request, RequestSchema, type Ring } from "../wire/messages.js";
+import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
 import { MayBeDone } from "./family.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
+import { OWED_METHOD } from "./owed.js";
 import { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
-import { mayRecur, wantsRenewal } from "./renewal.js";
+import { wantsRenewal } from "./renewal.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { answerDownload, SOCKET_METHOD } from "./sockets.js";
 import type { Transaction } from "./submit.js";
@@ -78,6 +79,7 @@ export class Calls {
 
   /** Queues a call, or joins it to an earlier attempt, or refuses it. */
   admit(attempt: Attempt, request: Request): void {
+    if (request.onlyReads) request.method = request.method.replace(/^\?/, "");
     const from = Math.min(attempt.arrived, toMilliseconds(request.timeoutFrom) || attempt.arrived);
     const call = new Call(request, from + Math.min(request.timeoutMs || MAX_TIMEOUT, MAX_TIMEOUT));
     const earlier = this.#byKey.get(withoutFingerprint(call.idempotencyKey));
@@ -90,8 +92,9 @@ export class Calls {
       this.#answer(attempt, piece, false);
       return;
     }
-    // No handler waits for the report of a lost send, or for a word about a task.
-    const waitedFor = request.method !== SOCKET_METHOD && request.method !== TASK_METHOD;
+    // No handler waits for the report of a lost send, or for a word about a task or other work.
+    const waitedFor =
+      request.method !== SOCKET_METHOD && request.method !== TASK_METHOD && request.method !== OWED_METHOD;
     const cycle = waitedFor && (request.chain.length > MAX_CHAIN || request.chain.includes(this.#actor.id));
     const refusal = cycle
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
@@ -295,7 +298,7 @@ export class Calls {
     this.#heldBytes -= call.reply.length;
     if (call.ring) this.#ringing = false;
     call.answered = true;
-    if (!call.transaction?.wasIdle?.()) this.lastUsed = now;
+    if (!call.transaction?.wasIdle?.() && call.request.method !== OWED_METHOD) this.lastUsed = now;
   }
 
   #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, released?: Call, now = this.#now()): void {
@@ -306,7 +309,6 @@ export class Calls {
     if (released && reply.error) reply.error.endsDoubt = released.fenced && released.canEndDoubt;
     if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";
     if (released?.request.replicated) reply.lastSave = toArray(this.#actor.storage.lastSave);
-    if (released && mayRecur(released.request)) reply.effect = released.wrote ? Reply_Effect.KEPT : released.led;
     shard.send(attempt.node, reply);
   }
 

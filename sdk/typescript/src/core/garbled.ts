@@ -64,3 +64,12 @@ function read(entry: Entry): unknown {
       return undefined;
   }
 }
+
+/** For a message that another host made, which may be any program. */
+export function unlessGarbled<T>(decode: () => T): T | undefined {
+  try {
+    return decode();
+  } catch {
+    return undefined;
+  }
+}

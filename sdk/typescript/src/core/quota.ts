@@ -157,9 +157,9 @@ export class Quotas {
   }
 
   /** Whether an actor should stay awake for its receipts to expire, since its namespace is short of room for them. */
-  freesReceipts({ key, storage: { receipts } }: Actor): boolean {
+  freesReceipts({ key, shard, storage: { receipts } }: Actor): boolean {
     const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;
-    return Boolean(quota?.freesReceipts && receipts && receipts.bytes >= RECEIPT_STEP);
+    return Boolean(quota?.freesReceipts && receipts?.mayShrink(shard.host.now()) && receipts.bytes >= RECEIPT_STEP);
   }
 
   /** Takes room for a task's write that is part of no turn, or returns the quota that refuses it. */

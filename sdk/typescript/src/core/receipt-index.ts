@@ -7,6 +7,13 @@ import type { Bytes } from "./bytes.js";
 /** The number of a record. No record has the number 0. */
 export type Ref = number;
 
+/** A list of records. */
+export interface Run {
+  first: Ref;
+  last: Ref;
+  count: number;
+}
+
 /** The part of a slot that each of its records has. */
 export interface SlotUse {
   readonly number: number;

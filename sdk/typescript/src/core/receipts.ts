@@ -4,7 +4,8 @@
 import { toMilliseconds, toNanoseconds } from "../wire/frame.js";
 import type { Bytes } from "./bytes.js";
 import type { Call } from "./call.js";
-import { ReceiptIndex, type Ref } from "./receipt-index.js";
+import { type LastingSlot, LastingSlots } from "./lasting-slots.js";
+import { ReceiptIndex, type Run } from "./receipt-index.js";
 import {
   fenceKey,
   isFenceKey,
@@ -28,15 +29,8 @@ const FREED_PER_STEP = 4096;
 export interface Slot {
   readonly number: number;
   readonly savedAt: bigint;
-  /** On this host's clock. */
+  /** On this host's clock. It is infinite for a receipt of repeated work. */
   readonly expires: number;
-}
-
-/** Records in the order of their expiry. */
-interface Run {
-  first: Ref;
-  last: Ref;
-  count: number;
 }
 
 const NONE: readonly number[] = [];
@@ -46,6 +40,9 @@ const index = new ReceiptIndex();
 export interface Allowance {
   left: number;
 }
+
+/** How many receipts take as much memory. */
+const weightOf = ({ count, work }: LastingSlot): number => count + 1 + (work.length >> 8);
 
 const isFenced = (call: Pick<Call, "fenced">): boolean => call.fenced;
 
@@ -57,10 +54,13 @@ export class Receipts {
   /** How much of that they have taken. */
   #taken = 0;
   #owner = index.newOwner();
-  /** None is empty. A page that is loaded may begin another, so that slots are never sorted as a whole. */
+  /** Each is in the order of expiry, and none is empty. A page that is loaded may begin another, so that slots are never sorted as a whole. */
   #runs: Run[] = [];
   /** By class: the run that the next slot joins, unless it expires before the last did. */
   readonly #open: (Run | undefined)[] = [undefined, undefined];
+  #lasting: LastingSlots | undefined;
+  /** The age by which each slot has expired, or been due for its first question. */
+  #lastExpiry = 0;
   /** The age at which its last saved fence expires. Most actors have none to look for. */
   #fencedUntil = Number.NEGATIVE_INFINITY;
   /** No slot expires before this age. */
@@ -95,7 +95,9 @@ export class Receipts {
     this.#allowance.left += this.#taken;
     this.#taken = 0;
     for (const { first, last, count } of this.#runs) index.free(first, last, count);
+    for (const { first, last, count } of this.#lasting ?? []) index.free(first, last, count);
     this.#runs = [];
+    this.#lasting = undefined;
     this.#open.fill(undefined);
     this.#owner = index.newOwner();
   }
@@ -106,6 +108,30 @@ export class Receipts {
 
   get hasSlots(): boolean {
     return this.#taken + this.#spent.length > 0;
+  }
+
+  get anyLasting(): boolean {
+    return this.#lasting !== undefined;
+  }
+
+  /** Whether staying awake would free any. It would not free those whose work has been found to be owed. */
+  mayShrink(now: number): boolean {
+    return this.#runs.length + this.#spent.length > 0 || this.age(now) <= this.#lastExpiry;
+  }
+
+  /** Returns a slot of repeated work that is to be asked about, and then kept or freed. */
+  takeDue(now: number): LastingSlot | undefined {
+    return this.#lasting?.take(this.age(now));
+  }
+
+  keep(slot: LastingSlot, now: number): void {
+    this.#lasting?.add(slot, this.age(now) + LIFE[1]);
+  }
+
+  free(slot: LastingSlot): void {
+    this.#lasting?.delete(slot);
+    this.#take(-weightOf(slot));
+    while (slot.count > 0) this.#dropFirst(slot);
   }
 
   age(now: number): number {
@@ -144,12 +170,13 @@ export class Receipts {
   }
 
   /** Returns the slot to save them in: an expired one if there is one. */
-  add(receiptClass: ReceiptClass, receipts: readonly Receipt[], savedAt: bigint): SavedSlot {
+  add(receiptClass: ReceiptClass, receipts: readonly Receipt[], savedAt: bigint, work?: Bytes): SavedSlot {
     const reused = this.#spent.pop();
     this.bytes -= reused?.bytes ?? 0;
     const number = reused?.number ?? this.#nextNumber;
     const keys = receipts.map((receipt) => withoutFingerprint(receipt.idempotencyKey));
-    this.#enter({ number, receiptClass, savedAt, keys, bytes: slotSize(receipts) });
+    if (work) keys.shift();
+    this.#enter({ number, receiptClass, savedAt, keys, work, bytes: slotSize(receipts) });
     return { number, receiptClass, savedAt, receipts };
   }
 
@@ -159,19 +186,12 @@ export class Receipts {
     let freed = 0;
     this.#firstExpiry = Number.POSITIVE_INFINITY;
     for (const run of this.#runs) {
-      for (; run.count > 0 && this.#born + index.until(run.first) <= now && freed < FREED_PER_STEP; freed++) {
-        const ref = run.first;
-        const bytes = index.slotBytes(ref);
-        if (bytes > 0) this.#spent.push({ number: index.number(ref), bytes });
-        run.first = index.next(ref);
-        run.count--;
-        index.remove(ref);
-      }
+      for (; run.count > 0 && this.#born + index.until(run.first) <= now && freed < FREED_PER_STEP; freed++)
+        this.#dropFirst(run);
       if (run.count > 0) this.#firstExpiry = Math.min(this.#firstExpiry, index.until(run.first));
     }
     if (this.#runs.some((run) => run.count === 0)) this.#runs = this.#runs.filter((run) => run.count > 0);
-    this.#allowance.left += freed;
-    this.#taken -= freed;
+    this.#take(-freed);
     return now < this.#born + this.#firstExpiry;
   }
 
@@ -192,14 +212,11 @@ export class Receipts {
     return surplus.map((slot) => slot.number);
   }
 
-  #enter({ number, receiptClass, savedAt, keys, bytes }: SlotKeys): void {
+  #enter({ number, receiptClass, savedAt, keys, work, bytes }: SlotKeys): void {
     const until = toMilliseconds(savedAt) + LIFE[receiptClass];
-    const use = { number, savedAt, until };
-    let run = this.#open[receiptClass];
-    if (!run || run.count === 0 || index.until(run.last) > until) {
-      run = this.#open[receiptClass] = { first: 0, last: 0, count: 0 };
-      this.#runs.push(run);
-    }
+    const use = { number, savedAt, until: work ? Number.POSITIVE_INFINITY : until };
+    const lasting = work ? { first: 0, last: 0, count: 0, work } : undefined;
+    const run = lasting ?? this.#runFor(receiptClass, until);
     const records = Math.max(keys.length, 1); // a slot with no receipt must be deleted too
     for (let i = 0; i < records; i++) {
       const key = keys[i];
@@ -208,10 +225,37 @@ export class Receipts {
       run.first ||= run.last;
     }
     run.count += records;
-    this.#firstExpiry = Math.min(this.#firstExpiry, until);
     this.bytes += bytes;
     this.#nextNumber = Math.max(this.#nextNumber, number + 1);
-    this.#allowance.left -= records;
-    this.#taken += records;
+    this.#lastExpiry = Math.max(this.#lastExpiry, until);
+    this.#take(lasting ? weightOf(lasting) : records);
+    if (!lasting) return;
+    this.#lasting ??= new LastingSlots();
+    this.#lasting.add(lasting, until);
+  }
+
+  #runFor(receiptClass: ReceiptClass, until: number): Run {
+    let run = this.#open[receiptClass];
+    if (!run || run.count === 0 || index.until(run.last) > until) {
+      run = this.#open[receiptClass] = { first: 0, last: 0, count: 0 };
+      this.#runs.push(run);
+    }
+    this.#firstExpiry = Math.min(this.#firstExpiry, until);
+    return run;
+  }
+
+  /** A slot is spent with its last receipt. */
+  #dropFirst(run: Run): void {
+    const ref = run.first;
+    const bytes = index.slotBytes(ref);
+    if (bytes > 0) this.#spent.push({ number: index.number(ref), bytes });
+    run.first = index.next(ref);
+    run.count--;
+    index.remove(ref);
+  }
+
+  #take(count: number): void {
+    this.#allowance.left -= count;
+    this.#taken += count;
   }
 }

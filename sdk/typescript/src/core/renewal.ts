@@ -1,4 +1,5 @@
-// Berth repeats some work without end, and the first repeat of a call after its receipt had expired would take effect again.
+// A repeat renews its receipt. That is for work that has no name (see owed.ts), such as a hook for waking that keeps failing,
+// or whose name an older node has dropped.
 
 import type { Request } from "../wire/messages.js";
 import type { Actor } from "./actor.js";

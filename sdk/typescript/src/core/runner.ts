@@ -1,6 +1,6 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
-import { ANSWERED, markAnswer, recallAnswer, wasAnswered } from "./answered.js";
+import { ANSWERED, markAnswer, onlyReads, recallAnswer } from "./answered.js";
 import { OUTLIVED_REPLY, wroteMark } from "./brief-reply.js";
 import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
@@ -8,7 +8,6 @@ import { TIMED_OUT } from "./calls.js";
 import { OutOfTurn } from "./early.js";
 import { Excuses } from "./excuses.js";
 import { clashOf, isInner } from "./family.js";
-import { MAY_BE_FORGOTTEN, mayHaveForgotten } from "./forgotten.js";
 import {
   Failure,
   Fenced,
@@ -23,6 +22,7 @@ import {
 } from "./host.js";
 import { measureWrites } from "./keys.js";
 import { asHandler, asHost, failHost } from "./origin.js";
+import { answerOwed, OWED_METHOD } from "./owed.js";
 import { wantsRenewal } from "./renewal.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
@@ -209,7 +209,7 @@ export class Runner {
     const { ring, transaction, request, idempotencyKey, fence: named } = call;
     const { storage, shard } = this.#actor;
     // Only now that the call has no receipt, since an earlier host may have had the method, and saved this call.
-    if (!ring && !transaction && !kind.methods.has(request.method))
+    if (!ring && !transaction && !kind.methods.has(request.method) && request.method !== OWED_METHOD)
       return new Failure("unknown_method", `${kind.name} has no method "${request.method}"`);
     const clash = isInner(request) && clashOf(request, (key) => storage.remembers(key));
     if (clash) {
@@ -222,6 +222,7 @@ export class Runner {
     const fence = storage.fence(idempotencyKey, now);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
+    if (request.method === OWED_METHOD) return answerOwed(this.#actor, request.body);
     if (storage.lost && !kind.hooks.has("$restore"))
       return new Failure("state_lost", LOST + (storage.stateAsOf === undefined ? NOT_AFRESH : UNACCEPTED));
     if (transaction) return transaction.answer?.() ?? transaction.task;
@@ -367,8 +368,7 @@ export class Runner {
 
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {
     if (returned instanceof Failure) return returned;
-    if (wrote && call && wasAnswered(this.#actor, call)) return ANSWERED;
-    if (wrote && call && mayHaveForgotten(this.#actor, call.request)) return MAY_BE_FORGOTTEN;
+    if (wrote && call && onlyReads(this.#actor, call)) return ANSWERED;
     if (wrote && call?.idempotencyKey && this.#actor.storage.receiptsAreTooMany) {
       return new Failure("overloaded", "this actor's host remembers too many recent writes");
     }

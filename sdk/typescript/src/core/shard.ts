@@ -37,8 +37,8 @@ const SILENT_TICKS = 3;
 /** One host's share of one shard: a lease, and the actors that run under it. */
 export class Shard {
   term = 0n;
-  /** Every node passes on what the notes of calls need: see sent.ts. */
-  notesCalls = false;
+  /** Every node passes on a request's `onlyReads`. */
+  passesOnlyReads = false;
   /** The node that spoke in that term, or 0. */
   leader = 0;
   /** How often the host has connected to a leader anew. */
@@ -276,7 +276,7 @@ export class Shard {
     const lapsed = !this.leased;
     this.#lapsedTicks = 0;
     this.tasks.allowed ||= m.clusterVersion >= 2;
-    this.notesCalls ||= m.clusterVersion >= 3;
+    this.passesOnlyReads ||= m.clusterVersion >= 3;
     this.#leasedUntil = Math.max(this.#leasedUntil, toMilliseconds(m.askedAt + m.duration));
     if (this.failover.extend(m) || lapsed) this.#advanceAll();
   }

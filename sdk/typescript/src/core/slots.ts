@@ -40,6 +40,9 @@ export const fenceKey = (idempotencyKey: Bytes): Bytes => `!${idempotencyKey.rep
 
 export const isFenceKey = (key: Bytes): boolean => key[0] === "!";
 
+/** With a request's `work` after it, this is the first key in a slot of repeated work. No UTF-8 has it. */
+export const WORK_MARK = "\xff";
+
 export interface Receipt {
   readonly idempotencyKey: Bytes;
   readonly reply: Uint8Array;
@@ -149,6 +152,8 @@ export function decodeSlot(entry: Entry): SavedSlot | undefined {
 export interface SlotKeys extends Omit<SavedSlot, "receipts"> {
   /** Without their fingerprints. */
   readonly keys: readonly Bytes[];
+  /** What its mark names, if it has one. That is not among the keys. */
+  readonly work?: Bytes | undefined;
   /** As slotSize has it. */
   readonly bytes: number;
 }
@@ -156,12 +161,17 @@ export interface SlotKeys extends Omit<SavedSlot, "receipts"> {
 /** Makes only one object for each receipt, since an actor that wakes may have millions. */
 export function decodeSlotKeys(entry: Entry): SlotKeys | undefined {
   const keys: Bytes[] = [];
+  let work: Bytes | undefined;
   const slot = parseSlot(entry, (value, keyAt, keyEnd) => {
+    if (keys.length === 0 && !work && value[0] === 1 && keyEnd > keyAt && value[keyAt] === WORK_MARK.charCodeAt(0)) {
+      work = value.toString("latin1", keyAt + 1, keyEnd) as Bytes;
+      return;
+    }
     let end = keyAt;
     while (end < keyEnd && value[end] !== 0) end++;
     keys.push(value.toString("latin1", keyAt, end) as Bytes);
   });
-  return slot && { ...slot, keys, bytes: entry.value.length + SLOT_CHARGE };
+  return slot && { ...slot, keys, work, bytes: entry.value.length + SLOT_CHARGE };
 }
 
 export function encodeAge(age: number): Pick<Entry, "key" | "value"> {

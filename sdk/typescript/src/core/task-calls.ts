@@ -3,6 +3,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
+import { unlessGarbled } from "./garbled.js";
 import { Failure, MAX_TIMEOUT, type Outcome } from "./host.js";
 import { asHandler, failHost, type Origin } from "./origin.js";
 import type { Tasks } from "./tasks.js";
@@ -22,8 +23,6 @@ export class TaskCalls implements Origin {
   over = false;
   heldUp = false;
   metHold = false;
-  /** The Save that has the notes of its calls. */
-  after = 0;
   uncaughtErrors = 0;
 
   readonly #tasks: Tasks;
@@ -42,7 +41,7 @@ export class TaskCalls implements Origin {
   }
 
   get maySpeak(): boolean {
-    return this.actor.storage.saved >= this.after && this.actor.leased;
+    return this.actor.leased;
   }
 
   get signal(): AbortSignal {
@@ -131,13 +130,4 @@ export function answerTaskCall(actor: Actor, body: Uint8Array): Uint8Array {
   else if (task.ended) outcome = { ...outcome, ended: true, result: task.view.result, error: task.record.error };
   else outcome.untold = !task.waiters.add(call.waiter);
   return toBinary(wire.TaskOutcomeSchema, outcome);
-}
-
-/** Another host made the message, and may be any program. */
-function unlessGarbled<T>(decode: () => T): T | undefined {
-  try {
-    return decode();
-  } catch {
-    return undefined;
-  }
 }
