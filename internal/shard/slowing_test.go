@@ -1,11 +1,11 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // floodStage has more writers than its sender's window can carry. They pause when the home says so, as hosts do.
@@ -40,7 +40,6 @@ func (s *floodStage) flood(d time.Duration, perSecond int) {
 }
 
 func TestWritersThatOutrunTheCopyAreSlowed(t *testing.T) {
-	knownbug.Expect(t, "scan-outlasts-the-slowing", `the lag reached [12]\d\.\d+s, with \d{4} writes and [1-9]\d* pauses`)
 	s := newFloodStage(t)
 	s.flood(30*time.Second, 400)
 	t.Log(s.longestLag, s.writes, s.paused)
@@ -73,5 +72,54 @@ func TestASeedingSlowsNobody(t *testing.T) {
 	s.run(500 * time.Millisecond)
 	if s.flood(6*time.Second, 50); s.paused > 0 || s.longestLag < 3*time.Second {
 		t.Fatalf("%d pauses, at a lag of %v", s.paused, s.longestLag)
+	}
+}
+
+// keepWriting has each actor save again once its last Save is answered, whatever the home says of a pause. So do alarms,
+// tasks, sockets and older hosts. It returns the longest time for which one had to wait.
+func (s *floodStage) keepWriting(savers []*saver, d time.Duration) (longestWait time.Duration) {
+	sentAt := map[string]time.Duration{}
+	s.onSaved = func(m *wire.Saved) { delete(sentAt, m.Id) }
+	for end := s.now + d; s.now < end; s.run(20 * time.Millisecond) {
+		s.longestLag = max(s.longestLag, s.lag())
+		if pause, _ := s.leaders[0].sender.WritePause("default"); pause > 0 {
+			s.paused++
+		}
+		for _, w := range savers {
+			if at, waits := sentAt[w.state.Id]; waits {
+				longestWait = max(longestWait, s.now-at)
+				continue
+			}
+			sentAt[w.state.Id], w.size = s.now, w.size+8<<10
+			s.save(w, &wire.Entry{Key: fmt.Append(nil, "u", w.saves), Value: make([]byte, 8<<10)})
+			s.writes++
+		}
+	}
+	return longestWait
+}
+
+func TestWritersThatHeedNoPauseAreSlowedAndNobodyIsRefused(t *testing.T) {
+	s := newFloodStage(t)
+	wait := s.keepWriting(s.savers[:8], 30*time.Second)
+	t.Log(s.longestLag, s.writes, s.paused, wait)
+	if s.paused > 0 || s.longestLag > 10*time.Second || s.writes < 500 || wait > 3*time.Second {
+		t.Fatalf("the lag reached %v, with %d writes, %d pauses and a wait of %v", s.longestLag, s.writes, s.paused, wait)
+	}
+}
+
+func TestACutLetsGoOfTheSavesThatWaitForTheCopy(t *testing.T) {
+	s := newFloodStage(t)
+	s.keepWriting(s.savers[:200], 6*time.Second)
+	if !s.leaders[0].sender.Delays("default") {
+		t.Fatal("no Save waits")
+	}
+	s.loses = isDeltas
+	if s.run(1300 * time.Millisecond); s.leaders[0].sender.Delays("default") {
+		t.Fatal("Saves still wait")
+	}
+	for _, w := range s.savers[:200] {
+		if last := s.leaders[0].states.Last(w.state.Id); last.Seq != w.saves {
+			t.Fatalf("%d of %d Saves were written", last.Seq, w.saves)
+		}
 	}
 }

@@ -30,6 +30,6 @@ Two options were rejected untried. Reporting the lag to gateways as a backlog wo
 
 In one run, which counted only Saves, the lag stayed at or under 4.3 s for 75 s, and the oldest lost write was under 0.1 s old.
 
-It costs writers about half of the copy's rate while they are slowed, and a method that only sometimes writes may have a read refused. Older hosts ignore the field. Alarms, tasks and sockets' messages are not slowed, and [a long scan](scan-outlasts-the-slowing.md) can still hold the lag high.
+It costs writers about half of the copy's rate while they are slowed, and a method that only sometimes writes may have a read refused. It slowed only calls, by refusing them, and [began too late](scan-outlasts-the-slowing.md). [A line of Saves at the home](standby-never-catches-up.md) has since replaced most of it.
 
 The tests are `slowing_test.go`, in `internal/shard` and `internal/sdkcore/host`, and `slowing.test.ts`.

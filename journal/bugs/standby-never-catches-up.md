@@ -1,9 +1,25 @@
-# Work that is no call can outrun the copy
+# Work that was no call could outrun the copy
 
-**This bug is open.** A reading of the documents and the journal found it [written down as a limit](overload-starves-the-copy.md). Alarms, tasks, sockets' messages and older hosts are not slowed when they outrun the copy, so what a lost home takes with it has no bound.
+**Found by** a reading of the documents and the journal, where it was [written down as a limit](overload-starves-the-copy.md).
 
-**Cause.** A host obeys a namespace's `write_pause` only when it admits a call, and an older host ignores it.
+**How it showed.** Alarms, tasks, sockets' messages and older hosts were not slowed, so what a lost home took with it had no bound. Calls, meanwhile, were refused where a short wait would have done.
 
-**Left to try.** Put off alarms, steps and sockets' messages during the pause.
+**Causes.** The only brake was `write_pause`, which a host obeys when it admits a call.
+The new test found a second. A growing state whose Saves had found no room was sent whole, and any whole state in pages excused the lag. Eight such writers were never slowed, and the lag was 29.8 s after 30.
 
-**Test.** `TestAPauseForTheCopyHoldsBackAnAlarmThatKeepsWriting` shows it, and is expected to fail.
+**Fix.** The home keeps a slowed namespace's Saves in a line before it writes them (`standby/send_line.go`). An actor has one Save in flight and releases nothing without it, so that covers every writer, and needs nothing of hosts.
+To the rest of the protocol it is a delay in the network. The line counts against the memory for Saves that wait to commit, and empties within a second of the last acknowledgement.
+
+- `write_pause` is set only while the line would take over 2 s. Callers who come faster than it moves must be refused or time out, and a refusal leaves no doubt.
+- A Save's price follows the lag, and the slowing lasts while anyone waits. With a fixed price and a switch, writers would run free each time that the copy had caught up.
+- A whole state excuses nothing once its Saves are dropped, and its pages count as progress.
+
+| Option | Verdict |
+|---|---|
+| Hosts put off alarms, steps and messages | Not built. It is three rules in each SDK, and misses older hosts. |
+| Write the Save, and delay only its answer | Not built. Each of very many actors would still write once, unslowed. |
+
+**Tests.** `TestWritersThatHeedNoPauseAreSlowedAndNobodyIsRefused` and `TestACutLetsGoOfTheSavesThatWaitForTheCopy`, in `internal/shard`. The first has a lag of at most 8.8 s, against 29.8 s.
+It replaces an expected failure that asked a host to hold back an alarm whose Saves were answered at once, which a home no longer does.
+
+**Cost.** While a namespace is slowed, its deletes and hooks wait too, and so does a read behind its own actor's write. No format changes.

@@ -96,6 +96,7 @@ type actor struct {
 	saved      uint64 // the last Save taken in this term
 	refused    bool   // one could not be taken, so the generation is being ended
 	dropped    bool   // its latest found no room, and will be repeated
+	delayed    bool   // its latest waits for the copy to catch up
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
 	beforeSaves states.Known // the number of its state, while saved is 0
@@ -182,9 +183,9 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.pages.onRead(from, m)
 	case *wire.Save:
 		if onlyOutput(m) {
-			h.t.AtNextTick(func() { h.onSave(from, m) })
+			h.t.AtNextTick(func() { h.onSave(from, m, false) })
 		} else {
-			h.onSave(from, m)
+			h.onSave(from, m, false)
 		}
 	case *wire.Recall:
 		h.onRecall(from, m)

@@ -3,43 +3,86 @@ package standby
 import "time"
 
 // A home can answer writes faster than a window in each round trip carries them away, above all when its own commits are slow,
-// since a frame waits for one. All that the copy lacks would be lost with the home, so the writers are then told to pause.
+// since a frame waits for one. All that the copy lacks would be lost with the home, so Saves then wait for their turn (send_line.go).
 //
 // That must never make a fault elsewhere stop a healthy home. So whatever else holds a copy back excuses its lag, until the
-// watermark has passed that moment, and a pause ends within silentAfter of the last Save that the standby acknowledged.
+// watermark has passed that moment, and a wait ends within silentAfter of the last Save that the standby acknowledged.
 const (
 	// Writers are slowed once the lag has been over slowAbove for slowAfter. That is time enough to make up for a short cut.
 	slowAbove, slowAfter = 1500 * time.Millisecond, time.Second
 	// A Save weighs this much beside its bytes, so that many small ones count too.
 	saveWeight = 4 << 10
+	// These bound slowing.price.
+	lowestPrice, highestPrice = 0.5, 8
 )
 
-// slowing is what decides whether one namespace's writers must pause.
+// amount counts Saves and their bytes apart, or a scan's probes would pay for large Saves.
+type amount struct{ saves, bytes float64 }
+
+func oneSave(bytes int) amount { return amount{1, float64(bytes)} }
+
+func (a amount) plus(b amount) amount { return amount{a.saves + b.saves, a.bytes + b.bytes} }
+
+func (a amount) times(n float64) amount { return amount{a.saves * n, a.bytes * n} }
+
+func (a amount) minus(b amount) amount { return a.plus(b.times(-1)) }
+
+func (a amount) atLeast(b amount) amount { return amount{max(a.saves, b.saves), max(a.bytes, b.bytes)} }
+
+func (a amount) exceeds(b amount) bool { return a.saves > b.saves || a.bytes > b.bytes }
+
+// slowing is what decides how fast one namespace may write.
 type slowing struct {
 	excusedAt time.Duration // when something other than load last held its copy back
 	lateSince time.Duration // or 0
 	weight    int           // of its recent Saves
-	on        bool
-	// While it is on, each Save is paid for by the acknowledgement of two. So writers keep half of the rate that is copied.
-	// Bytes count too, or a scan's probes would pay for large Saves.
-	owedSaves, owedBytes int
+	copied    amount        // in about the last second
+	excess    amount        // by how much its writes have outrun a stream that kept advancing, since a Save was first overdue
+
+	// While it is on, each Save is paid for by the acknowledgement of price times as much.
+	on       bool
+	price    float64
+	owed     amount        // negative if acknowledgements have paid in advance
+	waitedAt time.Duration // when a Save last had to wait
 }
 
 func (w *slowing) wrote(bytes int) {
+	w.excess = w.excess.plus(oneSave(bytes))
 	if w.weight += saveWeight + bytes; w.on {
-		w.owedSaves, w.owedBytes = w.owedSaves+2, w.owedBytes+2*bytes
+		w.owed = w.owed.plus(oneSave(bytes).times(w.price))
 	}
+}
+
+func (w *slowing) inDebt() bool { return w.owed.exceeds(amount{}) }
+
+// reprice runs at each tick. Writers get the rate that is copied at a lag of slowAbove, more below that, and less above it.
+func (w *slowing) reprice(lag time.Duration) {
+	behind := float64(lag) / float64(slowAbove)
+	w.price = min(max(behind*behind, lowestPrice), highestPrice)
+	w.owed = w.owed.atLeast(w.copied.times(-1))
+	if lag < slowAbove { // there may be too little left to copy to pay a debt
+		w.owed = amount{min(w.owed.saves, 0), min(w.owed.bytes, 0)}
+	}
+	if !w.on {
+		w.owed = amount{}
+	}
+	w.weight, w.copied = w.weight*15/16, w.copied.times(1-sendEvery.Seconds())
 }
 
 // noteCopied follows the standby's acknowledgement of a delta of some size, which covers an actor's first Saves.
 func (s *sender) noteCopied(a *queued, saves, sent int) {
-	s.main.advancedAt = s.t.Now
-	w, written := &a.namespace.slowing, 0
+	written := 0
 	for _, save := range a.saves[:saves] {
 		written += save.bytes
 	}
-	w.owedSaves = max(0, w.owedSaves-max(1, saves+a.dropped))
-	w.owedBytes = max(0, w.owedBytes-max(sent, written))
+	s.noteAdvance(a.namespace, max(1, saves+a.dropped), max(sent, written))
+}
+
+// noteAdvance lets bytes pay for Saves too, or small writers would all but stop while a large state has the stream.
+func (s *sender) noteAdvance(ns *namespace, saves, bytes int) {
+	s.main.advancedAt = s.t.Now
+	w, paid := &ns.slowing, amount{float64(max(saves, bytes/saveWeight)), float64(bytes)}
+	w.copied, w.owed, w.excess = w.copied.plus(paid), w.owed.minus(paid), w.excess.minus(paid).atLeast(amount{})
 }
 
 // reviewSlowing runs at each tick, once the lags are known.
@@ -68,18 +111,24 @@ func (s *sender) reviewSlowing() {
 			w.lateSince = now
 		}
 		heavy := w.weight > 0 && 2*w.weight*writers >= all
-		if w.on = heavy && w.lateSince != 0 && o.advancedAt >= w.lateSince+slowAfter; !w.on {
-			w.owedSaves, w.owedBytes = 0, 0
+		if ns.lag < overdueAfter || ns.mark.at <= w.excusedAt || now-o.advancedAt > 2*sendEvery {
+			w.excess = amount{}
 		}
-		w.weight = w.weight * 15 / 16
+		late := w.lateSince != 0 && o.advancedAt >= w.lateSince+slowAfter
+		// At ten times the copy's rate, the seconds that it takes to be late would leave ten times as many of lag.
+		boundToBeLate := w.excess.exceeds(w.copied.times(slowAbove.Seconds()))
+		// Writers that it still holds back would otherwise run free, each time that the copy had caught up.
+		needed := w.on && ns.mark.at > w.excusedAt && now-w.waitedAt < slowAfter
+		w.on = heavy && (late || boundToBeLate || needed)
+		w.reprice(ns.lag)
 	}
 }
 
 // heldBack reports whether an actor's copy waits for something that fewer writes would not hasten: a recovery, a decision,
-// a holder that refuses it, or the whole of a large state.
+// a holder that refuses it, or the whole of a large state whose Saves have all found room.
 func (s *sender) heldBack(a *queued) bool {
 	refused := a.notBefore > a.oldest.at
-	return refused || a.upload != nil && a.upload.changes == nil || s.dir.InFlight(a.binding.Key) || s.Withheld(a.binding)
+	return refused || a.upload != nil && a.upload.changes == nil && a.dropped == 0 || s.dir.InFlight(a.binding.Key) || s.Withheld(a.binding)
 }
 
 // advancing returns for how much longer the stream counts as advancing, if nothing more is acknowledged.
@@ -88,17 +137,4 @@ func (o *outbound) advancing() time.Duration {
 		return 0
 	}
 	return max(0, o.advancedAt+silentAfter-o.s.t.Now)
-}
-
-// WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
-func (g *Senders) WritePause(name string) (pause time.Duration, slowed bool) {
-	s := g.ofNamespace(name)
-	ns := s.copied[name]
-	if ns == nil || !ns.slowing.on {
-		return 0, false
-	}
-	if ns.slowing.owedSaves > 0 || ns.slowing.owedBytes > 0 {
-		pause = s.main.advancing()
-	}
-	return pause, true
 }

@@ -1,0 +1,85 @@
+package standby
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/base/timer"
+)
+
+// While a namespace is in debt (send_slow.go), its Saves wait in a line before they are written. An actor has one Save in flight
+// and releases nothing without it, so that slows every writer on any host, as a slow disk would.
+//
+// New callers may come faster than any line moves, and would time out in doubt. So hosts refuse them while it is too long.
+const (
+	longestWait = 2 * time.Second
+
+	lineEvery    = 10 * time.Millisecond
+	savesPerStep = 512
+)
+
+// line is one namespace's Saves that wait, oldest first. The home bounds their memory.
+type line struct {
+	waiting []waitingSave
+	total   amount
+	timer   timer.Timer
+}
+
+type waitingSave struct {
+	bytes int
+	write func()
+}
+
+// slowed returns a namespace's slowing, and for how long that lasts if nothing more is acknowledged. It returns nil if there is none.
+func (g *Senders) slowed(name string) (*slowing, time.Duration) {
+	s := g.ofNamespace(name)
+	if ns := s.copied[name]; ns != nil && ns.slowing.on && s.main.advancing() > 0 {
+		return &ns.slowing, s.main.advancing()
+	}
+	return nil, 0
+}
+
+func (g *Senders) mustWait(name string) bool {
+	w, _ := g.slowed(name)
+	if w == nil || !w.inDebt() && g.ofNamespace(name).hasPlace() { // a Save that found none would cost another scan
+		return false
+	}
+	w.waitedAt = g.t.Now
+	return true
+}
+
+// Delays reports whether a namespace's next Save must go through Delay.
+func (g *Senders) Delays(name string) bool { return g.lines[name] != nil || g.mustWait(name) }
+
+// Delay calls write, in a later event, once a Save of so many bytes has its turn.
+func (g *Senders) Delay(name string, bytes int, write func()) {
+	l := g.lines[name]
+	if l == nil {
+		l = new(line)
+		l.timer.Fire = func() { g.advanceLine(name, l) }
+		g.lines[name] = l
+		g.t.Timers.Set(&l.timer, g.t.Now+lineEvery)
+	}
+	l.waiting, l.total = append(l.waiting, waitingSave{bytes, write}), l.total.plus(oneSave(bytes))
+}
+
+func (g *Senders) advanceLine(name string, l *line) {
+	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested() && !g.mustWait(name); n++ {
+		next := l.waiting[0]
+		l.waiting[0], l.waiting, l.total = waitingSave{}, l.waiting[1:], l.total.minus(oneSave(next.bytes))
+		next.write()
+	}
+	if len(l.waiting) == 0 {
+		delete(g.lines, name)
+	} else {
+		g.t.Timers.Set(&l.timer, g.t.Now+lineEvery)
+	}
+}
+
+// WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
+func (g *Senders) WritePause(name string) (pause time.Duration, slowed bool) {
+	w, lasts := g.slowed(name)
+	if l := g.lines[name]; w != nil && l != nil && l.total.times(max(1, w.price)).exceeds(w.copied.times(longestWait.Seconds())) {
+		pause = lasts
+	}
+	return pause, w != nil
+}
