@@ -4,7 +4,6 @@ import (
 	"maps"
 	"testing"
 
-	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
 )
 
