@@ -99,13 +99,17 @@ func await[T, S any](t *Task[S], step *host.Step) (value T, _ error) {
 	done := make(chan *wire.Reply, 1)
 	step.Rank, step.Done = &rank, func(value []byte, err *wire.Error) { done <- &wire.Reply{Body: value, Error: err} }
 	t.shard.do(func(core *host.Shard, now time.Duration) { core.Step(now, t.run, step) })
+	if len(done) > 0 {
+		t.failures.replayed.Add(1)
+	}
 	select {
 	case <-t.Done():
 		return value, t.Err()
 	case outcome := <-done:
 		if e := outcome.Error; e != nil {
-			t.failures.await(t, rank)
-			t.shard.do(func(core *host.Shard, now time.Duration) { core.TookFailure(now, t.run, rank) })
+			t.failures.take(t, rank, func() {
+				t.shard.do(func(core *host.Shard, now time.Duration) { core.TookFailure(now, t.run, rank) })
+			})
 			return value, &StepError{step.Name, e.Code, e.Detail}
 		}
 		return decodeValue[T]("the result of the step "+step.Name, outcome.Body)

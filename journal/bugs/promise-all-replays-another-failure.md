@@ -12,6 +12,10 @@ The first run takes the same way, since two outcomes may come in one Save.
 Nothing shows when a goroutine has done all that it can. So Go orders only failures: one is returned 200 ms after the one before, less for later ones, or after 750 ms if the run never reaches that one (`actor/failures.go`).
 To order every outcome so would make a replay of 10,000 steps take minutes. To order only the failures of steps that overlapped was tried: one goroutine's step can fail before another has begun its own.
 
-**The tests.** `TestALaterRunMeetsTheSameFailureFirst` and `replay.test.ts`.
+An outside test on crowded cores still saw another order once. By reading, three things could use up those times with no fault of the program's. The lead began before the step had taken its shard's lock.
+The 750 ms ran while another goroutine was still replaying the steps before its failure. And a pause of the process counted in full. Now the lead begins as the step returns, the wait starts again at each replayed step, and a pause counts for 10 ms.
+A goroutine that by itself takes longer than its lead to act on a failure is still in a race with the others, as it is in the first run. Only a dump of every goroutine's stack would show that, and that stops the whole host.
+
+**The tests.** `TestALaterRunMeetsTheSameFailureFirst`, `TestAFailureWaitsForAnEarlierOneWhileTheRunReplaysItsSteps` and `replay.test.ts`.
 
 **The cost.** 3 bytes for each step. Outcomes that an earlier release saved come first, in the order of asking.
