@@ -910,7 +910,7 @@ components:
       description: |
         Says that the `Idempotency-Key` is only for retries within 30 s, each with `Berth-Actor-Id`, as one that an SDK chose is.
         A later repeat of a call still writes nothing, but may get `idempotency_key_reused` in place of its reply.
-        A destroy or a move is not remembered in its key's binding.
+        A destroy is not remembered in its key's binding. Nor is a move to the present home of an actor that does not fail over.
       schema: {type: string, enum: [soon]}
 
   headers:

@@ -10,6 +10,12 @@ const ChangeTimeout = timeoutRemote
 // token is how a home knows a repeat of a change.
 func (r *request) token() uint64 { return wire.ChangeToken(r.Op, r.home, r.IdempotencyKey) }
 
+// keepsToken reports whether the binding must remember a change. Over HTTP an attempt at a move may come after a failover,
+// which can lose the history that is among the actor's state. A move that changes nothing is spared that if there can be none.
+func (r *request) keepsToken(b *wire.Binding) bool {
+	return r.KeepReceipt || r.BriefReply && r.Op == wire.Op_MOVE && (b.Home != r.home || b.FailoverLease != 0)
+}
+
 // change asks an actor's home to destroy, move or reschedule it. Naming the version
 // keeps a late duplicate from undoing whatever happens to the key next.
 func (g *Gateway) change(r *request, b *wire.Binding) {
@@ -18,7 +24,7 @@ func (g *Gateway) change(r *request, b *wire.Binding) {
 	}
 	ask := &wire.Ask{
 		Seq: g.next(r), Op: r.Op, Key: r.Key, Id: b.Id, Home: r.home,
-		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.KeepReceipt, Deadline: int64(r.deadline),
+		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.keepsToken(b), Deadline: int64(r.deadline),
 	}
 	r.acts, r.id, r.version = true, b.Id, b.Version
 	g.send(r, wire.LeaderAddr(b.Home), ask, ChangeTimeout)

@@ -135,6 +135,7 @@ type Request struct {
 	KeepReceipt bool `protobuf:"varint,9,opt,name=keep_receipt,json=keepReceipt,proto3" json:"keep_receipt,omitempty"`
 	// With keep_receipt: an SDK chose the key, and only an attempt that was delayed on its way can come much later.
 	// So a long reply gets a brief receipt, and a mark that lasts longer refuses such an attempt.
+	// A move says this without keep_receipt, and is then kept in Binding.moves if a failover could let it be made again.
 	BriefReply bool `protobuf:"varint,30,opt,name=brief_reply,json=briefReply,proto3" json:"brief_reply,omitempty"`
 	NoCreate   bool `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
 	// Of a call: it is answered only once the state that its answer shows is in two datacenters, or fails with "not_replicated".

@@ -126,6 +126,7 @@ func TestRequests(t *testing.T) {
 		{"POST k/call/add?create=false&home=x", "", nil, &wire.Request{Op: wire.Op_CALL, Method: "add", NoCreate: true, Home: "x"}},
 		{"POST k/call/add", "", []string{"idempotency-key: 7"}, &wire.Request{Op: wire.Op_CALL, Method: "add", IdempotencyKey: "7", KeepReceipt: true}},
 		{"POST k/call/add", "", soon, &wire.Request{Op: wire.Op_CALL, Method: "add", IdempotencyKey: "7", KeepReceipt: true, BriefReply: true}},
+		{"POST k/move", `{"home": "eu"}`, soon, &wire.Request{Op: wire.Op_MOVE, Home: "eu", IdempotencyKey: "7", BriefReply: true}},
 		{"DELETE k", "", soon, &wire.Request{Op: wire.Op_DESTROY, IdempotencyKey: "7"}},
 	} {
 		b := &backend{reply: &wire.Reply{}}

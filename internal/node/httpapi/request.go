@@ -108,7 +108,7 @@ func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 			return badRequest("%s needs %s, must be soon, and be given once", headerRepeats, headerIdempotencyKey)
 		}
 		// A call's key must still be kept, since no deadline covers the time that an attempt spends in a proxy or on a cut link.
-		req.KeepReceipt, req.BriefReply = req.Op == wire.Op_CALL, req.Op == wire.Op_CALL
+		req.KeepReceipt, req.BriefReply = req.Op == wire.Op_CALL, req.Op == wire.Op_CALL || req.Op == wire.Op_MOVE
 	}
 	if text := h.Get(headerTimeout); text != "" {
 		ms, err := strconv.ParseUint(text, 10, 32)
