@@ -35,12 +35,15 @@ func newFailureOrder() *failureOrder { return &failureOrder{moved: make(chan str
 func (o *failureOrder) take(ctx context.Context, rank int, took func()) {
 	o.await(ctx, rank)
 	took() // before its lead begins, since this may wait for a busy shard
-	go func() {
-		for left := failureLead / time.Duration(rank+1); left > 0; left -= failureSlice {
-			time.Sleep(min(left, failureSlice))
-		}
+	o.lead(rank, failureLead/time.Duration(rank+1))
+}
+
+func (o *failureOrder) lead(rank int, left time.Duration) {
+	if left <= 0 {
 		o.pass(rank+1, 0)
-	}()
+		return
+	}
+	time.AfterFunc(min(left, failureSlice), func() { o.lead(rank, left-failureSlice) })
 }
 
 func (o *failureOrder) await(ctx context.Context, rank int) {
