@@ -6,9 +6,14 @@
 
 **Fix.** A step's calls are pursued when one is added or answered. With over 16 steps in calls, all are visited at most twice in a tick.
 
-**What is left.** Go now finishes in 2 s. A Node.js host keeps its leases, but on four shared cores it took over 90 s, and two calls to other actors failed.
-It is as slow if 64 actors make those calls, so the likely cause is that all 16,384 start at once, and are repeated. A window on steps' calls has not been tried.
+Go then finished in 2 s. A Node.js host kept its leases, but all 16,384 calls started at once, waited for it for over 3 s, and were repeated.
+So it now has a window of 512 for its steps' calls, in which actors take turns. A call gives up its place after a second, or a cut would stop the steps that call elsewhere.
 
-**Cost.** Such an actor's repeat of a call can be a tick later.
+| Node.js, on three cores of a busy machine | Seconds | Tasks that failed | Neighbours' longest call |
+|---|---|---|---|
+| No window, three runs | 7, 8 and 36 | 5, in the last | 2.3 to 5.4 s, and one failed |
+| The window, four later runs | 5 to 6 | 0 | 0.9 to 1.6 s |
+
+**Cost.** Such an actor's repeat of a call can be a tick later. If all of a Node.js host's steps' calls take over a second, it starts 512 a second.
 
 **Tests.** `TestAsManyStepsAsAnActorMayHaveCallAtOnce`, and `wide-tasks.test.ts`.

@@ -36,3 +36,41 @@ test("an event of one step does not visit the calls of every other", async (t) =
   const ticks = (performance.now() - began) / 50;
   ok(pump.mock.callCount() < (10 + ticks) * steps, `${pump.mock.callCount()} visits`);
 });
+
+test("steps' calls leave a window at a time, and neither slow ones nor a wide actor stop the others", async () => {
+  const arrived: string[] = [];
+  let open = () => {};
+  const gate = new Promise<void>((resolve) => (open = resolve));
+  const other = actor({
+    name: "other",
+    methods: {
+      async get(c) {
+        arrived.push(c.key);
+        await gate;
+      },
+    },
+  });
+  const wide = actor({
+    name: "wide",
+    tasks: {
+      async fan(task, name: string) {
+        const call = (_: unknown, i: number) =>
+          task.step(`call-${i}`, (step) => step.actor<typeof other>("other", `${name}-${i}`).call.get());
+        await Promise.all(Array.from({ length: name === "narrow" ? 1 : 256 }, call));
+      },
+    },
+    methods: { start: (c, name: string) => c.tasks.start("fan", name), hold: () => gate },
+  });
+  const cluster = new TestCluster([wide, other]);
+  const held = cluster.actor(wide, "held").call.hold(); // so that the clock does not wait for the handlers
+  for (let i = 0; i < 6; i++) await cluster.actor(wide, "k").call.start(`${i}`);
+  while (arrived.length < 512) await setImmediate();
+  await cluster.actor(wide, "narrow").call.start("narrow");
+  await cluster.advance(1000);
+  while (arrived.length < 1024) await setImmediate();
+  ok(arrived.slice(0, 1024).includes("narrow-0"));
+  equal(arrived.length, 1024);
+  open();
+  await held;
+  while (arrived.length < 6 * 256 + 1) await setImmediate();
+});

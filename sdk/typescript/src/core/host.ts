@@ -15,6 +15,7 @@ import type { CacheBudget } from "./cache.js";
 import type { Pacer } from "./pacer.js";
 import type { Pauses } from "./pauses.js";
 import type { Allowance } from "./receipts.js";
+import type { StepWindow } from "./step-window.js";
 import type { TaskView } from "./task.js";
 import type { TaskRun } from "./task-step.js";
 import type { Trials } from "./trials.js";
@@ -28,6 +29,7 @@ export interface Host {
   readonly kinds: ReadonlyMap<string, Kind>;
   readonly pacer: Pacer;
   readonly receipts: Allowance;
+  readonly stepWindow?: StepWindow;
   /** Without it, lazy actors keep no key for longer than they must. */
   readonly cache?: CacheBudget;
   /** Without it, suspects run like any other actor, and so are never quarantined. */

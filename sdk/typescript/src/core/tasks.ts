@@ -284,6 +284,7 @@ export class Tasks {
   #pumpCalls(): void {
     const { host, outgoing } = this.actor.shard;
     if (this.callers.size > FEW_CALLERS && host.now() < this.#pumpedAt + TICK_EVERY / 2) return;
+    host.stepWindow?.admit();
     for (const calls of this.callers) outgoing.pump(calls);
     if (this.callers.size > FEW_CALLERS) this.#pumpedAt = host.now();
   }

@@ -8,6 +8,7 @@ import { Pacer } from "../core/pacer.js";
 import { Pauses } from "../core/pauses.js";
 import { sleepLeastRecentlyUsed } from "../core/relief.js";
 import { Shard } from "../core/shard.js";
+import { StepWindow } from "../core/step-window.js";
 import { Trials } from "../core/trials.js";
 import type { ActorDefinition } from "../definition.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
@@ -53,6 +54,7 @@ class Server implements Host {
   readonly name: string;
   datacenter = "";
   readonly pacer = new Pacer(now);
+  readonly stepWindow = new StepWindow(() => this.now());
   readonly receipts: { left: number };
   readonly cache: CacheBudget;
   readonly trials = new Trials(now);

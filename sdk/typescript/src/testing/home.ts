@@ -8,6 +8,7 @@ import { type Host, type Kind, MAX_BODY } from "../core/host.js";
 import { Pacer } from "../core/pacer.js";
 import { Shard } from "../core/shard.js";
 import { SOCKET_METHOD } from "../core/sockets.js";
+import { StepWindow } from "../core/step-window.js";
 import { OUTPUT } from "../core/task.js";
 import { loading } from "../host/loading.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
@@ -43,6 +44,7 @@ export class Home implements Host {
   readonly datacenter = "test";
   /** It counts steps. If it went by real time, the load on the machine would decide what has run by a test's next line. */
   readonly pacer = new Pacer(() => this.#steps++ * STEP);
+  readonly stepWindow = new StepWindow(() => this.now());
   readonly receipts = { left: Number.POSITIVE_INFINITY };
   readonly shard: Shard;
   /** The live actors, by key. */
