@@ -4,6 +4,9 @@
 
 **Cause.** An import claims its keys first, but leaves alone any actor that exists by then. An actor that waits for its state cannot move.
 
-**Left to try.** Fill an actor that has saved nothing, and let a waiting one move. The test has only the early call.
+**Why the early call cannot be helped.** Until the import's claim arrives, the cluster cannot know of it, so the call must create an actor and be answered from empty state.
+To fill that actor afterwards, as the test asks, would break two other promises: that a key which has an actor is left alone, and that no handler sees an imported actor without its state. The import names the key and fails, so nothing is lost in silence.
+
+**Left to try.** Let an actor that waits for its state move. The test has only the early call.
 
 **Test.** `TestAnImportFillsAnActorThatAnEarlyCallHasMade` shows it, and is expected to fail.

@@ -52,3 +52,7 @@ A loop that has no ID, and goes on until it likes an answer, stays as it was. It
 **The cost.** 72 more bytes of marks for each named call in a chain. A program that uses one ID for several bodies now gets an error.
 
 **Still open.** A handler that runs again can write twice to another actor, if its call has no ID and it changes the body or loops until it likes the answer. Give such calls IDs. `TestACallWithNoIDChargesOnceThoughItsBodyChanges` shows it, and is expected to fail.
+
+**Why no host can tell.** Take two alarms. One charges once, with the time in the body. The other charges for the newest unpaid item, and another item comes between its runs.
+Each sends one body in its first run, fails, and sends another in its second, to the same actor and method, with no ID. With the right bytes, every message and saved entry is the same in both.
+The second alarm's new call is promised to run ("another body is another call"), so the first's runs too. Refusing both stops the second for good, and [replaying the first reply](inner-call-wrong-receipt.md) loses its charge.

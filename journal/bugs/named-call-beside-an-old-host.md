@@ -24,4 +24,7 @@ A gateway uses a cached route for such a call only if the home gave it for one. 
 **What is left is 0.1.0's own behaviour,** and in its guarantees. If an old host's loop wrote only at its second try or later, nothing of that write names the family, and "two runs may each write", as they do with no ID.
 And a program that goes back to the old SDK after its calls have had IDs is not protected by the new one.
 
-**Tests.** `TestACallWithAnIDWaitsForTheClustersUpgrade`, and `namedCallsAcrossTheUpgrade` in `e2e`, which has both SDKs beside the released nodes and hosts.
+The target has only a hash of the old call's number, which is unbounded, so only the caller can make that key, and [any list of guesses ends somewhere](aliases-are-a-guess.md).
+Refusing every call with an ID while such a receipt may be left would need to know which release saved a slot. Neither release recorded that.
+
+**Tests.** `TestACallThatAnOldHostRetriedIsNotMadeAgainWithAnID` shows what is left, and is expected to fail. `TestACallWithAnIDWaitsForTheClustersUpgrade`, and `namedCallsAcrossTheUpgrade` in `e2e`, which has both SDKs beside the released nodes and hosts.

@@ -29,3 +29,4 @@ The TypeScript client also refuses a name or method with a slash, where it used 
 **Attacked.** A token for one key was tried on the twin route with a second key, an escaped parameter's name, a semicolon, a key that was escaped twice and an empty one. Each was refused: `TestANarrowedTokenReachesOnlyItsKeyThroughTheQuery`.
 
 **Still open.** Behind a proxy that cleans paths, a plain HTTP request for the key `/report`, even a destroy, reaches `report`. Use the shipped configuration. `TestAKeyInThePathReachesNoOtherActorThroughAProxyThatCleansIt` shows it, and is expected to fail.
+The node gets the very bytes of a true request for `report`, which the API promises to serve. So only taking the key out of every path would end it, and that would break every plain HTTP caller.

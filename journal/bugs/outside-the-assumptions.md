@@ -1,0 +1,11 @@
+# A proxy that resends, and a clock that stops
+
+**This bug is open.** A reading of the documents found it among the guarantees' assumptions. It is what [resent-request-told-no](resent-request-told-no.md) left.
+
+**A proxy that resends.** The first copy takes effect through one node, and its answer is lost. The second reaches a node that is cut off or overloaded, which says `"no"`.
+That node has heard exactly what it would have heard if there had been no first copy, and so has the client. With no first copy, overload is promised to say `"no"`. So one of the two runs must get an answer that breaks a promise.
+A browser's client says `"maybe"` to everything for this reason. A ticket for each request would cost a round trip, and the refusing node would still have to reach whoever knows that it was used.
+
+**A machine that is paused with its clocks.** A host that resumes so has seen nothing that tells the pause from no pause. To be safe it would have to ask its home before each read's answer and each handler's start, and could still be paused just after. Saves are refused in any case.
+
+**The test.** `TestARequestThatAProxyResendsIsNotToldNo` shows the first, and is expected to fail.
