@@ -57,12 +57,14 @@ func (db *DB) attempt(ctx *actor.Context, heap int, sql string, args []any, acce
 	if err != nil {
 		return Result{}, err
 	}
-	release, err := heaps[heap].reserve(ctx)
+	turn, cancel := context.WithCancel(ctx) // so that one goroutine does for all that waits for its end
+	defer cancel()
+	release, err := heaps[heap].reserve(turn)
 	if err != nil {
 		return Result{}, err
 	}
 	defer release()
-	return idle.exec(ctx, ctx.ID(), f, heap, db.migrations, sql, args, accept)
+	return idle.exec(turn, ctx.ID(), f, heap, db.migrations, sql, args, accept)
 }
 
 // exec runs statements on an actor's file, with a connection that it keeps for the next if it can.

@@ -30,6 +30,7 @@ const (
 // conn is a connection to one actor's database, which opens on first use. After any error it must be closed.
 type conn struct {
 	sqlite *sqlite3.Conn
+	memory memory
 	handle handle
 	heap   int // an index of heaps
 
@@ -48,6 +49,9 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 				err = errNoMemory
 			}
 		}
+		if c.memory.halted {
+			err = sqlite3.INTERRUPT
+		}
 		err = cmp.Or(f.err, err)
 	}()
 	c.handle.file, c.wrote, c.refused = f, false, ""
@@ -58,6 +62,7 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 		}
 	}
 	c.sqlite.SetInterrupt(ctx)
+	defer c.memory.haltWith(ctx)()
 	if opens && f.stamp.fromOtherBuild() {
 		if err := c.rebuildIndexes(); err != nil {
 			return result, fmt.Errorf("rebuilding an index that another build of SQLite has filled: %w", err)
@@ -86,7 +91,7 @@ func (c *conn) open() (err error) {
 	c.sqlite.Limit(sqlite3.LIMIT_LENGTH, maxValue)
 	c.sqlite.Limit(sqlite3.LIMIT_LIKE_PATTERN_LENGTH, maxPattern)
 	_, err = c.sqlite.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
-	return cmp.Or(err, fts5.Register(c.sqlite), c.sqlite.SetAuthorizer(c.authorize), c.sqlite.Exec(setup))
+	return cmp.Or(err, c.memory.find(c.sqlite), fts5.Register(c.sqlite), c.sqlite.SetAuthorizer(c.authorize), c.sqlite.Exec(setup))
 }
 
 func (c *conn) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
@@ -148,7 +153,11 @@ func (c *conn) detach() {
 }
 
 func (c *conn) close() {
-	if c != nil && c.sqlite != nil {
+	switch {
+	case c == nil || c.sqlite == nil:
+	case c.memory.halted:
+		_ = c.memory.env.Close() // which frees the memory, and runs nothing in it
+	default:
 		c.detach()
 		_ = c.sqlite.Close() // it fails only if a statement is open
 	}

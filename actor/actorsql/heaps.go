@@ -19,7 +19,7 @@ var heaps = [...]heap{{2 << 20, make(chan struct{}, 128)}, {16 << 20, make(chan 
 
 var errNoMemory = fmt.Errorf("the statement is out of memory: %w", sqlite3.NOMEM)
 
-// reserve waits for a turn. That ends with ctx at the latest, or a function that cannot be interrupted would keep it from all other actors.
+// reserve waits for a turn. That ends with ctx at the latest, or a statement that is stuck in the program's own code would keep it from all other actors.
 func (h heap) reserve(ctx context.Context) (release func(), _ error) {
 	select {
 	case h.inUse <- struct{}{}:

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package actorsql
+
+func forbid([]byte) bool { return false }
