@@ -18,6 +18,9 @@ type relief struct {
 	cache   int    // its budget, or 0 if no kind is lazy
 	given   int    // of that, which it has given up because memory was short
 	full    bool   // as the homes were last told
+
+	clog    host.Clog
+	clogged bool
 }
 
 func (c *Config) completeMemory() error {
@@ -92,6 +95,10 @@ func (s *server) relieveMemory() {
 		s.full = full
 		s.heartbeat()
 	}
+	if s.full {
+		s.eachShard(func(core *host.Shard, _ time.Duration) { core.AddClog(&s.clog) })
+	}
+	s.clogged = s.clogged || s.clog.Check(s.now(), s.full)
 	reading := s.monitor.Reading()
 	if reading.Pressure < memory.High || reading.Cycle == s.cycle {
 		return

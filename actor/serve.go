@@ -75,8 +75,8 @@ const (
 // Serve hosts the given kinds of actor until ctx ends. Then it hands them over, a few at a time: each finishes its
 // running handler, runs its hook for sleep, and wakes elsewhere when it is next needed. Within Config.Grace it returns nil.
 //
-// It returns an error only for a bad Config or Kind: nodes that cannot be reached are tried
-// again for as long as it runs. Each Serve is a host of its own, and many may share a process.
+// It returns an error for a bad Config or Kind, or once hung handlers have left it no memory to serve with for a minute.
+// The process should then exit. Nodes that cannot be reached are tried again for as long as it runs. Each Serve is a host of its own, and many may share a process.
 func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 	s, err := newServer(context.WithoutCancel(ctx), cfg, kinds)
 	if err != nil {
@@ -93,7 +93,7 @@ func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 			cfg.Ready()
 		}
 	}
-	s.run(ctx, func() bool { return false })
+	s.run(ctx, func() bool { return s.clogged })
 
 	s.announce(draining)
 	s.eachShard(func(core *host.Shard, now time.Duration) { core.Drain(now, s.grace) })
@@ -106,7 +106,9 @@ func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 		s.log.Error("the grace ended before every socket that lost a late send was closed", "grace", s.grace)
 	}
 
-	s.leave()
+	if s.leave(); s.clogged {
+		return errors.New("actor: handlers that never returned have filled this process's memory: exit, so that it can be started again")
+	}
 	return nil
 }
 

@@ -1,6 +1,6 @@
 # Handlers that never return keep memory
 
-**Open in part.** It is what [hung-handlers](hung-handlers.md) left, in both hosts.
+It is what [hung-handlers](hung-handlers.md) left, in both hosts.
 
 **How it showed.** A handler that never returned kept the whole state of its generation in memory, after the actor had slept or moved. Each also kept its own copy of the typed state.
 One large actor that hung again and again so filled its host, which then refused other actors until it was restarted. No data was lost.
@@ -27,12 +27,14 @@ A real Go host with a budget of 256 MiB was given 100 actors of 3 MiB that each 
 **Found in review.** In TypeScript that read ended the whole host, if it was made in a listener of something that handlers share, such as a connection: Node does not say whose such an exception is.
 It is now known by its type, and logged (`host/uncaught.ts`). A test in `uncaught.test.ts` failed before. The emitter's later listeners still miss that one event, as after any exception.
 
-**What is still open.** Each hung handler keeps its request, its copy of the typed state, its own variables and in Go its goroutine. Hung handlers of very many different actors can still fill a host.
+**Many actors.** Each hung handler keeps its request, its copy of the typed state, its own variables and in Go its goroutine. Hung handlers of very many different actors so still filled a host, which refused all others for good.
 To refuse an actor for the handlers of others would be the same harm, and only the end of the process frees what a handler itself holds.
+So a host that has hung handlers, and has been too full to serve any actor for a minute, now hands over and ends (`sdkcore/host/clog.go`, `core/clog.ts`). It served nobody, so nothing is lost, unless nothing restarts it and the handlers would have returned later.
+Real hosts of both SDKs, with 256 MiB, were sent 100 calls that each hung with 3 MiB. Both exited with the code 1, about a minute after they were full.
 
 **Tests.** `TestAHungHandlerDoesNotKeepTheStateOfAnEndedGeneration`, `TestAnActorWhoseHandlersGoOnHangingCannotFillItsHost` and `TestAHandlerThatRunsOnKeepsItsStateUnlessThatMustGo` in `internal/sdkcore/host`,
 and `TestAHungHandlerWhoseStateWasFreedGetsNoAnswerToARead` in `actor`, each with a mutant. `hung-memory.test.ts` has twins of the first three.
 The first, and its twin, were expected to fail, and asked for the state to go at once and with memory to spare. They now make memory short and let 5 s pass, and also require that no read is answered. That replacement was checked independently.
-`TestTheHungHandlersOfManyActorsKeepBoundedMemory` is expected to fail.
+`TestAHostThatTheHungHandlersOfManyActorsHaveFilledEnds`, and its twin, replace an expected failure that asked a host to take requests away from running handlers.
 
 **The cost.** While memory is short, an actor whose handlers go on hanging is refused for up to 10 minutes at a time, whatever the method. A Go read that panics or waits leaves a lock held if the program has not deferred its release, and one that waits does so in any case.

@@ -8,7 +8,6 @@ import (
 	"weak"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestAHungHandlerDoesNotKeepTheStateOfAnEndedGeneration(t *testing.T) {
@@ -109,23 +108,32 @@ func TestAnActorWhoseHandlersGoOnHangingCannotFillItsHost(t *testing.T) {
 	}
 }
 
-func TestTheHungHandlersOfManyActorsKeepBoundedMemory(t *testing.T) {
-	knownbug.Expect(t, "hung-handlers-keep-memory", "hung handlers keep")
+func TestAHostThatTheHungHandlersOfManyActorsHaveFilledEnds(t *testing.T) {
 	s := leasedStory(t)
-	s.shard.cfg.ShortOfMemory = func() bool { return true }
-	var hung []*Call
-	for i := range 2 * maxShardBytes / wire.MaxBody {
+	var clog Clog
+	endsWithin := func(limit time.Duration, full bool) (ends bool) {
+		for until := s.now + limit; s.now < until && !ends; s.pass(time.Second) {
+			s.shard.AddClog(&clog)
+			ends = clog.Check(s.now, full)
+		}
+		return ends
+	}
+	if endsWithin(2*cloggedAfter, true) {
+		t.Fatal("it ends, though no handler hangs")
+	}
+	for i := range 20 {
 		id := fmt.Sprint(i)
 		s.hear(nodeA, &wire.State{Term: 1, Session: 1, Key: "default/doc/" + id, Id: id, Generation: 1})
-		s.hear(nodeA, &wire.Request{Op: wire.Op_CALL, Key: "default/doc/" + id, Id: id, Generation: 1, Method: "edit", Body: make([]byte, wire.MaxBody)})
-		hung = append(hung, s.running)
-		s.pass(s.kind.CallTimeout)
+		s.hear(nodeA, &wire.Request{Op: wire.Op_CALL, Key: "default/doc/" + id, Id: id, Generation: 1, Method: "edit"})
 	}
-	kept := 0
-	for _, c := range hung {
-		kept += len(c.Request.Body)
+	if endsWithin(2*cloggedAfter, true) {
+		t.Fatal("it ends, though it has actors that it can serve")
 	}
-	if kept > maxShardBytes {
-		t.Errorf("hung handlers keep %d MiB of requests, which is more than a shard admits", kept>>20)
+	s.shard.cfg.OutOfMemory = func() bool { return true }
+	if endsWithin(cloggedAfter/2, true) || endsWithin(time.Second, false) || endsWithin(cloggedAfter-time.Second, true) {
+		t.Fatal("it ends, though it has not been out of memory for long")
+	}
+	if !endsWithin(3*time.Second, true) {
+		t.Error("hung handlers keep its memory, and it goes on refusing every call")
 	}
 }

@@ -1,6 +1,8 @@
-import { deepEqual, equal, ok, throws } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
+import { Clog } from "../src/core/clog.js";
+import { runUntilEnded } from "../src/host/ending.js";
 import { actor, type Context } from "../src/index.js";
 import { EntrySchema, Order_Kind } from "../src/wire/messages.js";
 import { Story } from "./story.js";
@@ -84,4 +86,23 @@ test("an actor whose handlers go on hanging cannot fill its host", async () => {
     await work();
   }
   equal(await work(), undefined);
+});
+
+test("a host that hung handlers have filled ends once it has served nobody for a minute", async () => {
+  const { s, pass } = await hangingStory();
+  const clog = new Clog();
+  const endsAt = (seconds: number, full = true) => clog.check([s.shard], seconds * 1000, full);
+  await pass(5000);
+  await pass(10_000);
+  deepEqual([endsAt(0), endsAt(100)], [false, false], "it has an actor that it can serve");
+  await s.order(Order_Kind.EVICT);
+  deepEqual([endsAt(100), endsAt(130, false), endsAt(140), endsAt(199)], [false, false, false, false]);
+  ok(endsAt(200));
+
+  let left = false;
+  const leave = async () => {
+    left = true;
+  };
+  await rejects(runUntilEnded(new AbortController().signal, console, { clogged: Promise.resolve(), leave }), /filled/);
+  ok(left);
 });

@@ -2,6 +2,7 @@ import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { CacheBudget } from "../core/cache.js";
+import { Clog } from "../core/clog.js";
 import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
@@ -35,13 +36,14 @@ const HEAP_PER_RECEIPT = 512;
  * Hosts actors until it is told to end. Then it hands them over, a few at a time: each finishes its running handler,
  * runs its hook for sleep, and wakes elsewhere when it is next needed. Within its grace it resolves.
  * Nodes that cannot be reached are tried again for as long as it runs.
+ * It also hands over, and then rejects, once hung handlers have left it no memory to serve with for a minute.
  */
 export async function serve(actors: readonly ActorDefinition[], options: ServeOptions = {}): Promise<void> {
   const settings = settle(options);
   if (loading) await loading;
   const server = new Server(settings, compile(actors, settings.log));
   containHandlerErrors(settings.log);
-  await runUntilEnded(options.signal, settings.log, () => server.leave());
+  await runUntilEnded(options.signal, settings.log, server);
 }
 
 function cpuTime(): number {
@@ -59,10 +61,15 @@ class Server implements Host {
   readonly pauses = new Pauses(now, cpuTime, pausedTime);
   readonly now = now;
   readonly wall = Date.now;
+  #onClogged = (): void => {};
+  readonly clogged = new Promise<void>((resolve) => {
+    this.#onClogged = resolve;
+  });
 
   readonly #settings: Settings;
   readonly #links: Links;
   readonly #memory: Memory;
+  readonly #clog = new Clog();
   /** Only if a kind is lazy. */
   readonly #reader: BlockingReader | undefined;
   readonly #ticker = setInterval(() => this.#tick(), TICK_EVERY);
@@ -158,6 +165,7 @@ class Server implements Host {
       this.#full = this.#memory.tight;
       this.#sendBeat(false);
     }
+    if (this.#clog.check(this.#shards, now(), this.#full)) this.#onClogged();
     const excess = this.#memory.takeExcess();
     this.cache.regrow();
     // The cache gives way first. The actors that have been idle longest have nothing in it, so their sleep would free little.
