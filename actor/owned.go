@@ -9,6 +9,8 @@ import (
 // A type with its own encoding may refer to memory of the program's, which other goroutines are changing. To range over
 // such a map could end the host. So the state is walked beside what it reads back as, and what both refer to is left alone.
 
+var syncMapType = reflect.TypeFor[sync.Map]()
+
 // encodesMemory reports whether a type has one with its own encoding that refers to other memory.
 func encodesMemory(t reflect.Type, inside bool, seen map[privateType]bool) bool {
 	inside = inside || encodesItself(t)
@@ -28,7 +30,7 @@ func encodesMemory(t reflect.Type, inside bool, seen map[privateType]bool) bool 
 			}
 		}
 	}
-	return inside && t.Kind() == reflect.Interface
+	return inside && (t.Kind() == reflect.Interface || t.Kind() == reflect.UnsafePointer)
 }
 
 // addOwned adds to a footprint the state's own memory inside such types.
@@ -70,10 +72,24 @@ func (o ownedLister) walk(left, found reflect.Value, inside bool) {
 			o.walk(value, found.MapIndex(key), inside)
 		}
 	default:
-		for i := range left.NumField() {
-			if !isLeftOut(left.Type().Field(i)) {
-				o.walk(readField(&left, i), readField(&found, i), inside)
-			}
+		o.walkStruct(left, found, inside)
+	}
+}
+
+func (o ownedLister) walkStruct(left, found reflect.Value, inside bool) {
+	if left.Type() == syncMapType {
+		m, other := pointerTo(left).Interface().(*sync.Map), pointerTo(found).Interface().(*sync.Map)
+		o.syncMaps = append(o.syncMaps, m)
+		for key, value := range m.Range {
+			decoded, _ := other.Load(key)
+			o.walk(reflect.ValueOf(value), reflect.ValueOf(decoded), inside)
+		}
+		return
+	}
+	o.walk(atomicPointer(left), atomicPointer(found), inside)
+	for i := range left.NumField() {
+		if !isLeftOut(left.Type().Field(i)) {
+			o.walk(readField(&left, i), readField(&found, i), inside)
 		}
 	}
 }

@@ -26,7 +26,10 @@ type stateWatch[S any] struct {
 	state     S
 	layout    *layout
 	footprint footprint
-	sum       atomic.Uint64 // 0 until the handler has succeeded
+	sum       atomic.Uint64  // 0 until the handler has succeeded
+	ownSum    uint64         // of only the state's own bytes
+	bytes     int            // about what it keeps in memory
+	retired   *retiredStates // or nil
 	thorough  bool
 	saved     []byte // if thorough
 	log       *slog.Logger
@@ -40,7 +43,7 @@ var watchSeed = maphash.MakeSeed()
 func watchState[S any](ctx *Context, layout *layout) *stateWatch[S] {
 	request := ctx.call.Request
 	w := &stateWatch[S]{layout: layout, log: ctx.shard.server.log, key: request.Key, method: request.Method}
-	w.thorough = ctx.shard.server.checksState
+	w.thorough, w.retired = ctx.shard.server.checksState, &ctx.shard.retired
 	ctx.withCall(func(call *host.Call) { call.SetWatch(w) })
 	return w
 }
@@ -61,6 +64,8 @@ func (w *stateWatch[S]) start(saved []byte) {
 	if w.layout.encodesMemory {
 		addOwned(&w.footprint, &w.state, saved)
 	}
+	const decodedPerByte = 16 // with the footprint
+	w.ownSum, w.bytes = w.ownChecksum(), int(unsafe.Sizeof(*w))+decodedPerByte*len(saved)
 	w.sum.Store(w.checksum())
 }
 
@@ -68,8 +73,22 @@ func (w *stateWatch[S]) start(saved []byte) {
 func (w *stateWatch[S]) Check() {
 	sum := w.sum.Load()
 	if sum != 0 && (sum != w.checksum() || w.thorough && w.differsFromSaved()) {
-		w.log.Error("a change to the state was lost, because its handler had returned", "key", w.key, "method", w.method)
+		w.report()
+	} else if sum != 0 && w.retired != nil {
+		w.retired.add(retiredState{watch: w, bytes: w.bytes})
 	}
+}
+
+// recheck leaves out what the state refers to, which a later handler may rightly have changed through a local.
+func (w *stateWatch[S]) recheck() (changed bool) {
+	if changed = w.ownSum != w.ownChecksum(); changed {
+		w.report()
+	}
+	return changed
+}
+
+func (w *stateWatch[S]) report() {
+	w.log.Error("a change to the state was lost, because its handler had returned", "key", w.key, "method", w.method)
 }
 
 func (w *stateWatch[S]) differsFromSaved() (differs bool) {
@@ -82,8 +101,19 @@ func (w *stateWatch[S]) differsFromSaved() (differs bool) {
 	return differs
 }
 
+func (w *stateWatch[S]) ownChecksum() uint64 {
+	return maphash.Bytes(watchSeed, unsafe.Slice((*byte)(unsafe.Pointer(&w.state)), unsafe.Sizeof(w.state)))
+}
+
 func (w *stateWatch[S]) checksum() uint64 {
-	sum := maphash.Bytes(watchSeed, unsafe.Slice((*byte)(unsafe.Pointer(&w.state)), unsafe.Sizeof(w.state)))
+	sum := w.ownChecksum()
+	for _, m := range w.footprint.syncMaps {
+		sum *= 31
+		for key, value := range m.Range { // which is safe beside a writer
+			words := (*[2]uintptr)(unsafe.Pointer(&value)) // its type and address, since it may not be comparable
+			sum += maphash.Comparable(watchSeed, [2]any{key, *words})
+		}
+	}
 	for _, block := range w.footprint.blocks {
 		sum = 31*sum + maphash.Bytes(watchSeed, block)
 	}
@@ -100,6 +130,7 @@ func (w *stateWatch[S]) checksum() uint64 {
 type footprint struct {
 	blocks    [][]byte // the elements of each slice, and the target of each pointer
 	maps      []watchedMap
+	syncMaps  []*sync.Map
 	truncated bool // the state goes deeper than maxWatchDepth
 }
 

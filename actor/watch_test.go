@@ -8,7 +8,10 @@ import (
 	"math/big"
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"berth.dev/berth/test/knownbug"
 )
@@ -118,6 +121,64 @@ func TestEveryHostReportsALateChangeInsideATypeWithItsOwnEncoding(t *testing.T) 
 		if logged := lateChangeIsLogged(left, change); logged != (name != "the program's") {
 			t.Errorf("%s has changed, and logged is %t", name, logged)
 		}
+	}
+}
+
+// concurrent keeps its scores in types that are safe for concurrent use.
+type concurrent struct {
+	byName sync.Map
+	best   atomic.Pointer[int]
+}
+
+func (c *concurrent) MarshalJSON() ([]byte, error) { return []byte("{}"), nil }
+
+func (c *concurrent) UnmarshalJSON([]byte) error {
+	c.byName.Store("ann", 1000)
+	c.byName.Store("bob", []int{1})
+	c.best.Store(new(int))
+	return nil
+}
+
+func TestEveryHostReportsALateChangeInASyncMapOrBehindAnAtomicPointer(t *testing.T) {
+	for name, change := range map[string]func(*concurrent){
+		"a value":    func(c *concurrent) { c.byName.Store("ann", 2000) },
+		"a new key":  func(c *concurrent) { c.byName.Store("cy", 1) },
+		"a delete":   func(c *concurrent) { c.byName.Delete("ann") },
+		"an element": func(c *concurrent) { list, _ := c.byName.Load("bob"); list.([]int)[0]++ },
+		"a pointee":  func(c *concurrent) { *c.best.Load()++ },
+		"nothing":    func(c *concurrent) { c.byName.Load("cy"); runtime.GC() },
+	} {
+		left := new(concurrent)
+		_ = left.UnmarshalJSON(nil)
+		if logged := lateChangeIsLogged(left, func(c **concurrent) { change(*c) }); logged != (name != "nothing") {
+			t.Errorf("%s has changed, and logged is %t", name, logged)
+		}
+	}
+}
+
+func TestAChangeIsReportedThoughTheActorsNextHandlerCameFirst(t *testing.T) {
+	var logged strings.Builder
+	var retired retiredStates
+	retire := func() *int {
+		w := &stateWatch[int]{layout: layoutFor[int](), retired: &retired, log: slog.New(slog.NewTextHandler(&logged, nil))}
+		w.start([]byte("0"))
+		w.Check()
+		return &w.state
+	}
+	retired.tick(0, 1)
+	first := retire()
+	for range 100_000 {
+		retire()
+	}
+	if retired.tick(recheckEvery, 1); len(retired.states) > maxRetiredBytes/128 || logged.Len() > 0 {
+		t.Fatalf("it keeps %d states, and has logged %q", len(retired.states), &logged)
+	}
+	*first++
+	for now := recheckEvery; now < 2*time.Minute; now += time.Second {
+		retired.tick(now, 1)
+	}
+	if len(retired.states) > 0 || strings.Count(logged.String(), "was lost") != 1 {
+		t.Errorf("it keeps %d states, and has logged %q", len(retired.states), &logged)
 	}
 }
 

@@ -19,8 +19,19 @@ Every host now lists it too (`actor/owned.go`). The state is walked beside a fre
 `TestEveryHostReportsALateChangeInsideATypeWithItsOwnEncoding` failed before in four of its cases. It replaces a test that asserted the silence.
 A call decodes such a state once more, or twice if that memory has a map or further references. A `time.Time` costs nothing.
 
-**What remains.** A production host misses a change that only the type's own encoding can see, as one inside a closure or a `sync.Map`. It may miss one that replaces a map's key with another of the same value.
-To run that encoding beside a late writer could end the host, with all its other actors.
-A change that comes after the check is missed everywhere, and no later check can be the last. Such a change is never saved, and no caller was told of it, since [a transaction ends at one instant](late-change-is-saved.md).
+**Concurrent types.** A `sync.Map` may be walked beside a writer, so the check hashes its keys and the addresses of its values. What those values and an `atomic.Pointer` lead to is listed like other memory.
+`TestEveryHostReportsALateChangeInASyncMapOrBehindAnAtomicPointer` failed before in all five of its cases.
 
-**Still open.** In Go, a change to the state after its handler has returned is lost. Nothing is logged if it is inside a closure or a `sync.Map`, or comes after the host's check. `TestEveryHostReportsALateChangeInsideAClosure` shows it, and is expected to fail.
+**After the next handler.** A busy actor's next handler comes before nearly every late change, so its program's bug was never reported. A host now keeps up to 4 MiB of checked states for a minute, and hashes their own bytes again every 5 s (`actor/retired.go`).
+It leaves out what they refer to, which a later handler may rightly change through a local. `TestAChangeIsReportedThoughTheActorsNextHandlerCameFirst` failed before.
+
+| Option, not built | Why not |
+|---|---|
+| Hash what a closure refers to | Go keeps no type for it. The runtime's `findObject` gives sizes, but ends the process for a number that only looks like an address. |
+| A last check in a finalizer | Every call's state would outlive one more collection, and count as live against the host's budget. |
+
+**What remains.** A production host misses a change that only the type's own encoding can see, as one inside a closure. It may miss one that replaces a map's key with another of the same value.
+To run that encoding beside a late writer could end the host, with all its other actors.
+A change that comes after the last check is missed everywhere, and no later check can be the last. Such a change is never saved, and no caller was told of it, since [a transaction ends at one instant](late-change-is-saved.md).
+
+**Still open.** In Go, a change to the state after its handler has returned is lost. Nothing is logged if it is inside a closure, or comes after the host's last check. `TestEveryHostReportsALateChangeInsideAClosure` shows it, and is expected to fail.
