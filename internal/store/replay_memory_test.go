@@ -5,12 +5,9 @@ import (
 	"math"
 	"strings"
 	"testing"
-
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestAReplayKeepsToASmallerBudget(t *testing.T) {
-	knownbug.Expect(t, "replay-ignores-memory-budget", "the replay holds")
 	small := tinyLimits
 	defer func() { tinyLimits = small }()
 	tinyLimits.flushSegments *= 100
