@@ -13,7 +13,13 @@ import (
 )
 
 // A node is killed with commits that only its log has, and the log's newest file is then damaged.
-func TestDamageToTheEndOfTheLogIsCorruption(t *testing.T) {
+func TestDamageToTheEndOfTheLogIsCorruption(t *testing.T) { damageEndOfLog(t, keepUnsynced()) }
+
+func TestDamageToTheEndOfTheOnlyLogIsCorruptionAfterAPowerCutToo(t *testing.T) {
+	damageEndOfLog(t, vfs.CrashCloneCfg{})
+}
+
+func damageEndOfLog(t *testing.T, crash vfs.CrashCloneCfg) {
 	t.Parallel()
 	running := vfs.NewCrashableMem()
 	r := newRack(t, running, "disk", 1, 1)
@@ -30,7 +36,7 @@ func TestDamageToTheEndOfTheLogIsCorruption(t *testing.T) {
 	r.start(0) // which begins a second file
 	put(1)
 	cfg := r.configs[0]
-	killed := running.CrashClone(keepUnsynced())
+	killed := running.CrashClone(crash)
 	files, err := syncFolders(killed, cfg.Dir)
 	must(t, err)
 	newest := slices.Max(slices.DeleteFunc(files, func(path string) bool { return !strings.Contains(path, "/log/") }))

@@ -143,6 +143,9 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		}
 		n.replicas = append(n.replicas, r)
 	}
+	if slices.ContainsFunc(n.replicas, (*replica).alone) { // no peer would have an acknowledged write that passed for a torn one
+		n.log.KeepEndExact()
+	}
 	return n, nil
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // A log that has lost its last frames looks like one whose last write was torn. So a file beside it has the number of the last
-// frame that was synced. It is written before anything in that frame is acknowledged, and synced only now and then: a power cut
+// frame that was synced. It is written before anything in that frame is acknowledged, and as a rule synced only now and then: a power cut
 // leaves an earlier number, as does a release that does not know the file. See journal/bugs/damaged-log-end-loses-writes.md.
 const endName = "end"
 
@@ -23,6 +23,7 @@ type endFile struct {
 	disk     *disk.Disk
 	file     vfs.File // nil until the log's first write
 	unsynced atomic.Bool
+	exact    bool // see Log.KeepEndExact
 }
 
 func encodeEnd(d *disk.Disk, sequence uint64) []byte {
@@ -37,11 +38,16 @@ func (e *endFile) note(sequence uint64) (err error) {
 			return err
 		}
 	}
-	if _, err = e.file.WriteAt(encodeEnd(e.disk, sequence), 0); err != nil || !first {
-		e.unsynced.Store(true)
+	switch _, err = e.file.WriteAt(encodeEnd(e.disk, sequence), 0); {
+	case err != nil:
 		return err
+	case first:
+		return errors.Join(e.file.Sync(), disk.SyncDir(e.disk.FS, e.disk.Path()))
+	case e.exact:
+		return e.file.SyncData()
 	}
-	return errors.Join(e.file.Sync(), disk.SyncDir(e.disk.FS, e.disk.Path()))
+	e.unsynced.Store(true)
+	return nil
 }
 
 func (e *endFile) close() error {
@@ -51,6 +57,9 @@ func (e *endFile) close() error {
 	}
 	return file.Close()
 }
+
+// KeepEndExact has each write wait for a second sync, of its note. It must come before the first write.
+func (l *Log) KeepEndExact() { l.end.exact = true }
 
 // SyncEnd makes the note of the log's end durable. It waits for the disk, and may run on another goroutine until Close.
 func (l *Log) SyncEnd() error {
