@@ -9,3 +9,7 @@
 **Test.** `TestAWholeDatacenterThatWasReplacedStopsOnTheOthersWord`.
 
 **Cost.** None. The old machines must themselves run this release.
+
+**Why an earlier release cannot be stopped.** The old machines' addresses lead to their replacements, so the cluster can only answer what they send. Those of the last datacenter send only greetings, which they close at once.
+From the answer to a greeting, release 0.2.0 reads a refusal, which it ignores unless it comes from a neighbour, a process's number, and a roster. The only roster that stops it has its node removed or its datacenter retired.
+That would be false of the replacement, which has the same names. Rosters spread over every link and never go back, so one node that still had a link to an old machine would stop the live datacenter for good. It was not built.

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"testing"
+
+	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/net/pki/pkitest"
+	"berth.dev/berth/internal/wire"
+)
+
+func TestARemovedNodesCertificateGetsOnlyTheRoster(t *testing.T) {
+	before := &cluster.Cluster{ID: "test", Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a"}}}
+	for _, name := range []string{"a1", "a2", "a3"} {
+		before.Datacenters[0].Nodes = append(before.Datacenters[0].Nodes, cluster.Node{Name: name, Address: name + ".private:1"})
+	}
+	must := func(c *cluster.Cluster, err error) *cluster.Cluster {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	removed, ca := wire.NodeAddr(0, 2), pkitest.New(t)
+	grown := must(before.Add(0, &wire.Enlisted{Name: "a4", Address: "a4.private:1"}))
+	after := must(grown.Demote(removed, cluster.Removed))
+	n := newNode(&cluster.Config{Cluster: *after, Name: "a1"}, ca.Credentials("a", "a1"), slog.New(slog.DiscardHandler))
+	cert, _ := ca.Node("a", "a3").GetClientCertificate(nil)
+	dial := func(as wire.Addr, r *wire.Roster) (*wire.Welcome, error) {
+		hello := &wire.Hello{Role: wire.Hello_NODE, Addr: uint64(as), Cluster: after.ID, Roster: r}
+		return n.admit(hello, tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert.Leaf}})
+	}
+
+	if _, err := dial(removed, nil); err == nil {
+		t.Error("it gets a link")
+	}
+	again := grown.Roster()
+	again.Nodes = append(again.Nodes, &wire.Enlisted{Addr: uint32(wire.NodeAddr(0, 4)), Name: "a3", Address: "a3.private:2"})
+	if _, err := dial(wire.NodeAddr(0, 4), again); err == nil {
+		t.Error("it enlists again")
+	}
+	welcome, err := dial(removed, must(grown.Add(0, &wire.Enlisted{Name: "a5", Address: "a5.private:1"})).Roster())
+	switch {
+	case err != nil:
+		t.Fatal(err)
+	case n.nodes().Checksum() != after.Checksum():
+		t.Error("its news is taken")
+	case must(before.Merge(welcome.Roster)).Node(removed).Standing != cluster.Removed:
+		t.Error("it does not learn of its removal")
+	}
+}
