@@ -11,7 +11,12 @@ The limit rose from 1 MiB to 32 MiB, and every test ran on loopback. Clients tha
 
 Sending the message as fragments would let pings through, too. But it changes what every client and proxy sees, where counting the writes changes nothing.
 
-**What stays.** A client that reads slowly keeps its message's room for as long as it reads, and other large messages of its namespace may close with 1013 meanwhile. An upload still has two minutes, so 32 MiB needs 2.2 Mbit/s.
+**One slow reader.** That left a client that reads slowly with its messages' room for as long as it reads, and others' large messages closed with 1013.
+Now no recipient takes a second message past half of the pool, and a quarter beyond that is kept for recipients who have none waiting (`httpapi/largeroom.go`). A recipient is a token's subject, or else a socket.
+Closing the slow reader instead was not built: two honest slow clients would close each other for ever.
 
-**Tests.** The last four in `internal/node/httpapi/largemessage_test.go`. `TestOneSlowReaderLeavesRoomForOthersLargeMessages` shows what stays, and is expected to fail.
-A share for each subject has not been built. It would not be enough on a node of 2 GiB or less, where one message is all the room.
+**Cost.** A message in the reserve is charged at most that quarter, so on a node of under 4 GiB it may take up to 32 MiB more than is counted. Small messages have less room while the reserve is in use.
+
+**What stays.** A second slow subject can take the reserve. Any bounded room is filled by enough slow readers. An upload still has two minutes, so 32 MiB needs 2.2 Mbit/s.
+
+**Tests.** The last four in `internal/node/httpapi/largemessage_test.go`, and `slow_reader_test.go`, whose last shows what stays and is expected to fail.

@@ -30,10 +30,12 @@ type backlog struct {
 
 	mu      sync.Mutex
 	holders map[*wire.Post]int
+	large   largeRoom
 }
 
 func newBacklog(pool *limit.Pool) *backlog {
-	return &backlog{share: pool.NewShare(), overdraft: make(chan struct{}, 1), holders: map[*wire.Post]int{}}
+	share := pool.NewShare()
+	return &backlog{share: share, overdraft: make(chan struct{}, 1), holders: map[*wire.Post]int{}, large: newLargeRoom(share)}
 }
 
 func backlogOf(namespace string) *backlog {
@@ -45,46 +47,28 @@ func backlogOf(namespace string) *backlog {
 }
 
 // hold counts a post for one more socket until release, or refuses to.
-func (b *backlog) hold(post *wire.Post) bool {
+func (b *backlog) hold(post *wire.Post, by recipient) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	others := b.holders[post]
-	if taken := b.take(post, others); !taken {
+	if post.Size == 0 && !b.share.Take(holding(post, others)) || post.Size > 0 && !b.large.take(post, by, others) {
 		return false
 	}
 	b.holders[post] = others + 1
 	return true
 }
 
-// take leaves half of the pool to small messages, which cannot wait for room. But a large one always fits if it is alone.
-func (b *backlog) take(post *wire.Post, others int) bool {
-	switch {
-	case post.Size == 0:
-		return b.share.Take(holding(post, others))
-	case others == 0:
-		return !b.share.Tight() && b.share.TakeAtLeastOnce(b.largeCost(post))
-	}
-	b.share.Add(slotBytes)
-	return true
-}
-
-// largeCost is at most half of the pool. On a small node, one message would otherwise leave no room for those behind it.
-func (b *backlog) largeCost(post *wire.Post) int {
-	return min(int(post.Size), int(b.share.PoolSize()/2))
-}
-
-func (b *backlog) release(post *wire.Post) {
+func (b *backlog) release(post *wire.Post, by recipient) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	others := b.holders[post] - 1
-	cost := holding(post, others)
-	if post.Size > 0 && others == 0 {
-		cost = b.largeCost(post)
-	}
-	if b.share.Return(cost); others == 0 {
-		delete(b.holders, post)
+	if post.Size == 0 {
+		b.share.Return(holding(post, others))
 	} else {
-		b.holders[post] = others
+		b.large.giveBack(post, by, others)
+	}
+	if b.holders[post] = others; others == 0 {
+		delete(b.holders, post)
 	}
 }
 

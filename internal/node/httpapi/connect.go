@@ -58,6 +58,9 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	t.pass.Confine(req)
 	client := newSocket(backlogOf(t.namespace))
 	client.meter, client.linger = meterOf(r), lingerAs(r)
+	if subject := t.pass.Caller(false).Subject; subject.Name != "" {
+		client.recipient = recipient{subject: subject}
+	}
 	defer client.end()
 	// Heartbeats let a client that cannot see pings, such as a browser, notice a vanished node in about 6 s, and not when TCP gives up.
 	// They are off by default because they come among the actor's messages. A client that takes them out should ask, as the TypeScript SDK does.

@@ -117,8 +117,8 @@ func (s *socket) showsLife() bool {
 
 // Hold implements sockets.Client.
 func (s *socket) Hold(post *wire.Post) (release func()) {
-	if !s.backlog.hold(post) {
+	if !s.backlog.hold(post, s.recipient) {
 		return nil
 	}
-	return func() { s.backlog.release(post) }
+	return func() { s.backlog.release(post, s.recipient) }
 }

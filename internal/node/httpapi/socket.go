@@ -39,7 +39,8 @@ type socket struct {
 	// tookPiece is like heard, for a piece of a large message that has been written.
 	tookPiece atomic.Bool
 	backlog   *backlog
-	meter     *meter // set before it runs
+	recipient recipient // set before it is opened
+	meter     *meter    // set before it runs
 	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
 	linger func() (release func())
 	// awaitCurrent, if it is set, is called before each message, and is false only if its context ends. A node that
@@ -92,6 +93,7 @@ type queued struct {
 func newSocket(b *backlog) *socket {
 	s := &socket{opened: make(chan *wire.Reply, 1), pong: make(chan struct{}, 1), backlog: b}
 	s.writable.L, s.readable.L = &s.mu, &s.mu
+	s.recipient.socket = s
 	return s
 }
 
@@ -115,7 +117,7 @@ func (s *socket) Deliver(post *wire.Post) bool {
 	}
 	unwritten := s.unwritten + size
 	held := unwritten > smallUnwritten || !measured
-	if s.large > maxUnwrittenLarge || s.unwritten >= maxUnwritten || held && !s.backlog.hold(post) {
+	if s.large > maxUnwrittenLarge || s.unwritten >= maxUnwritten || held && !s.backlog.hold(post, s.recipient) {
 		s.discard() // so that the close comes sooner
 		return false
 	}
@@ -130,7 +132,7 @@ func (s *socket) Offer(post *wire.Post) {
 	defer s.mu.Unlock()
 	size := len(post.Data) + outOverhead
 	held := s.ephemeral+size > smallUnwritten
-	if s.closed || s.unwritten+s.large+s.ephemeral >= maxUnwrittenEphemeral || held && (s.backlog.share.Tight() || !s.backlog.hold(post)) {
+	if s.closed || s.unwritten+s.large+s.ephemeral >= maxUnwrittenEphemeral || held && (s.backlog.share.Tight() || !s.backlog.hold(post, s.recipient)) {
 		return
 	}
 	s.queue, s.ephemeral = append(s.queue, queued{Post: post, ephemeral: size, held: held}), s.ephemeral+size
@@ -146,7 +148,7 @@ func (s *socket) discard() {
 
 func (s *socket) release(post queued) {
 	if post.held {
-		s.backlog.release(post.Post)
+		s.backlog.release(post.Post, s.recipient)
 	}
 }
 
