@@ -7,7 +7,6 @@ import (
 
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // foundAgain moves a replica to d, and switches d off with some commits. The founders' disks then go back to before their first start,
@@ -97,9 +96,8 @@ func TestAFoundingOutlivesTheRestartOfAnyOneNode(t *testing.T) {
 	}
 }
 
-// The shard has its first leader's empty entry, and no write. Its next leader takes it for one that has lost everything.
+// The shard has its first leader's empty entry, and no write. Its next leader must not take it for one that has lost everything.
 func TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite(t *testing.T) {
-	knownbug.Expect(t, "founding-interrupted", "the new shard is Suspect")
 	s := newSim(t, 1, 3, 1)
 	s.until("the shard has a leader", func() bool { return s.ledgers[0].elections > 0 })
 	s.powerOff(a, b, c)
@@ -108,7 +106,28 @@ func TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite(t *testing.T) {
 	}
 }
 
-// These disks look as they do in the test above, but for the empty one. Every write is gone, and the caller must be told to doubt them.
+func TestAFoundingOutlivesAPowerCutAtAnyStep(t *testing.T) {
+	t.Parallel()
+	for _, machines := range [][]int{{a}, {a, b, c}} {
+		for steps, more := 0, 5; more > 0; steps++ {
+			s := newSim(t, 1, len(machines), 1)
+			for range steps {
+				s.step()
+			}
+			if s.ledgers[0].elections > 0 {
+				more--
+			}
+			written := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.node.replicas[0].log.End().Index > 1 })
+			s.powerOff(machines...)
+			if s.converge(); s.ledgers[0].suspects > 0 && !written {
+				t.Errorf("after a power cut at step %d, the new shard of %d is Suspect", steps, len(machines))
+			}
+			s.powerOff(machines...)
+		}
+	}
+}
+
+// These disks look as they do in the tests above, but for the empty one. Every write is gone, and the caller must be told to doubt them.
 func TestDisksFromBeforeTheFirstWriteAreSuspectBesideAnEmptyOne(t *testing.T) {
 	s := newSim(t, 1, 3, 1)
 	l := s.ledgers[0]

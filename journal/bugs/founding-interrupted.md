@@ -1,6 +1,6 @@
 # A power cut just as a shard is founded passes for a loss
 
-**Open.** It can happen only before the shard has served anybody, so nothing is lost.
+It could happen only before the shard has served anybody, so nothing is lost.
 
 **How it shows.** Two or three of a new shard's replicas restart after its first leader's empty entry, and before its first write. That is a window of about two commits.
 With one replica, any restart before the first write does it. The next leader is Suspect and finds no data, just as after empty disks.
@@ -18,6 +18,9 @@ A second attempt asked instead that the epoch be complete and its history have n
 Let one founder be off since the first entry, a second come back on a copy from that moment, and the third be emptied. The epoch is complete, every write is gone, and the leader was not Suspect.
 `TestDisksFromBeforeTheFirstWriteAreSuspectBesideAnEmptyOne` failed with that attempt, and now guards against it.
 
-A sound fix needs every node to say that its disk is a founder's and has never held a write, and a kind of epoch that records that.
+**Fix.** A founder that starts in its first epoch with nothing but empty entries drops them, and is a founder again (`store/refound.go`). The shard is founded anew only if every voter says so, as before.
+That needs no new kind of epoch, and no message: to its peers the disk is a copy from a moment earlier, which the protocol allows for. An emptied disk is no founder's, so the two cases above stay Suspect.
 
-**Test.** `TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite` in `internal/store`.
+**Tests.** `TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite` and `TestAFoundingOutlivesAPowerCutAtAnyStep`, in `internal/store`.
+
+**Cost.** None.
