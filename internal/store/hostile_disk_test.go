@@ -174,12 +174,32 @@ func TestOnlyAReadThatFailsAgainCostsTheStore(t *testing.T) {
 			return nil
 		}))
 		err := storeOpenAndRead(cfg)
-		if ReadsAgain(cfg, err) {
+		if ReadsNothing(cfg, err) || ReadsAgain(cfg, err) {
 			t.Errorf("%s: a lasting error is taken to have passed: %v", suffix, err)
 		}
 		if !ReadsAgain(r.configs[0], err) {
 			t.Errorf("%s: an intact store would be discarded for an error that has passed: %v", suffix, err)
 		}
+	}
+}
+
+func TestStorageThatReadsNothingDoesNotCostTheStore(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	r := newRack(t, disk, "disk", 1, 1)
+	r.commit(0, rackEvent{}, largeValues(0, 1))
+	must(t, r.stop(0))
+	cfg := r.configs[0]
+	cfg.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	if err := storeOpenAndRead(cfg); !errors.Is(err, ErrCorrupt) || ReadsAgain(cfg, err) {
+		t.Fatalf("the failure does not look like lasting damage: %v", err)
+	} else if !ReadsNothing(cfg, err) {
+		t.Errorf("a sound store would be discarded: %v", err)
 	}
 }
 

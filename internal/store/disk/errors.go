@@ -21,10 +21,16 @@ func Corruptf(format string, args ...any) error {
 // UnreadableIsCorrupt marks an error that says that part of a file cannot be read, as at a bad sector.
 // Every later start would meet it again, while a rebuild writes other sectors.
 func UnreadableIsCorrupt(err error) error {
-	if _, ok := unreadable(err); ok && !errors.Is(err, ErrCorrupt) {
+	if IsUnreadable(err) && !errors.Is(err, ErrCorrupt) {
 		return Corruptf("%w", err)
 	}
 	return err
+}
+
+// IsUnreadable reports whether an error says that part of a file cannot be read.
+func IsUnreadable(err error) bool {
+	_, ok := unreadable(err)
+	return ok
 }
 
 func unreadable(err error) (path string, ok bool) {

@@ -56,7 +56,7 @@ func readUncached(fsys vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	uncache(file)
+	Uncache(file)
 	if err := file.Close(); err != nil {
 		return nil, err
 	}

@@ -19,8 +19,8 @@ func setDirect(file vfs.File, on bool) bool {
 	return err == nil
 }
 
-// uncache asks the kernel to drop a file from its cache, and reports whether it could ask.
-func uncache(file vfs.File) bool {
+// Uncache asks the kernel to drop a file from its cache, and reports whether it could ask.
+func Uncache(file vfs.File) bool {
 	fd := file.Fd()
 	return fd != vfs.InvalidFd && unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) == nil
 }

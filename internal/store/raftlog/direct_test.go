@@ -69,7 +69,7 @@ func TestAStaleCacheIsNoCorruption(t *testing.T) {
 	file, err := vfs.Default.Open(path)
 	must(t, err)
 	t.Cleanup(func() { must(t, file.Close()) })
-	if !uncache(file) {
+	if !Uncache(file) {
 		t.Skip("this system has no direct I/O")
 	}
 	for stale, want := range []error{nil, nil, disk.ErrCorrupt} {

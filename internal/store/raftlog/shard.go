@@ -332,7 +332,7 @@ func (r *reader) read(p place) ([]byte, error) {
 			return data, nil
 		}
 		// If the kernel read ahead during a direct write, it may have cached the old bytes. That must not condemn a good disk.
-		if !again || !uncache(r.file) {
+		if !again || !Uncache(r.file) {
 			return nil, disk.Corruptf("log segment %d fails its checksum at %d", p.segment, p.offset)
 		}
 	}
