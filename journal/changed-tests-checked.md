@@ -55,3 +55,6 @@ Their author lists these. The last column is for a reader who did not write them
 | Test | What was wrong | What it does now | Second reading |
 |---|---|---|---|
 | `TestAsManyStepsAsAnActorMayHaveCallAtOnce` | It allowed 15 s of wall time, and CI took longer under the race detector. A profile shows linear work: 1.3 s for 65,536 calls, and 9.6 s with the detector. | The same workload, with a mark on each call that any visit wipes. It allows no visit by another step's event, and now also while calls are answered. It fails if every event visits every step. | |
+| `TestDrainingQueuesTakesLinearTime` | It allowed 20 s of wall time. | The same 60,000 keys. A deletion that a scan has passed comes back unannounced, so a second visit fails the test. | |
+| "draining queues takes linear time" | The same, in TypeScript. | The same keys, and at most two seeks for each scan. | |
+| `TestATaskWaitsForOtherActorsTasks` | It had been moved into a bubble, which hid [a race](bugs/test-clock-moves-early.md). | It runs on real time again, and then in the bubble. | |

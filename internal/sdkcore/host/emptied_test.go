@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 )
 
 func TestScansSeeEveryWriteAmongTheirDeletions(t *testing.T) {
@@ -41,20 +40,26 @@ func TestScansSeeEveryWriteAmongTheirDeletions(t *testing.T) {
 	}
 }
 
+// A scan steps over each deletion only once. The test then brings that key back unannounced, so that a second visit would return it.
 func TestDrainingQueuesTakesLinearTime(t *testing.T) {
-	const each = 20_000 // which would take minutes otherwise
+	const each = 20_000
 	var under table
 	var own writes
 	queues := []Range{{From: "a", To: "b"}, {From: "b", To: "c"}, {From: "c", To: "d", Reverse: true}}
 	for i := range each * len(queues) {
 		under.put(fmt.Sprint(queues[i%len(queues)].From, i), []byte{})
 	}
-	began := time.Now()
+	last, taken := map[Range]string{}, map[string]bool{}
 	for i := range each * len(queues) {
-		key, _, ok := own.firstOver(&under, queues[i%len(queues)])
-		if !ok || time.Since(began) > 20*time.Second {
-			t.Fatalf("it took only %d keys, in %v", i, time.Since(began))
+		queue := queues[i%len(queues)]
+		key, _, ok := own.firstOver(&under, queue)
+		if !ok || taken[key] {
+			t.Fatalf("scan %d finds %q (%v)", i, key, ok)
+		}
+		if passed, ok := last[queue]; ok {
+			own.put(passed, []byte{})
 		}
 		own.set(key, nil)
+		last[queue], taken[key] = key, true
 	}
 }

@@ -38,6 +38,8 @@ func TestAsManyStepsAsAnActorMayHaveCallAtOnce(t *testing.T) {
 				setTerm(&p.try.calls, passed)
 			}
 		}
+		setTerm(steps[fewCallers], current) // to fail early: such visits would take minutes
+		setTerm(steps[fewCallers], passed)
 	}
 	for _, step := range steps[fewCallers:] {
 		setTerm(step, current)

@@ -3,8 +3,7 @@ import { test } from "node:test";
 import type { Bytes } from "../src/core/bytes.js";
 import { Draft, type Range, Table } from "../src/core/table.js";
 
-function draftOver(keys: Iterable<string>): Draft {
-  const base = new Table<Bytes>();
+function draftOver(keys: Iterable<string>, base = new Table<Bytes>()): Draft {
   for (const key of keys) base.set(key as Bytes, key as Bytes);
   return new Draft(base);
 }
@@ -31,14 +30,29 @@ test("scans see every write among their deletions", () => {
   }
 });
 
+class CountingTable extends Table<Bytes> {
+  seeks = 0;
+
+  override ceiling(from: Bytes) {
+    this.seeks++;
+    return super.ceiling(from);
+  }
+
+  override before(to: Bytes) {
+    this.seeks++;
+    return super.before(to);
+  }
+}
+
 test("draining queues takes linear time", () => {
   const queues = ["a", "b", "c"].map((from) => ({ from, to: `${from}~`, reverse: from === "c" }) as Range);
-  const turns = Array.from({ length: 20_000 }, () => queues).flat(); // which would take minutes otherwise
-  const draft = draftOver(turns.map(({ from }, i) => from + i));
-  const began = performance.now();
+  const turns = Array.from({ length: 20_000 }, () => queues).flat();
+  const [keys, base] = [turns.map(({ from }, i) => from + i), new CountingTable()];
+  const draft = draftOver(keys, base);
   for (const queue of turns) {
+    base.seeks = 0;
     const first = draft.first(queue);
-    ok(first && performance.now() - began < 20_000);
+    ok(first && base.seeks <= 2, "a scan steps over earlier deletions");
     draft.set(first[0], null);
   }
 });
