@@ -48,22 +48,27 @@ func (a *Actor) Output(id string) (output []string) {
 }
 
 // runTasks lets every task run until it waits or has ended, and reports whether they all have.
+// It adds up its pauses and reads no clock, so that a stall of the whole process does not use up its patience.
 func (h *Host) runTasks() (rested bool) {
-	var lately, paused bool
-	for giveUp := time.Now().Add(stepPatience); time.Now().Before(giveUp); {
-		h.settle(func() {})
+	const pause = time.Millisecond
+	var running bool
+	stepsWait := func() bool {
 		h.host.Do(func(core *host.Shard, _ time.Duration) {
-			rested, lately = !core.TasksAtWork(0) && !core.Busy(), core.TasksAtWork(host.TickEvery)
+			rested, running = !core.TasksAtWork(0) && !core.Busy(), core.TasksAtWork(forever)
 		})
-		if rested && (paused || !lately) { // one goroutine may be on its way to a step, while the others' steps wait
-			return true
+		return rested
+	}
+	for idle := time.Duration(0); idle < stepPatience; {
+		// The second look is for a step that began just before its goroutine was seen to wait.
+		if h.settle(func() {}); stepsWait() && (!running || !allGoroutines().betweenSteps() && stepsWait()) {
+			break
 		}
 		select {
 		case <-h.stirred:
-			giveUp, paused = time.Now().Add(stepPatience), false
-		case <-time.After(time.Millisecond): // a step that is replayed sends no frame
-			paused = rested
+			idle = 0
+		case <-time.After(pause): // a step that is replayed sends no frame
+			idle += pause
 		}
 	}
-	return false
+	return rested
 }

@@ -3,6 +3,7 @@ package actortest_test
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -134,8 +135,32 @@ func TestAHandlerCancelsAStepThatIsUnderWay(t *testing.T) {
 	wantLog(t, a, "cancelled task_cancelled")
 }
 
-// In a bubble, the host's clock waits for a task's goroutines however busy the machine is.
-func TestATaskWaitsForOtherActorsTasks(t *testing.T) { synctest.Test(t, waitForOtherActorsTasks) }
+func TestTheClockWaitsForAGoroutineBetweenSteps(t *testing.T) {
+	for name, spawn := range map[string]func(func()){
+		"the task's own":    func(f func()) { go f() },
+		"whose parent ends": func(f func()) { go func() { go f() }() },
+	} {
+		h, a, id := workerWith(t, func(t *job, _ string) (string, error) {
+			slow := make(chan error)
+			spawn(func() {
+				for began := time.Now(); time.Since(began) < 100*time.Millisecond; { // as if it had no core
+					runtime.Gosched()
+				}
+				slow <- t.Sleep("slow", time.Second)
+			})
+			return "", errors.Join(t.Sleep("quick", time.Second), <-slow)
+		})
+		h.Advance(time.Second)
+		if task, _ := a.Task(id); task.Status != actor.TaskCompleted {
+			t.Errorf("%s: after its two sleeps the task is %s", name, task.Status)
+		}
+	}
+}
+
+func TestATaskWaitsForOtherActorsTasks(t *testing.T) {
+	waitForOtherActorsTasks(t)
+	synctest.Test(t, waitForOtherActorsTasks)
+}
 
 func waitForOtherActorsTasks(t *testing.T) {
 	h, a, _ := workerWith(t, func(t *job, in string) (string, error) {
