@@ -7,7 +7,7 @@ Found by an outside test of tasks.
 **The cause.** A retry frees the names of its inner steps, but both hosts refused a freed name whose step was not done.
 
 **The fix.** The new try takes that step over, and the failed try's code gets an error. To give the outcome to both would have had both ask for the next step.
-Names that were taken between the two tries are freed too. In TypeScript the code of a failed try can begin no step at all. Go cannot tell whose goroutine asks, so one that outlives its try, and begins a step during the next, still fails the task with that error.
+Names that were taken between the two tries are freed too. In TypeScript the code of a failed try gives way to any other claim to a name. At first it could begin no step at all, which [failed harmless tasks](queue-aborts-innocent-steps.md). Go cannot tell whose goroutine asks, so one that outlives its try, and begins a step during the next, still fails the task with that error.
 
 **The tests.** A transcript in `tasks.txt`, for both hosts, and `replay.test.ts`.
 

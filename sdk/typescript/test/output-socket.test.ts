@@ -29,3 +29,16 @@ test("a browser reads output over a WebSocket, or else over HTTP", async (t) => 
   deepEqual(await read("/refused"), [false, "a problem"]);
   equal((await read("/old"))[1], "plain");
 });
+
+test("a page whose policy forbids the WebSocket reads over HTTP", async () => {
+  class Forbidden {
+    onerror: (() => void) | null = null;
+    constructor() {
+      queueMicrotask(() => this.onerror?.());
+    }
+  }
+  const plain = overFetch(async () => new Response("plain"));
+  const http = overSocket(Forbidden as unknown as RawConstructor, plain);
+  const answer = await http("http://node/?after=", { method: "GET", headers: {}, body: undefined }).answer;
+  equal(await answer.text(), "plain");
+});

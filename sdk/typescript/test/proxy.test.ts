@@ -102,16 +102,19 @@ test("a client with one url leaves a frozen node behind it, and stays away", asy
   equal(silences, 3);
 });
 
-test("a client with one url sends no copy of a slow request whose node answers", async () => {
-  let requests = 0;
-  const fetch: typeof globalThis.fetch = async (_, init) => {
-    if (init?.method !== "GET") {
-      requests++;
-      await new Promise((resolve) => setTimeout(resolve, 2600));
-    }
-    return Response.json({ id: "id", home: "dc", urls: [] });
-  };
-  const handle = new HttpClient({ url: "http://proxy", fetch }).actor("room", "k");
-  equal(await outcome(handle.getOrCreate()), "answered");
-  equal(requests, 1);
-});
+for (const node of ["answers", "refuses the page's probes"]) {
+  test(`a client with one url sends no copy of a slow request whose node ${node}`, async () => {
+    let requests = 0;
+    const fetch: typeof globalThis.fetch = async (url, init) => {
+      if (node !== "answers" && String(url).endsWith("/healthz")) throw new TypeError("Failed to fetch");
+      if (init?.method !== "GET") {
+        requests++;
+        await sleep(2600);
+      }
+      return Response.json({ id: "id", home: "dc", urls: [] });
+    };
+    const handle = new HttpClient({ url: "http://proxy", fetch }).actor("room", "k");
+    equal(await outcome(handle.getOrCreate()), "answered");
+    equal(requests, 1);
+  });
+}

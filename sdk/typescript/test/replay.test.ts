@@ -42,19 +42,22 @@ test("a TerminalError with a code is not tried again", async () => {
   deepEqual([tries, task()?.error?.detail.endsWith("declined")], [1, true]);
 });
 
-test("the code of a try that has failed begins no more steps", async () => {
-  let goOn = () => {};
-  const later = new Promise<void>((resume) => (goOn = resume));
-  const { cluster, task } = await started((t) =>
-    t.step("turn", async ({ failures }) => {
-      const tool = later.then(() => t.step("tool", () => `in try ${failures + 1}`));
-      if (failures > 0) goOn();
-      return (await Promise.all([tool, failures > 0 || Promise.reject(new Error("the model is busy"))]))[0];
-    }),
-  );
-  await cluster.advance(5000);
-  equal(task()?.result, "in try 2");
-});
+for (const first of [1, 2]) {
+  test(`an inner step runs once if a failed try and the next both reach it, try ${first} first`, async () => {
+    const waiting: (() => void)[] = [];
+    const ran: number[] = [];
+    const { cluster, task } = await started((t) =>
+      t.step("turn", async ({ failures }) => {
+        const later = new Promise<void>((resume) => waiting.push(resume));
+        const tool = later.then(() => t.step("tool", () => ran.push(failures + 1) && `in try ${failures + 1}`));
+        if (failures > 0) for (const resume of first === 1 ? waiting : waiting.reverse()) resume();
+        return (await Promise.all([tool, failures > 0 || Promise.reject(new Error("the model is busy"))]))[0];
+      }),
+    );
+    await cluster.advance(5000);
+    deepEqual([task()?.result, ran], [`in try ${first}`, [first]]);
+  });
+}
 
 test("a later run catches the failure that the first run caught", async () => {
   const { cluster, a } = await started(async (t) => {
@@ -78,4 +81,20 @@ test("a TerminalError of another copy of the SDK is not tried again", async () =
   );
   await cluster.advance(0);
   equal(task()?.status, "failed");
+});
+
+test("a step that a queue starts in the async context of a failed try still runs", async () => {
+  const queued: (() => void)[] = [];
+  const { cluster, task } = await started((t) =>
+    Promise.all([
+      new Promise((resolve, reject) => queued.push(() => t.step("other", () => "ran").then(resolve, reject))),
+      t.step("plan", ({ failures }) => {
+        if (failures > 0) return "planned";
+        void t.sleep("the queue is busy", 100).then(queued.pop());
+        throw new Error("rate limited");
+      }),
+    ]),
+  );
+  await cluster.advance(5000);
+  deepEqual(task()?.result, ["ran", "planned"]);
 });

@@ -31,14 +31,11 @@ export class Affinity {
     const { answer, hangUp } = http(`${url}/healthz`, { method: "GET", headers, body: undefined });
     return new Promise<boolean>((resolve) => {
       const timer = setTimeout(resolve, PROBE_EVERY + 2 * (performance.now() - began), true);
-      const settle = (better: boolean) => {
+      const heard = () => {
         clearTimeout(timer);
-        resolve(better);
+        resolve(false);
       };
-      answer.then(
-        () => settle(false),
-        () => settle(true),
-      );
+      answer.then(heard, heard); // a page that only its namespace allows sees a refused preflight as a failure
     }).finally(hangUp);
   }
 

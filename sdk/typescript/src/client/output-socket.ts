@@ -22,8 +22,7 @@ export const overSocket =
         raw.close();
       };
       raw.binaryType = "arraybuffer";
-      raw.onerror = () => {}; // a close follows
-      raw.onclose = reject;
+      raw.onerror = raw.onclose = reject; // no close follows if a Content-Security-Policy forbids the socket
       raw.onmessage = (first) => {
         if (typeof first.data === "string") return resolve(answerOf(500, first.data));
         const start = (events: ReadableStreamDefaultController<Uint8Array>) => {

@@ -118,12 +118,13 @@ export class TaskRun implements Origin {
 
   /** Begins a step, or gives it the outcome that an earlier run has saved. */
   step(spec: StepSpec): void {
+    // A queue hands one job's async context to the next, so this only decides which of two claims to a name gives way.
     const abandoned = this.failedTries.has(currentOrigin() ?? this);
     this.deliver(() => {
-      if (abandoned) return spec.done(new Failure("aborted", "the try that it is inside has failed"), 0);
+      if (abandoned && this.#names.get(spec.name)) return spec.done(twoSteps(spec.name), 0);
       const refusal = this.#refuse(spec.name);
       if (refusal) return this.task.finishRun(refusal);
-      this.#names.set(spec.name, ++this.begun);
+      this.#names.set(spec.name, abandoned ? 0 : ++this.begun);
       for (const step of this.steps) if (step.spec.name === spec.name) return step.handTo(spec);
       this.activate();
       new Step(this, spec).begin();
