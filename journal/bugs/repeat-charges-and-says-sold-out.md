@@ -10,7 +10,7 @@ Found by an outside test of repeated work. The fix of [another bug](same-value-w
 To end the repeat at its first call is simpler, and lost: a program that polls another actor under one key would have got old answers.
 Before cluster version 3 a node may drop that word, so there a repeat that has called others saves its own writes too, as the released hosts do.
 
-**The tests.** `TestARepeatOfACallThatChangedNothingLetsNoOtherActorWrite` and `repeated-work.test.ts`.
+**The tests.** `TestARepeatOfACallThatChangedNothingLetsNoOtherActorWrite`, the conformance story `old-host`, and `repeated-work.test.ts`.
 
 **Beside 0.2.0.** A target on a released host did not know the flag, and still wrote. A gateway now puts `?` before such a call's method, which only a new host takes off. An old one still answers from a receipt, and otherwise runs nothing, so the repeat gets its first reply.
 To have the home refuse the call, as it does one with an ID beside 0.1.0, would need each host's release in its session and in routes.

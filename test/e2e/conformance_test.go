@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -42,7 +43,9 @@ type harmfulStory struct {
 }
 
 func TestConformance(t *testing.T) {
-	conform(t, start(t, 3), stories, harmfulStory{"leaders", usWest, tellLeaders})
+	all := maps.Clone(stories)
+	all["old-host"] = tellOldHost // which old nodes cannot tell
+	conform(t, start(t, 3), all, harmfulStory{"leaders", usWest, tellLeaders})
 }
 
 func TestConformanceAfterALossWithNoCopy(t *testing.T) {
