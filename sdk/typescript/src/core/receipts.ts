@@ -46,6 +46,16 @@ const weightOf = ({ count, work }: LastingSlot): number => count + 1 + (work.len
 
 const isFenced = (call: Pick<Call, "fenced">): boolean => call.fenced;
 
+/** Takes back records that nobody will look for again. */
+function freeInSteps(runs: Iterator<Run>): void {
+  for (let freed = 0; freed < FREED_PER_STEP; freed++) {
+    const { done, value } = runs.next();
+    if (done) return;
+    index.free(value.first, value.last, value.count);
+  }
+  setImmediate(freeInSteps, runs);
+}
+
 export class Receipts {
   /** The size of all the slots on disk. */
   bytes = 0;
@@ -95,7 +105,7 @@ export class Receipts {
     this.#allowance.left += this.#taken;
     this.#taken = 0;
     for (const { first, last, count } of this.#runs) index.free(first, last, count);
-    for (const { first, last, count } of this.#lasting ?? []) index.free(first, last, count);
+    if (this.#lasting) freeInSteps(this.#lasting[Symbol.iterator]());
     this.#runs = [];
     this.#lasting = undefined;
     this.#open.fill(undefined);
