@@ -38,6 +38,7 @@ A move takes their names along, and a backup counts the actor as missed. The sta
 
 **Its cost.** After a rollback with the standby off, an actor that had never saved waits for a release, since it looks the same.
 
-**Its tests.** `TestAnActorIsHeldIfItsHomesDisksGoBackToBeforeItWasMade` and `TestAnActorThatARollbackHasEmptiedIsHeldWhereverItMoves`. The simulator now requires this hold, and its operator releases it.
+**Its tests.** `TestAnActorIsHeldIfItsHomesDisksGoBackToBeforeItWasMade` and `TestAnActorThatARollbackHasEmptiedIsHeldWhereverItMoves`. The simulator now requires this hold, and its operator releases it, after any rejoin that is yet to report a loss.
+`TestStartingAfresh` needs a seed in which the last release has an actor to wake. It looked just after the release, when that is nearly always over, and now looks just before.
 `TestARollbackKeepsAnArrivalOnlyIfItIsWhole`, `TestAMoveThatLostItsCopyIsALoss` and `TestAWatermarkFromAfterAFailoverDoesNotProveThatNothingWasSaved` woke such an actor at once. They now require the hold, release it, and go on as before.
 Two stories of `TestAFileIsKeptForAnActorThatHasMovedAndLostItsState` need a write before the release, so they start from the note that 0.2.0 would have left.

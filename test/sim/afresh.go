@@ -78,15 +78,21 @@ func (w *world) owesAfresh(alive []*datacenter) bool {
 // awaitAfresh follows the last release.
 func (w *world) awaitAfresh() {
 	w.await(2*recoveryTime, "not told", func() string {
-		for _, k := range w.keys {
-			if b := w.latest[k.name]; b.Live() && w.untold(k, b) {
-				w.note("sim: an actor was left to be woken afresh")
-				return fmt.Sprintf("%s has lost state, and nothing wakes it", b.Id)
-			}
+		if b := w.untoldActor(); b != nil {
+			return fmt.Sprintf("%s has lost state, and nothing wakes it", b.Id)
 		}
 		return ""
 	})
 	w.admin.allAfresh = true
+}
+
+func (w *world) untoldActor() *wire.Binding {
+	for _, k := range w.keys {
+		if b := w.latest[k.name]; b.Live() && w.untold(k, b) {
+			return b
+		}
+	}
+	return nil
 }
 
 // untold reports whether an actor is an orphan, has nothing after a loss, or has older state of which no host has heard.

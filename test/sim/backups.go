@@ -79,8 +79,8 @@ func (g *group) hasEmptiedActor() bool {
 	if !slices.ContainsFunc(g.w.datacenters, unreleased) {
 		return false
 	}
-	for _, k := range g.w.keys {
-		b := g.data.binding(k.name)
+	for _, e := range g.data.table(lead.Bindings) {
+		b := g.data.binding(e.key[1:])
 		if b.Live() && b.Home == g.dc.index && (b.StateLost || len(b.Stays) > 0 || g.data.unreleased(b)) && g.data.blank(statePrefix(b)) {
 			return true
 		}

@@ -330,8 +330,13 @@ func (w *world) expectHold() {
 
 // releaseForGood requires that a release ends every hold, in every datacenter. No call may be held after that.
 func (w *world) releaseForGood(alive []*datacenter) {
-	if w.plan.afresh {
+	if w.plan.afresh || slices.ContainsFunc(alive, func(dc *datacenter) bool { return w.damaged().Has(dc.index) }) {
 		w.awaitRejoins(alive)
+	}
+	if w.plan.afresh {
+		if w.untoldActor() != nil {
+			w.note("sim: an actor was left to be woken afresh")
+		}
 	} else if w.operator == nil && !w.admin.holding && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty) {
 		return
 	}

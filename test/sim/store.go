@@ -165,6 +165,9 @@ func (g *group) apply(b kv.Batch) {
 	if endsSessions || clearsFeed { // a rejoin that follows an operator's word keeps its sessions
 		g.inspectLife()
 	}
+	if clearsFeed && g.hasEmptiedActor() { // the next fault may come before the operator looks
+		g.w.expectHold()
+	}
 }
 
 func (t *term) propose(b kv.Batch) {
