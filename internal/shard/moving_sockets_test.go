@@ -8,7 +8,6 @@ import (
 	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // movingSocket is one socket, in a real gateway of the third datacenter, whose actor moves between the other two.
@@ -104,7 +103,6 @@ func (m *movingSocket) keepMoving(t *testing.T, moves int, period time.Duration)
 }
 
 func TestMovesDoNotPutOffTheSweepOfAVanishedNodesSockets(t *testing.T) {
-	knownbug.Expect(t, "moves-put-off-close-hook", "has not been swept")
 	m := newMovingSocket(t)
 	m.frozen = true // for good
 	m.keepMoving(t, 10, 6*time.Second)

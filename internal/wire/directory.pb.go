@@ -1476,6 +1476,8 @@ type Copy struct {
 	Entries    []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Only in the first page after the actor has stopped.
 	Origin *CopyOrigin `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Only in the last page.
+	Absences []*Absence `protobuf:"bytes,90,rep,name=absences,proto3" json:"absences,omitempty"`
 	// In the last page of a move that copied first: by how much all the pages together are larger than the state.
 	ExcessStateBytes   int64 `protobuf:"varint,240,opt,name=excess_state_bytes,json=excessStateBytes,proto3" json:"excess_state_bytes,omitempty"`
 	ExcessReceiptBytes int64 `protobuf:"varint,241,opt,name=excess_receipt_bytes,json=excessReceiptBytes,proto3" json:"excess_receipt_bytes,omitempty"`
@@ -1546,6 +1548,13 @@ func (x *Copy) GetEntries() []*Entry {
 func (x *Copy) GetOrigin() *CopyOrigin {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *Copy) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
 	}
 	return nil
 }
@@ -1804,7 +1813,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\vfirst_lives\x18\x03 \x03(\rR\n" +
 	"firstLives\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\rR\x05hears\x12$\n" +
-	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\xc4\x02\n" +
+	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\xf3\x02\n" +
 	"\x04Copy\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1e\n" +
 	"\n" +
@@ -1813,6 +1822,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\x04R\x04page\x12)\n" +
 	"\aentries\x18\x04 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12,\n" +
 	"\x06origin\x18\x05 \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\x12-\n" +
+	"\babsences\x18Z \x03(\v2\x11.berth.v1.AbsenceR\babsences\x12-\n" +
 	"\x12excess_state_bytes\x18\xf0\x01 \x01(\x03R\x10excessStateBytes\x121\n" +
 	"\x14excess_receipt_bytes\x18\xf1\x01 \x01(\x03R\x12excessReceiptBytes\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\x9d\x01\n" +
@@ -1865,7 +1875,8 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*NamespaceHolders)(nil), // 22: berth.v1.NamespaceHolders
 	(*Entry)(nil),            // 23: berth.v1.Entry
 	(*CopyOrigin)(nil),       // 24: berth.v1.CopyOrigin
-	(*Error)(nil),            // 25: berth.v1.Error
+	(*Absence)(nil),          // 25: berth.v1.Absence
+	(*Error)(nil),            // 26: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
 	15, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
@@ -1892,12 +1903,13 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	15, // 21: berth.v1.Copy.binding:type_name -> berth.v1.Binding
 	23, // 22: berth.v1.Copy.entries:type_name -> berth.v1.Entry
 	24, // 23: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	25, // 24: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	25, // 24: berth.v1.Copy.absences:type_name -> berth.v1.Absence
+	26, // 25: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }

@@ -535,6 +535,7 @@ type Arrival struct {
 	ReceiptBytes  int64       `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	PostBytes     int64       `protobuf:"varint,62,opt,name=post_bytes,json=postBytes,proto3" json:"post_bytes,omitempty"`
 	Origin        *CopyOrigin `protobuf:"bytes,63,opt,name=origin,proto3" json:"origin,omitempty"`
+	Absences      []*Absence  `protobuf:"bytes,90,rep,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +633,66 @@ func (x *Arrival) GetOrigin() *CopyOrigin {
 	return nil
 }
 
+func (x *Arrival) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
+// Absence says for how long no gateway has followed an actor's outbox for a party that has connections. See Outbox.
+type Absence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Party         string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
+	Ms            uint32                 `protobuf:"varint,2,opt,name=ms,proto3" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_berth_v1_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Absence) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Absence) GetMs() uint32 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 // CopyOrigin describes the copy that a move makes. Only salvage reads it, from a disk that never learned the move's binding.
 type CopyOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -647,7 +708,7 @@ type CopyOrigin struct {
 
 func (x *CopyOrigin) Reset() {
 	*x = CopyOrigin{}
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +720,7 @@ func (x *CopyOrigin) String() string {
 func (*CopyOrigin) ProtoMessage() {}
 
 func (x *CopyOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +733,7 @@ func (x *CopyOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrigin.ProtoReflect.Descriptor instead.
 func (*CopyOrigin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopyOrigin) GetBeganAt() uint64 {
@@ -725,7 +786,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +798,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +811,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Losses) GetLosses() []*Loss {
@@ -828,7 +889,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +901,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +914,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Loss) GetNumber() uint32 {
@@ -941,7 +1002,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1014,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1027,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Swap) GetId() string {
@@ -1039,7 +1100,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1112,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1125,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Remains) GetId() string {
@@ -1182,7 +1243,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1255,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1268,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetTail() uint64 {
@@ -1440,7 +1501,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1513,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1526,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stream) GetNumber() uint64 {
@@ -1541,7 +1602,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1614,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1627,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Watermark) GetNamespace() string {
@@ -1643,7 +1704,7 @@ type SkippedBeats struct {
 
 func (x *SkippedBeats) Reset() {
 	*x = SkippedBeats{}
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1716,7 @@ func (x *SkippedBeats) String() string {
 func (*SkippedBeats) ProtoMessage() {}
 
 func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1729,7 @@ func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedBeats.ProtoReflect.Descriptor instead.
 func (*SkippedBeats) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SkippedBeats) GetFrom() uint64 {
@@ -1695,7 +1756,7 @@ type Skips struct {
 
 func (x *Skips) Reset() {
 	*x = Skips{}
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1768,7 @@ func (x *Skips) String() string {
 func (*Skips) ProtoMessage() {}
 
 func (x *Skips) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1781,7 @@ func (x *Skips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skips.ProtoReflect.Descriptor instead.
 func (*Skips) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Skips) GetSkipped() []*SkippedBeats {
@@ -1743,7 +1804,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_berth_v1_record_proto_msgTypes[16]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1816,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[16]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1829,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rejoin) GetEpoch() uint64 {
@@ -1821,7 +1882,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[17]
+	mi := &file_berth_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1894,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[17]
+	mi := &file_berth_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1907,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -1931,7 +1992,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[18]
+	mi := &file_berth_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2004,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[18]
+	mi := &file_berth_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2017,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -1990,7 +2051,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[19]
+	mi := &file_berth_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2063,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[19]
+	mi := &file_berth_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2076,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -2039,7 +2100,7 @@ type Residency struct {
 
 func (x *Residency) Reset() {
 	*x = Residency{}
-	mi := &file_berth_v1_record_proto_msgTypes[20]
+	mi := &file_berth_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2112,7 @@ func (x *Residency) String() string {
 func (*Residency) ProtoMessage() {}
 
 func (x *Residency) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[20]
+	mi := &file_berth_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2125,7 @@ func (x *Residency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residency.ProtoReflect.Descriptor instead.
 func (*Residency) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Residency) GetVersion() uint64 {
@@ -2105,7 +2166,7 @@ type Promises struct {
 
 func (x *Promises) Reset() {
 	*x = Promises{}
-	mi := &file_berth_v1_record_proto_msgTypes[21]
+	mi := &file_berth_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2178,7 @@ func (x *Promises) String() string {
 func (*Promises) ProtoMessage() {}
 
 func (x *Promises) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[21]
+	mi := &file_berth_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2191,7 @@ func (x *Promises) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promises.ProtoReflect.Descriptor instead.
 func (*Promises) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Promises) GetVersion() uint64 {
@@ -2186,7 +2247,7 @@ type FailoverHome struct {
 
 func (x *FailoverHome) Reset() {
 	*x = FailoverHome{}
-	mi := &file_berth_v1_record_proto_msgTypes[22]
+	mi := &file_berth_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2259,7 @@ func (x *FailoverHome) String() string {
 func (*FailoverHome) ProtoMessage() {}
 
 func (x *FailoverHome) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[22]
+	mi := &file_berth_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2272,7 @@ func (x *FailoverHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverHome.ProtoReflect.Descriptor instead.
 func (*FailoverHome) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FailoverHome) GetActors() []*LeasedActors {
@@ -2294,7 +2355,7 @@ type NamespaceHolders struct {
 
 func (x *NamespaceHolders) Reset() {
 	*x = NamespaceHolders{}
-	mi := &file_berth_v1_record_proto_msgTypes[23]
+	mi := &file_berth_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2367,7 @@ func (x *NamespaceHolders) String() string {
 func (*NamespaceHolders) ProtoMessage() {}
 
 func (x *NamespaceHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[23]
+	mi := &file_berth_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2380,7 @@ func (x *NamespaceHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceHolders.ProtoReflect.Descriptor instead.
 func (*NamespaceHolders) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamespaceHolders) GetNamespace() string {
@@ -2349,7 +2410,7 @@ type PartlyCopied struct {
 
 func (x *PartlyCopied) Reset() {
 	*x = PartlyCopied{}
-	mi := &file_berth_v1_record_proto_msgTypes[24]
+	mi := &file_berth_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2422,7 @@ func (x *PartlyCopied) String() string {
 func (*PartlyCopied) ProtoMessage() {}
 
 func (x *PartlyCopied) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[24]
+	mi := &file_berth_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2435,7 @@ func (x *PartlyCopied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyCopied.ProtoReflect.Descriptor instead.
 func (*PartlyCopied) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartlyCopied) GetUpsets() uint64 {
@@ -2415,7 +2476,7 @@ type LeasedActors struct {
 
 func (x *LeasedActors) Reset() {
 	*x = LeasedActors{}
-	mi := &file_berth_v1_record_proto_msgTypes[25]
+	mi := &file_berth_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2488,7 @@ func (x *LeasedActors) String() string {
 func (*LeasedActors) ProtoMessage() {}
 
 func (x *LeasedActors) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[25]
+	mi := &file_berth_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2501,7 @@ func (x *LeasedActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedActors.ProtoReflect.Descriptor instead.
 func (*LeasedActors) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeasedActors) GetLease() uint64 {
@@ -2512,7 +2573,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x0euntried_losses\x18* \x01(\rR\runtriedLosses\x12%\n" +
 	"\x0euntried_method\x18+ \x01(\tR\runtriedMethod\x12\x18\n" +
 	"\aexpires\x18\n" +
-	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\xb8\x02\n" +
+	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\xe7\x02\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -2526,7 +2587,11 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1d\n" +
 	"\n" +
 	"post_bytes\x18> \x01(\x03R\tpostBytes\x12,\n" +
-	"\x06origin\x18? \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\"\x95\x01\n" +
+	"\x06origin\x18? \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\x12-\n" +
+	"\babsences\x18Z \x03(\v2\x11.berth.v1.AbsenceR\babsences\"/\n" +
+	"\aAbsence\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\tR\x05party\x12\x0e\n" +
+	"\x02ms\x18\x02 \x01(\rR\x02ms\"\x95\x01\n" +
 	"\n" +
 	"CopyOrigin\x12\x19\n" +
 	"\bbegan_at\x18\x01 \x01(\x04R\abeganAt\x12!\n" +
@@ -2703,7 +2768,7 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),           // 0: berth.v1.Record
 	(*Placement)(nil),        // 1: berth.v1.Placement
@@ -2711,48 +2776,50 @@ var file_berth_v1_record_proto_goTypes = []any{
 	(*Program)(nil),          // 3: berth.v1.Program
 	(*Suspect)(nil),          // 4: berth.v1.Suspect
 	(*Arrival)(nil),          // 5: berth.v1.Arrival
-	(*CopyOrigin)(nil),       // 6: berth.v1.CopyOrigin
-	(*Losses)(nil),           // 7: berth.v1.Losses
-	(*Loss)(nil),             // 8: berth.v1.Loss
-	(*Swap)(nil),             // 9: berth.v1.Swap
-	(*Remains)(nil),          // 10: berth.v1.Remains
-	(*Progress)(nil),         // 11: berth.v1.Progress
-	(*Stream)(nil),           // 12: berth.v1.Stream
-	(*Watermark)(nil),        // 13: berth.v1.Watermark
-	(*SkippedBeats)(nil),     // 14: berth.v1.SkippedBeats
-	(*Skips)(nil),            // 15: berth.v1.Skips
-	(*Rejoin)(nil),           // 16: berth.v1.Rejoin
-	(*Seat)(nil),             // 17: berth.v1.Seat
-	(*Unsurveyed)(nil),       // 18: berth.v1.Unsurveyed
-	(*History)(nil),          // 19: berth.v1.History
-	(*Residency)(nil),        // 20: berth.v1.Residency
-	(*Promises)(nil),         // 21: berth.v1.Promises
-	(*FailoverHome)(nil),     // 22: berth.v1.FailoverHome
-	(*NamespaceHolders)(nil), // 23: berth.v1.NamespaceHolders
-	(*PartlyCopied)(nil),     // 24: berth.v1.PartlyCopied
-	(*LeasedActors)(nil),     // 25: berth.v1.LeasedActors
-	(*Binding)(nil),          // 26: berth.v1.Binding
-	(*Stay)(nil),             // 27: berth.v1.Stay
+	(*Absence)(nil),          // 6: berth.v1.Absence
+	(*CopyOrigin)(nil),       // 7: berth.v1.CopyOrigin
+	(*Losses)(nil),           // 8: berth.v1.Losses
+	(*Loss)(nil),             // 9: berth.v1.Loss
+	(*Swap)(nil),             // 10: berth.v1.Swap
+	(*Remains)(nil),          // 11: berth.v1.Remains
+	(*Progress)(nil),         // 12: berth.v1.Progress
+	(*Stream)(nil),           // 13: berth.v1.Stream
+	(*Watermark)(nil),        // 14: berth.v1.Watermark
+	(*SkippedBeats)(nil),     // 15: berth.v1.SkippedBeats
+	(*Skips)(nil),            // 16: berth.v1.Skips
+	(*Rejoin)(nil),           // 17: berth.v1.Rejoin
+	(*Seat)(nil),             // 18: berth.v1.Seat
+	(*Unsurveyed)(nil),       // 19: berth.v1.Unsurveyed
+	(*History)(nil),          // 20: berth.v1.History
+	(*Residency)(nil),        // 21: berth.v1.Residency
+	(*Promises)(nil),         // 22: berth.v1.Promises
+	(*FailoverHome)(nil),     // 23: berth.v1.FailoverHome
+	(*NamespaceHolders)(nil), // 24: berth.v1.NamespaceHolders
+	(*PartlyCopied)(nil),     // 25: berth.v1.PartlyCopied
+	(*LeasedActors)(nil),     // 26: berth.v1.LeasedActors
+	(*Binding)(nil),          // 27: berth.v1.Binding
+	(*Stay)(nil),             // 28: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	26, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
-	6,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	27, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
-	8,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
-	8,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
-	17, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	16, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
-	12, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
-	14, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
-	18, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	25, // 10: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
-	23, // 11: berth.v1.FailoverHome.holders_apart:type_name -> berth.v1.NamespaceHolders
-	24, // 12: berth.v1.FailoverHome.partly_copied:type_name -> berth.v1.PartlyCopied
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	27, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	7,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
+	6,  // 2: berth.v1.Arrival.absences:type_name -> berth.v1.Absence
+	28, // 3: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	9,  // 4: berth.v1.Losses.losses:type_name -> berth.v1.Loss
+	9,  // 5: berth.v1.Losses.late:type_name -> berth.v1.Loss
+	18, // 6: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	17, // 7: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
+	13, // 8: berth.v1.Progress.streams:type_name -> berth.v1.Stream
+	15, // 9: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
+	19, // 10: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	26, // 11: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
+	24, // 12: berth.v1.FailoverHome.holders_apart:type_name -> berth.v1.NamespaceHolders
+	25, // 13: berth.v1.FailoverHome.partly_copied:type_name -> berth.v1.PartlyCopied
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -2767,7 +2834,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

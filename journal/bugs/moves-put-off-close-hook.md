@@ -1,7 +1,7 @@
-# Each move starts the wait for a vanished socket's close hook again
+# Each move started the wait for a vanished socket's close hook again
 
-**Open.** When a socket's node vanishes, its actor's close hook should run about 15 s later. Each move of the actor meanwhile starts a wait of 12 s again.
-An actor that keeps moving more often than that lists the dead connection, and does not run the hook, until it stays somewhere. No data is lost.
+When a socket's node vanishes, its actor's close hook should run about 15 s later. Each move of the actor meanwhile started a wait of 12 s again.
+An actor that kept moving more often than that listed the dead connection, and did not run the hook, until it stayed somewhere. No data was lost.
 
 **How it showed.** The audit's `losses 1`, at `8e363428` with seed 596816641, failed W5 for six sockets of one actor. It moved four times after they had ended, its shard then changed its leader, and the run ended 11 s later.
 A script on real processes then killed a socket's node, and moved the actor every 6 s for 51 s. The hook ran after 63 s. That of an actor which was not moved ran after 14.8 s.
@@ -29,4 +29,9 @@ P8 allows those closes, since the node has had no way to the home for 12 s. But 
 | Hold the move until each absent party has followed or been swept | The move can outlast its request. It also closes a socket whose node is cut off only from the old home, which the move would have saved. |
 | Have a gateway vouch for its parties by way of other datacenters | It needs new messages, and a frozen node's sockets would still be closed. |
 
-**Tests.** `TestMovesDoNotPutOffTheSweepOfAVanishedNodesSockets`, in `internal/shard`, is expected to fail. `TestALiveSocketOutlastsMovesThatItCannotFollow` has the two live gateways, and passes.
+**Fix.** There are now two bounds (`shard/outbox/absence.go`). Each home still waits its 12 s, but a move carries each absence along, and a party that no home has heard from for 36 s in all is swept.
+So every socket in the table above is kept, and a hook is late by 24 s at most.
+
+**Cost.** A live node that reaches none of the actor's homes for 36 s loses its sockets. `Copy` and `Arrival` have one more field. An older node drops it, and an election forgets it, and the count then starts again.
+
+**Tests.** `TestMovesDoNotPutOffTheSweepOfAVanishedNodesSockets`, in `internal/shard`, failed before. `TestALiveSocketOutlastsMovesThatItCannotFollow` has the two live gateways, and passes.

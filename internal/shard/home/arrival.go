@@ -94,6 +94,7 @@ func notePage(arrival *wire.Arrival, m *wire.Copy) {
 	}
 	if slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return len(e.Key) == 0 }) { // the history
 		arrival.HasLastPage = true
+		arrival.Absences = m.Absences
 	}
 }
 
@@ -137,7 +138,7 @@ func (h *Home) settleArrival(old, b *wire.Binding) {
 		h.Replicated.Standby.Arrived(b, old.Home)
 	}
 	h.resizeAsleep(b.Key, wire.Size{State: arrival.StateBytes, Receipts: arrival.ReceiptBytes})
-	h.outboxes.Arrive(b, int(arrival.PostBytes))
+	h.outboxes.Arrive(b, int(arrival.PostBytes), arrival.Absences)
 	if h.listAlarm(b) {
 		h.t.Note("took over an alarm")
 	}

@@ -147,6 +147,7 @@ func (h *Home) sendPage(c *change) {
 		k.queue = append(k.queue, c)
 	} else if last { // in one page only, so that a late duplicate of another cannot undo it
 		page.Entries = append(page.Entries, &wire.Entry{Value: wire.Marshal(h.historyAfter(c.Change))})
+		page.Absences = h.outboxes.Absences(c.Binding.Key)
 	}
 	if out.precopy != nil {
 		out.precopy.count(page, last)

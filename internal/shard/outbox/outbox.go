@@ -83,6 +83,7 @@ type box struct {
 	erased bool
 
 	absent      map[string]time.Duration // the parties that have connections and no follower, and since when
+	graceUntil  time.Duration            // see sweepAt
 	sweeping    timer.Timer
 	absentCount int
 	charged     int // to Outboxes.abandoned
@@ -384,7 +385,7 @@ func (o *Outboxes) sweep(x *box) {
 	o.t.Timers.Set(&x.sweeping, o.t.Now+sweepEvery)
 	left := maxSwept
 	for _, party := range x.stored.Parties {
-		if since, absent := x.absent[party]; absent && o.t.Now-since >= sweepAfter {
+		if since, absent := x.absent[party]; absent && o.t.Now >= x.sweepAt(since) {
 			o.t.SendNow(o.t.Self, &wire.Sweep{Key: x.key, Id: x.stored.Id, Party: party})
 			if left--; left == 0 {
 				return
@@ -407,7 +408,7 @@ func (o *Outboxes) remove(x *box) {
 
 // Arrive takes on the connections and the posts of an actor that has just moved here.
 // Its posts are dropped if the namespace has no room for them, as those of a Save would be.
-func (o *Outboxes) Arrive(b *wire.Binding, postBytes int) {
+func (o *Outboxes) Arrive(b *wire.Binding, postBytes int, absences []*wire.Absence) {
 	if head := o.head(states.Of(b)); head.Epoch != 0 || head.Next != 0 {
 		x := o.box(b)
 		x.stored.Parties = head.Parties
@@ -418,6 +419,7 @@ func (o *Outboxes) Arrive(b *wire.Binding, postBytes int) {
 		}
 		o.list(x)
 		o.review(x)
+		o.resumeAbsences(x, absences)
 	}
 }
 
@@ -434,7 +436,7 @@ func (o *Outboxes) Abandon(b *wire.Binding, parties []string) {
 	x := o.box(b)
 	o.setParties(x, parties)
 	for party := range x.absent {
-		x.absent[party] -= sweepAfter
+		x.absent[party] -= longestAbsence
 	}
 	o.t.Timers.Set(&x.sweeping, o.t.Now)
 }
