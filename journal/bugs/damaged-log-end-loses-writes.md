@@ -16,5 +16,6 @@ Refusing a length that is not whole blocks would refuse what a full disk leaves 
 
 **Tests.** `TestDamageToTheEndOfTheLogIsCorruption`, `TestDamageToTheEndOfTheOnlyLogIsCorruptionAfterAPowerCutToo`, `TestDamageElsewhereIsCorruption`, `TestMissingSegmentIsCorruption`.
 
-**Cost.** A write of 12 bytes to the kernel's cache for each sync, and one more sync a second. A lone node has two syncs for each write of its log, one after the other. Earlier releases ignore the file and leave it behind the log, which is harmless.
+**Cost.** A write of 12 bytes to the kernel's cache for each sync, and one more sync a second. A lone node has two syncs for each write of its log, one after the other.
+In `BenchmarkCommit` on one store, three alternate runs on a busy machine, the median commit took 0.41 to 0.54 ms, against 0.26 to 0.27. Earlier releases ignore the file and leave it behind the log, which is harmless.
 A replica of three with such damage is now set aside and refilled, where it used to count as an old disk.
