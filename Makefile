@@ -10,7 +10,8 @@ RACE = $(if $(filter 1 darwin,$(shell go env CGO_ENABLED GOOS)),-race,$(warning 
 E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$(RACE))
 # The deterministic tests of a few packages can each fill every core, and would starve those that run real processes beside them.
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
-TEST := go test -timeout $(if $(SMALL),80m,30m)
+# This only ends a package that hangs. Each test has limits of its own.
+TEST := go test -timeout $(if $(SMALL),80m,50m)
 
 .PHONY: build release browser nginx promtool sqlite3 typescript tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
 .PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript

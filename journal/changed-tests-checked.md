@@ -58,3 +58,5 @@ Their author lists these. The last column is for a reader who did not write them
 | `TestDrainingQueuesTakesLinearTime` | It allowed 20 s of wall time. | The same 60,000 keys. A deletion that a scan has passed comes back unannounced, so a second visit fails the test. | |
 | "draining queues takes linear time" | The same, in TypeScript. | The same keys, and at most two seeks for each scan. | |
 | `TestATaskWaitsForOtherActorsTasks` | It had been moved into a bubble, which hid [a race](bugs/test-clock-moves-early.md). | It runs on real time again, and then in the bubble. | |
+| `TestConformance` | It began its 96 stories at once on any machine. On a small one their processes starved the nodes of leases, and a task was [rightly retried](tests-that-failed-by-chance.md#a-tasks-extra-retry-on-a-starved-machine). | Two stories run for each core. No story has changed. The cluster carries 64 at once on 32 cores, in place of 96. | |
+| The slots of `e2e`, and `go test -timeout` | A cluster of one node held as many cores as one of fifteen. The suite took 23 of its 30 minutes. | [Shares go by size](tests-side-by-side.md#small-clusters-take-half-a-slot). A package may take 50 minutes. No test's own limit has changed. | |

@@ -38,3 +38,18 @@ By those figures it would take seven or eight clusters at once, in place of four
 | That, and renaming the package's other tests to `_` in the overlay | 25 mutants took 222 and 235 s, against 247 and 268. | Dropped: too little for 50 lines |
 | No debug information, or no collector | No gain | |
 | No optimization of the package under test | About a tenth less | Dropped: it would slow the simulators |
+
+## Small clusters take half a slot
+
+`e2e` had grown to 23 minutes. One run's processes were sampled each second, under the race detector on 32 busy cores. Together they used about 9.
+
+| Cluster | Cores on average | In its busiest second |
+|---|---|---|
+| Fifteen nodes | 2 to 5 | 7 to 15 |
+| Up to five nodes | 0.2 to 1.6 | Up to 5 |
+| `TestHostsKeepToTheirMemoryBudget`, with five | 4.5 | 8 |
+| `TestConformance`, without its Node.js hosts | 7 | 12 |
+| `TestNodesKeepToTheirMemoryBudget` | 9 | 17 |
+
+Each held a quarter of the machine. Now a small one holds an eighth, and those three hold twice the share of their size. So the worst mixture is lighter than it was.
+The past releases are built from the start, and not while clusters' slots wait for them.

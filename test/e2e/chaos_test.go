@@ -25,7 +25,7 @@ func TestWorkloadsWithFaults(t *testing.T) {
 		{"chaos.json", "3"}, {"chaos.json", "1"}, {"failover.json", "3"}, {"cutoff.json", "3"},
 	} {
 		t.Run(run.file+" on "+run.nodesPerDC, func(t *testing.T) {
-			wantExcuses(t, bench(t, takePorts(t), workloads+run.file, "--scale", "0.01", "--nodes-per-dc", run.nodesPerDC))
+			wantExcuses(t, bench(t, takePorts(t, coresPerCluster), workloads+run.file, "--scale", "0.01", "--nodes-per-dc", run.nodesPerDC))
 		})
 	}
 }
@@ -46,7 +46,7 @@ func TestAnHoursCut(t *testing.T) {
 	if err := os.WriteFile(file, text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	wantExcuses(t, bench(t, takePorts(t), file, "--scale", "0.002"))
+	wantExcuses(t, bench(t, takePorts(t, coresPerCluster), file, "--scale", "0.002"))
 }
 
 func soak(t *testing.T) {

@@ -82,7 +82,7 @@ func startUncopied(t *testing.T, nodesPerDC int) *world {
 }
 
 func startWith(t *testing.T, options dev.Options) *world {
-	port := runInParallel(t)
+	port := runOnCores(t, coresFor(options))
 	w := &world{T: t, ctx: t.Context()}
 	w.options = options
 	w.options.Dir, w.options.Port, w.options.Binary = t.TempDir(), port, binary

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -62,10 +63,16 @@ func conform(t *testing.T, w *world, stories map[string]func(*story), harmful ha
 		})
 	}
 	// They mostly wait for leases to lapse, so they need not wait for cores, as parallel tests would.
+	// But each starts processes. All at once, those would keep a small machine's nodes from granting leases.
 	var all sync.WaitGroup
+	telling := make(chan struct{}, 2*runtime.NumCPU())
 	for name, story := range stories {
 		for i := range languages {
-			all.Go(func() { tell(name, usEast, i, story) })
+			all.Go(func() {
+				telling <- struct{}{}
+				defer func() { <-telling }()
+				tell(name, usEast, i, story)
+			})
 		}
 	}
 	for i := range languages {

@@ -43,7 +43,8 @@ const endWithInput = `exec 3<&0; { cat <&3; kill $$; } >/dev/null 2>&1 & exec "$
 
 func startOld(t *testing.T, release releases.Release, nodesPerDC int) *oldWorld {
 	w := &oldWorld{world: &world{T: t}, hosts: map[string][]*probeHost{}}
-	w.options = dev.Options{Port: runInParallel(t), Dir: t.TempDir(), Binary: binary, NodesPerDC: nodesPerDC, HostsPerDC: 1}
+	w.options = dev.Options{Binary: binary, NodesPerDC: nodesPerDC, HostsPerDC: 1}
+	w.options.Port, w.options.Dir = runOnCores(t, coresFor(w.options)), t.TempDir()
 	w.ctx, w.old = t.Context(), release.Build(t)
 	t.Cleanup(func() {
 		if w.cluster != nil {

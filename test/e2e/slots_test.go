@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"flag"
 	"runtime"
 	"slices"
@@ -8,6 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
+
+	"berth.dev/berth/internal/ops/dev"
 	"berth.dev/berth/test/ports"
 )
 
@@ -15,35 +19,56 @@ import (
 // Under the race detector a cluster uses about three cores on average, and more while it starts.
 const coresPerCluster = 8
 
+// coresFor gives half as many to a cluster of up to five nodes, which uses about a quarter as many.
+func coresFor(o dev.Options) int64 {
+	if cmp.Or(o.Datacenters, len(everywhere))*cmp.Or(o.NodesPerDC, 3) <= 5 {
+		return coresPerCluster / 2
+	}
+	return coresPerCluster
+}
+
 var (
 	firstPort = flag.Int("port", 0, "the first of 500 ports for each cluster that runs at once; by default, any that are free")
-	clusters  = flag.Int("clusters", max(1, runtime.NumCPU()/coresPerCluster), "how many clusters run at once")
+	clusters  = flag.Int("clusters", max(1, runtime.NumCPU()/coresPerCluster), "how many clusters run at once; two small ones count as one")
 
-	// slots has the number of each cluster that may start now.
+	freeCores *semaphore.Weighted
+	// slots has the number of each free range of ports after firstPort.
 	slots chan int
 
 	// longestTests get their ports first. If one started last, it would run alone for most of its time.
 	longestTests = []string{
-		"TestEveryKindOfFaultUnderLoad", "TestGuides", "TestAnUpgradeFailsNoCall",
+		"TestEveryKindOfFaultUnderLoad", "TestGuides",
 		"TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes", "TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom",
 	}
 	longestWait sync.WaitGroup
+
+	// busiestTests use several times the processor time of other clusters of their size.
+	busiestTests = []string{"TestConformance", "TestNodesKeepToTheirMemoryBudget", "TestHostsKeepToTheirMemoryBudget"}
 )
+
+func allCores() int64 { return int64(*clusters) * coresPerCluster }
 
 // preparePorts must be called after the flags are parsed.
 func preparePorts() error {
+	freeCores = semaphore.NewWeighted(allCores())
 	slots = make(chan int, *clusters)
 	for i := range *clusters {
 		slots <- i
 	}
-	// Slots are what limits the tests. With a second limit, those that wait for the longest could keep these from running at all.
+	// Cores are what limits the tests. With a second limit, those that wait for the longest could keep these from running at all.
 	return flag.Set("test.parallel", "1000")
 }
 
 // runInParallel makes a test parallel, and returns the first port for its cluster once it is its turn.
-func runInParallel(t *testing.T) (port int) {
+func runInParallel(t *testing.T) (port int) { return runOnCores(t, coresPerCluster) }
+
+func runOnCores(t *testing.T, cores int64) (port int) {
+	if slices.Contains(busiestTests, t.Name()) {
+		cores = min(2*cores, allCores())
+	}
 	switch {
 	case slices.Contains(longestTests, t.Name()):
+		cores = coresPerCluster // they are busy, whatever their size
 		longestWait.Add(1)
 		defer longestWait.Done()
 		t.Parallel()
@@ -53,15 +78,19 @@ func runInParallel(t *testing.T) (port int) {
 		t.Parallel()
 		longestWait.Wait()
 	}
-	return takePorts(t)
+	return takePorts(t, cores)
 }
 
-// takePorts waits for a slot and a range of ports, and holds them until the test's later cleanups have run.
-func takePorts(t *testing.T) (first int) {
-	slot := <-slots
-	t.Cleanup(func() { slots <- slot })
+// takePorts waits for some cores and a range of ports, and holds them until the test's later cleanups have run.
+func takePorts(t *testing.T, cores int64) (first int) {
+	if err := freeCores.Acquire(t.Context(), cores); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { freeCores.Release(cores) })
 	if *firstPort == 0 {
 		return ports.Take(t)
 	}
+	slot := <-slots
+	t.Cleanup(func() { slots <- slot })
 	return *firstPort + ports.Size*slot
 }

@@ -32,6 +32,14 @@ func fromEachRelease(t *testing.T, test func(*testing.T, releases.Release)) {
 	}
 }
 
+// This needs no cluster, so it starts at once. On a fresh machine the others would each hold their cores while they waited for a build.
+func TestEachReleaseBuilds(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, r releases.Release) {
+		t.Parallel()
+		r.Build(t)
+	})
+}
+
 func TestAnUpgradeFailsNoCall(t *testing.T) {
 	fromEachRelease(t, upgradeUnderLoad)
 }
