@@ -60,3 +60,5 @@ Their author lists these. The last column is for a reader who did not write them
 | `TestATaskWaitsForOtherActorsTasks` | It had been moved into a bubble, which hid [a race](bugs/test-clock-moves-early.md). | It runs on real time again, and then in the bubble. | |
 | `TestConformance` | It began its 96 stories at once on any machine. On a small one their processes starved the nodes of leases, and a task was [rightly retried](tests-that-failed-by-chance.md#a-tasks-extra-retry-on-a-starved-machine). | Two stories run for each core. No story has changed. The cluster carries 64 at once on 32 cores, in place of 96. | |
 | The slots of `e2e`, and `go test -timeout` | A cluster of one node held as many cores as one of fifteen. The suite took 23 of its 30 minutes. | [Shares go by size](tests-side-by-side.md#small-clusters-take-half-a-slot). A package may take 50 minutes. No test's own limit has changed. | |
+| `TestAMigrationKeepsActorsThatCallEachOther` | It ignored a refusal of its deposit, and restored once one shard of two knew a kind. | The deposit and the last reads are repeated under one key, and it waits for both shards. The sums that it demands are the same. | |
+| `TestWorkUnderWayGoesOnAfterAnUpgrade` | It waited in vain if the call that it interrupts was refused as `overloaded`. | It repeats that call for that refusal alone. | |

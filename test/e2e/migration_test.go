@@ -10,6 +10,7 @@ import (
 	"berth.dev/berth/actor"
 	"berth.dev/berth/internal/ops/cli"
 	"berth.dev/berth/internal/ops/dev"
+	"berth.dev/berth/internal/wire"
 )
 
 // Each invoice's alarm has charged its account and then failed, and is overdue when the cluster is restored into another.
@@ -38,7 +39,7 @@ func TestAMigrationKeepsActorsThatCallEachOther(t *testing.T) {
 	for i := range pairs {
 		key := fmt.Sprint(i)
 		w.until("an account is opened", func() bool { return accounts.try(key, "add", "0").Status/100 == 2 })
-		accounts.try(key, "add", "100")
+		accounts.call(key, "add", "100", "100")
 		w.until("an invoice is issued", func() bool { return invoices.try(key, "issue", "").Status/100 == 2 })
 		w.until("its alarm has charged", func() bool { return accounts.try(key, "add", "0").Body == "101" })
 	}
@@ -55,20 +56,29 @@ func TestAMigrationKeepsActorsThatCallEachOther(t *testing.T) {
 	w.up()
 	restore := "restore --json --home us-west=us-west --home us-east=us-east " + west + " " + east
 	w.host(usEast, invoiceKind(nil))
-	w.until("invoices have a host", func() bool { return invoices.ask("PUT", "other", "", unique()).Status/100 == 2 })
+	invoices.awaitKnownOnEveryShard()
 	w.run(1, restore) // accounts have none
 	w.host(usEast, accountKind)
-	w.until("accounts have a host", func() bool { return accounts.try("other", "add", "0").Status/100 == 2 })
+	accounts.awaitKnownOnEveryShard()
 	if got := decoded[cli.Imported](w, w.run(0, restore)); got != (cli.Imported{Restored: 2 * pairs, RestoredBefore: 1}) {
 		t.Fatalf("the second restore says %+v", got)
 	}
 	w.until("the alarms have succeeded", func() bool { return paid.Load() >= pairs })
 	for i := range pairs {
-		if a := accounts.try(fmt.Sprint(i), "add", "0"); a.Body != "101" {
-			t.Errorf("account %d has %s, want 101", i, a.Body)
-		}
+		accounts.call(fmt.Sprint(i), "add", "0", "101")
 	}
 	if a := w.add(usEast, "moved", 2); a.Home != usWest {
 		t.Errorf("the actor that had moved to us-west is in %s", a.Home)
 	}
+}
+
+// awaitKnownOnEveryShard is needed because each hears of a kind by itself.
+func (s *story) awaitKnownOnEveryShard() {
+	known := map[wire.Shard]bool{}
+	s.until("every shard knows the kind "+s.kind, func() bool {
+		if key := unique(); s.ask("PUT", key, "", unique()).Status/100 == 2 {
+			known[wire.ShardOf("default/"+s.kind+"/"+key, s.options.Shards)] = true
+		}
+		return len(known) == s.options.Shards
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"berth.dev/berth/test/releases"
 )
@@ -56,7 +57,11 @@ func interruptedAfterAnInnerCall(named bool) func(*story) func(*story) {
 	return func(s *story) func(*story) {
 		order := fmt.Sprintf(`{"holdOn": %q, "named": %t, "first": ["x"], "second": ["x", "y"]}`, s.first.name, named)
 		s.call("k", "add", "", "1")
-		go s.try("k", "tell", order, "Idempotency-Key", "order")
+		go func() {
+			for s.try("k", "tell", order, "Idempotency-Key", "order").Code == "overloaded" {
+				time.Sleep(50 * time.Millisecond)
+			}
+		}()
 		s.first.await("holding")
 		return func(s *story) { s.expect(s.ask("POST", "k/call/tell", order, "order"), `["x","xy"]`) }
 	}
