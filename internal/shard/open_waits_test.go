@@ -75,17 +75,9 @@ func TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder(t *testi
 	}
 }
 
-func TestAnActorWithNoReplicatedCallServesAfterARestartWithItsStandbyAway(t *testing.T) {
+func TestAnActorWithNoReplicatedCallServesThoughManyOfItsKindHaveHadOne(t *testing.T) {
 	knownbug.Expect(t, "one-replicated-call-stops-its-kind", "a local call gets .*not_replicated")
-	const key = kind + "local"
 	s := newLocalStage(t)
-	s.putReplicated("one")
-	s.create(key, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
-	s.run(copyTime)
-	s.cut[s.standbyOf(dcA)] = true
-	s.restart(dcA)
-	s.run(3 * prologue)
-	if err := s.tryCall(dcA, key).Error; err != nil {
-		t.Fatalf("a local call gets %v", err)
-	}
+	s.nameActors(600)
+	s.wantALocalActorToServeWithoutTheStandby()
 }

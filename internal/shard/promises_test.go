@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
@@ -102,4 +104,57 @@ func TestOldDisksWaitThoughAKindIsNoLongerReplicated(t *testing.T) {
 	s.cut[standby] = false
 	s.run(3 * prologue)
 	s.wantValue("two")
+}
+
+// nameActors does what the first replicated answers of so many actors do, one at each tick. It returns the longest wait.
+func (s *failoverStage) nameActors(count int) (longest time.Duration) {
+	holder, left := s.standbyOf(dcA), count
+	for i := range count {
+		began := s.now
+		s.leaders[dcA].dir.Promises.Name(fmt.Sprint(kind, i), holder, func(named bool) {
+			if longest = max(longest, s.now-began); named {
+				left--
+			}
+		})
+		s.run(tick)
+	}
+	if s.run(time.Second); left > 0 {
+		s.Fatalf("%d were never named", left)
+	}
+	return longest
+}
+
+func (s *failoverStage) wantALocalActorToServeWithoutTheStandby() {
+	const key = kind + "local"
+	s.create(key, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
+	s.run(copyTime)
+	s.cut[s.standbyOf(dcA)] = true
+	s.restart(dcA)
+	s.run(3 * prologue)
+	if err := s.tryCall(dcA, key).Error; err != nil {
+		s.Fatalf("a local call gets %v", err)
+	}
+}
+
+func TestAnActorWithNoReplicatedCallServesAfterARestartWithItsStandbyAway(t *testing.T) {
+	s := newLocalStage(t)
+	s.putReplicated("one")
+	s.wantALocalActorToServeWithoutTheStandby()
+}
+
+func TestAStreamOfNewNamesKeepsNoneWaiting(t *testing.T) {
+	s := newLocalStage(t)
+	alone := s.nameActors(1)
+	if longest := s.nameActors(500); longest > 2*alone+2*tick {
+		t.Fatalf("one waited for %v, and for %v by itself", longest, alone)
+	}
+}
+
+func TestOldDisksWaitForAHolderThoughThereAreTooManyActorsToName(t *testing.T) {
+	s := newLocalStage(t)
+	s.nameActors(600)
+	s.goBackUnwitnessed(func() { s.putReplicated("two") })
+	if answer := s.tryCall(dcA, savedKey); answer.Error.GetCode() != wire.CodeNotReplicated {
+		t.Fatalf("replicated write lost: a call gets {%v}", answer)
+	}
 }

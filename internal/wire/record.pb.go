@@ -1159,8 +1159,10 @@ type Progress struct {
 	Forked bool `protobuf:"varint,210,opt,name=forked,proto3" json:"forked,omitempty"`
 	// By datacenter: the life of its last loss after which this shard has had every namespace's setting. See internal/shard/recovery/prospects.go.
 	SettingsCheckedAfter []uint32 `protobuf:"varint,171,rep,packed,name=settings_checked_after,json=settingsCheckedAfter,proto3" json:"settings_checked_after,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last life that began from disks which may have lacked commits, or 0.
+	IncompleteIn  uint32 `protobuf:"varint,172,opt,name=incomplete_in,json=incompleteIn,proto3" json:"incomplete_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1401,6 +1403,13 @@ func (x *Progress) GetSettingsCheckedAfter() []uint32 {
 		return x.SettingsCheckedAfter
 	}
 	return nil
+}
+
+func (x *Progress) GetIncompleteIn() uint32 {
+	if x != nil {
+		return x.IncompleteIn
+	}
+	return 0
 }
 
 // Stream is one life of a home sending its actors' state to one life of its standby.
@@ -2076,7 +2085,7 @@ type Promises struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change. Its high half is the home's life.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// A hash of each kind that has had such an answer, in order.
+	// A hash of each key that has had such an answer, or else of its kind, in order.
 	Kinds []uint32 `protobuf:"fixed32,2,rep,packed,name=kinds,proto3" json:"kinds,omitempty"`
 	// There have been too many to list.
 	AllKinds bool `protobuf:"varint,3,opt,name=all_kinds,json=allKinds,proto3" json:"all_kinds,omitempty"`
@@ -2162,9 +2171,11 @@ type FailoverHome struct {
 	LeftLease    uint64              `protobuf:"varint,8,opt,name=left_lease,json=leftLease,proto3" json:"left_lease,omitempty"`
 	HoldersApart []*NamespaceHolders `protobuf:"bytes,9,rep,name=holders_apart,json=holdersApart,proto3" json:"holders_apart,omitempty"`
 	// That home's last word that it had the state of all namespaces copied but a few.
-	PartlyCopied  *PartlyCopied `protobuf:"bytes,10,opt,name=partly_copied,json=partlyCopied,proto3" json:"partly_copied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartlyCopied *PartlyCopied `protobuf:"bytes,10,opt,name=partly_copied,json=partlyCopied,proto3" json:"partly_copied,omitempty"`
+	// One more than this shard's life when `upsets` was saved, or 0 if an earlier release did that.
+	UpsetsBeforeLife uint32 `protobuf:"varint,172,opt,name=upsets_before_life,json=upsetsBeforeLife,proto3" json:"upsets_before_life,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FailoverHome) Reset() {
@@ -2265,6 +2276,13 @@ func (x *FailoverHome) GetPartlyCopied() *PartlyCopied {
 		return x.PartlyCopied
 	}
 	return nil
+}
+
+func (x *FailoverHome) GetUpsetsBeforeLife() uint32 {
+	if x != nil {
+		return x.UpsetsBeforeLife
+	}
+	return 0
 }
 
 type NamespaceHolders struct {
@@ -2555,7 +2573,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xb4\b\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xda\b\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -2587,7 +2605,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
 	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\x12\x17\n" +
 	"\x06forked\x18\xd2\x01 \x01(\bR\x06forked\x125\n" +
-	"\x16settings_checked_after\x18\xab\x01 \x03(\rR\x14settingsCheckedAfter\"\xca\x01\n" +
+	"\x16settings_checked_after\x18\xab\x01 \x03(\rR\x14settingsCheckedAfter\x12$\n" +
+	"\rincomplete_in\x18\xac\x01 \x01(\rR\fincompleteIn\"\xca\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +
@@ -2645,7 +2664,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\aR\x05kinds\x12\x1b\n" +
 	"\tall_kinds\x18\x03 \x01(\bR\ballKinds\x12\x18\n" +
-	"\aholders\x18\x04 \x01(\rR\aholders\"\xad\x03\n" +
+	"\aholders\x18\x04 \x01(\rR\aholders\"\xdc\x03\n" +
 	"\fFailoverHome\x12.\n" +
 	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
 	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
@@ -2658,7 +2677,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"left_lease\x18\b \x01(\x04R\tleftLease\x12?\n" +
 	"\rholders_apart\x18\t \x03(\v2\x1a.berth.v1.NamespaceHoldersR\fholdersApart\x12;\n" +
 	"\rpartly_copied\x18\n" +
-	" \x01(\v2\x16.berth.v1.PartlyCopiedR\fpartlyCopied\"J\n" +
+	" \x01(\v2\x16.berth.v1.PartlyCopiedR\fpartlyCopied\x12-\n" +
+	"\x12upsets_before_life\x18\xac\x01 \x01(\rR\x10upsetsBeforeLife\"J\n" +
 	"\x10NamespaceHolders\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\aholders\x18\x02 \x01(\rR\aholders\"\x93\x01\n" +

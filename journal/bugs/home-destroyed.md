@@ -14,4 +14,7 @@ and fails in a cut. After a declaration of loss the actors [come back by themsel
 **Tests.** `TestAWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter` was expected to fail. It became `TestAReplicatedWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter`, in `internal/shard`, which destroys the home at the moment of the answer, and not a second later.
 `TestActorsOutliveTheirDatacenter` does the same with real processes.
 
-**Still open.** An answered `local` write that has not yet been copied dies with its datacenter: normally the last second's, or a whole cut's. Ask for `replicated`. `TestAnAnsweredLocalWriteOutlivesItsHome` shows it, and is expected to fail.
+**Why no design avoids it.** Take two runs in which the home is cut off and then destroyed. In one a client writes during the cut, and P5 requires an answer. In the other it does not. No message leaves the home in either, so the survivors are the same, and must give the actor the same state.
+Outside a cut the same goes for the time that a message takes to leave, since no `local` write may wait for another datacenter.
+
+**Still open,** for that reason. `TestAnAnsweredLocalWriteOutlivesItsHome` shows it, and is expected to fail.

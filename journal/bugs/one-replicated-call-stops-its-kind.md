@@ -1,9 +1,20 @@
-# One replicated call makes a whole kind wait after a restart
+# One replicated call made a whole kind wait after a restart
 
-**This bug is open.** Found by an outside check of clients' records. A home restarted with its standby away. All 8 actors that had never had a replicated call failed as `not_replicated`. 0.2.0 served them.
+Found by an outside check of clients' records.
 
-**Cause,** by reading only. [The wait for a holder](rollback-drops-replicated-write.md) is by kind.
+**How it showed.** A home restarted with its standby away. All 8 actors that had never had a replicated call failed as `not_replicated`. 0.2.0 served them.
 
-**Left to try.** Record it by actor.
+**Cause.** [The wait for a holder](rollback-drops-replicated-write.md) went by kind.
 
-**Test.** `TestAnActorWithNoReplicatedCallServesAfterARestartWithItsStandbyAway` shows it, and is expected to fail.
+**Fix.** A home names each key to the majority, so only those actors wait (`shard/directory/promises.go`).
+Names can now come faster than a round trip, and only the latest list could be agreed, so none would have been. An earlier list now counts too.
+
+**Cost.** Each actor's first replicated answer waits for a majority, while its copy is made, and for up to two round trips if other names are under way. It fails while a home and its standby are cut off from the rest.
+
+**Why that failure stays.** Suppose that such a pair answered. The home then goes back to disks from before the cut, and rejoins the others while the standby is away.
+All that it and they know is what they would know had it only been switched off for that time. So either it serves, and drops a replicated write, or every restart stops every actor. P5 excepts replicated calls and not `local` ones, so the replicated call gives way.
+
+**Tests.** `TestAnActorWithNoReplicatedCallServesAfterARestartWithItsStandbyAway`, `TestAStreamOfNewNamesKeepsNoneWaiting` and `TestOldDisksWaitForAHolderThoughThereAreTooManyActorsToName`. The checker of P5 no longer excuses the wait of an actor that had only `local` calls.
+
+**Still open.** The list is sent whole, so it has at most 512 keys, and further names stand for kinds. `TestAnActorWithNoReplicatedCallServesThoughManyOfItsKindHaveHadOne` shows that, and is expected to fail.
+A flag in the binding would have no limit, but costs each actor a round of consensus, during which it is stopped. A kind that was once replicated still waits for every datacenter.

@@ -1,9 +1,16 @@
-# A restart elsewhere fails tasks whose copy was whole
+# A restart elsewhere failed tasks whose copy was whole
 
-**This bug is open.** A reading of the documents and the journal found it [written down as a limit](finished-steps-ran-again-after-two-losses.md). After a loss, tasks can fail with `state_lost` though their copy was whole, if another datacenter has restarted.
+Found by a reading of the journal, which had it [as a price](finished-steps-ran-again-after-two-losses.md).
 
-**Cause.** A holder that has restarted may have gone back in time, so its copy is not called the newest.
+**How it showed.** A home was lost just before or after another datacenter had restarted. A replicated kind's tasks failed with `state_lost`, though their copy had all that they had let out.
 
-**Left to try.** A way to tell a restart from a rollback. None is known, and trusting the copy could run finished steps again.
+**Cause.** A holder that has restarted may have gone back in time, so its copy was not called the newest.
 
-**Test.** `TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted` shows it, and is expected to fail.
+**Fix.** A holder now trusts its restart as a home trusts its own: if its disks were whole, every datacenter that is not lost has answered its rejoin, and no witness has shown a loss (`directory/failover_homes.go: onlyRestarted`).
+A failover, which tells the actor of no loss at all, still counts every restart.
+
+**Cost.** If the holder does go back, by so little that only the lost home could tell, a step from that last half second runs again. The actor is told of a loss.
+That takes [an unwitnessed rollback](unwitnessed-rollback.md) of one datacenter and the loss of another, and the first alone does the same to that datacenter's own tasks. The two runs look alike, so no rule serves both, and only the plain restart is within the assumptions.
+`Progress` and `FailoverHome` have a new field.
+
+**Test.** `TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted`, which also requires the doubt on old disks, and on those that may lack commits.

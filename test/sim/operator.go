@@ -325,6 +325,11 @@ func (w *world) watchHolds() {
 func (w *world) expectHold() {
 	if !w.admin.holding && w.operator == nil {
 		w.admin.holding, w.admin.heldFrom = true, max(0, w.now-pollEvery)
+		for _, f := range w.faults {
+			if f.Kind == check.Rollback { // its first refusal may leave before its disks show the hold
+				w.admin.heldFrom = min(w.admin.heldFrom, f.Start)
+			}
+		}
 	}
 }
 

@@ -72,7 +72,7 @@ func (k *key) judge(op *Op) verdict {
 		return noStandby
 	case op.Code == NotReplicated && op.Has(WantsReplicated) && k.mayLackAMajority(op, &c):
 		return unnamed
-	case op.Code == NotReplicated && op.needsState() && k.mayHaveRejoined(op, &c) && k.mayMissADatacenter(op, &c):
+	case op.Code == NotReplicated && op.needsState() && k.mayBeNamed() && k.mayHaveRejoined(op, &c) && k.mayMissADatacenter(op, &c):
 		return noHolder
 	case (op.Code == StaleActor || c.cutAt(c.everyone)) && k.changeUnderWay(op):
 		return changing
@@ -91,6 +91,12 @@ func (k *key) judge(op *Op) verdict {
 		return unlearned
 	}
 	return c.judgeWideArea(op, k.whereabouts().homes(op.Sent, op.Answered))
+}
+
+// mayBeNamed is false if no call of the key has been replicated or has asked to be, and one shows that its kind does not always wait.
+func (k *key) mayBeNamed() bool {
+	return slices.ContainsFunc(k.ops, func(op *Op) bool { return op.Has(WantsReplicated) || op.Has(Replicated) }) ||
+		!slices.ContainsFunc(k.ops, func(op *Op) bool { return op.Kind == Call && op.Code == OK })
 }
 
 // judgeWideArea judges the failure of an operation whose origin had a majority.

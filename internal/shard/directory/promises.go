@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 
 	"berth.dev/berth/internal/base/timer"
@@ -10,11 +11,13 @@ import (
 )
 
 // A shard may rejoin without its standby. If its disks have gone back, that one may be the only witness, and have writes that were
-// answered as replicated. Old disks cannot know what they promised. So before a kind's first such answer the home names that kind,
-// and the holder of the copy, to a majority. A rejoin learns the names, and those kinds then wait for those holders.
+// answered as replicated. Old disks cannot know what they promised. So before an actor's first such answer the home names its key,
+// and the holder of the copy, to a majority. A rejoin learns the names, and those actors then wait for those holders.
 // See journal/bugs/rollback-drops-replicated-write.md.
 const (
-	maxPromisedKinds   = 1024
+	// The whole list is sent for each change. So past maxPromisedKeys a name stands for a kind, and past maxPromisedKinds one for all.
+	maxPromisedKeys    = 512
+	maxPromisedKinds   = maxPromisedKeys + 1024
 	maxAwaitedPromises = 16 << 10
 
 	// In the table Progress, each datacenter's are under this prefix and its number.
@@ -28,8 +31,10 @@ type Promises struct {
 
 	d      *Directory
 	byHome [quorum.MaxDatacenters]*wire.Promises
-	agreed *wire.Promises                // the last of its own that a majority has saved
-	saved  [quorum.MaxDatacenters]uint64 // the version of its own that each has
+	agreed *wire.Promises // the last of its own that a majority has saved
+	// proposed is the next to be agreed, or nil. If that were always the latest, a stream of new names would keep any from being agreed.
+	proposed *wire.Promises
+	saved    [quorum.MaxDatacenters]uint64 // the version of its own that each has
 	// spareSince is a beat after which it has counted on none but its standbys, or 0 if it has yet to look.
 	spareSince uint64
 	waiting    []awaitedPromise
@@ -37,7 +42,7 @@ type Promises struct {
 }
 
 type awaitedPromise struct {
-	kind   uint32
+	key    string
 	holder wire.DC
 	done   func(named bool)
 }
@@ -77,6 +82,7 @@ func (p *Promises) change(edit func(next *wire.Promises)) {
 	}
 	next.Version = max(next.Version+1, p.firstVersion())
 	p.save(p.d.t.DC(), next)
+	p.proposed = cmp.Or(p.proposed, next)
 }
 
 func (p *Promises) add(more *wire.Promises) {
@@ -88,19 +94,25 @@ func (p *Promises) add(more *wire.Promises) {
 
 func hashKind(key string) uint32 { return uint32(wire.HashKey(wire.KindOf(key))) }
 
-func namesBoth(p *wire.Promises, kind uint32, holder wire.DC) bool {
-	return namesKind(p, kind) && quorum.Set(p.Holders).Has(holder)
+func hashKey(key string) uint32 { return uint32(wire.HashKey(key) >> 32) }
+
+func namesBoth(p *wire.Promises, key string, holder wire.DC) bool {
+	return (hasName(p, hashKey(key)) || hasName(p, hashKind(key))) && quorum.Set(p.Holders).Has(holder)
 }
 
 // named does not trust what an earlier life agreed. That may have taken a name back, and these disks have forgotten it.
-func (p *Promises) named(kind uint32, holder wire.DC) bool {
-	return p.d.t.ClusterVersion() < wire.Version3 || p.agreed.Version >= p.firstVersion() && namesBoth(p.agreed, kind, holder)
+func (p *Promises) named(key string, holder wire.DC) bool {
+	return p.d.t.ClusterVersion() < wire.Version3 || p.agreed.Version >= p.firstVersion() && namesBoth(p.agreed, key, holder)
 }
 
 // Expect begins what Name waits for, so that it can go on while the copy is made.
 func (p *Promises) Expect(key string, holder wire.DC) {
-	if kind := hashKind(key); p.d.t.ClusterVersion() >= wire.Version3 && p.d.Serving() && !namesBoth(p.own(), kind, holder) {
-		p.add(&wire.Promises{Kinds: []uint32{kind}, Holders: uint32(quorum.Of(holder))})
+	if own := p.own(); p.d.t.ClusterVersion() >= wire.Version3 && p.d.Serving() && !namesBoth(own, key, holder) {
+		name := hashKey(key)
+		if len(own.Kinds) >= maxPromisedKeys && !hasName(own, name) {
+			name = hashKind(key)
+		}
+		p.add(&wire.Promises{Kinds: []uint32{name}, Holders: uint32(quorum.Of(holder))})
 		p.d.t.Timers.Set(&p.telling, p.d.t.Now)
 	}
 }
@@ -110,8 +122,8 @@ func hashWaitingKind(kind string) uint32 {
 	return uint32(wire.HashKey(kind + "/" + wire.MethodReplicated))
 }
 
-func namesKind(p *wire.Promises, kind uint32) bool {
-	_, listed := slices.BinarySearch(p.Kinds, kind)
+func hasName(p *wire.Promises, name uint32) bool {
+	_, listed := slices.BinarySearch(p.Kinds, name)
 	return listed || p.AllKinds
 }
 
@@ -119,27 +131,27 @@ func namesKind(p *wire.Promises, kind uint32) bool {
 // but those that come back with old disks may have a program in which it does not. Such a name is never taken back.
 func (p *Promises) NameWaitingKind(kind string) (named bool) {
 	t, hash := p.d.t, hashWaitingKind(kind)
-	if t.ClusterVersion() < wire.Version3 || namesKind(p.agreed, hash) {
+	if t.ClusterVersion() < wire.Version3 || hasName(p.agreed, hash) {
 		return true
 	}
-	if p.d.Serving() && !namesKind(p.own(), hash) {
+	if p.d.Serving() && !hasName(p.own(), hash) {
 		p.add(&wire.Promises{Kinds: []uint32{hash}})
 		t.Timers.Set(&p.telling, t.Now)
 	}
 	return false
 }
 
-// Name calls done once a majority has saved a key's kind and a holder, which is usually at once, or with false if it is out of reach.
+// Name calls done once a majority has saved the names of a key and a holder, which is usually at once, or with false if it is out of reach.
 func (p *Promises) Name(key string, holder wire.DC, done func(named bool)) {
 	if !p.standbys().Has(holder) {
 		p.spareSince = 0
 	}
-	if named := p.named(hashKind(key), holder); named || len(p.waiting) == maxAwaitedPromises {
+	if named := p.named(key, holder); named || len(p.waiting) == maxAwaitedPromises {
 		done(named)
 		return
 	}
 	p.Expect(key, holder)
-	p.waiting = append(p.waiting, awaitedPromise{hashKind(key), holder, done})
+	p.waiting = append(p.waiting, awaitedPromise{key, holder, done})
 }
 
 func (p *Promises) standbys() (all quorum.Set) {
@@ -171,7 +183,7 @@ func (p *Promises) advance() {
 }
 
 func (p *Promises) agree(agreed *wire.Promises) {
-	p.agreed = agreed
+	p.agreed, p.proposed = agreed, nil
 	p.d.t.Put(lead.Progress, agreedPromisesKey, agreed)
 }
 
@@ -180,7 +192,7 @@ func (p *Promises) answer() {
 	waiting := p.waiting
 	p.waiting = nil
 	for _, w := range waiting {
-		if named := p.named(w.kind, w.holder); named || p.d.NeedMajority() != nil {
+		if named := p.named(w.key, w.holder); named || p.d.NeedMajority() != nil {
 			w.done(named)
 		} else {
 			p.waiting = append(p.waiting, w)
@@ -206,10 +218,14 @@ func (p *Promises) onRenew(from wire.DC, m *wire.Renew, answer *wire.Grant) {
 func (p *Promises) onGrant(from wire.DC, m *wire.Grant) {
 	own, here := p.own(), p.d.t.DC()
 	p.saved[from] = m.PromisesVersion
-	has := func(dc wire.DC) bool { return dc == here || p.saved[dc] == own.Version }
-	if p.agreed.Version < own.Version && p.d.consensus.Voters.Quorum(p.d.t.Cluster.Those(has)) {
-		p.agree(own)
-		p.answer()
+	for _, next := range [...]*wire.Promises{own, p.proposed} { // every version since the second has all of its names
+		has := func(dc wire.DC) bool { return dc == here || next.Version <= p.saved[dc] && p.saved[dc] <= own.Version }
+		if p.agreed.Version < next.GetVersion() && p.d.consensus.Voters.Quorum(p.d.t.Cluster.Those(has)) {
+			if p.agree(next); next != own {
+				p.proposed = own
+			}
+			p.answer()
+		}
 	}
 }
 
@@ -225,7 +241,7 @@ func (p *Promises) Awaited(b *wire.Binding) (_ wire.DC, found bool) {
 	d := p.d
 	for _, peer := range d.peers {
 		if peer.unsurveyed() && !d.lost(peer) && d.Serving() && b.HomeLife < d.own().Life &&
-			(namesBoth(p.own(), hashKind(b.Key), peer.dc) || namesKind(p.own(), hashWaitingKind(wire.KindOf(b.Key)))) {
+			(namesBoth(p.own(), b.Key, peer.dc) || hasName(p.own(), hashWaitingKind(wire.KindOf(b.Key)))) {
 			return peer.dc, true
 		}
 	}
