@@ -66,9 +66,9 @@ func TestAFileIsKeptForAnActorThatHasMovedAndLostItsState(t *testing.T) {
 	for name, story := range map[string]func(*backupStage){
 		"empty disks":         func(s *backupStage) { s.moveTo(dcB); s.lead(s.T, dcB, true); s.run(2 * prologue) },
 		"old disks":           (*backupStage).loseMoveToB,
-		"it starts afresh":    func(s *backupStage) { s.loseMoveToB(); s.write(s.call(dcB), 2, 1) },
+		"it starts afresh":    func(s *backupStage) { s.loseMoveToB(); s.write(s.callUnheld(dcB), 2, 1) },
 		"it moves on":         func(s *backupStage) { s.loseMoveToB(); s.moveTo(dcC) },
-		"it writes and moves": func(s *backupStage) { s.loseMoveToB(); s.write(s.call(dcB), 2, 1); s.moveTo(dcC) },
+		"it writes and moves": func(s *backupStage) { s.loseMoveToB(); s.write(s.callUnheld(dcB), 2, 1); s.moveTo(dcC) },
 		"it comes back":       func(s *backupStage) { s.loseMoveToB(); s.moveTo(dcA) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -349,5 +349,33 @@ func TestNoNumberOfLaterLossesFreesAFileThatTheFirstNeeds(t *testing.T) {
 	}
 	if s.releaseOf(dcB, false); s.keeps(file, 0) {
 		t.Fatal("a file is kept after both releases")
+	}
+}
+
+func TestAMovedActorStaysInABackupUntilItsNewHomeHasOne(t *testing.T) {
+	s := newBackupStage(t)
+	file := s.fileOfA()
+	if err := s.moveTo(dcB); err != nil {
+		t.Fatal(err)
+	}
+	s.run(2 * time.Second)
+	if !s.keeps(file, time.Second) && s.takeFile(io.Discard, time.Second).Actors == 0 {
+		t.Fatal("no file has the actor")
+	}
+
+	ofB := backup.NewTaker(io.Discard, s.wall(), backup.Options{})
+	for m := ofB.Next(); m != nil; m = ofB.Next() {
+		if err := ofB.Take(m, s.ask(dcB, m).(*wire.BackedUp)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s.run(time.Second); s.takeFile(io.Discard, time.Second).Actors == 0 {
+		t.Fatal("no file has the actor: b's has not been saved")
+	}
+	s.ask(dcB, backup.NewNotice(ofB).Next())
+	s.run(time.Second)
+	s.changeLeader(dcA)
+	if s.keeps(file, time.Second) || s.takeFile(io.Discard, time.Second).Actors != 0 {
+		t.Fatal("a still answers for an actor that b has backed up")
 	}
 }
