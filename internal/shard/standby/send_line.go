@@ -11,7 +11,8 @@ import (
 //
 // New callers may come faster than any line moves, and would time out in doubt. So hosts refuse them while it is too long.
 const (
-	longestWait = 2 * time.Second
+	// longestLine is in seconds of copying. Even at highestPrice, a Save at its end is written before a call's usual deadline.
+	longestLine = 1
 
 	lineEvery    = 10 * time.Millisecond
 	savesPerStep = 512
@@ -78,7 +79,7 @@ func (g *Senders) advanceLine(name string, l *line) {
 // WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
 func (g *Senders) WritePause(name string) (pause time.Duration, slowed bool) {
 	w, lasts := g.slowed(name)
-	if l := g.lines[name]; w != nil && l != nil && l.total.times(max(1, w.price)).exceeds(w.copied.times(longestWait.Seconds())) {
+	if l := g.lines[name]; w != nil && l != nil && l.total.exceeds(w.copied.times(longestLine)) {
 		pause = lasts
 	}
 	return pause, w != nil
