@@ -68,6 +68,12 @@ var rareBranches = map[string]direction{
 		onlyFaults(w, time.Second, "kill", "pause")
 		w.plan.hosts, w.plan.keys, w.plan.ops = 3, 8, []wire.Op{wire.Op_CALL}
 	}},
+	"delayed a Save for the copy": {standbySeeds, func(w *world) {
+		onlyFaults(w, 5*time.Second, "kill", "pause", "depose")
+		p := &w.plan
+		p.length, p.keys, p.opGap, p.ops = 8*time.Second, 100, 10*time.Millisecond, []wire.Op{wire.Op_CALL}
+		p.bigState, p.standby.switched, p.standby.queueBytes = false, false, 64
+	}},
 	"trimmed an outbox": {SocketSeeds, func(w *world) {
 		onlyFaults(w, 2*time.Second, "cut off")
 		w.plan.length, w.plan.postBytes, w.plan.keys, w.plan.ops = 8*time.Second, 900<<10, 1, []wire.Op{wire.Op_CALL}
