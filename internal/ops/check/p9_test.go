@@ -33,9 +33,10 @@ func TestAReplicatedCallMayFailOnlyWithNoStandbyInReach(t *testing.T) {
 
 func TestALocalCallWaitsForAHolderOnlyAfterARejoin(t *testing.T) {
 	refused := script{write(120, a, 0).fails(NotReplicated), fault(Cut, 110, 130, usEast)}
-	refused.and(write(1, a, 1), fault(Restart, 5, 10, usEast).nodes(3), fault(Cut, 4, 130, usWest)).breaks(t, "no call of the actor was replicated", P5)
+	refused.and(write(1, a, 1), fault(Restart, 5, 10, usEast).nodes(3)).breaks(t, "no call of the actor was replicated", P5)
 	cut := refused.and(write(1, a, 1).with(WantsReplicated | Replicated))
 	cut.breaks(t, "no node has restarted", P5)
+	cut.and(fault(Restart, 5, 10, usEast).nodes(3)).holds(t, "a call of the actor was replicated")
 	cut.and(fault(Restart, 5, 10, usEast).nodes(1)).breaks(t, "one node of three has restarted", P5)
 	cut.and(fault(Pause, 5, 10, usEast).nodes(3)).breaks(t, "all have been paused", P5)
 	cut.and(fault(Restart, 5, 10, usEast).nodes(3), fault(Cut, 4, 130, usWest)).holds(t, "all have restarted while another datacenter was away")
