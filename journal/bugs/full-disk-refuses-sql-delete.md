@@ -8,3 +8,5 @@
 To ask only that it free more than it writes would refuse the delete of a small row, which frees no page. The home did not change.
 
 **Cost and tests.** As on that page. A statement that changes over 2 MiB of pages needs a journal, which a short disk refuses, so delete in smaller steps there.
+
+`TestAFullDiskTakesASQLDeleteThatChangesManyPages` shows that, and is expected to fail. A journal writes each page twice, so the hooks' tolerance of 4 MiB would take no larger delete.

@@ -9,3 +9,5 @@
 **Found on the way.** A handler that had been run again kept *every* page that it read afterwards, even those that it awaited. An export of 10 GiB would have been held whole. The cache now holds no more than the limit, and nothing that is awaited.
 
 **Test.** "a table of 100 MB can be read and dropped when its pages are late", in `sqlite.test.ts`.
+
+"a synchronous statement reads 100 MB whose pages are late" shows what is left, and is expected to fail.

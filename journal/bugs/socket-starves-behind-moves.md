@@ -4,6 +4,10 @@
 
 **Cause,** by reading only. A change may stop an actor as soon as the last has ended, and a message has no claim to the next generation's turn. From a far datacenter it can miss every one, and after 20 s its socket closes.
 
+**Measured.** Moves alone did not show it. On real processes, up to eight callers moved a `local` actor among two or four datacenters, two to seven times a second for 40 s. A socket in a fifth had each echo within 0.7 s.
+With the first test's load and twice its changes, 6 of 53 sockets closed in one run, all of replicated kinds. Changes then came faster than they could be made, so one was always waiting. One actor ran in only 3 of 80 generations, and a quarter of all calls failed too.
+So a fix must give all of an actor's callers a share beside its changes, and not only its sockets.
+
 | Option, not built | Why not |
 |---|---|
 | Let the calls that were held for one change run before the next | They go back to their gateways for a route, so the home cannot tell when they have run. |

@@ -23,3 +23,5 @@ After five hosts the culprit has failed, and so has each neighbour whose step ta
 On real processes, in one run, a TypeScript task that exits after 3 s ran beside a hundred that never finish a step. Hosts died at 7, 11, 15, 50 and 54 s. It failed, and all the others went on.
 
 **Tests.** `TestATaskThatKillsItsHostsFailsNoOther` has twenty tasks, of which each in turn kills at once, after 3 s and after 40 s. Two stories in `test/transcripts/tasks.txt` hold both SDKs to the same times.
+
+`TestATaskThatHasKilledTwoHostsIsPutOff` shows what is left, and is expected to fail. To put a task off sooner would break the promise that it resumes at once after two crashes.

@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/sdkcore/dbfile"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func (s *story) limitDisk(limit *wire.DiskLimit) {
@@ -79,5 +80,19 @@ func TestSQLCanDeleteAndMigrateAtALimit(t *testing.T) {
 		if p.playAll("return"); !strings.Contains(p.said[len(p.said)-1], c.want) {
 			t.Errorf("%s: %v", name, p.said)
 		}
+	}
+}
+
+func TestAFullDiskTakesASQLDeleteThatChangesManyPages(t *testing.T) {
+	knownbug.Expect(t, "full-disk-refuses-sql-delete", wire.CodeDiskFull)
+	p := newPlayer()
+	p.playAll("tasks; wake; call 1")
+	p.shard.learnQuotas(&wire.Quota{Namespace: "default", ActorBytes: 1 << 30, Room: 1 << 30, Disk: &wire.DiskLimit{NoGrowth: true, NoWrites: true}})
+	for _, page := range []string{"1", "2", "3"} {
+		p.call.Put(wire.DatabasePrefix+page, make([]byte, 1<<20))
+	}
+	p.call.NoteStatements(4<<20, false)
+	if p.playAll("return"); strings.Contains(p.said[len(p.said)-1], wire.CodeDiskFull) {
+		t.Errorf("the delete gets %s", p.said[len(p.said)-1])
 	}
 }

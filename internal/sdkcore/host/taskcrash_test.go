@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestATaskThatKillsItsHostsFailsNoOther(t *testing.T) {
@@ -37,5 +38,17 @@ func TestATaskThatKillsItsHostsFailsNoOther(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestATaskThatHasKilledTwoHostsIsPutOff(t *testing.T) {
+	knownbug.Expect(t, "task-kills-its-neighbours", "runs at once on a third")
+	p := newPlayer()
+	p.playAll("tasks; wake; call 1; start a; return; saved")
+	for range 2 {
+		p.playAll("wait 500; ring; saved; saved; evict; wait 1000; wake")
+	}
+	if p.playAll("ring; saved; saved"); p.shard.actors[testID].tasks.byID[taskID("a")].run != nil {
+		t.Error("it runs at once on a third")
 	}
 }

@@ -12,6 +12,7 @@ import { ActorContext } from "../src/host/context.js";
 import { DatabaseFile } from "../src/sqlite/file.js";
 import { memoryUsed } from "../src/sqlite/library.js";
 import { Home } from "../src/testing/home.js";
+import { knownBug } from "./known-bug.js";
 
 const log = { info() {}, warn() {}, error() {} };
 const patient = (...migrations: string[]) => sqlite({ migrations, timeLimit: 120_000 });
@@ -287,6 +288,23 @@ test("a table of 100 MB can be read and dropped when its pages are late", async 
     '[[0,"ok"]]',
   );
 });
+
+knownBug(
+  "large-sql-scan-fails-in-node",
+  /execAsync/,
+  "a synchronous statement reads 100 MB whose pages are late",
+  async (t) => {
+    const s = subject();
+    for (const rows of [50, 49, 1]) await s.expect(table, FILL, "[]", rows, 1e6);
+    s.actor.crash();
+    const { readNow } = Home.prototype;
+    let reads = 0;
+    t.mock.method(Home.prototype, "readNow", function (this: Home, ...args: Parameters<Home["readNow"]>) {
+      return ++reads % 20 === 0 ? undefined : readNow.apply(this, args);
+    });
+    await s.expect(table, "select count(*) from t where instr(v, x'00')", "[[100]]");
+  },
+);
 
 test("awaited statements give what they give in Go", async (t) => {
   const [s, readNow] = [subject(), t.mock.method(Home.prototype, "readNow")];
