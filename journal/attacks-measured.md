@@ -171,6 +171,7 @@ Both shares are now at most 128 MiB, like `reads`, and a large HTTP response is 
 | `unread-streams` | | 959, with parts of 64 KiB | 886, 877 |
 
 The last column ran at load averages of 210 to 280. We have not explained the 1,216 MiB, but suspect that the garbage collector was starved of CPU time.
+One later run of `unread-replies`, at a load of 5, peaked at 727 MiB.
 
 ### The cost
 

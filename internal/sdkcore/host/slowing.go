@@ -33,10 +33,14 @@ func (s *Shard) noteWriter(c *Call, growth int64, reply []byte) {
 	}
 }
 
-// refuseWriter returns an error if a new call must give way to the copy. A repeat passes, since it may have acted already.
+// refuseWriter returns an error if a new call must give way to the copy. One that has a receipt writes nothing more.
+// Request.Repeat would not do, since many first attempts have it too.
 func (s *Shard) refuseWriter(a *actor, m *wire.Request) *wire.Error {
 	q := s.quotas[wire.NamespaceOf(a.key)]
-	if q == nil || s.now >= q.slowing.until || m.Repeat || !q.slowing.writers[kindMethod{wire.KindOf(a.key), m.Method}] {
+	if q == nil || s.now >= q.slowing.until || !q.slowing.writers[kindMethod{wire.KindOf(a.key), m.Method}] {
+		return nil
+	}
+	if _, done := a.receipts.find(m.IdempotencyKey, s.now); done {
 		return nil
 	}
 	return wire.Errorf(wire.CodeOverloaded, "the namespace writes faster than its standby's copy can follow")

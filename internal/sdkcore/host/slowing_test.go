@@ -30,7 +30,13 @@ func TestAPauseForTheCopyRefusesOnlyNewWrites(t *testing.T) {
 	}
 	call("the first write", "set", false, false, "a=2")
 	call("the second write", "set", false, true)
-	call("a repeat", "set", true, false, "a=3")
+	call("a first attempt that may be sent again", "set", true, true)
+	again := s.request("the first write")
+	again.Method, again.Repeat = "set", true
+	if s.hear(nodeA, again); len(s.log) == 0 || strings.Contains(strings.Join(s.log, "\n"), wire.CodeOverloaded) {
+		t.Fatalf("a saved call's repeat does not get to its receipt: %q", s.log)
+	}
+	s.skip()
 	for _, key := range []string{"b", "c"} {
 		call("a read of "+key, "get", false, false)
 		call("a delete of "+key, "delete", false, false, "-"+key)

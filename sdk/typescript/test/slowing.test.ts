@@ -1,4 +1,4 @@
-import { deepEqual, equal } from "node:assert/strict";
+import { deepEqual, equal, notDeepEqual } from "node:assert/strict";
 import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { actor } from "../src/index.js";
@@ -28,5 +28,7 @@ test("a pause for the copy refuses only the methods that write, before they run"
   deepEqual(await story.call("add"), ["reply 2: overloaded"]);
   await story.call("get");
   await story.call("get");
+  deepEqual(await story.call("add", { repeat: true }), ["reply 5: overloaded"]);
+  notDeepEqual(await story.call("add", { repeat: true, idempotencyKey: "key-1" }), ["reply 6: overloaded"]);
   equal(runs, 3);
 });

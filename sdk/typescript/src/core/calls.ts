@@ -100,7 +100,9 @@ export class Calls {
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
       : earlier
         ? join(earlier, attempt, call, this.#actor.storage.uncopied ? COPIED_LATE : TOO_MANY_ATTEMPTS)
-        : (this.#closed() ?? this.#full() ?? this.#actor.shard.quotas.refuseWriter(this.#actor, request));
+        : (this.#closed() ??
+          this.#full() ??
+          this.#actor.shard.quotas.refuseWriter(this.#actor, request, call.idempotencyKey));
     if (refusal) {
       this.#answer(attempt, refusal, earlier !== undefined);
     } else if (!earlier) {

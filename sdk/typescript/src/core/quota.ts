@@ -121,9 +121,10 @@ export class Quotas {
     if (slowing) slowing.until = now + Number(quota.writePause) / 1e6;
   }
 
-  /** Returns a refusal if a new call must give way to the standby's copy. */
-  refuseWriter({ key, shard }: Actor, request: Request): Failure | undefined {
-    return this.#slowing(key)?.refuses(key, request, shard.host.now()) ? OUTRUNS_COPY : undefined;
+  /** Returns a refusal if a new call must give way to the standby's copy. One that has a receipt writes nothing more. */
+  refuseWriter({ key, shard, storage }: Actor, request: Request, idempotencyKey: Bytes): Failure | undefined {
+    if (!this.#slowing(key)?.refuses(key, request, shard.host.now())) return undefined;
+    return storage.receipts?.find(idempotencyKey, shard.host.now()) ? undefined : OUTRUNS_COPY;
   }
 
   #slowing(key: string): Slowing | undefined {

@@ -16,8 +16,7 @@ export class Slowing {
     else this.#writers.delete(nameOf(key, method));
   }
 
-  /** A repeat passes, since it may have acted already. */
-  refuses(key: string, { method, repeat }: Request, now: number): boolean {
-    return now < this.until && !repeat && this.#writers.has(nameOf(key, method));
+  refuses(key: string, { method }: Request, now: number): boolean {
+    return now < this.until && this.#writers.has(nameOf(key, method));
   }
 }

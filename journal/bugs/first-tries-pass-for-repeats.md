@@ -1,0 +1,13 @@
+# First attempts passed for repeats, and outran the copy
+
+**Found by** an outside test that checked clients' records against the promises.
+
+**How it showed.** Calls wrote 16 MB a second, of which the copy carried about 7. None was refused, and the loss of the home took writes that had been answered 19 s earlier.
+
+**Cause.** A pause for the copy let through every request with `repeat`. Every call from a browser has that flag, and so does each inner call of an actor that has just woken.
+
+**Fix.** [The home's line of Saves](standby-never-catches-up.md) ended the loss, but such calls then timed out in it, in doubt. So in both SDKs a call now passes the pause only if its actor has its receipt.
+
+**Tests.** `TestAPauseForTheCopyRefusesOnlyNewWrites` and `slowing.test.ts`.
+
+**Cost.** During a pause, the repeat of a saved call is refused as `overloaded` if its actor is still loading.
