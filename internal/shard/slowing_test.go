@@ -14,10 +14,11 @@ type floodStage struct {
 	savers         []*saver
 	writes, paused int
 	longestLag     time.Duration
+	valueBytes     int // in keepWriting
 }
 
 func newFloodStage(t *testing.T) *floodStage {
-	s := &floodStage{senderStage: newSenderStage(t)}
+	s := &floodStage{senderStage: newSenderStage(t), valueBytes: 8 << 10}
 	s.savers = s.newSavers(1500)
 	s.writeAtOnce(s.savers)
 	s.run(3 * time.Second)
@@ -90,8 +91,8 @@ func (s *floodStage) keepWriting(savers []*saver, d time.Duration) (longestWait 
 				longestWait = max(longestWait, s.now-at)
 				continue
 			}
-			sentAt[w.state.Id], w.size = s.now, w.size+8<<10
-			s.save(w, &wire.Entry{Key: fmt.Append(nil, "u", w.saves), Value: make([]byte, 8<<10)})
+			sentAt[w.state.Id], w.size = s.now, w.size+int64(s.valueBytes)
+			s.save(w, &wire.Entry{Key: fmt.Append(nil, "u", w.saves), Value: make([]byte, s.valueBytes)})
 			s.writes++
 		}
 	}
@@ -121,5 +122,14 @@ func TestACutLetsGoOfTheSavesThatWaitForTheCopy(t *testing.T) {
 		if last := s.leaders[0].states.Last(w.state.Id); last.Seq != w.saves {
 			t.Fatalf("%d of %d Saves were written", last.Seq, w.saves)
 		}
+	}
+}
+
+// A host sends only two such Saves at a time, however many of its actors have one.
+func TestAFewBulkySavesThatWaitForALateCopyPauseTheirWriters(t *testing.T) {
+	s := newFloodStage(t)
+	s.leaders[0].t.StandbyQueueBytes, s.valueBytes = 1<<20, 400<<10
+	if s.keepWriting(s.savers[:2], 4*time.Second); s.paused == 0 {
+		t.Fatalf("no pause, at a lag of %v", s.longestLag)
 	}
 }

@@ -12,6 +12,7 @@ To the rest of the protocol it is a delay in the network. The line counts agains
 
 - `write_pause` is set only while the line has more than is copied in a second. Going by the wait at the present price refused 512 callers who each waited for their last write, whenever that price rose.
   Callers who come faster than it moves must be refused or time out, and a refusal leaves no doubt.
+- Bulky Saves wait on their host, where the home cannot count them, and calls of 400 KB timed out there in doubt. So a full window of those also sets the pause while the copy is late.
 - A Save's price follows the lag, and the slowing lasts while anyone waits. With a fixed price and a switch, writers would run free each time that the copy had caught up.
 - A whole state excuses nothing once its Saves are dropped, and its pages count as progress.
 

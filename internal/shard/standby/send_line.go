@@ -13,6 +13,8 @@ import (
 const (
 	// longestLine is in seconds of copying. Even at highestPrice, a Save at its end is written before a call's usual deadline.
 	longestLine = 1
+	// A host sends no more Saves of minBulk or more while bulkWindow of them is unanswered.
+	minBulk, bulkWindow = 32 << 10, 512 << 10
 
 	lineEvery    = 10 * time.Millisecond
 	savesPerStep = 512
@@ -28,6 +30,12 @@ type line struct {
 type waitingSave struct {
 	bytes int
 	write func()
+}
+
+// tooLong takes a full window of bulky Saves for a long line while the copy is late, since any number more may wait on their host.
+func (l *line) tooLong(w *slowing) bool {
+	hidesMore := l.total.bytes >= max(bulkWindow, l.total.saves*minBulk)
+	return l.total.exceeds(w.copied.times(longestLine)) || hidesMore && w.price > 1
 }
 
 // slowed returns a namespace's slowing, and for how long that lasts if nothing more is acknowledged. It returns nil if there is none.
@@ -79,7 +87,7 @@ func (g *Senders) advanceLine(name string, l *line) {
 // WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
 func (g *Senders) WritePause(name string) (pause time.Duration, slowed bool) {
 	w, lasts := g.slowed(name)
-	if l := g.lines[name]; w != nil && l != nil && l.total.exceeds(w.copied.times(longestLine)) {
+	if l := g.lines[name]; w != nil && l != nil && l.tooLong(w) {
 		pause = lasts
 	}
 	return pause, w != nil
