@@ -11,3 +11,6 @@
 **Tests.** `TestAPauseForTheCopyRefusesOnlyNewWrites` and `slowing.test.ts`.
 
 **Cost.** During a pause, the repeat of a saved call is refused as `overloaded` if its actor is still loading.
+
+**Still open.** In the same case the lag now stays under about 6 s, 656 calls were answered, and the oldest lost write was 4.6 s old. But of the 734 that failed, some timed out and were not refused.
+Their host had admitted them before the pause, and their Saves waited there for a turn. A host would have to count that wait when it admits a call.
