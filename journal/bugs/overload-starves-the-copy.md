@@ -33,3 +33,5 @@ In one run, which counted only Saves, the lag stayed at or under 4.3 s for 75 s,
 It costs writers about half of the copy's rate while they are slowed, and a method that only sometimes writes may have a read refused. It slowed only calls, by refusing them, and [began too late](scan-outlasts-the-slowing.md). [A line of Saves at the home](standby-never-catches-up.md) has since replaced most of it.
 
 The tests are `slowing_test.go`, in `internal/shard` and `internal/sdkcore/host`, and `slowing.test.ts`.
+
+**Still open.** With that line, one rerun of the first case lost a write that was 7.4 s old. That is within the target of 10 s, but the case allows 5 s. It was not traced.
