@@ -83,12 +83,13 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			acknowledged[id] = max(acknowledged[id], op.Count)
 		}
 	}
-	beganAt := w.now
+	beganAt, inspectWork := w.now, w.expectWorkBackedUp()
 	return func(header *wire.BackupHeader, bundles []*wire.Bundle) {
 		omitted := map[string]bool{}
 		for _, bundle := range bundles {
 			for _, a := range bundle.Actors {
 				w.inspectBackedUp(header, a, acknowledged[a.Id])
+				inspectWork(a)
 				delete(acknowledged, a.Id)
 			}
 			for _, o := range bundle.Omitted {
@@ -118,7 +119,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 
 func (w *world) inspectBackedUp(header *wire.BackupHeader, a *wire.ActorState, acknowledged uint32) {
 	if isAgent(a.Key) || isWorker(a.Key) {
-		return // it has no echo of its count, and no record of what it has answered
+		return // see expectWorkBackedUp
 	}
 	entries := map[string][]byte{}
 	for _, e := range a.Entries {

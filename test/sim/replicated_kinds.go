@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/ops/check"
@@ -11,8 +12,8 @@ import (
 )
 
 // replicatedKindSeeds is the bit of a seed with standbySeeds in which every kind is replicated. Each call's answer must say so, and
-// replicated.go holds it to that, with no allowance for a standby that is out of reach during a rejoin. Until some datacenter
-// has lost data, or the standby has been turned off, this file also requires that the state behind each result, part, inner call, message and inspection
+// replicated.go holds it to that, with no allowance for a standby that is out of reach during a rejoin. Unless some datacenter
+// has just lost data, or the standby has been turned off, this file also requires that the state behind each result, part, inner call, message and inspection
 // is in two datacenters as it leaves.
 const replicatedKindSeeds = 1 << 59
 
@@ -64,11 +65,22 @@ func (w *world) endCutsForKinds(dc *datacenter) {
 	}
 }
 
+// recopying is how long after a loss a state may still be shown on the strength of the copy that has gone.
+const recopying = 10 * time.Second
+
+// lastLoss returns when any datacenter last lost data of a key's shard, or 0.
+func (w *world) lastLoss(key string) (at time.Duration) {
+	for _, dc := range w.datacenters {
+		at = max(at, w.replicated.lostAt[dc.groups[wire.ShardOf(key, w.cluster.Shards)]])
+	}
+	return at
+}
+
 // requireCopied fails unless two datacenters have a state of an actor in which an entry is at least so far along.
 func (w *world) requireCopied(what, key, id, entry string, farEnough func(value []byte) bool) {
 	shard, b := wire.ShardOf(key, w.cluster.Shards), w.latest[key]
-	lostData := func(dc *datacenter) bool { return w.replicated.lostAt[dc.groups[shard]] > 0 }
-	if !w.plan.standby.kindsWait || w.standbyNow().Version > 1 || !b.Live() || b.Id != id || slices.ContainsFunc(w.datacenters, lostData) {
+	lostLately := w.lastLoss(key) > 0 && w.now < w.lastLoss(key)+recopying
+	if !w.plan.standby.kindsWait || w.standbyNow().Version > 1 || !b.Live() || b.Id != id || lostLately {
 		return
 	}
 	has := func(c contents) bool {

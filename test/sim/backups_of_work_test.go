@@ -1,0 +1,7 @@
+package sim
+
+import "testing"
+
+func TestBackupsOfAgentsAndTasks(t *testing.T) {
+	cover(t, seedsToRun(30), inTurn(restoreSeeds, agentSeeds, taskSeeds), nil)
+}
