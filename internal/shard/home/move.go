@@ -147,6 +147,7 @@ func (h *Home) sendPage(c *change) {
 		k.queue = append(k.queue, c)
 	} else if last { // in one page only, so that a late duplicate of another cannot undo it
 		page.Entries = append(page.Entries, &wire.Entry{Value: wire.Marshal(h.historyAfter(c.Change))})
+		page.Absences = h.outboxes.Absences(c.Binding.Key)
 	}
 	if out.precopy != nil {
 		out.precopy.count(page, last)
@@ -220,7 +221,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved := c.successor()
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
 	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
-	moved.Stays, moved.LostLives = out.stays, h.dir.Holds().Losses(c.Binding)
+	moved.Stays, moved.LostLives = out.stays, lossesToCarry(h, c.Binding)
 	moved.SecondCopies, moved.Leftover = out.secondCopies, h.dir.Holds().Leftover(c.Binding)
 	moved.PastLosses = wire.MergeLives(moved.PastLosses, livesOfLosses(h.losses, c.Binding))
 	moved.UntoldFailover = untoldFailover(h, c.Binding)
