@@ -5,15 +5,26 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestALaterRunMeetsTheSameFailureFirst(t *testing.T) {
+	meetTheSameFailure(t, 20*time.Millisecond)
+}
+
+func TestALaterRunMeetsTheSameFailureFirstThoughItsGoroutineIsSlow(t *testing.T) {
+	knownbug.Expect(t, "promise-all-replays-another-failure", "refund flight")
+	synctest.Test(t, func(t *testing.T) { meetTheSameFailure(t, 900*time.Millisecond) })
+}
+
+func meetTheSameFailure(t *testing.T, delay time.Duration) {
 	h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
 		var bookings errgroup.Group
 		book := func(name string, timeout time.Duration) error {
@@ -23,7 +34,7 @@ func TestALaterRunMeetsTheSameFailureFirst(t *testing.T) {
 		bookings.Go(func() error { return book("flight", 2*time.Second) })
 		bookings.Go(func() error {
 			if t.Generation() > 1 { // as if the scheduler took this goroutine last
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(delay)
 			}
 			return book("hotel", time.Second)
 		})

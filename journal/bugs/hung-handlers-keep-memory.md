@@ -38,3 +38,5 @@ The first, and its twin, were expected to fail, and asked for the state to go at
 `TestAHostThatTheHungHandlersOfManyActorsHaveFilledEnds`, and its twin, replace an expected failure that asked a host to take requests away from running handlers.
 
 **The cost.** While memory is short, an actor whose handlers go on hanging is refused for up to 10 minutes at a time, whatever the method. A Go read that panics or waits leaves a lock held if the program has not deferred its release, and one that waits does so in any case.
+
+**Still open.** Nothing bounds what hung handlers keep. A host that they have filled takes no new actor, and does not end while it can still serve one. `TestTheHungHandlersOfManyActorsKeepBoundedMemory` shows the first, and is expected to fail.

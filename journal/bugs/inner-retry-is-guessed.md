@@ -53,6 +53,9 @@ A loop that has no ID, and goes on until it likes an answer, stays as it was. It
 
 **Still open.** A handler that runs again can write twice to another actor, if its call has no ID and it changes the body or loops until it likes the answer. Give such calls IDs. `TestACallWithNoIDChargesOnceThoughItsBodyChanges` shows it, and is expected to fail.
 
-**Why no host can tell.** Take two alarms. One charges once, with the time in the body. The other charges for the newest unpaid item, and another item comes between its runs.
+**Why no host can tell a changed body.** Take two alarms. One charges once, with the time in the body. The other charges for the newest unpaid item, and another item comes between its runs.
 Each sends one body in its first run, fails, and sends another in its second, to the same actor and method, with no ID. With the right bytes, every message and saved entry is the same in both.
 The second alarm's new call is promised to run ("another body is another call"), so the first's runs too. Refusing both stops the second for good, and [replaying the first reply](inner-call-wrong-receipt.md) loses its charge.
+
+**A design exists for the loop,** as a second reading found. Its first call wrote nothing and so left nothing, its second wrote, and in the next run the first writes.
+If an actor's call that wrote nothing left [the mark that a client's does](repeat-charges-and-says-sold-out.md), also for its handler's own error, the first call would get its first answer again, and the second its receipt. That costs a commit for each such read. It has not been built.

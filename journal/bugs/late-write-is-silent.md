@@ -1,6 +1,6 @@
 # In Go, a late change to the typed state can be lost silently
 
-What remains of this is a stated limit, which no design avoids. A change to a value in a map of the typed state, or inside a type with its own encoding, that was made after its handler had returned, was lost with no error.
+No design saves such a change. The silence could be narrowed further, at the costs given below. A change to a value in a map of the typed state, or inside a type with its own encoding, that was made after its handler had returned, was lost with no error.
 
 **Cause.** Go cannot trap the write, and to read the map beside a late writer could end the process.
 
@@ -32,6 +32,6 @@ It leaves out what they refer to, which a later handler may rightly change throu
 
 **What remains.** A production host misses a change that only the type's own encoding can see, as one inside a closure. It may miss one that replaces a map's key with another of the same value.
 To run that encoding beside a late writer could end the host, with all its other actors.
-A change that comes after the last check is missed everywhere, and no later check can be the last. Such a change is never saved, and no caller was told of it, since [a transaction ends at one instant](late-change-is-saved.md).
+A change that comes after the last check is missed everywhere. Such a change is never saved, and no caller was told of it, since [a transaction ends at one instant](late-change-is-saved.md).
 
 **Still open.** In Go, a change to the state after its handler has returned is lost. Nothing is logged if it is inside a closure, or comes after the host's last check. `TestEveryHostReportsALateChangeInsideAClosure` shows it, and is expected to fail.

@@ -9,3 +9,5 @@ A browser's client says `"maybe"` to everything for this reason. A ticket for ea
 **A machine that is paused with its clocks.** A host that resumes so has seen nothing that tells the pause from no pause. To be safe it would have to ask its home before each read's answer and each handler's start, and could still be paused just after. Saves are refused in any case.
 
 **The test.** `TestARequestThatAProxyResendsIsNotToldNo` shows the first, and is expected to fail.
+
+**A design exists for reads,** as a second reading found. If the home confirms the generation after the call has arrived, the answer was true during the call, so a later pause does no harm. That costs a round trip inside the datacenter for each read, and has not been built. The argument holds for a handler's start and its outside effects.

@@ -19,3 +19,5 @@ A goroutine that by itself takes longer than its lead to act on a failure is sti
 **The tests.** `TestALaterRunMeetsTheSameFailureFirst`, `TestAFailureWaitsForAnEarlierOneWhileTheRunReplaysItsSteps` and `replay.test.ts`.
 
 **The cost.** 3 bytes for each step. Outcomes that an earlier release saved come first, in the order of asking.
+
+**Still open.** Go's order rests on those times, so a slow goroutine still makes a task pay both refunds. `TestALaterRunMeetsTheSameFailureFirstThoughItsGoroutineIsSlow` shows it, and is expected to fail.

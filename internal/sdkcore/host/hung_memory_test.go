@@ -8,6 +8,7 @@ import (
 	"weak"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestAHungHandlerDoesNotKeepTheStateOfAnEndedGeneration(t *testing.T) {
@@ -135,5 +136,26 @@ func TestAHostThatTheHungHandlersOfManyActorsHaveFilledEnds(t *testing.T) {
 	}
 	if !endsWithin(3*time.Second, true) {
 		t.Error("hung handlers keep its memory, and it goes on refusing every call")
+	}
+}
+
+func TestTheHungHandlersOfManyActorsKeepBoundedMemory(t *testing.T) {
+	knownbug.Expect(t, "hung-handlers-keep-memory", "hung handlers keep")
+	s := leasedStory(t)
+	s.shard.cfg.ShortOfMemory = func() bool { return true }
+	var hung []*Call
+	for i := range 2 * maxShardBytes / wire.MaxBody {
+		id := fmt.Sprint(i)
+		s.hear(nodeA, &wire.State{Term: 1, Session: 1, Key: "default/doc/" + id, Id: id, Generation: 1})
+		s.hear(nodeA, &wire.Request{Op: wire.Op_CALL, Key: "default/doc/" + id, Id: id, Generation: 1, Method: "edit", Body: make([]byte, wire.MaxBody)})
+		hung = append(hung, s.running)
+		s.pass(s.kind.CallTimeout)
+	}
+	kept := 0
+	for _, c := range hung {
+		kept += len(c.Request.Body)
+	}
+	if kept > maxShardBytes {
+		t.Errorf("hung handlers keep %d MiB of requests, which is more than a shard admits", kept>>20)
 	}
 }
