@@ -50,15 +50,15 @@ Three figures changed with no proof, for the sake of other promises: the longest
 
 ## Tests that depended on the machine
 
-Their author lists these. The last column is for a reader who did not write them.
+Their author lists these. A reader who did not write them has [checked them](proofs-and-tests-checked.md#tests).
 
-| Test | What was wrong | What it does now | Second reading |
-|---|---|---|---|
-| `TestAsManyStepsAsAnActorMayHaveCallAtOnce` | It allowed 15 s of wall time, and CI took longer under the race detector. A profile shows linear work: 1.3 s for 65,536 calls, and 9.6 s with the detector. | The same workload, with a mark on each call that any visit wipes. It allows no visit by another step's event, and now also while calls are answered. It fails if every event visits every step. | |
-| `TestDrainingQueuesTakesLinearTime` | It allowed 20 s of wall time. | The same 60,000 keys. A deletion that a scan has passed comes back unannounced, so a second visit fails the test. | |
-| "draining queues takes linear time" | The same, in TypeScript. | The same keys, and at most two seeks for each scan. | |
-| `TestATaskWaitsForOtherActorsTasks` | It had been moved into a bubble, which hid [a race](bugs/test-clock-moves-early.md). | It runs on real time again, and then in the bubble. | |
-| `TestConformance` | It began its 96 stories at once on any machine. On a small one their processes starved the nodes of leases, and a task was [rightly retried](tests-that-failed-by-chance.md#a-tasks-extra-retry-on-a-starved-machine). | Two stories run for each core. No story has changed. The cluster carries 64 at once on 32 cores, in place of 96. | |
-| The slots of `e2e`, and `go test -timeout` | A cluster of one node held as many cores as one of fifteen. The suite took 23 of its 30 minutes. | [Shares go by size](tests-side-by-side.md#small-clusters-take-half-a-slot). A package may take 50 minutes. No test's own limit has changed. | |
-| `TestAMigrationKeepsActorsThatCallEachOther` | It ignored a refusal of its deposit, and restored once one shard of two knew a kind. | The deposit and the last reads are repeated under one key, and it waits for both shards. The sums that it demands are the same. | |
-| `TestWorkUnderWayGoesOnAfterAnUpgrade` | It waited in vain if the call that it interrupts was refused as `overloaded`. | It repeats that call for that refusal alone. | |
+| Test | What was wrong | What it does now |
+|---|---|---|
+| `TestAsManyStepsAsAnActorMayHaveCallAtOnce` | It allowed 15 s of wall time, and CI took longer under the race detector. A profile shows linear work: 1.3 s for 65,536 calls, and 9.6 s with the detector. | The same workload, with a mark on each call that any visit wipes. It allows no visit by another step's event, and now also while calls are answered. It fails if every event visits every step. |
+| `TestDrainingQueuesTakesLinearTime` | It allowed 20 s of wall time. | The same 60,000 keys. A deletion that a scan has passed comes back unannounced, so a second visit fails the test. |
+| "draining queues takes linear time" | The same, in TypeScript. | The same keys, and at most two seeks for each scan. |
+| `TestATaskWaitsForOtherActorsTasks` | It had been moved into a bubble, which hid [a race](bugs/test-clock-moves-early.md). | It runs on real time again, and then in the bubble. |
+| `TestConformance` | It began its 96 stories at once on any machine. On a small one their processes starved the nodes of leases, and a task was [rightly retried](tests-that-failed-by-chance.md#a-tasks-extra-retry-on-a-starved-machine). | Under 32 cores, two stories run for each. No story has changed. |
+| The slots of `e2e`, and `go test -timeout` | A cluster of one node held as many cores as one of fifteen. The suite took 23 of its 30 minutes. | [Shares go by size](tests-side-by-side.md#small-clusters-take-half-a-slot). A package may take 50 minutes. No test's own limit has changed. |
+| `TestAMigrationKeepsActorsThatCallEachOther` | It ignored a refusal of its deposit, and restored once one shard of two knew a kind. | The deposit and the last reads are repeated under one key, and it waits for both shards. The sums that it demands are the same. |
+| `TestWorkUnderWayGoesOnAfterAnUpgrade` | It waited in vain if the call that it interrupts was refused as `overloaded`. | It repeats that call for that refusal alone. |

@@ -68,7 +68,11 @@ func conform(t *testing.T, w *world, stories map[string]func(*story), harmful ha
 	// They mostly wait for leases to lapse, so they need not wait for cores, as parallel tests would.
 	// But each starts processes. All at once, those would keep a small machine's nodes from granting leases.
 	var all sync.WaitGroup
-	telling := make(chan struct{}, 2*runtime.NumCPU())
+	atOnce := len(stories) * len(languages)
+	if runtime.NumCPU() < 32 {
+		atOnce = 2 * runtime.NumCPU()
+	}
+	telling := make(chan struct{}, atOnce)
 	for name, story := range stories {
 		for i := range languages {
 			all.Go(func() {
