@@ -20,3 +20,5 @@ Closing the slow reader instead was not built: two honest slow clients would clo
 **What stays.** A second slow subject can take the reserve. Any bounded room is filled by enough slow readers. An upload still has two minutes, so 32 MiB needs 2.2 Mbit/s.
 
 **Tests.** The last four in `internal/node/httpapi/largemessage_test.go`, and `slow_reader_test.go`, whose last shows what stays and is expected to fail.
+
+An outside test then showed it with one slow reader, which joined a broadcast that a fast one had put in the reserve. Only a message's first reader is asked for room. That has no test.
