@@ -61,6 +61,26 @@ func TestALoneDatacenterRepeatsNoGenerationThoughItsHostsRestart(t *testing.T) {
 	}
 }
 
+// Tasks go on only from a copy that is said to be the newest.
+func TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted(t *testing.T) {
+	knownbug.Expect(t, "restart-fails-whole-tasks", `with a restart \(true\), a whole copy`)
+	for _, restart := range []bool{false, true} {
+		s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+		s.setStandby(true)
+		s.run(prologue)
+		s.create(savedKey, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
+		if s.run(copyTime); restart {
+			s.restart(s.standbyOf(dcA))
+		}
+		s.wipe()
+		s.run(receiptsExpire)
+		s.hold(false)
+		if !s.call(dcA).woken.NewestCopy {
+			t.Fatalf("with a restart (%v), a whole copy is not called the newest", restart)
+		}
+	}
+}
+
 func TestAnImportFillsAnActorThatAnEarlyCallHasMade(t *testing.T) {
 	knownbug.Expect(t, "import-loses-a-race", "wrong verdict: .*TAKEN")
 	s := newBackupStage(t)

@@ -257,29 +257,3 @@ func TestACopyIsNotCalledTheNewestIfANewerMayHaveBeenLost(t *testing.T) {
 		}
 	}
 }
-
-// Tasks go on only from a copy that is said to be the newest.
-func TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted(t *testing.T) {
-	for name, c := range map[string]struct{ old, incomplete bool }{
-		"on its disks": {}, "but not on old ones": {old: true}, "nor on ones that may lack commits": {incomplete: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newLocalStage(t)
-			holder := s.standbyOf(dcA)
-			s.run(prologue)
-			disk := s.copyDisk(holder)
-			s.put("two")
-			if s.run(copyTime); !c.old {
-				disk.data = s.disk(holder)
-			}
-			s.dropDeltas()
-			s.goOnFrom(disk, c.incomplete, false)
-			s.wipe()
-			s.run(receiptsExpire)
-			s.hold(false)
-			if newest := s.call(dcA).woken.NewestCopy; newest == (c.old || c.incomplete) {
-				t.Fatalf("wrong claim: the copy is called the newest: %v", newest)
-			}
-		})
-	}
-}

@@ -1237,10 +1237,8 @@ type Progress struct {
 	Forked bool `protobuf:"varint,210,opt,name=forked,proto3" json:"forked,omitempty"`
 	// By datacenter: the life of its last loss after which this shard has had every namespace's setting. See internal/shard/recovery/prospects.go.
 	SettingsCheckedAfter []uint32 `protobuf:"varint,171,rep,packed,name=settings_checked_after,json=settingsCheckedAfter,proto3" json:"settings_checked_after,omitempty"`
-	// The last life that began from disks which may have lacked commits, or 0.
-	IncompleteIn  uint32 `protobuf:"varint,172,opt,name=incomplete_in,json=incompleteIn,proto3" json:"incomplete_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1481,13 +1479,6 @@ func (x *Progress) GetSettingsCheckedAfter() []uint32 {
 		return x.SettingsCheckedAfter
 	}
 	return nil
-}
-
-func (x *Progress) GetIncompleteIn() uint32 {
-	if x != nil {
-		return x.IncompleteIn
-	}
-	return 0
 }
 
 // Stream is one life of a home sending its actors' state to one life of its standby.
@@ -2249,11 +2240,9 @@ type FailoverHome struct {
 	LeftLease    uint64              `protobuf:"varint,8,opt,name=left_lease,json=leftLease,proto3" json:"left_lease,omitempty"`
 	HoldersApart []*NamespaceHolders `protobuf:"bytes,9,rep,name=holders_apart,json=holdersApart,proto3" json:"holders_apart,omitempty"`
 	// That home's last word that it had the state of all namespaces copied but a few.
-	PartlyCopied *PartlyCopied `protobuf:"bytes,10,opt,name=partly_copied,json=partlyCopied,proto3" json:"partly_copied,omitempty"`
-	// One more than this shard's life when `upsets` was saved, or 0 if an earlier release did that.
-	UpsetsBeforeLife uint32 `protobuf:"varint,172,opt,name=upsets_before_life,json=upsetsBeforeLife,proto3" json:"upsets_before_life,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	PartlyCopied  *PartlyCopied `protobuf:"bytes,10,opt,name=partly_copied,json=partlyCopied,proto3" json:"partly_copied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailoverHome) Reset() {
@@ -2354,13 +2343,6 @@ func (x *FailoverHome) GetPartlyCopied() *PartlyCopied {
 		return x.PartlyCopied
 	}
 	return nil
-}
-
-func (x *FailoverHome) GetUpsetsBeforeLife() uint32 {
-	if x != nil {
-		return x.UpsetsBeforeLife
-	}
-	return 0
 }
 
 type NamespaceHolders struct {
@@ -2657,7 +2639,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xda\b\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xb4\b\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -2689,8 +2671,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
 	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\x12\x17\n" +
 	"\x06forked\x18\xd2\x01 \x01(\bR\x06forked\x125\n" +
-	"\x16settings_checked_after\x18\xab\x01 \x03(\rR\x14settingsCheckedAfter\x12$\n" +
-	"\rincomplete_in\x18\xac\x01 \x01(\rR\fincompleteIn\"\xca\x01\n" +
+	"\x16settings_checked_after\x18\xab\x01 \x03(\rR\x14settingsCheckedAfter\"\xca\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +
@@ -2748,7 +2729,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\aR\x05kinds\x12\x1b\n" +
 	"\tall_kinds\x18\x03 \x01(\bR\ballKinds\x12\x18\n" +
-	"\aholders\x18\x04 \x01(\rR\aholders\"\xdc\x03\n" +
+	"\aholders\x18\x04 \x01(\rR\aholders\"\xad\x03\n" +
 	"\fFailoverHome\x12.\n" +
 	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
 	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
@@ -2761,8 +2742,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"left_lease\x18\b \x01(\x04R\tleftLease\x12?\n" +
 	"\rholders_apart\x18\t \x03(\v2\x1a.berth.v1.NamespaceHoldersR\fholdersApart\x12;\n" +
 	"\rpartly_copied\x18\n" +
-	" \x01(\v2\x16.berth.v1.PartlyCopiedR\fpartlyCopied\x12-\n" +
-	"\x12upsets_before_life\x18\xac\x01 \x01(\rR\x10upsetsBeforeLife\"J\n" +
+	" \x01(\v2\x16.berth.v1.PartlyCopiedR\fpartlyCopied\"J\n" +
 	"\x10NamespaceHolders\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\aholders\x18\x02 \x01(\rR\aholders\"\x93\x01\n" +

@@ -375,7 +375,6 @@ func (m *Progress) CloneVT() *Progress {
 	r.LeftoverUntilLife = m.LeftoverUntilLife
 	r.LongHorizon = m.LongHorizon
 	r.Forked = m.Forked
-	r.IncompleteIn = m.IncompleteIn
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
 		for k, v := range rhs {
@@ -657,7 +656,6 @@ func (m *FailoverHome) CloneVT() *FailoverHome {
 	r.HoldersLease = m.HoldersLease
 	r.LeftLease = m.LeftLease
 	r.PartlyCopied = m.PartlyCopied.CloneVT()
-	r.UpsetsBeforeLife = m.UpsetsBeforeLife
 	if rhs := m.Actors; rhs != nil {
 		tmpContainer := make([]*LeasedActors, len(rhs))
 		for k, v := range rhs {
@@ -1801,13 +1799,6 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.IncompleteIn != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteIn))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xe0
-	}
 	if len(m.SettingsCheckedAfter) > 0 {
 		var pksize2 int
 		for _, num := range m.SettingsCheckedAfter {
@@ -2715,13 +2706,6 @@ func (m *FailoverHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UpsetsBeforeLife != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpsetsBeforeLife))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.PartlyCopied != nil {
 		size, err := m.PartlyCopied.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3456,9 +3440,6 @@ func (m *Progress) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.IncompleteIn != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncompleteIn))
-	}
 	if m.Forked {
 		n += 3
 	}
@@ -3743,9 +3724,6 @@ func (m *FailoverHome) SizeVT() (n int) {
 	if m.PartlyCopied != nil {
 		l = m.PartlyCopied.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.UpsetsBeforeLife != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.UpsetsBeforeLife))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7164,25 +7142,6 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettingsCheckedAfter", wireType)
 			}
-		case 172:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteIn", wireType)
-			}
-			m.IncompleteIn = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.IncompleteIn |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forked", wireType)
@@ -8937,25 +8896,6 @@ func (m *FailoverHome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 172:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpsetsBeforeLife", wireType)
-			}
-			m.UpsetsBeforeLife = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UpsetsBeforeLife |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

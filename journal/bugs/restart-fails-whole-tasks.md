@@ -14,3 +14,5 @@ That takes [an unwitnessed rollback](unwitnessed-rollback.md) of one datacenter 
 `Progress` and `FailoverHome` have a new field.
 
 **Test.** `TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted`, which also requires the doubt on old disks, and on those that may lack commits.
+
+**Undone, so the bug is open.** [A second reader](../proofs-and-tests-checked.md) showed that to trust the restart trades a failure that is told for a finished step that runs again, if the holder's disks went back unseen. That is worse. Its expected failure is back.

@@ -130,7 +130,6 @@ func (f *Failover) noteCopied(home wire.DC, m *wire.Renew) {
 	case l.saved.Upsets == upsets || sumOf(m.FirstLives) != sumOf(f.d.firstLife):
 	case m.CopiedUnder != 0:
 		l.saved.Upsets, l.saved.CopiedFromLease, l.saved.CopiedFromLife = upsets, max(m.CopiedUnder, l.number()), f.d.firstLife[home]
-		l.saved.UpsetsBeforeLife = f.d.own().Life + 1
 		f.save(l)
 	case m.PartlyCopiedUnder != 0 && (partly.GetUpsets() != upsets || fewerOf(partly.UncopiedNamespaces, m.UncopiedNamespaces)):
 		l.saved.PartlyCopied = &wire.PartlyCopied{
@@ -215,21 +214,4 @@ func (f *Failover) MayYetVouch(last *wire.Adoption) bool {
 func (f *Failover) Upset(key string, home wire.DC, life uint32) bool {
 	_, fromLife, copied := f.copiedFrom(home, wire.NamespaceOf(key))
 	return home != f.d.t.DC() && (!copied || life < fromLife)
-}
-
-// MayHaveLostCopies is Upset for a recovery whose loss is reported anyway. That has no home to wait for, so it trusts a restart.
-func (f *Failover) MayHaveLostCopies(key string, home wire.DC, life uint32) bool {
-	return f.Upset(key, home, life) && !f.onlyRestarted(home, life)
-}
-
-// onlyRestarted reports whether all that has upset such a home's copies is a restart of this shard, from whole disks, after which
-// every datacenter has answered and no witness has shown a loss.
-func (f *Failover) onlyRestarted(home wire.DC, life uint32) bool {
-	saved, progress := &f.of(home).saved, &f.d.t.Progress
-	if _, unsurveyed := f.d.Unsurveyed(); unsurveyed || saved.UpsetsBeforeLife == 0 && saved.Upsets != 0 {
-		return false
-	}
-	then := max(1, saved.UpsetsBeforeLife) - 1
-	restarts := uint64(f.d.own().Life - then)
-	return f.upsets(home) == saved.Upsets+restarts && life >= saved.CopiedFromLife && max(progress.LossReportedIn, progress.IncompleteIn) <= then
 }

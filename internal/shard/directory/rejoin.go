@@ -283,9 +283,6 @@ func (d *Directory) beginLife(lostData bool) {
 	}
 	progress.MissingEarliestLife = min(progress.MissingEarliestLife, d.own().Life)
 	progress.MissingLatestLife = min(progress.MissingLatestLife, d.own().Life)
-	if d.t.Incomplete {
-		progress.IncompleteIn = d.own().Life
-	}
 	d.noteRejoin()
 	progress.Tail, progress.Head = start, start
 	d.t.SkipBeats(start)

@@ -216,7 +216,7 @@ func (r *Recoverer) choose(j *job) {
 	if !complete && source.Undeclared { // its home may have lived on without it, and with a later watermark
 		s.seeded = 0
 	}
-	doubted := !complete && (s.newerMayBeLost(source) || r.dir.Failover.MayHaveLostCopies(b.Key, source.Home, source.HomeLife))
+	doubted := !complete && (s.newerMayBeLost(source) || r.dir.Failover.Upset(b.Key, source.Home, source.HomeLife))
 	declared := adopted && (!source.Undeclared || r.dir.DeclaredSince(source))
 	usableAt := min(s.usableAt, s.savedBy+wire.BriefReceiptLife) // another holder may have had that revision for longer
 	switch {
