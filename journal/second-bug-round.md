@@ -3,7 +3,7 @@
 <!-- topic: Knowing that it is right -->
 
 Outside tests showed 164 bugs in `75e64305`, although its audit had passed 21 of 21 runs. Most need no fault, and many need two features together.
-Of those, 150 are fixed, 9 are fixed in part and 5 are open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
+Of those, 149 are fixed, 10 are fixed in part and 5 are open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
 
 ## Outside tests
 
@@ -19,13 +19,18 @@ Each was made on real processes by a tester who wrote none of the code. The supp
 | Fixes of commands and placement | New | 13 runs, 5 cuts, about 35 host stops. Most commands were only read | 2 | 1 | 1, and part of 1 |
 | Fixes of sockets and guards | New | 144,471 messages, 3,315 calls, 10 faults | 4 | 4 | 0 |
 | A record again, against each promise | New | 43,308 requests, 420 faults and operations. No loss or wrong answer. 186 promises held, 8 broke, 32 were not checked | 1 | 1 | 1 |
+| Clients and SDKs | `2a3bf992` | 775 jobs, 51 faults and deploys | 4 | 3 | 0 |
+| The operator's tools and upgrades | `2a3bf992` | 18,425 requests, 18 rolls, 112 faults | 1 | 0 | 1 |
+| A third record | `2a3bf992` | 74,919 requests, 283 faults and operations. 116 promises held, 3 broke, 107 were not checked | 2 | 0 | 1 |
+| Delayed Saves, holds and the store | Later | 4,903 requests, 12 faults, and 24 kills at founding | 2 | 1 | 2 |
+| Lasting receipts | Later | 288 charges, one outage of 400 s. It was cut short, before any question came due | 0 | 0 | 0 |
 
-The fixes of the last five rows' finds have had no outside test of their own, and nor has the slowing of writers.
-A reader who wrote none of the changes [checked the changed tests, and the documents against the promises](changed-tests-checked.md).
+Two readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md).
 
 ## Lessons
 
 - **Fixes breed bugs where they add traffic.** Three came from pings that were added to spare slow listeners, and one from a second copy of a slow request. Each passed its own test and script. The pings were taken out again, since the old bug was milder.
+- **A test that reads the wall clock tests the machine.** One that gave a loop 15 s passed here, and failed on a slower machine. It now watches for the visits themselves.
 - **A check can go quiet.** A new bit of the simulator's seeds overlapped that of sockets, and turned them off. Only the tests that demand rare branches noticed.
 - **A packaging fault shows only when installed.** The top `package.json` repeats the SDK's, with other paths, and a new entry was copied unchanged. `TestInstalling` caught it.
 
@@ -33,24 +38,20 @@ A reader who wrote none of the changes [checked the changed tests, and the docum
 
 Speed has not yet been timed against `75e64305`. These figures are single runs on a busy machine.
 
-- **Availability.** A replicated kind stops answering reads 3 s into a cut, and its first answer in a shard needs a majority. After a restart with the standby away, the whole kind waits. Writers who outrun the copy are refused. Several commands need a majority even to change nothing.
-- **Commits.** A read under its caller's own key, a repeat that fails, and each call of an alarm, step or hook wait for one more.
+- **Availability.** A replicated kind stops answering reads 3 s into a cut, and each actor's first such answer needs a majority. After a restart with the standby away, those actors wait. Writers who outrun the copy are slowed, and then refused. An actor that a rollback has emptied is held. Several commands need a majority even to change nothing.
+- **Commits.** A read under its caller's own key, and a repeat that fails, wait for one more. A lone node syncs twice for each.
 - **Processor.** TypeScript takes 25 ms to encode 100,000 numbers, against 4. SQL in Node.js is perhaps a fifth slower, since SQLite's WebAssembly is rewritten at load so that it can be interrupted.
 - **Formats.** Cluster version 3, a file `store/end`, and optional fields, which each bug's page names.
 
 ## Doubts, and what to do next
 
-1. **Three fixes trade a promise of progress for one of safety, with no proof that they must.** These count as open bugs.
-   - Work whose call stays in doubt for over 9 minutes may fail for good, with no way out for an operator. After outages of 11 minutes, 22 to 26 of 34 jobs stayed unfinished. [Its own page](repeated-work.md) has a design that would not.
-   - One replicated call makes its whole kind wait after a restart with the standby away.
-   - `local` writes that outrun their copy are refused. A namespace cannot decline that, the status does not show it, and no seed is known to reach it.
-2. On a full disk or quota no note of a call is saved, so a late repeat can still take effect twice. A host of `75e64305` ignores "may only read", so a keyed repeat can still make its actors write. In TypeScript it does not count notes either, and may be distrusted for over 8 KiB of them. Neither has a test, and `docs/host-protocol.md` lacks the newest details of notes.
-3. No test mixes releases over the new notes and marks, and the simulator has no direction for them. In one run with two old datacenters, 77 actors were told of a loss that they had not had.
-4. "Off" still erases copies that were set aside before it.
-5. Go orders steps' failures by timing, and one outside run on crowded cores saw another order. `actortest` can move its clock early on a busy machine.
-6. P5's verdict `unnamed` excuses more than the product needs. The audit was not run.
-7. Of about 700 fresh seeds, 900737552019951997 failed with an incomplete backup just after a move. It has not been traced, and **may be a loss**. Not yet run: 20,000 fresh seeds, the soak, `TestAnHoursCut`, the audit's 31 idle scenarios, and failover's ten seconds at size.
-8. Each bug's script was rerun once, on the tree of its own fix. They have not all been rerun on the merged code, and those of failover-counts-state-twice and named-call-charges-again not at all.
+1. **Wrong answers with a fix left to try:** old-disks-export-older-state, the loop of inner-retry-is-guessed, a paused machine's reads, and forgotten-destroy-runs-on with three datacenters. [The second reading](proofs-and-tests-checked.md) has the designs.
+2. **Delayed Saves bred a bug.** Of writes of 400 kB that outran the copy, 19 to 30% timed out in doubt, where none had. A later change refuses more of them, and has had no outside test. One slow listener can still take the reserve for large messages, since `findRoom` asks only the first reader.
+3. **Lasting receipts** have had no load, cut, full disk or migration, and the simulator has no direction for them. Sleepers may keep the receipts of finished work against the quota. A wallet wakes all who charged it, 10 minutes later. A caller that is yet to be imported answers `not_found`, which frees its receipts.
+4. Leads, each seen once: a node with 686 MB of log and a budget of 512 MiB peaked at 1.2 GiB, despite the paced replay. Two readers got one event under two IDs during `berth upgrade finish`. A salvage wrote two files of copies for one actor, and restoring both left the older state. Two healthy datacenters showed 26 s of lag after a third lost its disks. A failing hook for a destroy did not run again within 18 s of its host's return. With two old datacenters, 77 actors were told of a loss that they had not had.
+5. **Looser checks:** P5's `unnamed`; the simulator's `expectHold` and `hasEmptiedActor`; and TypeScript's test of a failed try, which now lets that try give the result. The simulator's new checks of backups have had no second reader.
+6. Not yet run: 20,000 fresh seeds, the audit, the soak, `TestAnHoursCut`, and failover's ten seconds at size. The seed that failed with an incomplete backup [has been traced](bugs/backup-misses-a-fresh-lease.md).
+7. All 169 scripts were run once on the merged code, on a busy machine, and 161 passed. Two are wrong, as below. Six showed their bugs: ephemeral-closes-slow-socket, frozen-reader-keeps-stream, language-change-locks-a-table, cut-off-home-stops, overload-starves-the-copy (7.4 s), and socket-starves-behind-calls, which passed a second run.
 
 ## Scripts that are themselves wrong
 
@@ -101,7 +102,7 @@ Nobody else has checked those two copies.
 | [migration-shuts-itself-out](bugs/migration-shuts-itself-out.md) | LOSS | Fixed |
 | [failing-alarm-charges-again](bugs/failing-alarm-charges-again.md) | WRONG | Fixed |
 | [import-repeats-an-alarms-call](bugs/import-repeats-an-alarms-call.md) | WRONG | Fixed |
-| [promise-all-replays-another-failure](bugs/promise-all-replays-another-failure.md) | WRONG | Fixed |
+| [promise-all-replays-another-failure](bugs/promise-all-replays-another-failure.md) | WRONG | Fixed in part |
 | [wake-repeats-a-daily-run](bugs/wake-repeats-a-daily-run.md) | WRONG | Fixed |
 | [close-hook-charges-twice](bugs/close-hook-charges-twice.md) | WRONG | Fixed |
 | [inner-retry-is-guessed](bugs/inner-retry-is-guessed.md) | WRONG | Fixed in part |
@@ -109,7 +110,7 @@ Nobody else has checked those two copies.
 | [migration-sends-moved-actors-back](bugs/migration-sends-moved-actors-back.md) | WRONG | Fixed |
 | [imported-output-is-spliced](bugs/imported-output-is-spliced.md) | WRONG | Fixed |
 | [renamed-step-keeps-partial-output](bugs/renamed-step-keeps-partial-output.md) | WRONG | Fixed |
-| [retry-meets-running-inner-step](bugs/retry-meets-running-inner-step.md) | WRONG | Fixed |
+| [retry-meets-running-inner-step](bugs/retry-meets-running-inner-step.md) | WRONG | Fixed in part |
 | [deploy-fails-finished-task](bugs/deploy-fails-finished-task.md) | WRONG | Fixed |
 | [task-list-changes-order](bugs/task-list-changes-order.md) | WRONG | Fixed |
 | [test-cluster-swallows-a-close-hooks-call](bugs/test-cluster-swallows-a-close-hooks-call.md) | WRONG | Fixed |
@@ -151,7 +152,7 @@ Nobody else has checked those two copies.
 | [roll-shuts-the-proxy](bugs/roll-shuts-the-proxy.md) | HANG | Fixed |
 | [sleepers-keep-receipts](bugs/sleepers-keep-receipts.md) | HANG | Fixed |
 | [tasks-evict-each-other-for-ever](bugs/tasks-evict-each-other-for-ever.md) | HANG | Fixed |
-| [wide-tasks-freeze-their-host](bugs/wide-tasks-freeze-their-host.md) | HANG | Fixed in part |
+| [wide-tasks-freeze-their-host](bugs/wide-tasks-freeze-their-host.md) | HANG | Fixed |
 | [draining-a-queue-freezes-the-host](bugs/draining-a-queue-freezes-the-host.md) | HANG | Fixed |
 | [search-text-stops-a-host](bugs/search-text-stops-a-host.md) | HANG | Fixed |
 | [short-statements-outrun-time-limit](bugs/short-statements-outrun-time-limit.md) | HANG | Fixed |
@@ -183,7 +184,7 @@ Nobody else has checked those two copies.
 | [second-arrival-fails-replicated-calls](bugs/second-arrival-fails-replicated-calls.md) | PROMISE | Fixed |
 | [remote-call-never-hears-no-host](bugs/remote-call-never-hears-no-host.md) | PROMISE | Fixed |
 | [cut-off-home-stops](bugs/cut-off-home-stops.md) | PROMISE | Open: shown to be unavoidable, and the proof checked |
-| [damaged-log-end-loses-writes](bugs/damaged-log-end-loses-writes.md) | LOSS | Fixed in part |
+| [damaged-log-end-loses-writes](bugs/damaged-log-end-loses-writes.md) | LOSS | Fixed |
 | [cancel-says-done-and-retirement-goes-on](bugs/cancel-says-done-and-retirement-goes-on.md) | WRONG | Fixed |
 | [evacuate-says-done-from-stale-record](bugs/evacuate-says-done-from-stale-record.md) | WRONG | Fixed |
 | [voters-says-done-from-stale-record](bugs/voters-says-done-from-stale-record.md) | WRONG | Fixed |
@@ -207,7 +208,7 @@ Nobody else has checked those two copies.
 | [polled-task-never-ends](bugs/polled-task-never-ends.md) | HANG | Fixed |
 | [summer-time-ends-a-schedule](bugs/summer-time-ends-a-schedule.md) | HANG | Fixed |
 | [alarms-collide-in-step](bugs/alarms-collide-in-step.md) | HANG | Fixed |
-| [socket-starves-behind-calls](bugs/socket-starves-behind-calls.md) | HANG | Fixed |
+| [socket-starves-behind-calls](bugs/socket-starves-behind-calls.md) | HANG | Fixed in part |
 | [six-readers-block-a-page](bugs/six-readers-block-a-page.md) | HANG | Fixed |
 | [test-cluster-hangs-on-a-slow-hook](bugs/test-cluster-hangs-on-a-slow-hook.md) | HANG | Fixed |
 | [frozen-reader-keeps-stream](bugs/frozen-reader-keeps-stream.md) | HANG | Open: no fix tried |
@@ -236,12 +237,12 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 |---|---|---|
 | [unwitnessed-rollback](bugs/unwitnessed-rollback.md) | LOSS | Open, with its test |
 | [large-writes-outlast-a-surge](bugs/large-writes-outlast-a-surge.md) | HANG | Open, with its test |
-| [slow-sql-function-runs-on](bugs/slow-sql-function-runs-on.md) | HANG | Fixed in Node.js only |
+| [slow-sql-function-runs-on](bugs/slow-sql-function-runs-on.md) | HANG | Fixed |
 | [blocking-hook-fails-for-ever](bugs/blocking-hook-fails-for-ever.md) | HANG | Fixed |
-| [stream-kills-hosts-late](bugs/stream-kills-hosts-late.md) | CRASH | Open, with its test |
+| [stream-kills-hosts-late](bugs/stream-kills-hosts-late.md) | CRASH | Fixed |
 | [large-calls-crowd-out-work](bugs/large-calls-crowd-out-work.md) | HANG | Open, with its test |
 | [hung-handlers-keep-memory](bugs/hung-handlers-keep-memory.md) | HANG | Open, with its test |
-| [founding-interrupted](bugs/founding-interrupted.md) | HANG | Open, with its test |
+| [founding-interrupted](bugs/founding-interrupted.md) | HANG | Fixed |
 | [two-dead-nodes](bugs/two-dead-nodes.md) | HANG | Open, with its test |
 | [forgotten-removal-splits-rosters](bugs/forgotten-removal-splits-rosters.md) | HANG | Open, with its test |
 | [restart-misses-lease](bugs/restart-misses-lease.md) | PROMISE | Open, with its test |
@@ -250,7 +251,7 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [wake-hook-needs-room](bugs/wake-hook-needs-room.md) | PROMISE | Open, with its test |
 | [handshake-flood-shuts-out-newcomers](bugs/handshake-flood-shuts-out-newcomers.md) | SECURITY | Open, with its test |
 | [two-kills-cost-a-quarantine](bugs/two-kills-cost-a-quarantine.md) | PROMISE | Open, with its test |
-| [moves-put-off-close-hook](bugs/moves-put-off-close-hook.md) | PROMISE | Open, with its test |
+| [moves-put-off-close-hook](bugs/moves-put-off-close-hook.md) | PROMISE | Fixed |
 | [abandoned-move-keeps-its-pages](bugs/abandoned-move-keeps-its-pages.md) | PROMISE | Open, with its test |
 | [half-a-state-pins-its-copy](bugs/half-a-state-pins-its-copy.md) | HANG | Fixed |
 | [corrupt-store-blocks-refill](bugs/corrupt-store-blocks-refill.md) | HANG | Open, with its test |
@@ -262,10 +263,10 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [late-write-is-silent](bugs/late-write-is-silent.md) | LOSS | Open, with its test |
 | [late-send-leaves-gap](bugs/late-send-leaves-gap.md) | WRONG | Open, with its test |
 | [late-change-is-saved](bugs/late-change-is-saved.md) | WRONG | Open, with its test |
-| [unseeded-standby-starts-actors-empty](bugs/unseeded-standby-starts-actors-empty.md) | LOSS | Open, with its test |
-| [failed-over-actor-is-not-held](bugs/failed-over-actor-is-not-held.md) | LOSS | Open, with its test |
+| [unseeded-standby-starts-actors-empty](bugs/unseeded-standby-starts-actors-empty.md) | LOSS | Fixed |
+| [failed-over-actor-is-not-held](bugs/failed-over-actor-is-not-held.md) | LOSS | Fixed |
 | [home-destroyed](bugs/home-destroyed.md) | LOSS | Open, with its test |
-| [standby-never-catches-up](bugs/standby-never-catches-up.md) | LOSS | Open, with its test |
+| [standby-never-catches-up](bugs/standby-never-catches-up.md) | LOSS | Fixed |
 | lost-standby-fails-replicated-calls | PROMISE | Open, with no test |
 | lists-shrink-the-window | PROMISE | Open, with no test |
 | [recovery-waits-for-receipts](bugs/recovery-waits-for-receipts.md) | HANG | Open, with its test |
@@ -274,10 +275,10 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [recovery-waits-for-everyone](bugs/recovery-waits-for-everyone.md) | HANG | Open, with its test |
 | [forgotten-destroy-runs-on](bugs/forgotten-destroy-runs-on.md) | WRONG | Open, with its test |
 | [superseded-handler-starts](bugs/superseded-handler-starts.md) | PROMISE | Open, with no test |
-| outside-the-assumptions | WRONG | Open, with no test |
+| outside-the-assumptions | WRONG | Open, with its test |
 | recovery-needs-room-for-two | HANG | Open, with no test |
 | [restart-fails-whole-tasks](bugs/restart-fails-whole-tasks.md) | WRONG | Open, with its test |
-| [task-kills-its-neighbours](bugs/task-kills-its-neighbours.md) | CRASH | Open, with no test |
+| [task-kills-its-neighbours](bugs/task-kills-its-neighbours.md) | CRASH | Open, with its test |
 | [import-loses-a-race](bugs/import-loses-a-race.md) | PROMISE | Open, with its test |
 | first-call-picks-a-cut-home | PROMISE | Open, with no test |
 | [dead-hosts-never-fail-over](bugs/dead-hosts-never-fail-over.md) | HANG | Open, with its test |
@@ -285,18 +286,18 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | moved-state-stays-in-files | PROMISE | Open, with no test |
 | fast-clock-delays-alarms | PROMISE | Open, with no test |
 | [flood-of-creates-caused-a-failover](bugs/flood-of-creates-caused-a-failover.md) | PROMISE | Open, with no test |
-| [second-failover-hid-a-loss](bugs/second-failover-hid-a-loss.md) | LOSS | Open, with its test |
+| [second-failover-hid-a-loss](bugs/second-failover-hid-a-loss.md) | LOSS | Fixed |
 | [interrupted-restore-is-shut-out](bugs/interrupted-restore-is-shut-out.md) | LOSS | Open, with its test |
 | [nearer-standby-has-no-room](bugs/nearer-standby-has-no-room.md) | LOSS | Fixed |
-| [hold-comes-too-late](bugs/hold-comes-too-late.md) | LOSS | Open, with its test |
-| [backup-drops-moved-actor](bugs/backup-drops-moved-actor.md) | LOSS | Open, with its test |
+| [hold-comes-too-late](bugs/hold-comes-too-late.md) | LOSS | Fixed |
+| [backup-drops-moved-actor](bugs/backup-drops-moved-actor.md) | LOSS | Fixed |
 | [proxy-changes-key](bugs/proxy-changes-key.md) | WRONG | Open, with its test |
 | [answered-call-runs-after-loss](bugs/answered-call-runs-after-loss.md) | WRONG | Open, with its test |
 | [lone-datacenter-repeats-generations](bugs/lone-datacenter-repeats-generations.md) | WRONG | Open, with its test |
 | [redials-starve-handshakes](bugs/redials-starve-handshakes.md) | HANG | Open, with no test |
 | [calls-repeated-for-nobody](bugs/calls-repeated-for-nobody.md) | HANG | Open, with no test |
 | [declaration-stalls-survivors](bugs/declaration-stalls-survivors.md) | PROMISE | Open, with no test |
-| [damaged-file-crash-loop](bugs/damaged-file-crash-loop.md) | HANG | Open, with no test |
+| [damaged-file-crash-loop](bugs/damaged-file-crash-loop.md) | HANG | Fixed |
 | [many-receipts-never-wake](bugs/many-receipts-never-wake.md) | PROMISE | Open, with no test |
 | [many-shards-multiply-hosts-work](bugs/many-shards-multiply-hosts-work.md) | HANG | Open, with no test |
 | [large-messages-on-slow-links](bugs/large-messages-on-slow-links.md) | SECURITY | Open, with its test |
@@ -304,8 +305,8 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | shard-waits-for-a-node-that-left | HANG | Open, with no test |
 | [power-cut-holds-a-blank-mover](bugs/power-cut-holds-a-blank-mover.md) | HANG | Open, with no test |
 | [lag-hides-orphans](bugs/lag-hides-orphans.md) | HANG | Open, with no test |
-| [large-sql-scan-fails-in-node](bugs/large-sql-scan-fails-in-node.md) | PROMISE | Open, with no test |
-| [named-call-beside-an-old-host](bugs/named-call-beside-an-old-host.md) | WRONG | Open, with no test |
+| [large-sql-scan-fails-in-node](bugs/large-sql-scan-fails-in-node.md) | PROMISE | Open, with its test |
+| [named-call-beside-an-old-host](bugs/named-call-beside-an-old-host.md) | WRONG | Open, with its test |
 | dropped-option-stays-replicated | PROMISE | Open, with no test |
 | [moving-in-stops-actors](bugs/moving-in-stops-actors.md) | PROMISE | Open, with no test |
 | [inlined-entry-hides-a-large-one](bugs/inlined-entry-hides-a-large-one.md) | PROMISE | Open, with its test |
@@ -328,10 +329,10 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | seen-once | HANG? | Not yet looked into |
 | stalls | PROMISE? | Not yet looked into |
 | late-alarms | PROMISE? | Not yet looked into |
-| unread-replies-memory | CRASH? | Not yet looked into |
+| unread-replies-memory | CRASH? | Not reproduced, in one run |
 | slow-http-refusals | PROMISE? | Not yet looked into |
 | replicated-excuses | TEST | Fixed |
-| kinds-unchecked-after-a-loss | TEST | Not yet looked into |
+| kinds-unchecked-after-a-loss | TEST | Checked, but for the time after a loss |
 | tiny-queue | TEST | Not yet looked into |
 | failures-turned-into-limits | TEST | Not yet looked into |
 | soak-never-passed | TEST | Not yet looked into |
@@ -344,7 +345,7 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | surge-test-eased | TEST | Not yet looked into |
 | many-shards-test | TEST | Not yet looked into |
 | mixtures-left-out | TEST | Not yet looked into |
-| backups-of-tasks-unchecked | TEST | Not yet looked into |
+| backups-of-tasks-unchecked | TEST | Checked, but for the time after a loss |
 | helpful-operator | TEST | Not yet looked into |
 | swaps-drop-p5 | TEST | Not yet looked into |
 | late-holder-spared | TEST | Not yet looked into |
