@@ -7,3 +7,5 @@
 **Left to try.** Such a leader could hand over, or refuse the destroy while another node hears a host of the kind. Neither has been tried.
 
 **Test.** None yet.
+
+**To try.** `owesHook` sees only its own leader's hosts. Ask the other nodes, or hand the lead over.

@@ -7,3 +7,5 @@
 **Left to try.** Go by the newest version that the home has ever announced.
 
 **Test.** `TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder` shows it, and is expected to fail.
+
+**To try.** Have `lastHosts` first try the newest version anywhere, and keep the fallback on the holder.

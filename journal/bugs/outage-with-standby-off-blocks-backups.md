@@ -5,3 +5,5 @@
 **Cause.** By reading, `mayEnd` in `directory/failover_end.go` ends the lease though nobody can take over, and the sweep of recoveries then skips the actor.
 
 **State.** Open, with no test.
+
+**To try.** Let the home that has returned resolve its own undeclared orphans. `Directory.adopt` already renews an actor that stays.
