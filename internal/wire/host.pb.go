@@ -1302,15 +1302,13 @@ type Trial struct {
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Rises with each trial of one host in one shard. With 0, and ended, this is a report of work that runs outside a trial, and is not sent back.
+	// Rises with each trial of one host in one shard.
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// Of the call or hook that the trial begins with.
 	Method string `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
 	Ended  bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
 	// With ended: its handlers finished. Otherwise the trial was cut short, and shows nothing.
 	Passed bool `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`
-	// With ended: the work runs on outside any trial. Then passed only says that it is a stream which has lasted 10 s.
-	Running bool `protobuf:"varint,8,opt,name=running,proto3" json:"running,omitempty"`
 	// Sent by a node, with no other field: an operator has had this host disconnected, so its silence is no death.
 	Dismissed     bool `protobuf:"varint,40,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1392,13 +1390,6 @@ func (x *Trial) GetEnded() bool {
 func (x *Trial) GetPassed() bool {
 	if x != nil {
 		return x.Passed
-	}
-	return false
-}
-
-func (x *Trial) GetRunning() bool {
-	if x != nil {
-		return x.Running
 	}
 	return false
 }
@@ -2299,7 +2290,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"next_bytes\x18\a \x01(\rR\tnextBytes\x12\x1a\n" +
 	"\bmeasured\x18\b \x01(\rR\bmeasured\x12%\n" +
-	"\x0emeasured_bytes\x18\t \x01(\x03R\rmeasuredBytes\"\xdf\x01\n" +
+	"\x0emeasured_bytes\x18\t \x01(\x03R\rmeasuredBytes\"\xc5\x01\n" +
 	"\x05Trial\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2309,8 +2300,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06method\x18\x05 \x01(\tR\x06method\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x16\n" +
-	"\x06passed\x18\a \x01(\bR\x06passed\x12\x18\n" +
-	"\arunning\x18\b \x01(\bR\arunning\x12\x1c\n" +
+	"\x06passed\x18\a \x01(\bR\x06passed\x12\x1c\n" +
 	"\tdismissed\x18( \x01(\bR\tdismissed\"I\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

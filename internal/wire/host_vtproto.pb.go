@@ -354,7 +354,6 @@ func (m *Trial) CloneVT() *Trial {
 	r.Method = m.Method
 	r.Ended = m.Ended
 	r.Passed = m.Passed
-	r.Running = m.Running
 	r.Dismissed = m.Dismissed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1673,16 +1672,6 @@ func (m *Trial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Running {
-		i--
-		if m.Running {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Passed {
 		i--
 		if m.Passed {
@@ -2831,9 +2820,6 @@ func (m *Trial) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Passed {
-		n += 2
-	}
-	if m.Running {
 		n += 2
 	}
 	if m.Dismissed {
@@ -6052,26 +6038,6 @@ func (m *Trial) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Passed = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Running", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Running = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dismissed", wireType)

@@ -391,9 +391,6 @@ type Suspect struct {
 	// The addresses of the hosts that were lost in its trials and have not come back, oldest first, since that work last passed a trial.
 	// Their number sets the length of a quarantine.
 	LostHosts []uint64 `protobuf:"fixed64,41,rep,packed,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
-	// How many hosts it has lost in a row in work that ran outside its trial, and the last such work. Only the end of that clears them.
-	UntriedLosses uint32 `protobuf:"varint,42,opt,name=untried_losses,json=untriedLosses,proto3" json:"untried_losses,omitempty"`
-	UntriedMethod string `protobuf:"bytes,43,opt,name=untried_method,json=untriedMethod,proto3" json:"untried_method,omitempty"`
 	// When to delete this record.
 	Expires       int64 `protobuf:"varint,10,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -498,20 +495,6 @@ func (x *Suspect) GetLostHosts() []uint64 {
 		return x.LostHosts
 	}
 	return nil
-}
-
-func (x *Suspect) GetUntriedLosses() uint32 {
-	if x != nil {
-		return x.UntriedLosses
-	}
-	return 0
-}
-
-func (x *Suspect) GetUntriedMethod() string {
-	if x != nil {
-		return x.UntriedMethod
-	}
-	return ""
 }
 
 func (x *Suspect) GetExpires() int64 {
@@ -2555,7 +2538,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\vknows_tasks\x18y \x01(\bR\n" +
 	"knowsTasks\"#\n" +
 	"\aProgram\x12\x18\n" +
-	"\amethods\x18\x01 \x03(\tR\amethods\"\xcb\x03\n" +
+	"\amethods\x18\x01 \x03(\tR\amethods\"\xfd\x02\n" +
 	"\aSuspect\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -2569,9 +2552,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x16\n" +
 	"\x06method\x18\t \x01(\tR\x06method\x12\x1d\n" +
 	"\n" +
-	"lost_hosts\x18) \x03(\x06R\tlostHosts\x12%\n" +
-	"\x0euntried_losses\x18* \x01(\rR\runtriedLosses\x12%\n" +
-	"\x0euntried_method\x18+ \x01(\tR\runtriedMethod\x12\x18\n" +
+	"lost_hosts\x18) \x03(\x06R\tlostHosts\x12\x18\n" +
 	"\aexpires\x18\n" +
 	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\xe7\x02\n" +
 	"\aArrival\x12\x0e\n" +

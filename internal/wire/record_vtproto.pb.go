@@ -133,8 +133,6 @@ func (m *Suspect) CloneVT() *Suspect {
 	r.HostVersion = m.HostVersion
 	r.Host = m.Host
 	r.Method = m.Method
-	r.UntriedLosses = m.UntriedLosses
-	r.UntriedMethod = m.UntriedMethod
 	r.Expires = m.Expires
 	if rhs := m.LostHosts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1083,22 +1081,6 @@ func (m *Suspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.UntriedMethod) > 0 {
-		i -= len(m.UntriedMethod)
-		copy(dAtA[i:], m.UntriedMethod)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UntriedMethod)))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xda
-	}
-	if m.UntriedLosses != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntriedLosses))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd0
 	}
 	if len(m.LostHosts) > 0 {
 		for iNdEx := len(m.LostHosts) - 1; iNdEx >= 0; iNdEx-- {
@@ -3083,13 +3065,6 @@ func (m *Suspect) SizeVT() (n int) {
 	if len(m.LostHosts) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LostHosts)*8)) + len(m.LostHosts)*8
 	}
-	if m.UntriedLosses != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntriedLosses))
-	}
-	l = len(m.UntriedMethod)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4804,57 +4779,6 @@ func (m *Suspect) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostHosts", wireType)
 			}
-		case 42:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntriedLosses", wireType)
-			}
-			m.UntriedLosses = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UntriedLosses |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 43:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntriedMethod", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UntriedMethod = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

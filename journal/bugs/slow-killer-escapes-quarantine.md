@@ -7,9 +7,8 @@
 **Fix.** That time is now 50 ms, 100 ms, 400 ms, 1.6 s, 6.4 s and then 10 s, which covers any handler. The suspect with most crashes also goes first, in Go within its shard.
 To go on doubling would have cost such an alarm seven hosts before its first quarantine.
 
-Among other suspects, slow work then still killed up to seven hosts before its first quarantine. So work that outlasts its trial is now [counted too](stream-kills-hosts-late.md), and is blamed at its second host if the others have finished by then.
-On real processes, with one host and with three, in both SDKs, that alarm was put off after two hosts, and killed four in 200 s. None of twenty other actors was quarantined.
+**Cost.** Among other suspects, slow work still kills up to seven hosts before its first quarantine, where quick work kills two. From the fourth crash in a row, other suspects may wait for seconds, and their calls may time out.
 
-**Cost.** From the fourth crash in a row, other suspects may wait for seconds, and their calls may time out. A harmless repeat that runs on alone is blamed for a second death, as one on trial is.
+**Tests.** `TestASuspectOfManyCrashesGoesFirstAndIsNotCutShort`, and `slow-killer.test.ts`.
 
-**Tests.** `TestASuspectOfManyCrashesGoesFirstAndIsNotCutShort`, `TestWorkThatOutlastsItsTrialIsReportedUntilItIsAnswered`, `TestWorkThatKillsAfterItsTrialIsQuarantinedAtItsSecondHost`, and `slow-killer.test.ts`.
+**Tried and undone.** Commit e43d2bde blamed a death outside any trial on the work that had lost most hosts. With it, `TestPoison` saw a harmless slow neighbour quarantined beside the culprit. The likely cause is that each shard judges alone, and does not see a trial in another.

@@ -165,7 +165,7 @@ func (h *host) Send(f wire.Frame) {
 	if stopped, ok := f.Body.(*wire.Stopped); ok {
 		h.dc.groups[f.Shard].activations.stop(stopped)
 	}
-	if trial, ok := f.Body.(*wire.Trial); ok && (!trial.Ended || trial.Running) {
+	if trial, ok := f.Body.(*wire.Trial); ok && !trial.Ended {
 		h.tried[trial.Key] = true
 	}
 	h.send(h.w.node(f.To).process, f)

@@ -13,7 +13,7 @@ import (
 // whom to quarantine (shard/home/quarantine.go). Actors that are not suspects never wait for any of this.
 //
 // Most suspects are innocent, so their wait is bounded. One that has waited too long, or is slow while others wait,
-// runs on without a trial. See untried.go. If the host then dies, both bounds are longer on the next host.
+// runs on without a trial. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
 const (
 	// A trial is cut short after this if other suspects need one. See sureLength.
 	firstTrialLength = 50 * time.Millisecond
@@ -57,23 +57,9 @@ type trials struct {
 	queue    []*suspect
 	current  *trial
 	number   uint64
-	untried  untried
 }
 
-func (t *trials) active() bool {
-	return t.current != nil || len(t.queue) > 0 || len(t.untried.work) > 0
-}
-
-// covering returns an actor's trial, or else its untried work, or nil.
-func (t *trials) covering(a *actor) *trial {
-	if t.current != nil && t.current.actor == a && !t.current.ended {
-		return t.current
-	}
-	if p := t.suspects[a]; p != nil {
-		return p.untried
-	}
-	return nil
-}
+func (t *trials) active() bool { return t.current != nil || len(t.queue) > 0 }
 
 type suspect struct {
 	actor     *actor
@@ -82,8 +68,6 @@ type suspect struct {
 	wokeAt    uint64   // by the wall clock
 	tried     bool     // it has passed a trial
 	streamed  []string // the methods that have streamed in a trial
-	free      bool     // it has been let go
-	untried   *trial
 
 	queued    bool
 	method    string // that it waits to run
@@ -93,10 +77,9 @@ type suspect struct {
 type trial struct {
 	*suspect
 	number   uint64
-	method   string // that it began with
-	call     *Call  // the last to have needed it
-	answered bool   // that call has been
-	begun    bool   // the home knows of it
+	call     *Call // the last to have needed it
+	answered bool  // that call has been
+	begun    bool  // the home knows of it
 	ended    bool
 	passed   bool
 	deadline time.Duration // of the wait for the home, or once it has begun, of its guaranteed length
@@ -139,7 +122,7 @@ func (p *suspect) suspicious(c *Call, now time.Duration) bool {
 	return now < p.until && (c == nil || !p.tried || c.Request.Repeat)
 }
 
-// needsTrial reports whether a call, and any hook before it, must wait for a trial to begin. If it is to run untried, the home is told.
+// needsTrial reports whether a call, and any hook before it, must wait for a trial to begin.
 func (s *Shard) needsTrial(a *actor, c *Call) bool {
 	p := s.trials.suspects[a]
 	if p == nil {
@@ -147,15 +130,6 @@ func (s *Shard) needsTrial(a *actor, c *Call) bool {
 	}
 	if t := s.trials.current; t != nil && t.suspect == p && !t.ended {
 		return !t.begun
-	}
-	if p.free {
-		if p.untried == nil && p.suspicious(c, s.now) {
-			if p.method = HookDestroy; c != nil {
-				p.method = c.Request.Method
-			}
-			s.runUntried(p, nil, 0)
-		}
-		return false
 	}
 	return p.suspicious(c, s.now)
 }
@@ -175,21 +149,11 @@ func (s *Shard) awaitTrial(a *actor, method string, expires time.Duration) {
 
 // coverByTrial keeps a trial going until a call that starts in it has been answered, if that call needs one.
 func (s *Shard) coverByTrial(c *Call) {
-	if t := s.trials.covering(c.actor); t != nil && !c.Hook && t.suspicious(c, s.now) {
+	if t := s.trials.current; t != nil && t.actor == c.actor && !t.ended && !c.Hook && t.suspicious(c, s.now) {
 		t.call, t.calledAt, t.answered, t.tried = c, s.now, false, true
 		if c.stream != nil && !slices.Contains(t.streamed, c.Request.Method) {
 			t.streamed = append(t.streamed, c.Request.Method)
 		}
-	}
-}
-
-// leaveTrial is for a call that has been answered.
-func (s *Shard) leaveTrial(c *Call) {
-	if t := s.trials.current; t != nil && t.call == c {
-		t.answered = true
-	}
-	if p := s.trials.suspects[c.actor]; p != nil && p.untried != nil && p.untried.call == c {
-		s.endUntried(p.untried)
 	}
 }
 
@@ -216,7 +180,6 @@ func (s *Shard) advanceTrials() {
 	if !s.trials.active() {
 		return
 	}
-	s.watchUntried()
 	if s.trials.current != nil {
 		s.watchTrial(s.trials.current)
 	}
@@ -227,7 +190,6 @@ func (s *Shard) advanceTrials() {
 		t.sendAt = s.now + TickEvery
 		s.send(s.leader, &wire.Trial{
 			Key: t.actor.key, Id: t.actor.id, Generation: t.actor.generation, Number: t.number, Method: t.method, Ended: t.ended, Passed: t.passed,
-			Running: t.ended && t.untried != nil,
 		})
 	}
 }
@@ -242,9 +204,6 @@ func (s *Shard) watchTrial(t *trial) {
 	case t.ended:
 	case t.answered || t.streamedEnough(s.now) || a.work == nil || a.phase >= stopped:
 		t.ended, t.passed, t.deadline, t.sendAt = true, t.begun, s.now+firstTrialWait, 0
-		if !t.answered && a.work != nil && a.phase < stopped {
-			s.runUntried(t.suspect, t.call, t.calledAt)
-		}
 	case s.now >= t.deadline:
 		cut := !t.begun
 		slot.locked(func() {
@@ -255,7 +214,6 @@ func (s *Shard) watchTrial(t *trial) {
 		})
 		if cut {
 			t.ended, t.deadline, t.sendAt = true, s.now+firstTrialWait, 0
-			s.runUntried(t.suspect, t.call, t.calledAt)
 			s.letGo(t.suspect)
 		}
 	}
@@ -303,16 +261,16 @@ func (s *Shard) startTrial() {
 	})
 	if next != nil {
 		k.number++
-		next.queued, k.current = false, &trial{suspect: next, method: next.method, number: k.number, deadline: s.now + firstTrialWait}
+		next.queued, k.current = false, &trial{suspect: next, number: k.number, deadline: s.now + firstTrialWait}
 	}
 	for _, p := range overdue {
 		s.letGo(p)
 	}
 }
 
-// letGo has a suspect wait for no more trials.
+// letGo has a suspect run like any other actor from now on.
 func (s *Shard) letGo(p *suspect) {
-	p.free = true
+	delete(s.trials.suspects, p.actor)
 	s.resume(p.actor)
 }
 

@@ -51,7 +51,6 @@
 // host left unfinished. If that generation is revoked or its host is declared dead, the home records the actor as a
 // suspect. Its next host runs the repeated work in a trial: it tells the home first, and holds one trial at a time
 // (sdkcore/host/trial.go). If that host dies during the trial, the home quarantines the actor (quarantine.go).
-// A death outside any trial is blamed on the work that has lost most hosts without finishing (untried.go).
 //
 // # A disk that fills
 //

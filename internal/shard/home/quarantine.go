@@ -17,7 +17,7 @@ import (
 //
 //  1. When a host dies, each actor for which it owed an answer becomes a suspect.
 //  2. A suspect's next host runs it in a trial: it tells the home first, and runs no other suspect meanwhile (sdkcore/host/trial.go).
-//     If that host dies during the trial, the actor is quarantined: it is not woken for a while. For work that outlasts its trial, see untried.go.
+//     If that host dies during the trial, the actor is quarantined: it is not woken for a while.
 //
 // A host that is killed from outside looks just like one that the actor killed. So a quarantine fails calls only as retryable,
 // is short at first, and grows only while trial after trial loses its host for good.
@@ -54,7 +54,6 @@ type suspects struct {
 	byKey    map[string]*wire.Suspect
 	shares   limiter.Shares              // of those
 	missing  map[wire.Addr]*wire.Suspect // by each of their LostHosts
-	untried  map[string]trial            // by key
 	reported *[]*wire.Suspect            // replaced and never changed, since other threads read it
 	timer    timer.Timer
 	sweepAt  time.Duration // the shard's age for which the timer is set, or 0
@@ -67,7 +66,6 @@ type trial struct {
 	method  string
 	heardAt time.Duration
 	ended   bool
-	long    bool // it is untried, and a stream that has outlasted any other handler
 }
 
 // quarantineAfter returns how long a quarantine lasts once so many trials in a row have lost their hosts.
@@ -80,7 +78,7 @@ func quarantineAfter(hosts int) time.Duration {
 
 func (h *Home) loadSuspects() {
 	h.suspects.byKey, h.suspects.timer.Fire = map[string]*wire.Suspect{}, h.sweepSuspects
-	h.suspects.missing, h.suspects.untried = map[wire.Addr]*wire.Suspect{}, map[string]trial{}
+	h.suspects.missing = map[wire.Addr]*wire.Suspect{}
 	h.t.Scan(lead.Suspects, "", nil, func(_, value []byte) bool {
 		record := new(wire.Suspect)
 		lead.Decode(value, record)
@@ -123,36 +121,30 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 		h.working.onDismissed(s)
 		return
 	}
-	isReport := m.Number == 0 && m.Ended
-	if s == nil || !isReport && m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
+	if s == nil || m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
 		return
 	}
-	if !isReport {
-		s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
-		defer h.t.SendNow(host, m)
-	}
+	s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
 	record := h.suspects.byKey[m.Key]
 	if record != nil {
 		// The host may be a tenant's, so it is believed only about a suspect that it runs.
 		a := h.current(host, m.Key, m.Id, m.Generation)
-		if a == nil {
-			return
-		}
-		h.noteUntried(a, record, m)
 		switch {
+		case a == nil:
 		case !m.Ended:
 			// A slice of the name would keep all of it in memory, and a host can make it as long as a frame.
 			s.trial.actor, s.trial.method = a, strings.Clone(methodOf(m))
 		case m.Passed:
 			record.Crashes = 0 // only in memory: it just sets how long the actor's next trial may take
 			// Only the work that was blamed can clear the actor. Otherwise harmless calls would keep a poison alarm's quarantines short.
-			if !m.Running && len(record.LostHosts) > 0 && methodOf(m) == record.Method {
+			if len(record.LostHosts) > 0 && methodOf(m) == record.Method {
 				h.t.Note("cleared an actor that had been quarantined")
 				h.forgetLostHosts(record, len(record.LostHosts))
 				h.t.Put(lead.Suspects, record.Key, record)
 			}
 		}
 	}
+	h.t.SendNow(host, m)
 }
 
 func methodOf(m *wire.Trial) string { return m.Method[:min(len(m.Method), 64)] }
@@ -164,26 +156,15 @@ func (s *session) mayBlame(evidenceAt time.Duration) bool {
 	return evidenceAt != 0 && evidenceAt >= since && !dismissed
 }
 
-func (s *session) inTrial() bool { return s.trial.actor != nil && s.mayBlame(s.trial.heardAt) }
-
-// accused returns the work to blame if a silent host is dead. Its actor is nil if there is none.
-func (k *suspects) accused(s *session) trial {
-	if s.inTrial() {
-		return s.trial
-	}
-	return k.likeliest(s)
-}
-
 // findSuspects is called when a host is declared dead, before its session ends.
 func (h *Home) findSuspects(s *session) {
-	accused := h.suspects.accused(s)
-	if a := accused.actor; a != nil && h.awake[a.binding.Key] == a {
+	if a := s.trial.actor; a != nil && h.awake[a.binding.Key] == a && s.mayBlame(s.trial.heardAt) {
 		// A host that had been told to end was most likely killed for taking too long, and the next can hold the trial.
 		// That holds only once, since the work itself may be why each host is told to end.
 		if s.draining && h.suspects.byKey[a.binding.Key].GetCrashes() <= 1 {
 			h.addSuspect(a.binding.Key, a.generation, maxSuspects)
 		} else {
-			h.quarantine(a, accused)
+			h.quarantine(a, s.trial)
 		}
 	}
 	var keys []string
@@ -218,16 +199,15 @@ func (h *Home) addSuspect(key string, generation uint64, limit int) *wire.Suspec
 	// An actor may run while its alarms still have hours to wait, and the record must outlast that.
 	record.Generation, record.Expires = generation, max(record.Expires, int64(h.t.Age()+suspectLife))
 	record.Crashes++
-	h.suspects.countLoss(record)
 	h.t.Put(lead.Suspects, key, record)
 	h.sweepSuspectsBy(h.t.Age() + sweepSuspectsEvery)
 	return record
 }
 
-// crashesBefore returns wire.State's Crashes for a generation. After a quarantine, or a loss in untried work, every generation is a suspect until it is cleared.
+// crashesBefore returns wire.State's Crashes for a generation. After a quarantine, every generation is a suspect until it is cleared.
 func (h *Home) crashesBefore(a *actor) uint32 {
 	record := h.suspects.byKey[a.binding.Key]
-	if record == nil || record.Generation+1 != a.generation && len(record.LostHosts) == 0 && record.UntriedLosses == 0 {
+	if record == nil || record.Generation+1 != a.generation && len(record.LostHosts) == 0 {
 		return 0
 	}
 	return max(1, record.Crashes)
@@ -364,7 +344,6 @@ func (h *Home) forgetSuspect(key string) {
 	}
 	h.forgetLostHosts(record, len(record.LostHosts))
 	delete(h.suspects.byKey, key)
-	delete(h.suspects.untried, key)
 	h.suspects.shares.Add(wire.NamespaceOf(key), -1)
 	h.t.Delete(lead.Suspects, key)
 	if record.QuarantinedUntil != 0 {

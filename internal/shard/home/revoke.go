@@ -94,12 +94,9 @@ func (h *Home) revokeIfSilent(b *wire.Binding) {
 	if s.trial.actor != nil && s.trial.actor.binding.Key == b.Key {
 		return
 	}
-	if h.suspects.untried[b.Key].actor == a && h.suspects.accused(s).actor == a {
-		return
-	}
 	if len(s.revoked) == maxRevoked {
 		// The end of the session would quarantine an actor on trial, though its host may only have paused for a lease.
-		if s.trial.actor == nil && h.suspects.accused(s).actor == nil {
+		if s.trial.actor == nil {
 			h.declareDead(s)
 		}
 		return

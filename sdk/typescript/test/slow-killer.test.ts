@@ -17,23 +17,3 @@ test("the trial of a suspect of many crashes is not cut short", async () => {
   await story.wait(2000);
   deepEqual([story.trial?.id, story.trial?.ended], ["id", false]);
 });
-
-test("work that outlasts its trial is reported until it is answered", async () => {
-  const finish: (() => void)[] = [];
-  const work = () => new Promise<void>((resolve) => finish.push(resolve));
-  const story = new Story(actor({ name: "job", methods: { work } }));
-  const other = { term: 1n, key: "default/job/other", id: "other", generation: 1n };
-  const report = () => [story.untried?.id, story.untried?.running, story.untried?.passed];
-  await story.lease();
-  await story.state([], 1);
-  await story.hear(create(StateSchema, { ...other, session: 1n, crashes: 1 }));
-  await story.call("work");
-  await story.hear(story.trial as Trial);
-  await story.hear(create(RequestSchema, { ...other, op: Op.CALL, seq: 9n, method: "work" }));
-  await story.wait(200);
-  deepEqual(report(), ["id", true, false]);
-  finish[0]?.();
-  await story.said();
-  await story.wait(100);
-  deepEqual(report(), ["id", false, true]);
-});

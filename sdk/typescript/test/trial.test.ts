@@ -18,10 +18,6 @@ test("a long stream does not stay on trial", async () => {
   }
   deepEqual([s.trial.ended, s.trial.passed], [true, true]);
   equal((await s.wait(100)).join(), "trial", "its stream goes on");
-  const first = s.untried;
-  await s.wait(500);
-  ok(s.untried !== first, "the home goes on hearing of it");
-  deepEqual([s.untried?.running, s.untried?.passed], [true, true]);
 });
 
 test("the first stream of each method of a suspect is tried, though another call came first", async () => {

@@ -3,7 +3,7 @@
 // which actor to quarantine. Actors that are not suspects never wait for any of this.
 //
 // Most suspects are innocent, so their wait is bounded. One that has waited too long, or is slow while others wait,
-// runs on without a trial. See untried.ts. If the host then dies, both bounds are longer on the next host.
+// runs on without a trial. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
 
 import { create } from "@bufbuild/protobuf";
 import { MAX_FRAME_AGE } from "../wire/frame.js";
@@ -12,7 +12,6 @@ import type { Actor } from "./actor.js";
 import type { Call } from "./call.js";
 import { MAX_TIMEOUT, TICK_EVERY } from "./host.js";
 import type { Task } from "./turn.js";
-import { hasWork, streamedEnough, Untried, type Work } from "./untried.js";
 
 /** A trial is cut short after this if other suspects need one. It doubles with the second crash, and then quadruples until it covers any handler. */
 const FIRST_LENGTH = 50;
@@ -28,8 +27,6 @@ export class Suspect {
   readonly #until: number;
   /** A call has started in a trial. */
   tried = false;
-  /** It has been let go. */
-  free = false;
   /** The methods that have streamed in a trial. */
   readonly streamed = new Set<string>();
   readonly #wokeAt: number;
@@ -51,16 +48,16 @@ export class Suspect {
     if (call?.request.stream && !this.streamed.has(call.request.method)) return true;
     return this.actor.shard.host.now() < this.#until && (!call || !this.tried || call.request.repeat);
   }
-
-  noteStart(call?: Call): void {
-    this.tried = true;
-    if (call?.request.stream) this.streamed.add(call.request.method);
-  }
 }
 
-interface Trial extends Work {
+interface Trial {
   readonly suspect: Suspect;
   readonly number: bigint;
+  readonly method: string;
+  /** The last to have needed it. */
+  call?: Call | undefined;
+  /** When that call's turn came. */
+  calledAt?: number;
   /** The home knows of it. */
   begun: boolean;
   ended: boolean;
@@ -75,7 +72,6 @@ export class Trials {
   readonly #now: () => number;
   /** In order of arrival. */
   readonly #waiting = new Map<Suspect, { method: string; until: number }>();
-  readonly #untried = new Untried();
   #current: Trial | undefined;
   #number = 0n;
   // A suspect that runs without a trial could kill the host during another's, which would then get the blame.
@@ -96,18 +92,14 @@ export class Trials {
       if (trial.begun && suspect.suspicious(call, task)) {
         trial.call = call;
         trial.calledAt = now;
-        suspect.noteStart(call);
+        suspect.tried = true;
+        if (call?.request.stream) suspect.streamed.add(call.request.method);
       }
       return trial.begun;
     }
     if (!suspect.suspicious(call, task)) return true;
-    const method = !call ? "$destroy" : call.ring ? "$alarm" : call.request.method;
-    if (suspect.free) {
-      suspect.noteStart(call);
-      this.#untried.run(suspect.actor, { method, call, calledAt: now }, now);
-      return true;
-    }
     if (!this.#waiting.has(suspect)) {
+      const method = !call ? "$destroy" : call.ring ? "$alarm" : call.request.method;
       // It never waits for more than half of the time that its call has left.
       const spare = call ? (call.expires - now) / 2 : 1000;
       this.#waiting.set(suspect, { method, until: now + Math.min(FIRST_WAIT * 4 ** suspect.doublings, spare) });
@@ -138,7 +130,6 @@ export class Trials {
 
   /** Comes last in every event, since it advances actors other than the one that the event was for. */
   advance(): void {
-    if (!this.#untried.empty) this.#untried.advance(this.#now());
     if (this.#current) this.#watch(this.#current);
     if (!this.#current && this.#waiting.size > 0) this.#start();
     const trial = this.#current;
@@ -146,8 +137,7 @@ export class Trials {
     trial.sendAt = this.#now() + TICK_EVERY;
     const { shard, key, id, generation } = trial.suspect.actor;
     const { number, method, ended, passed } = trial;
-    const running = ended && this.#untried.has(trial.suspect.actor);
-    shard.send(shard.leader, create(TrialSchema, { key, id, generation, number, method, ended, passed, running }));
+    shard.send(shard.leader, create(TrialSchema, { key, id, generation, number, method, ended, passed }));
   }
 
   /**
@@ -159,7 +149,7 @@ export class Trials {
     const { suspect } = trial;
     if (trial.ended) {
       if (now >= trial.deadline) this.#current = undefined;
-    } else if (trial.call?.answered || streamedEnough(trial, now) || !hasWork(suspect.actor)) {
+    } else if (trial.call?.answered || streamedEnough(trial, now) || !hasWork(suspect)) {
       this.#end(trial, trial.begun);
     } else if (now >= trial.deadline && (!trial.begun || this.#waiting.size > 0 || now < this.#shortUntil)) {
       this.#end(trial, false);
@@ -170,8 +160,6 @@ export class Trials {
 
   #end(trial: Trial, passed: boolean): void {
     Object.assign(trial, { ended: true, passed, deadline: this.#now() + FIRST_WAIT, sendAt: 0 });
-    const { actor } = trial.suspect;
-    if (!trial.call?.answered && hasWork(actor)) this.#untried.run(actor, trial, this.#now());
   }
 
   /** Starts the trial of the first suspect that waits. Those that have waited too long are let go instead. */
@@ -179,9 +167,9 @@ export class Trials {
     const now = this.#now();
     const overdue: Suspect[] = [];
     for (const [suspect, { until }] of this.#waiting) {
-      if (hasWork(suspect.actor) && now < until) continue;
+      if (hasWork(suspect) && now < until) continue;
       this.#waiting.delete(suspect);
-      if (hasWork(suspect.actor)) overdue.push(suspect);
+      if (hasWork(suspect)) overdue.push(suspect);
     }
     if (overdue.length > 0) {
       this.#closedUntil = now + FIRST_LENGTH;
@@ -199,8 +187,17 @@ export class Trials {
   }
 }
 
-/** Has a suspect wait for no more trials. */
-function letGo(suspect: Suspect): void {
-  suspect.free = true;
-  suspect.actor.advance();
+/**
+ * Whether the trial's call is a stream that has outlasted any other handler. Nothing repeats it,
+ * and it may go on for minutes, in which any death of the host would be blamed on it.
+ */
+const streamedEnough = ({ call, calledAt = 0 }: Trial, now: number): boolean =>
+  call?.stream?.started === true && now >= calledAt + MAX_TIMEOUT;
+
+const hasWork = ({ actor }: Suspect): boolean => actor.phase !== "stopped" && actor.shard.busy.has(actor);
+
+/** Has a suspect run like any other actor from now on. */
+function letGo({ actor }: Suspect): void {
+  actor.suspect = undefined;
+  actor.advance();
 }
