@@ -158,3 +158,22 @@ func TestOldDisksWaitForAHolderThoughThereAreTooManyActorsToName(t *testing.T) {
 		t.Fatalf("replicated write lost: a call gets {%v}", answer)
 	}
 }
+
+func TestOldDisksShowNoStateWhileTheyWaitForAHolder(t *testing.T) {
+	s := newLocalStage(t)
+	s.putReplicated("one")
+	standby := s.goBackUnwitnessed(func() { s.putReplicated("two") })
+	inspect := func() *wire.Inspected {
+		return s.ask(dcA, &wire.Inspect{Seq: 1, Key: savedKey, Id: s.latest().Id}).(*wire.Inspected)
+	}
+	if m := inspect(); m.Error.GetCode() != wire.CodeNotReplicated {
+		t.Errorf("an inspection lacks a replicated write: {%v}", m)
+	}
+	if _, bundle := s.backUp(dcA, func() {}); len(bundle.Actors) != 0 || len(bundle.Omitted) != 1 {
+		t.Error("a backup that lacks a replicated write passes for whole")
+	}
+	s.cut[standby] = false
+	if s.run(3 * prologue); inspect().Error != nil {
+		t.Error("it still waits")
+	}
+}

@@ -93,6 +93,16 @@ func (d *disk) holding(dc wire.DC) bool {
 	return d.binding("/hold").GetHolds() || !d.binding("/hold").Releases(wire.WithLife(progress.FirstLives, dc, progress.EmptyUntilLife))
 }
 
+// mayLackReplicatedWrite reports whether, at some moment since a time, a home could not know that it had all of an actor's replicated
+// writes. A backup must have every write that was acknowledged before it, so it can then only name the actor, and fail.
+func (g *group) mayLackReplicatedWrite(k *key, b *wire.Binding, since time.Duration) bool {
+	w := g.w
+	w.noteRejoins()
+	replicated := func(op *operation) bool { return op.key == k && op.Flags&(check.WantsReplicated|check.Replicated) != 0 }
+	return (w.plan.standby.kindsWait || slices.ContainsFunc(w.ops, replicated)) && b.HomeLife < g.data.seat(g.dc.index).GetLife() &&
+		max(w.operator.partialAt[g], w.operator.unsoundAt[g]) >= since
+}
+
 // expectBackup is called as one begins, and returns its check.
 func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bundle) {
 	var began []*wire.Binding
@@ -106,6 +116,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 		}
 	}
 	beganAt, inspectWork := w.now, w.expectWorkBackedUp()
+	w.noteRejoins()
 	return func(header *wire.BackupHeader, bundles []*wire.Bundle) {
 		omitted := map[string]bool{}
 		for _, bundle := range bundles {
@@ -126,6 +137,9 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			stayed := b.Version == w.latest[k.name].Version
 			// The file says that it lacks the actor. That takes a move, or a fault that has cost its home the failover lease.
 			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && dc.groups[k.shard].mayLackLease(b, beganAt)) {
+				continue
+			}
+			if omitted[k.name] && dc.groups[k.shard].mayLackReplicatedWrite(k, b, beganAt) {
 				continue
 			}
 			b := w.latest[k.name]

@@ -235,14 +235,24 @@ func (p *Promises) onSurveyed(m *wire.Surveyed) {
 	}
 }
 
-// Awaited returns a datacenter that may have replicated writes which one of this home's actors lacks, and has yet to answer the rejoin.
-// There is none while the shard serves on an operator's word that its disks are current.
-func (p *Promises) Awaited(b *wire.Binding) (_ wire.DC, found bool) {
+// AwaitedHolders are the datacenters that have yet to answer the rejoin, as of one moment. It may be used aside.
+type AwaitedHolders struct {
+	silent quorum.Set
+	names  *wire.Promises
+	life   uint32
+}
+
+// Awaited returns those of the present. There are none while the shard serves on an operator's word that its disks are current.
+func (p *Promises) Awaited() AwaitedHolders {
 	d := p.d
-	for _, peer := range d.peers {
-		if peer.unsurveyed() && !d.lost(peer) && d.Serving() && b.HomeLife < d.own().Life &&
-			(namesBoth(p.own(), b.Key, peer.dc) || hasName(p.own(), hashWaitingKind(wire.KindOf(b.Key)))) {
-			return peer.dc, true
+	return AwaitedHolders{d.peersThat(func(peer *peer) bool { return peer.unsurveyed() && !d.lost(peer) && d.Serving() }), p.own(), d.own().Life}
+}
+
+// For returns one that may have replicated writes which one of this home's actors lacks.
+func (a AwaitedHolders) For(b *wire.Binding) (_ wire.DC, found bool) {
+	for dc := range a.silent.All() {
+		if b.HomeLife < a.life && (namesBoth(a.names, b.Key, dc) || hasName(a.names, hashWaitingKind(wire.KindOf(b.Key)))) {
+			return dc, true
 		}
 	}
 	return 0, false

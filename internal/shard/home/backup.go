@@ -56,7 +56,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), prospects: h.Recovery.Prospects(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.dir.Failover.Held(),
-		obtainableLease: h.dir.Failover.Obtainable(), backups: h.dir.Bulletins.Backups(),
+		obtainableLease: h.dir.Failover.Obtainable(), backups: h.dir.Bulletins.Backups(), holderWait: h.Replicated.holderWait(),
 		answersFor: slices.Collect(quorum.Set(h.dir.Closure.Record().GetLeaving()).With(h.t.DC()).All()),
 	}
 	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), h.datedAt
@@ -175,6 +175,7 @@ type bundleReader struct {
 	// As they were when the leader took the request.
 	holds             directory.Holds
 	prospects         recovery.Prospects
+	holderWait        holderWait
 	losses            *wire.Losses
 	life, intactSince uint32
 	now               uint64
@@ -288,6 +289,10 @@ func (r *bundleReader) add(b *wire.Binding) {
 			return
 		}
 		r.omit(b, "the actor fails over by itself, and may be running elsewhere, since this home has no lease for it; back up again once `berth status` shows no failover")
+		return
+	}
+	if holder, waits := r.holderWait.of(b); waits {
+		r.omit(b, "its home has restarted, and waits to hear whether "+r.h.t.NameOf(holder)+" has a newer copy of its state; back up again once that is back, or is declared lost")
 		return
 	}
 	loss := r.h.storedUnmarkedLoss(b)
