@@ -332,9 +332,10 @@ func (s *journalStage) sendOnlyABeat() {
 }
 
 func TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce(t *testing.T) {
-	for name, c := range map[string]struct{ loses, questionsLost, leaseLost bool }{
+	for name, c := range map[string]struct{ loses, questionsLost, sessionEnds, leaseLost bool }{
 		"the disks went back":               {loses: true},
 		"and its actor woke before it said": {loses: true, questionsLost: true},
+		"and it had yet another session":    {loses: true, questionsLost: true, sessionEnds: true},
 		"and it was sent a beat first":      {loses: true, leaseLost: true},
 		"the power failed":                  {},
 	} {
@@ -356,7 +357,10 @@ func TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce(t *testing.T) {
 						send(f)
 					}
 				}
-				s.must("get")
+				if s.must("get"); c.sessionEnds {
+					s.leaders[0].Receive(s.now, wire.Frame{From: s.config.Addr, Body: &wire.Heartbeat{Gone: true}})
+					s.run(prologue)
+				}
 				s.attach()
 			}
 			if c.leaseLost {
@@ -402,5 +406,19 @@ func TestAPostOfAnErasedOutboxNeverLeaves(t *testing.T) {
 	}
 	if len(a.pushed()) > 0 {
 		t.Fatalf("erased: the posts %v left, and show a state that has been replaced", a.pushed())
+	}
+}
+
+func TestNoAttemptFromBeforeARejoinRuns(t *testing.T) {
+	s := newJournalStage(t)
+	s.must("add")
+	s.cutPower(0)
+	s.attach()
+	for _, fenced := range []bool{true, false} {
+		s.run(2 * prologue)
+		seq := s.begin(s.tryCall(0, savedKey), "add")
+		if s.run(receiptsExpire); fenced != (s.replies[seq].Error.GetFence() != 0) {
+			t.Fatalf("an attempt gets {%v}, and should be fenced: %v", s.replies[seq], fenced)
+		}
 	}
 }

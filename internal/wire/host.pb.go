@@ -339,8 +339,10 @@ type Lease struct {
 	// An actor whose State names a failover lease also needs this: it runs only under that number, and until so long after asked_at.
 	FailoverLease    uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	FailoverDuration int64  `protobuf:"varint,181,opt,name=failover_duration,json=failoverDuration,proto3" json:"failover_duration,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With a duration: while this is not 0, it is added to the fence of every call. See internal/shard/directory/createfence.go.
+	RejoinFence   uint64 `protobuf:"varint,172,opt,name=rejoin_fence,json=rejoinFence,proto3" json:"rejoin_fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -432,6 +434,13 @@ func (x *Lease) GetFailoverLease() uint64 {
 func (x *Lease) GetFailoverDuration() int64 {
 	if x != nil {
 		return x.FailoverDuration
+	}
+	return 0
+}
+
+func (x *Lease) GetRejoinFence() uint64 {
+	if x != nil {
+		return x.RejoinFence
 	}
 	return 0
 }
@@ -1983,7 +1992,9 @@ type Witness struct {
 	EarlierBeat uint64 `protobuf:"varint,3,opt,name=earlier_beat,json=earlierBeat,proto3" json:"earlier_beat,omitempty"`
 	EarlierSeal uint64 `protobuf:"fixed64,4,opt,name=earlier_seal,json=earlierSeal,proto3" json:"earlier_seal,omitempty"`
 	// From a leader, with a beat. The host ignores one of another session, which could replace the beat that shows a loss.
-	Session       uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	// With those: the same for some sessions before that, oldest first.
+	Older         []*SealedBeat `protobuf:"bytes,172,rep,name=older,proto3" json:"older,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2071,66 @@ func (x *Witness) GetSession() uint64 {
 	return 0
 }
 
+func (x *Witness) GetOlder() []*SealedBeat {
+	if x != nil {
+		return x.Older
+	}
+	return nil
+}
+
+// SealedBeat is a beat and its seal, as in Witness.
+type SealedBeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Beat          uint64                 `protobuf:"varint,1,opt,name=beat,proto3" json:"beat,omitempty"`
+	Seal          uint64                 `protobuf:"fixed64,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedBeat) Reset() {
+	*x = SealedBeat{}
+	mi := &file_berth_v1_host_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedBeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedBeat) ProtoMessage() {}
+
+func (x *SealedBeat) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedBeat.ProtoReflect.Descriptor instead.
+func (*SealedBeat) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SealedBeat) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *SealedBeat) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
 // Stopped says that a generation will never run here again, because it was told to stop or fell asleep.
 // The host refuses its calls, and does not load it, until the home answers EVICT.
 type Stopped struct {
@@ -2079,7 +2150,7 @@ type Stopped struct {
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[18]
+	mi := &file_berth_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2162,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[18]
+	mi := &file_berth_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2175,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stopped) GetKey() string {
@@ -2173,7 +2244,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
 	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\x12\x1f\n" +
 	"\vknows_tasks\x18y \x01(\bR\n" +
-	"knowsTasks\"\xbd\x02\n" +
+	"knowsTasks\"\xe1\x02\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
@@ -2183,7 +2254,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
-	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xfd\x02\n" +
+	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\x12\"\n" +
+	"\frejoin_fence\x18\xac\x01 \x01(\x04R\vrejoinFence\"\xfd\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -2358,14 +2430,19 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
-	"\tlast_save\x18\x03 \x01(\fR\blastSave\"\xa5\x01\n" +
+	"\tlast_save\x18\x03 \x01(\fR\blastSave\"\xd2\x01\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12!\n" +
 	"\fearlier_beat\x18\x03 \x01(\x04R\vearlierBeat\x12!\n" +
 	"\fearlier_seal\x18\x04 \x01(\x06R\vearlierSeal\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x04R\asession\"\xac\x01\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\x12+\n" +
+	"\x05older\x18\xac\x01 \x03(\v2\x14.berth.v1.SealedBeatR\x05older\"4\n" +
+	"\n" +
+	"SealedBeat\x12\x12\n" +
+	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\x06R\x04seal\"\xac\x01\n" +
 	"\aStopped\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2389,7 +2466,7 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),       // 0: berth.v1.Order.Kind
 	(State_Keys)(0),       // 1: berth.v1.State.Keys
@@ -2411,8 +2488,9 @@ var file_berth_v1_host_proto_goTypes = []any{
 	(*AwaitCopy)(nil),     // 17: berth.v1.AwaitCopy
 	(*CopyConfirmed)(nil), // 18: berth.v1.CopyConfirmed
 	(*Witness)(nil),       // 19: berth.v1.Witness
-	(*Stopped)(nil),       // 20: berth.v1.Stopped
-	(*Outbox)(nil),        // 21: berth.v1.Outbox
+	(*SealedBeat)(nil),    // 20: berth.v1.SealedBeat
+	(*Stopped)(nil),       // 21: berth.v1.Stopped
+	(*Outbox)(nil),        // 22: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
 	4,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
@@ -2423,14 +2501,15 @@ var file_berth_v1_host_proto_depIdxs = []int32{
 	1,  // 5: berth.v1.State.keys:type_name -> berth.v1.State.Keys
 	12, // 6: berth.v1.Page.entries:type_name -> berth.v1.Entry
 	12, // 7: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	21, // 8: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	22, // 8: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
 	4,  // 9: berth.v1.Saved.quota:type_name -> berth.v1.Quota
 	12, // 10: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 11: berth.v1.Witness.older:type_name -> berth.v1.SealedBeat
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_host_proto_init() }
@@ -2445,7 +2524,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,8 +11,6 @@ It saves a notice with the hook's writes, so that later generations do too. Only
 
 The checker's allowance is now only for a request that was sent again by hand, with no `Berth-Attempt`. That is a request of its own, and its gateway still waits for it.
 
-**What is left.** An actor that has not been told cannot do this: the loss has no witness, or its witness is still away.
-
 **Tests.** `TestNoAttemptFromBeforeALossRuns` in `internal/sdkcore/host`, "no attempt from before a loss runs" in TypeScript, and the mutants `host_lets_old_attempts_run_after_a_loss` and `host_forgets_the_fence_after_a_loss`.
 With the fix, the seed's two repeats are refused, and it passes.
 Four tests of lost state in `internal/sdkcore/host/run_test.go` expected the waiting call to run at once. They now expect the notice and the refusal, and then that the call runs. The stand-ins for a gateway in the tests of `actor` and `internal/shard` now pass a fence.
@@ -29,4 +27,11 @@ That check found that the stand-in gateways of `actor/node_test.go` and `interna
 
 That change was checked independently in turn, with a host that fences every call though nothing was lost. Tests that use either stand-in pass with the old conditions, and fail with the new.
 
-**Still open.** An answered call can run again on an actor that has lost state and has not yet been told. `TestAnAnsweredCallDoesNotRunAgainAfterALossThatNobodySaw` shows it, and is expected to fail.
+**What that left.** An actor that had not been told could not do this: the loss had no witness, or its witness was still away.
+
+**The second fix.** A shard cannot tell such a loss from a power cut, so it fences every call for 23 s after each rejoin, as it already did creates. The number comes with the hosts' leases (`Lease.rejoin_fence`), and both hosts add it to the actor's own. Nothing is saved for it.
+
+**Its cost.** For 23 s after a power cut, each call is refused once and repeated, and a read that is repeated saves a fence. Hosts of earlier releases ignore the number. A shard that serves on an operator's word that nothing is lost sets none.
+
+**Its tests.** `TestAnAnsweredCallDoesNotRunAgainAfterALossThatNobodySaw`, whose story now has the lease that follows a rejoin, `TestNoAttemptFromBeforeARejoinRuns`, and "no attempt from before a rejoin runs" in TypeScript.
+The stand-in gateway of `internal/shard` now passes a fence after a rejoin too.

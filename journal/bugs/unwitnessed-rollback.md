@@ -29,8 +29,11 @@ So now nothing that shows a write leaves before the actor's host has a beat that
 A sealed beat that the rejoin left out is a loss, and is reported as any late witness's is (`WitnessLate`). Once that has been reported the beat counts for nothing, so a tenant cannot use it twice.
 A host also keeps the beat that it had before its present session, or one lost question would let a new beat replace the evidence.
 
-**What is left of those.** A host that is silent for 3 s just after a commit is declared dead, and the home then shows the write without it. If that host still runs, it is no witness. Only waiting for it for ever would prevent that.
-A host that gets a second new session before any question has reached it has forgotten the old beat.
+**What is left of those.** A host that is silent for 3 s just after a commit is declared dead, and the home then shows the write without it. If that host still runs, it is no witness. No design avoids that.
+The host has heard nothing since it sent the Save, so it is in the same state as in a run where the power failed before the commit. And the home cannot tell it from a dead host, whose actor must go on elsewhere with every committed write, even in a cut.
+
+A host that got a second new session before any question had reached it used to forget the old beat. Both hosts now keep those of their last 17 sessions (`Witness.older`).
+The story "and it had yet another session" of `TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce` shows that.
 
 **A review found five faults in that change,** and each now has a test that failed first.
 

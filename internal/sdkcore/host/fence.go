@@ -26,7 +26,16 @@ func fenceKey(idempotencyKey string) string {
 	return fencePrefix + strings.ReplaceAll(idempotencyKey, "\x00", "!")
 }
 
-// fence returns the number that an attempt at a call must name, or 0 if it need name none.
+// fenceOf returns the number that an attempt at a call must name, or 0 if it need name none. A shard that has just rejoined
+// may have lost receipts and fences with no witness, so it adds a number that no attempt from before can know.
+func (s *Shard) fenceOf(c *Call) uint64 {
+	if c.Request.IdempotencyKey == "" {
+		return 0
+	}
+	return s.rejoinFence + c.actor.receipts.fence(c.Request.IdempotencyKey, s.now)
+}
+
+// fence returns the actor's own part of that number.
 func (r *receipts) fence(idempotencyKey string, now time.Duration) uint64 {
 	if r == nil || idempotencyKey == "" {
 		return 0

@@ -74,6 +74,15 @@ func (d *Directory) needNoFence(q *Query) *wire.Error {
 // fenceEveryKey is part of the end of a rejoin.
 func (d *Directory) fenceEveryKey() { d.saveFence(everyKey, d.t.Age()+createLife) }
 
+// RejoinFence returns the number with which hosts fence every call for as long, or 0. The disks may have lost the receipt of
+// a call that was answered, and another attempt at it must not run. It is small enough to be added to any other fence.
+func (d *Directory) RejoinFence() uint64 {
+	if d.t.Age() >= d.fences[everyKey] {
+		return 0
+	}
+	return d.own().Nonce >> 3
+}
+
 // needPassedFence refuses an attempt at a get-or-create that may be from before the last rejoin. The number is the nonce
 // of the present life. The life itself would not do, since disks that go back may take the same one again.
 func (d *Directory) needPassedFence(q *Query) *wire.Error {

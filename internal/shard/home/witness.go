@@ -97,6 +97,11 @@ func (h *Home) onWitness(host wire.Addr, m *wire.Witness) {
 	if m.EarlierBeat != 0 && m.EarlierSeal == h.t.Seal(m.EarlierBeat) {
 		h.dir.WitnessLate(m.EarlierBeat, h.skips)
 	}
+	for _, older := range m.Older[:min(len(m.Older), wire.MaxOlderBeats)] {
+		if older.Seal == h.t.Seal(older.Beat) {
+			h.dir.WitnessLate(older.Beat, h.skips)
+		}
+	}
 }
 
 func (w *witness) showUpTo(beat uint64) {

@@ -259,6 +259,16 @@ test("no attempt from before a loss runs", async () => {
   equal(third.replies.at(-1)?.error, undefined);
 });
 
+test("no attempt from before a rejoin runs", async () => {
+  const story = await Story.awake(lock);
+  const { term, session } = story;
+  await story.hear(create(wire.LeaseSchema, { term, session, duration: 1n, rejoinFence: 77n }));
+  const fence = await refusal(story, "a");
+  deepEqual(await story.call("take", { idempotencyKey: "a", fence }), ['reply 2: "busy"']);
+  await story.lease();
+  deepEqual(await story.call("take", { idempotencyKey: "b" }), ['reply 3: "busy"']);
+});
+
 test("no attempt writes after a repeat has failed", async () => {
   const story = await Story.awake(actor({ name: "lock", methods: { take: () => Promise.reject("declined") } }));
   deepEqual(await story.call("take", { idempotencyKey: "a" }), ["reply 1: actor_error"]);

@@ -60,4 +60,9 @@ test("a host keeps the highest beat of any State, Saved or Witness", async () =>
   await ask(10n, 100n);
   await story.hear(create(WitnessSchema));
   deepEqual(story.witnesses.pop(), create(WitnessSchema, { beat: 10n, seal: 100n, earlierBeat: 8n, earlierSeal: 80n }));
+
+  story.session++;
+  await story.lease();
+  await story.hear(create(WitnessSchema));
+  deepEqual(story.witnesses.pop()?.older, create(WitnessSchema, { older: [{ beat: 8n, seal: 80n }] }).older);
 });

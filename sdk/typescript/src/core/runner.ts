@@ -219,7 +219,7 @@ export class Runner {
     }
     // It does not ask for briefReply, which an older node on the way drops.
     if (request.keepReceipt && storage.remembers(fromText(wroteMark(request)))) return OUTLIVED_REPLY;
-    const fence = storage.fence(idempotencyKey, now);
+    const fence = idempotencyKey ? shard.rejoinFence + storage.fence(idempotencyKey, now) : 0n;
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (request.method === OWED_METHOD) return answerOwed(this.#actor, request.body);

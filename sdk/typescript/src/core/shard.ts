@@ -29,6 +29,8 @@ import type { Stream } from "./stream.js";
 import { ShardTasks } from "./tasks.js";
 import { Timers } from "./timers.js";
 
+const MAX_OLDER_BEATS = 16;
+
 /** A generation that is over is remembered for longer than a late State for it can be on its way. */
 const REMEMBER = MAX_FRAME_AGE * 1.05;
 /** A leader is silent after so many ticks with no lease. A handler that blocks the host lets the lease lapse too, but is not to be excused by that. */
@@ -70,7 +72,10 @@ export class Shard {
   #lapsedTicks = 0; // since the last grant
   #unlinked = 0; // the last leader whose connection ended, until it has another
   #witnessed = { beat: 0n, seal: 0n }; // the highest that it has been sent
-  #earlier = this.#witnessed; // and the highest when this session began
+  // And the highest when each of its last sessions began. Any may show a loss that the shard has yet to ask about.
+  #earlier = [this.#witnessed];
+  /** While this is not 0, it is added to the fence of every call: the shard may have lost receipts with no witness. */
+  rejoinFence = 0n;
   #stage: "serving" | "draining" | "closed" = "serving";
   #drain: Drain | undefined;
 
@@ -242,8 +247,9 @@ export class Shard {
     // Its beat would replace that of the session before, which may show a loss.
     if (m.beat !== 0n && m.session !== this.session) return;
     this.#witness(m);
-    const { beat: earlierBeat, seal: earlierSeal } = this.#earlier;
-    const answer = m.beat === 0n ? { ...this.#witnessed, earlierBeat, earlierSeal } : { kept: m.beat };
+    const { beat: earlierBeat, seal: earlierSeal } = this.#earlier.at(-1) ?? this.#witnessed;
+    const older = this.#earlier.slice(0, -1).filter(({ beat }) => beat !== 0n);
+    const answer = m.beat === 0n ? { ...this.#witnessed, earlierBeat, earlierSeal, older } : { kept: m.beat };
     this.send(from, create(WitnessSchema, answer));
   }
 
@@ -265,7 +271,8 @@ export class Shard {
     if (m.session > this.session) {
       // The host was declared dead. An actor that is loading may belong to either session,
       // and can stay: only State of the new one will let it run.
-      this.#earlier = this.#witnessed;
+      if (this.#earlier.at(-1)?.beat !== this.#witnessed.beat)
+        this.#earlier = [...this.#earlier.slice(-MAX_OLDER_BEATS), this.#witnessed];
       this.session = m.session;
       this.#leasedUntil = 0;
       for (const actor of this.#actors.values()) {
@@ -275,6 +282,7 @@ export class Shard {
     if (m.duration <= 0n) return;
     const lapsed = !this.leased;
     this.#lapsedTicks = 0;
+    this.rejoinFence = m.rejoinFence;
     this.tasks.allowed ||= m.clusterVersion >= 2;
     this.passesOnlyReads ||= m.clusterVersion >= 3;
     this.#leasedUntil = Math.max(this.#leasedUntil, toMilliseconds(m.askedAt + m.duration));
