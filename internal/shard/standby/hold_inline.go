@@ -10,32 +10,41 @@ import (
 
 // The store's cost is by the key, on each of three replicas, and every delta writes its record anyway. Most actors also write the
 // same small entry each time: a count, an index, or all of a small state. So a delta's small entries stay in the record, and go to
-// the table of states only if the next delta does not write them again. That never takes more keys than writing them at once.
+// the table of states only if the next delta does not write them again.
 // See journal/cost-of-the-standby.md.
 
 // maxInlined keeps a record within about three times its own size, since the cache holds whole records.
 const maxInlined = 256
 
-// maxHidden bounds the old values in the table that one delta's entries hide. They stay for as long as those are in the record.
-const maxHidden = 1 << 10
-
 // write applies a delta's entries, which are in the order of their keys, to a copy. The caller saves the record.
 func (s *records) write(r *wire.CopyRecord, d *wire.Delta) {
-	entries := d.Entries
-	replaced := r.Traits.GetStateBytes() + wire.SizeOf(entries).State - d.Traits.GetStateBytes() // which spares reading the table
-	mayHideMuch := d.Base != nil && replaced > maxHidden
+	entries, mayHide := d.Entries, replacesInTable(r, d)
 	var inlined kv.Batch
 	for i, e := range entries {
 		switch {
 		case isReceipt(e) && !r.MayHaveReceipts: // most Saves have a brief receipt, which comes as a delete of its slot
-		case e.Deleted || len(inlined)+len(e.Key)+len(e.Value) > maxInlined || mayHideMuch && !isInlined(r, e.Key):
+		case e.Deleted || len(inlined)+len(e.Key)+len(e.Value) > maxInlined:
 			s.states.Write(copyOf(r), entries[i:i+1]...)
 		default:
+			if mayHide && !isInlined(r, e.Key) { // or what the actor has cleared would stay for as long as it writes that key
+				s.states.Delete(copyOf(r), string(e.Key))
+			}
 			inlined.Add(kv.Put, e.Key, e.Value)
 		}
 	}
 	s.spill(r, entries)
 	r.Inlined = inlined
+}
+
+// replacesInTable reports whether a delta overwrites or deletes more than its record has. The sizes show that without a read.
+func replacesInTable(r *wire.CopyRecord, d *wire.Delta) bool {
+	var inRecord wire.Size
+	eachInlined(r, func(key, value []byte) {
+		if _, found := findEntry(d.Entries, key); found {
+			inRecord.Add(key, value)
+		}
+	})
+	return d.Base != nil && r.Traits.GetStateBytes()+wire.SizeOf(d.Entries).State-d.Traits.GetStateBytes() > inRecord.State
 }
 
 func isInlined(r *wire.CopyRecord, key []byte) (found bool) {
