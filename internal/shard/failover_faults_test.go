@@ -398,3 +398,29 @@ func TestAWatermarkThatRoseAfterAFailoverDoesNotProveThatNothingWasSaved(t *test
 		}
 	}
 }
+
+func TestAHomeThatReturnsTakesItsSleepersBackThoughTheStandbyIsOff(t *testing.T) {
+	s := newFailoverStage(t)
+	s.setStandby(false)
+	s.wantWholeBackupAfterAnOutage()
+}
+
+func TestAHomeThatReturnsTakesItsSleepersBackThoughNoStandbyWasEverOn(t *testing.T) {
+	t.Parallel()
+	s := &failoverStage{backupStage: &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}}
+	s.deployAll(true)
+	s.stage.create(wire.Op_GET_OR_CREATE, savedKey)
+	s.run(time.Second)
+	s.wantWholeBackupAfterAnOutage()
+}
+
+func (s *failoverStage) wantWholeBackupAfterAnOutage() {
+	s.Helper()
+	s.cut[dcA] = true
+	s.awaitEnding(10 * time.Second)
+	s.cut[dcA] = false
+	s.run(10 * time.Second)
+	if _, bundle := s.backUp(dcA, func() {}); len(bundle.Actors)+len(bundle.Blank) != 1 {
+		s.Fatalf("with no call after the heal, a backup has {%v}", bundle)
+	}
+}

@@ -59,6 +59,7 @@ const (
 type cause struct {
 	lossLife     uint32
 	declarations uint64
+	leaseEnded   bool
 	settings     *wire.StandbySettings
 }
 
@@ -71,7 +72,7 @@ func (r *Recoverer) hasOrphans(home wire.DC) bool {
 
 // sum is 0 if no actor can need the sweep, and otherwise differs from that of any other cause.
 func (c cause) sum() uint64 {
-	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.EverOn()) == 0 {
+	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.EverOn()) == 0 && !c.leaseEnded {
 		return 0
 	}
 	text := lead.Number(uint64(c.lossLife)) + lead.Number(c.declarations)
@@ -127,7 +128,7 @@ func (s *sweep) open(r *Recoverer) {
 // watch begins a pass when there is a new cause, and saves when the last has been dealt with.
 func (s *sweep) watch() {
 	r := s.r
-	now := cause{r.home.LossLife(), r.declarations(), r.t.StandbySettings()}
+	now := cause{r.home.LossLife(), r.declarations(), r.dir.Failover.Endings() > 0, r.t.StandbySettings()}
 	if !r.dir.Serving() || !now.settings.Known() {
 		return
 	}
@@ -365,13 +366,16 @@ func (s *sweep) hasCopy(b *wire.Binding) bool {
 func (s *sweep) take(key string) {
 	r := s.r
 	setting := r.t.StandbyOf(wire.NamespaceOf(key))
-	if _, begun := s.begun[key]; begun || r.jobs[key] != nil || !setting.EverOn() {
+	if _, begun := s.begun[key]; begun || r.jobs[key] != nil {
 		return
 	}
 	s.reads++
 	b := r.dir.Binding(key) // a scan does not see what is yet to commit
+	// A home that has only lost its failover lease still has the state, and needs no copy to take the actor back.
+	takesBack := r.dir.Owns(b) && r.dir.Orphan(b)
 	switch {
-	case r.dir.Orphan(b) && !setting.On && (!r.dir.Holds().Orphan(b) || !r.Holder.HasCopy(key)): // it waits for its home, or for a restore
+	case !takesBack && !setting.EverOn():
+	case !takesBack && r.dir.Orphan(b) && !setting.On && (!r.dir.Holds().Orphan(b) || !r.Holder.HasCopy(key)): // it waits for its home, or for a restore
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
 		s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{r.t.Now, true}, r.t.Now, r.t.Now
