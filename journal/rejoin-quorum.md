@@ -96,4 +96,4 @@ It has no scope that combines a quorum with a declared loss, and it does not mod
 
 - A loss that only the silent datacenter witnessed is reported when that returns, and never if it is declared lost.
 - Such a late report at first reached only the actors that the shard had then, so moves were refused meanwhile. It now [follows the actors that have left](late-witnesses.md).
-- The saved marks are on a majority. If the one member of that majority which answers has also lost them, in the same moments, a forgotten destroy or move goes unnoticed until the silent datacenter returns.
+- The saved marks are on a majority, and the one member of it that answers could have lost them too. A rejoin now [learns them again](bugs/forgotten-destroy-runs-on.md).

@@ -464,7 +464,11 @@ type Surveyed struct {
 	// On the first page: as in that record. Before there is one, the history from which the sender has its bindings.
 	Lineage *Lineage `protobuf:"bytes,211,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The asker's own.
-	Promises      *Promises `protobuf:"bytes,171,opt,name=promises,proto3" json:"promises,omitempty"`
+	Promises *Promises `protobuf:"bytes,171,opt,name=promises,proto3" json:"promises,omitempty"`
+	// On the first page of a survey that is not paced: the marks of other homes than the asker, and of the sender itself.
+	OthersMarks []*HomesMarks `protobuf:"bytes,172,rep,name=others_marks,json=othersMarks,proto3" json:"others_marks,omitempty"`
+	// Those of third homes were too many, so the answer is no part of a quorum.
+	MarksLeftOut  bool `protobuf:"varint,173,opt,name=marks_left_out,json=marksLeftOut,proto3" json:"marks_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +629,73 @@ func (x *Surveyed) GetPromises() *Promises {
 	return nil
 }
 
+func (x *Surveyed) GetOthersMarks() []*HomesMarks {
+	if x != nil {
+		return x.OthersMarks
+	}
+	return nil
+}
+
+func (x *Surveyed) GetMarksLeftOut() bool {
+	if x != nil {
+		return x.MarksLeftOut
+	}
+	return false
+}
+
+// HomesMarks has one home's marks, as of one of its Grants.
+type HomesMarks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Grant         *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HomesMarks) Reset() {
+	*x = HomesMarks{}
+	mi := &file_berth_v1_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HomesMarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HomesMarks) ProtoMessage() {}
+
+func (x *HomesMarks) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HomesMarks.ProtoReflect.Descriptor instead.
+func (*HomesMarks) Descriptor() ([]byte, []int) {
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HomesMarks) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *HomesMarks) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
 // Renew asks a home for a freshness lease, and acknowledges its marks.
 type Renew struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -686,7 +757,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_berth_v1_directory_proto_msgTypes[7]
+	mi := &file_berth_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +769,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[7]
+	mi := &file_berth_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +782,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Renew) GetTerm() uint64 {
@@ -950,7 +1021,7 @@ type FailoverNews struct {
 
 func (x *FailoverNews) Reset() {
 	*x = FailoverNews{}
-	mi := &file_berth_v1_directory_proto_msgTypes[8]
+	mi := &file_berth_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1033,7 @@ func (x *FailoverNews) String() string {
 func (*FailoverNews) ProtoMessage() {}
 
 func (x *FailoverNews) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[8]
+	mi := &file_berth_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1046,7 @@ func (x *FailoverNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverNews.ProtoReflect.Descriptor instead.
 func (*FailoverNews) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FailoverNews) GetLease() uint64 {
@@ -1061,7 +1132,7 @@ type Newest struct {
 
 func (x *Newest) Reset() {
 	*x = Newest{}
-	mi := &file_berth_v1_directory_proto_msgTypes[9]
+	mi := &file_berth_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1144,7 @@ func (x *Newest) String() string {
 func (*Newest) ProtoMessage() {}
 
 func (x *Newest) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[9]
+	mi := &file_berth_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1157,7 @@ func (x *Newest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Newest.ProtoReflect.Descriptor instead.
 func (*Newest) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Newest) GetKind() string {
@@ -1170,7 +1241,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	mi := &file_berth_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1253,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	mi := &file_berth_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1266,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetTerm() uint64 {
@@ -1347,7 +1418,7 @@ type LossPoll struct {
 
 func (x *LossPoll) Reset() {
 	*x = LossPoll{}
-	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	mi := &file_berth_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1430,7 @@ func (x *LossPoll) String() string {
 func (*LossPoll) ProtoMessage() {}
 
 func (x *LossPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	mi := &file_berth_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1443,7 @@ func (x *LossPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossPoll.ProtoReflect.Descriptor instead.
 func (*LossPoll) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LossPoll) GetTerm() uint64 {
@@ -1420,7 +1491,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_berth_v1_directory_proto_msgTypes[12]
+	mi := &file_berth_v1_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1503,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[12]
+	mi := &file_berth_v1_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1516,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LossReport) GetTerm() uint64 {
@@ -1506,7 +1577,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_berth_v1_directory_proto_msgTypes[13]
+	mi := &file_berth_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1589,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[13]
+	mi := &file_berth_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1602,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copy) GetBinding() *Binding {
@@ -1614,7 +1685,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_berth_v1_directory_proto_msgTypes[14]
+	mi := &file_berth_v1_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1697,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[14]
+	mi := &file_berth_v1_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1710,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Copied) GetKey() string {
@@ -1697,7 +1768,7 @@ type Bulletins struct {
 
 func (x *Bulletins) Reset() {
 	*x = Bulletins{}
-	mi := &file_berth_v1_directory_proto_msgTypes[15]
+	mi := &file_berth_v1_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1780,7 @@ func (x *Bulletins) String() string {
 func (*Bulletins) ProtoMessage() {}
 
 func (x *Bulletins) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[15]
+	mi := &file_berth_v1_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1793,7 @@ func (x *Bulletins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletins.ProtoReflect.Descriptor instead.
 func (*Bulletins) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Bulletins) GetLossReportedIn() []uint32 {
@@ -1774,7 +1845,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x14\n" +
 	"\x05paced\x18\x1b \x01(\bR\x05paced\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
-	"firstLives\"\xec\x04\n" +
+	"firstLives\"\xcd\x05\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -1794,7 +1865,13 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\x12\"\n" +
 	"\fvoters_known\x18\xd2\x01 \x01(\x04R\vvotersKnown\x12,\n" +
 	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\x12/\n" +
-	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\"\xc7\b\n" +
+	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\x128\n" +
+	"\fothers_marks\x18\xac\x01 \x03(\v2\x14.berth.v1.HomesMarksR\vothersMarks\x12%\n" +
+	"\x0emarks_left_out\x18\xad\x01 \x01(\bR\fmarksLeftOut\"G\n" +
+	"\n" +
+	"HomesMarks\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12%\n" +
+	"\x05grant\x18\x02 \x01(\v2\x0f.berth.v1.GrantR\x05grant\"\xc7\b\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1927,7 +2004,7 @@ func file_berth_v1_directory_proto_rawDescGZIP() []byte {
 	return file_berth_v1_directory_proto_rawDescData
 }
 
-var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_berth_v1_directory_proto_goTypes = []any{
 	(*Read)(nil),             // 0: berth.v1.Read
 	(*ReadResult)(nil),       // 1: berth.v1.ReadResult
@@ -1936,60 +2013,63 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Pull)(nil),             // 4: berth.v1.Pull
 	(*Survey)(nil),           // 5: berth.v1.Survey
 	(*Surveyed)(nil),         // 6: berth.v1.Surveyed
-	(*Renew)(nil),            // 7: berth.v1.Renew
-	(*FailoverNews)(nil),     // 8: berth.v1.FailoverNews
-	(*Newest)(nil),           // 9: berth.v1.Newest
-	(*Grant)(nil),            // 10: berth.v1.Grant
-	(*LossPoll)(nil),         // 11: berth.v1.LossPoll
-	(*LossReport)(nil),       // 12: berth.v1.LossReport
-	(*Copy)(nil),             // 13: berth.v1.Copy
-	(*Copied)(nil),           // 14: berth.v1.Copied
-	(*Bulletins)(nil),        // 15: berth.v1.Bulletins
-	(*Binding)(nil),          // 16: berth.v1.Binding
-	(*Seat)(nil),             // 17: berth.v1.Seat
-	(*Progress)(nil),         // 18: berth.v1.Progress
-	(*Vote)(nil),             // 19: berth.v1.Vote
-	(*Lineage)(nil),          // 20: berth.v1.Lineage
-	(*Promises)(nil),         // 21: berth.v1.Promises
-	(*Loss)(nil),             // 22: berth.v1.Loss
-	(*NamespaceHolders)(nil), // 23: berth.v1.NamespaceHolders
-	(*Entry)(nil),            // 24: berth.v1.Entry
-	(*CopyOrigin)(nil),       // 25: berth.v1.CopyOrigin
-	(*Absence)(nil),          // 26: berth.v1.Absence
-	(*Error)(nil),            // 27: berth.v1.Error
+	(*HomesMarks)(nil),       // 7: berth.v1.HomesMarks
+	(*Renew)(nil),            // 8: berth.v1.Renew
+	(*FailoverNews)(nil),     // 9: berth.v1.FailoverNews
+	(*Newest)(nil),           // 10: berth.v1.Newest
+	(*Grant)(nil),            // 11: berth.v1.Grant
+	(*LossPoll)(nil),         // 12: berth.v1.LossPoll
+	(*LossReport)(nil),       // 13: berth.v1.LossReport
+	(*Copy)(nil),             // 14: berth.v1.Copy
+	(*Copied)(nil),           // 15: berth.v1.Copied
+	(*Bulletins)(nil),        // 16: berth.v1.Bulletins
+	(*Binding)(nil),          // 17: berth.v1.Binding
+	(*Seat)(nil),             // 18: berth.v1.Seat
+	(*Progress)(nil),         // 19: berth.v1.Progress
+	(*Vote)(nil),             // 20: berth.v1.Vote
+	(*Lineage)(nil),          // 21: berth.v1.Lineage
+	(*Promises)(nil),         // 22: berth.v1.Promises
+	(*Loss)(nil),             // 23: berth.v1.Loss
+	(*NamespaceHolders)(nil), // 24: berth.v1.NamespaceHolders
+	(*Entry)(nil),            // 25: berth.v1.Entry
+	(*CopyOrigin)(nil),       // 26: berth.v1.CopyOrigin
+	(*Absence)(nil),          // 27: berth.v1.Absence
+	(*Error)(nil),            // 28: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
-	16, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
-	16, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
-	16, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
-	16, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
-	17, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
-	18, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
-	16, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
-	19, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
-	16, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
-	10, // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
-	20, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
-	21, // 11: berth.v1.Surveyed.promises:type_name -> berth.v1.Promises
-	17, // 12: berth.v1.Renew.seats:type_name -> berth.v1.Seat
-	9,  // 13: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	22, // 14: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
-	8,  // 15: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
-	21, // 16: berth.v1.Renew.promises:type_name -> berth.v1.Promises
-	23, // 17: berth.v1.FailoverNews.holders_apart:type_name -> berth.v1.NamespaceHolders
-	23, // 18: berth.v1.Grant.failover_holders_apart:type_name -> berth.v1.NamespaceHolders
-	17, // 19: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
-	17, // 20: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
-	16, // 21: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	24, // 22: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	25, // 23: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	26, // 24: berth.v1.Copy.absences:type_name -> berth.v1.Absence
-	27, // 25: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
+	17, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
+	17, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
+	17, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
+	18, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
+	19, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
+	17, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
+	20, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
+	17, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
+	11, // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
+	21, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
+	22, // 11: berth.v1.Surveyed.promises:type_name -> berth.v1.Promises
+	7,  // 12: berth.v1.Surveyed.others_marks:type_name -> berth.v1.HomesMarks
+	11, // 13: berth.v1.HomesMarks.grant:type_name -> berth.v1.Grant
+	18, // 14: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	10, // 15: berth.v1.Renew.newest:type_name -> berth.v1.Newest
+	23, // 16: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
+	9,  // 17: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
+	22, // 18: berth.v1.Renew.promises:type_name -> berth.v1.Promises
+	24, // 19: berth.v1.FailoverNews.holders_apart:type_name -> berth.v1.NamespaceHolders
+	24, // 20: berth.v1.Grant.failover_holders_apart:type_name -> berth.v1.NamespaceHolders
+	18, // 21: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	18, // 22: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	17, // 23: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	25, // 24: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	26, // 25: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	27, // 26: berth.v1.Copy.absences:type_name -> berth.v1.Absence
+	28, // 27: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }
@@ -2009,7 +2089,7 @@ func file_berth_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_directory_proto_rawDesc), len(file_berth_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

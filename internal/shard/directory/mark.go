@@ -12,6 +12,8 @@ const (
 	remindEvery = 400 * time.Millisecond
 	// Every Grant lists every mark, so a burst of changes shares them.
 	gatherFor = 20 * time.Millisecond
+	// maxShownMarks leaves room in a survey's first page for its votes, a catalog and two more homes' marks.
+	maxShownMarks = 3 << 20
 )
 
 // mark tells the holders of this home's leases that a binding is about to change.
@@ -99,16 +101,66 @@ func (d *Directory) known(m *mark) bool {
 // saveMarks keeps another home's marks on disk before they are acknowledged. A home proposes a change only after a majority
 // has acknowledged its mark, so if it forgets the proposal, any quorum that it surveys can tell it which actors are in doubt.
 func (d *Directory) saveMarks(from *peer, m *wire.Grant) {
-	if from.savedMarks == nil {
-		from.savedMarks = new(wire.Grant)
-		d.t.Get(lead.PeerMarks, from.marksKey(), from.savedMarks)
+	if saved := d.savedMarks(from); isNewer(m, saved) && (len(m.Marks) > 0 || len(saved.Marks) > 0) {
+		d.putMarks(from, m, m.Marks)
 	}
-	saved := from.savedMarks
-	newer := m.Term > saved.Term || m.Term == saved.Term && m.Seq > saved.Seq
-	if newer && (len(m.Marks) > 0 || len(saved.Marks) > 0) {
-		from.savedMarks = &wire.Grant{Term: m.Term, Seq: m.Seq, Marks: m.Marks, LogHead: m.LogHead}
-		d.t.Put(lead.PeerMarks, from.marksKey(), from.savedMarks)
+}
+
+func isNewer(a, b *wire.Grant) bool { return a.Term > b.Term || a.Term == b.Term && a.Seq > b.Seq }
+
+func (d *Directory) savedMarks(of *peer) *wire.Grant {
+	if of.savedMarks == nil {
+		of.savedMarks = new(wire.Grant)
+		d.t.Get(lead.PeerMarks, of.marksKey(), of.savedMarks)
 	}
+	return of.savedMarks
+}
+
+func (d *Directory) putMarks(of *peer, asOf *wire.Grant, keys []string) {
+	of.savedMarks = &wire.Grant{Term: asOf.Term, Seq: asOf.Seq, Marks: keys, LogHead: asOf.LogHead}
+	d.t.Put(lead.PeerMarks, of.marksKey(), of.savedMarks)
+}
+
+// showMarks adds to a survey's answer all the marks that its asker may have acknowledged, and forgotten.
+func (d *Directory) showMarks(page *wire.Surveyed, asker *peer) {
+	size := 0
+	for _, p := range d.peers {
+		if saved := d.savedMarks(p); p != asker && !d.lost(p) && len(saved.Marks) > 0 {
+			page.OthersMarks, size = append(page.OthersMarks, &wire.HomesMarks{Home: p.dc, Grant: saved}), size+saved.SizeVT()
+		}
+	}
+	if page.MarksLeftOut = size > maxShownMarks; page.MarksLeftOut {
+		page.OthersMarks = nil
+	}
+	if len(d.marks) > 0 {
+		own := &wire.Grant{Term: d.t.NumberInLife(), Seq: d.grantSeq, Marks: d.markedKeys()}
+		page.OthersMarks = append(page.OthersMarks, &wire.HomesMarks{Home: d.t.DC(), Grant: own})
+	}
+}
+
+// relearnMarks saves those during a rejoin. Otherwise this shard could be the only member of a mark's majority that its home
+// surveys, once that has gone back in time too. A mark too many costs only a version that changes nothing.
+func (d *Directory) relearnMarks(page *wire.Surveyed) {
+	for _, shown := range page.OthersMarks {
+		home := d.peer(shown.Home)
+		if home == nil || shown.Grant == nil {
+			continue
+		}
+		saved := d.savedMarks(home)
+		keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Marks, shown.Grant.Marks))))
+		if isNewer(shown.Grant, saved) {
+			saved = shown.Grant
+		}
+		d.putMarks(home, saved, keys)
+		d.t.FlushIfFull()
+	}
+}
+
+func (d *Directory) markedKeys() (keys []string) {
+	for _, m := range d.marks {
+		keys = append(keys, m.key)
+	}
+	return keys
 }
 
 func (p *peer) marksKey() string { return lead.Number(uint64(p.dc)) }

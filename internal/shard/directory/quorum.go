@@ -12,7 +12,7 @@ import (
 
 // answeredServing reports whether a peer has been surveyed, and had no doubt of its own data then.
 func (p *peer) answeredServing() bool {
-	return p.answered() && trustsItsData(p.survey.first.Progress, p.dc)
+	return p.answered() && trustsItsData(p.survey.first.Progress, p.dc) && !p.survey.first.MarksLeftOut
 }
 
 func trustsItsData(progress *wire.Progress, dc wire.DC) bool {
