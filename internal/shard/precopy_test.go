@@ -11,7 +11,6 @@ import (
 	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // busyMove has an actor of 64 MiB in a, which writes and deletes entries for as long as it runs.
@@ -183,7 +182,6 @@ func TestRefusedCopiesDoNotUseUpAnActorsGenerations(t *testing.T) {
 }
 
 func TestTheCopyOfAForgottenMoveIsErased(t *testing.T) {
-	knownbug.Expect(t, "abandoned-move-keeps-its-pages", "the next home still has the pages")
 	m := newBusyMove(t)
 	m.change(wire.Op_MOVE, 1)
 	for len(m.pages) < 32 {

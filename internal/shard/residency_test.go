@@ -150,6 +150,23 @@ func TestThePagesOfAMoveThatWasGivenUpAreErased(t *testing.T) {
 	s.wantMet(2)
 }
 
+func TestAWholeCopyOfAMoveThatWasNeverProposedIsErased(t *testing.T) {
+	s := newSenderStage(t)
+	s.create(savedKey, []*wire.Entry{entry("u", "1")})
+	s.loses = func(f wire.Frame) bool {
+		_, answer := f.Body.(*wire.Copied)
+		return answer
+	}
+	if err := s.moveTo(2); err == nil || s.records(2, lead.Arrivals) != 1 {
+		t.Fatalf("the move has left no pages: %v", err)
+	}
+	s.loses = nil
+	s.run(3 * time.Minute)
+	if b := s.leaders[2].dir.Binding(savedKey); s.records(2, lead.Arrivals) != 0 || b.Home != 0 {
+		t.Fatalf("the next home still has the pages, or the actor has moved: {%v}", b)
+	}
+}
+
 // b's copy is released while c is the standby, and c's seeding never ends. So the saved watermark is still that of b's stream.
 func TestANamespaceThatReturnsToAStandbyIsSeededAgain(t *testing.T) {
 	s := newSenderStage(t)

@@ -2,7 +2,8 @@
 //
 // Creates, moves, adoptions and senders obey a list from the moment that their node knows it. What is left for this package is
 // the past: it saves the list, so that no later leader acts on an earlier one, and then searches until it finds nothing outside.
-// Meanwhile it moves its own actors in, and has its spare copies released.
+// Meanwhile it moves its own actors in, and has its spare copies released. With or without a list, it has the pages of abandoned
+// moves erased (stalled.go).
 //
 // It guarantees that once every shard in every datacenter has reported a list as met, twice in a row, no state is outside it,
 // and none will be. A claim that was made before its proposer knew the list keeps that proposer from reporting, first as a
@@ -56,12 +57,13 @@ type Keeper struct {
 	searches []*search             // one for each namespace whose list is not met, in turn
 	moving   map[string]time.Duration
 	probes   probes
+	stalled  stalledArrivals
 	step     timer.Timer
 }
 
 // Open takes up the searches that earlier leaders have not finished.
 func Open(t *lead.Term, dir *directory.Directory) *Keeper {
-	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}}
+	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}, stalled: stalledArrivals{seenAt: t.Now}}
 	k.step.Fire = k.takeStep
 	for _, namespace := range t.Residencies() {
 		if r := t.Residency(namespace); !r.Met {
@@ -75,6 +77,9 @@ func Open(t *lead.Term, dir *directory.Directory) *Keeper {
 func (k *Keeper) watch() {
 	if !k.dir.Serving() {
 		return
+	}
+	for _, key := range k.stalled.look(k.t) {
+		k.endArrival(k.dir.Binding(key))
 	}
 	if settings := k.t.StandbySettings(); settings != k.settings {
 		k.settings = settings
@@ -225,7 +230,6 @@ func (k *Keeper) endArrival(b *wire.Binding) {
 	if !b.Live() || k.dir.Owns(b) {
 		return
 	}
-	k.t.Note("asked a home to end a move out of its namespace's datacenters")
 	k.t.Send(wire.LeaderAddr(b.Home), &wire.Ask{
 		Op: wire.Op_MOVE, Key: b.Key, Id: b.Id, Home: b.Home, Version: b.Version, Learned: b, Token: k.token(b.Home), KeepToken: true,
 	})

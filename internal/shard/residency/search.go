@@ -180,6 +180,7 @@ func (s *search) visit(key string) bool {
 		}
 		return true
 	case countingArrivals:
+		k.t.Note("asked a home to end a move out of its namespace's datacenters")
 		k.endArrival(k.dir.Binding(key))
 	case countingCopies:
 		k.Shed(key)
