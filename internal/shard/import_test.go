@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
@@ -14,7 +16,7 @@ func (s *backupStage) wantImport(claim bool, want wire.Verdict_Kind) {
 	offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { got = v })
 	offer.Import, offer.Claim = true, claim
 	for m, left := offer.Next(), 2*savedPages; m != nil && left > 0; m, left = offer.Next(), left-1 {
-		offer.Take(s.ask(0, m).(*wire.Restored).Verdicts)
+		offer.Take(s.ask(s.named(m.Datacenter, dcA), m).(*wire.Restored).Verdicts)
 	}
 	if got.GetKind() != want {
 		s.Fatalf("wrong verdict: {%v}, and not %v", got, want)
@@ -54,4 +56,46 @@ func TestAReaderStartsAgainAfterAnImport(t *testing.T) {
 	if seen != "[one][][one]" {
 		t.Errorf("the reader has had %s; want its event, a reset, and the event", seen)
 	}
+}
+
+// claim leaves the key with an actor whose import has been interrupted.
+func (s *backupStage) claim() {
+	s.change(wire.Op_DESTROY)
+	s.wantImport(true, wire.Verdict_CLAIMED)
+	s.run(time.Second)
+}
+
+func (s *backupStage) wantAwaitsImportAwayFrom(dc wire.DC) {
+	s.Helper()
+	if home := s.latest().Home; home == dc {
+		s.Fatal("it has not left")
+	} else if answer := s.tryCall(home, savedKey); !strings.Contains(answer.Error.GetDetail(), "being imported") {
+		s.Fatalf("not held: a call gets {%v}", answer)
+	}
+}
+
+func TestAnActorThatAwaitsItsImportIsEvacuatedAndStaysHeld(t *testing.T) {
+	s := newBackupStage(t)
+	s.claim()
+	s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: &wire.Evacuate{Close: 1 << dcA}})
+	s.run(20 * time.Second)
+	s.wantAwaitsImportAwayFrom(dcA)
+	s.wantImport(false, wire.Verdict_RESTORED)
+	if s.call(s.latest().Home) == nil {
+		t.Fatal("it is still held")
+	}
+}
+
+func TestAnActorThatMovedBeforeItsImportDoesNotStartEmptyAfterAFailover(t *testing.T) {
+	s := newFailoverStage(t)
+	s.header, s.bundle = s.backUp(dcA, func() {})
+	s.claim()
+	s.moveTo(dcC)
+	s.run(copyTime)
+	s.wantAwaitsImportAwayFrom(dcA)
+	s.cut[dcC] = true
+	s.run(10 * time.Second)
+	s.cut[dcC] = false
+	s.run(5 * time.Second)
+	s.wantAwaitsImportAwayFrom(dcC)
 }

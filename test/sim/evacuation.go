@@ -105,7 +105,6 @@ func (w *world) finishEvacuation(alive []*datacenter) {
 	others := len(slices.DeleteFunc(slices.Clone(alive), func(dc *datacenter) bool { return dc == e.dc || !w.residency.within.Allows(dc.index) }))
 	if e.wanted = e.dc.loss == nil && others > 0; e.wanted {
 		w.await(2*recoveryTime, "not evacuated", func() string {
-			w.destroyInterruptedImports(e.dc)
 			for _, g := range e.dc.groups {
 				if e.decided[g.shard].GetEmptied() == 0 {
 					return fmt.Sprintf("shard %d of %s has {%v}", g.shard, e.dc.name, e.decided[g.shard])

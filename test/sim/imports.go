@@ -145,19 +145,6 @@ func (w *world) anyDataLost() bool {
 		slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool { return dc.losses != nil })
 }
 
-// destroyInterruptedImports does as an evacuation's command advises, since such an actor cannot move.
-func (w *world) destroyInterruptedImports(dc *datacenter) {
-	if w.imports == nil || dc.loss != nil || !w.oneIn(10) {
-		return
-	}
-	for _, key := range w.imports.keys {
-		g := dc.groups[wire.ShardOf(key, w.plan.shards)]
-		if b := g.own(key); b.GetImport() != nil && g.data.blank(statePrefix(b)) {
-			w.askParcel(dc, key, wire.Op_DESTROY, func(*wire.Reply) {})
-		}
-	}
-}
-
 // dismissParcels requires that an import of each key can finish, and leaves no parcel.
 func (w *world) dismissParcels(alive []*datacenter) {
 	if w.imports == nil {

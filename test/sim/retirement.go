@@ -143,7 +143,6 @@ func (w *world) finishRetirement() {
 				w.refill(dc)
 			}
 		}
-		w.destroyInterruptedImports(w.evacuation.dc)
 		running := slices.ContainsFunc(w.evacuation.dc.processes(), func(p *process) bool { return p.state != dead })
 		if running || len(w.retirement.decided) < w.plan.shards {
 			return w.evacuation.dc.name + " is still there"

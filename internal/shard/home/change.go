@@ -202,7 +202,8 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if !h.dir.Hears(c.Target) {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
 	}
-	if h.halfReplaced(c.Binding) || awaitsImport(h, c.Binding) {
+	// An earlier release would recover the empty copy that a move leaves, and run the actor on that.
+	if h.halfReplaced(c.Binding) || awaitsImport(h, c.Binding) && h.t.ClusterVersion() < wire.Version3 {
 		return h.errHeld(c.Binding)
 	}
 	return h.dir.NeedFit(c.Target, h.Needs(c.Binding))

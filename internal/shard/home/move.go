@@ -220,7 +220,8 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	h.t.SaveProgress()
 	moved := c.successor()
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
-	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
+	// One that awaits its import has lost nothing, and is held in its next home only if that knows so.
+	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding) && !awaitsImport(h, c.Binding), c.hostVersion
 	moved.Stays, moved.LostLives = out.stays, lossesToCarry(h, c.Binding)
 	moved.SecondCopies, moved.Leftover = out.secondCopies, h.dir.Holds().Leftover(c.Binding)
 	moved.PastLosses = wire.MergeLives(moved.PastLosses, livesOfLosses(h.losses, c.Binding))

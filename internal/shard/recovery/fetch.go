@@ -102,7 +102,8 @@ func (r *Recoverer) onPage(m *wire.FetchedCopy) {
 func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 	f := &j.fetch
 	if f.write == nil {
-		if source, _ := r.source(j.binding); last && len(entries) == 0 && showsLoss(f.copy.Revision, source) {
+		// An actor that was made for an import has no entries only while it lacks that state.
+		if source, _ := r.source(j.binding); last && len(entries) == 0 && (j.binding.Import != nil || showsLoss(f.copy.Revision, source)) {
 			r.keep(j, false, true)
 			return
 		}
