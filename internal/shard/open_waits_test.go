@@ -41,10 +41,10 @@ func TestABusyActorServesSoonAfterAShortRollback(t *testing.T) {
 	s.wantServedWithin(10 * time.Second)
 }
 
-func TestARecoveryDoesNotWaitForAnEvacuatedDatacenter(t *testing.T) {
+func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
 	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
 	s := newCopiedStage(t, 1)
-	s.cut[s.evacuateStandby()] = true
+	s.cut[s.anyBut(s.standbyOf(dcA))] = true
 	s.destroyDatacenter(dcA, receiptsExpire)
 	s.wantServedWithin(time.Minute)
 }
