@@ -32,7 +32,11 @@ func TestARecoveryWaitsForADatacenterWhoseEvacuationWasCancelled(t *testing.T) {
 	s.cut[dcA], s.cut[evacuated] = true, true
 	s.run(receiptsExpire)
 	s.cut[adopter] = false
-	s.drops = func(f wire.Frame) bool { _, survey := f.Body.(*wire.Surveyed); return survey } // which may be slow to bring the decision
+	s.drops = func(f wire.Frame) bool { // these may be slow to bring the decision
+		_, survey := f.Body.(*wire.Surveyed)
+		_, feed := f.Body.(*wire.Feed)
+		return (survey || feed) && f.To.DC() == adopter
+	}
 	s.destroyDatacenter(dcA, prologue)
 	s.run(20 * time.Second)
 	if answer := s.tryCall(s.tryCall(adopter, savedKey).Binding.Home, savedKey); answer.Host != 0 {
