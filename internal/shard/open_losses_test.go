@@ -27,6 +27,19 @@ func TestAnInterruptedRestoreCanBeRepeatedAfterARelease(t *testing.T) {
 	s.wantRestorableAfterACall(file)
 }
 
+func TestTheFenceAfterARejoinFollowsAMove(t *testing.T) {
+	knownbug.Expect(t, "answered-call-runs-after-loss", "its next home fences nothing")
+	s := &failoverStage{backupStage: newStageOfFive(t)}
+	s.cutPower(dcA)
+	s.run(prologue)
+	if s.moveTo(dcB); s.latest().Home != dcB || s.leaders[dcA].dir.RejoinFence() == 0 {
+		t.Fatal("it did not move in time")
+	}
+	if s.leaders[dcB].dir.RejoinFence() == 0 {
+		t.Fatal("its next home fences nothing")
+	}
+}
+
 // loneRollback has a lone datacenter's disks go back to before a story, and its hosts restart.
 func loneRollback(t *testing.T, story func(*backupStage)) *wire.Answer {
 	s := &backupStage{stage: newStageOf(t, "a", 1), T: t}

@@ -49,6 +49,24 @@ func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
 	s.wantServedWithin(time.Minute)
 }
 
+func TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo(t *testing.T) {
+	knownbug.Expect(t, "lag-hides-orphans", "wrong hold: .*held_for_restore")
+	s := newCopiedStage(t, 0)
+	s.getOrCreate(dcA, "blank")
+	standby := s.standbyOf(dcA)
+	adopter := s.anyBut(standby)
+	s.drops = func(f wire.Frame) bool {
+		_, watermarks := f.Body.(*wire.LostWatermarks)
+		return watermarks && f.To.DC() == adopter
+	}
+	s.destroyDatacenter(dcA, receiptsExpire)
+	s.run(10 * time.Second)
+	s.destroyDatacenter(standby, prologue)
+	if err := s.tryCall(adopter, kind+"blank").Error; err != nil {
+		t.Fatalf("wrong hold: %v", err)
+	}
+}
+
 func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
 	knownbug.Expect(t, "dead-hosts-never-fail-over", "never served")
 	s := newFailoverStage(t)

@@ -51,6 +51,24 @@ func TestAnActorThatSavedNothingStartsEmptyThoughAPowerCutInterruptedItsMove(t *
 	}
 }
 
+// The loss has the old home recover its actors, which would give this one a generation of the new life.
+func TestAnActorThatSavedNothingStartsEmptyThoughItsOldHomeLostDataDuringItsMove(t *testing.T) {
+	s, b := newMover(t)
+	s.proposeMoveToA(b)
+	old := s.diskOf(b.Home)
+	s.drops = func(f wire.Frame) bool { _, consensus := f.Body.(*wire.Consensus); return consensus }
+	s.run(2 * time.Second)
+	s.leadOn(t, b.Home, old, true)
+	s.run(2 * prologue)
+	if s.wantRejoined(b.Home, true); !s.leaders[b.Home].dir.InFlight(b.Key) {
+		t.Fatal("it has heard of the move")
+	}
+	s.drops = nil
+	if err := s.restartAndLoseA(b, s.diskOf(b.Home)).Error; err != nil {
+		t.Fatalf("wrong hold: %v", err)
+	}
+}
+
 func TestDisksFromBeforeAMoveDoNotShowThatAnActorSavedNothing(t *testing.T) {
 	entry := &wire.Entry{Key: []byte("u"), Value: []byte("v")}
 	for name, write := range map[string]func(*backupStage, *wire.Binding){

@@ -31,7 +31,9 @@ That change was checked independently in turn, with a host that fences every cal
 
 **The second fix.** A shard cannot tell such a loss from a power cut, so it fences every call for 23 s after each rejoin, as it already did creates. The number comes with the hosts' leases (`Lease.rejoin_fence`), and both hosts add it to the actor's own. Nothing is saved for it.
 
-**Its cost.** For 23 s after a power cut, each call is refused once and repeated, and a read that is repeated saves a fence. Hosts of earlier releases ignore the number. A shard that serves on an operator's word that nothing is lost sets none.
+**Its cost.** For 23 s after a power cut, each call is refused once and repeated, and a read that is repeated saves a fence. Hosts of earlier releases ignore the number. An actor that moves away within those 23 s does not take the fence along. A shard that serves on an operator's word that nothing is lost sets none.
 
 **Its tests.** `TestAnAnsweredCallDoesNotRunAgainAfterALossThatNobodySaw`, whose story now has the lease that follows a rejoin, `TestNoAttemptFromBeforeARejoinRuns`, and "no attempt from before a rejoin runs" in TypeScript.
 The stand-in gateway of `internal/shard` now passes a fence after a rejoin too.
+
+**Still open.** `TestTheFenceAfterARejoinFollowsAMove` shows the gap after a move, and is expected to fail. The next home could fence its whole shard for the time that is left, but one restart would then cost every datacenter that an actor moves to.

@@ -8,6 +8,12 @@
 A hold from the first piece to the end breaks the first two, and would stop the actor for good if the file were gone. To let the repeat win breaks the third, and discards an answered write.
 A write just before the restore began has the same effect. In both cases the repeat names the actor and fails, and `--overwrite` restores it.
 
-**Left to try.** A release could be refused while some restore is unfinished. That would cover one order of the two, and needs a record of each such restore.
+**Why refusing the release does not end it.** A release could be refused while some restore is unfinished. That was worked through, and not built.
+
+- The record could not be the actor's, since most of a file's actors have not been reached when a restore stops. It would be a decision of the cluster, and a restore would then need a majority.
+- The cluster cannot tell a restore that will be repeated from one whose file is gone, so the refusal must yield to a flag.
+- It covers only a release that comes after the restore has begun, of an actor that was held. One that has been recovered from its standby, as in the test, is never held, and writes with no release at all.
+
+So it would guard against one mistake of an operator's, and leave the bug. For an actor that the restore has not reached, a run with the restore and one without look the same, and in the second it must write.
 
 **Test.** `TestAnInterruptedRestoreCanBeRepeatedAfterARelease` shows it, and is expected to fail.

@@ -20,3 +20,6 @@ The lag does end for an orphan that is held because its copy was lost too.
 They are now passed on at once to a datacenter that comes into reach (`TestADatacenterThatWasAwayCanStartAnOrphanThatSavedNothing`). One that adopts within that instant still holds the actor, which a release ends.
 
 **Tests.** `TestLagShowsFromADeclarationUntilTheOrphansAreCopiedAgain` and `TestAReplacementsReleaseLeavesTheLostHomesWatermark`, each with a mutant.
+
+**Still open.** `TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo` shows that last hold, and is expected to fail. The others cannot lend their watermark to the search: it counts only for a claim that was made after it had come, and they cannot tell whether this one was.
+The adopter could ask them for it before each claim on an orphan of which it has none. That is one more round trip in every such recovery, and was not built.

@@ -21,6 +21,9 @@ So disks that have the number have exactly the state that the move sent, in whic
 
 `Keep` concludes three more things from having seen the move, and each needs only that: the next home got what is erased here, the copy is what the actor arrived with (`MovedAs`), and it was complete when the actor left (`CompleteUntil`).
 
-**What is left.** If the new life places the actor before it hears of the move, as a recovery does, the number is gone, and `Keep` concludes none of this. A staged swap still goes by the raised generation, since its state may not be what moved.
+**A case that was listed as left, and does not occur.** If the new life placed the actor before it heard of the move, as a recovery might, the number would be gone. But a home that may have proposed a move ends its rejoin with that version decided or in flight, and a recovery waits while it is in flight.
+Four orders of rollback, rejoin, call and decision held no actor. `TestAnActorThatSavedNothingStartsEmptyThoughItsOldHomeLostDataDuringItsMove` keeps the hardest.
+
+A staged swap still goes by the raised generation, since its state may not be what moved.
 
 **Tests.** `TestAnActorThatSavedNothingStartsEmptyThoughAPowerCutInterruptedItsMove` and `TestDisksFromBeforeAMoveDoNotShowThatAnActorSavedNothing` in `internal/shard`, each with a mutant.

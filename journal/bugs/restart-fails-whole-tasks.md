@@ -16,3 +16,7 @@ That takes [an unwitnessed rollback](unwitnessed-rollback.md) of one datacenter 
 **Test.** `TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted`, which also requires the doubt on old disks, and on those that may lack commits.
 
 **Undone, so the bug is open.** [A second reader](../proofs-and-tests-checked.md) showed that to trust the restart trades a failure that is told for a finished step that runs again, if the holder's disks went back unseen. That is worse. Its expected failure is back.
+
+**Why no rule keeps both promises.** In one run the standby loses power, and the home is destroyed before it has copied to it again. In the other the standby first takes one more Save, with a finished step that the home then lets out, and comes back on disks from before that Save.
+Only the home and the standby ever knew of that Save, so all that is left is the same in both runs. If the task goes on, the second runs a finished step again, and if it fails, the first fails a task whose copy was whole.
+A third witness of each Save would tell the two apart, and would make every replicated write need three datacenters, which a cluster of two does not have. The doubt ends once the home has copied its state again, so it takes a loss within seconds of the restart, or before it.

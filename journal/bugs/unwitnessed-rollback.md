@@ -8,6 +8,9 @@
 What is left needs both disks that hold a write to go back, and every witness to be gone.
 If those disks are empty, the shard can at least see that it may lack commits, and `berth status` then warns for 24 hours that a loss cannot be ruled out. If they are old copies it cannot: that would be a warning after every power cut.
 
+A commit could wait for every replica that is running, so that all three disks would have to go back. That was not built. A replica that is slow cannot be told from one that has stopped, so the wait needs a limit, past which the commit is on two disks as now.
+It would narrow the window by the milliseconds in which the third replica lags, and make every write as slow as the slowest disk.
+
 **The standby has narrowed it again.** It saves the home's beat with each copy, so it is a witness of every write that has reached it, and the home then takes those writes back (`TestTheStandbyAloneWitnessesAReplicatedWrite`).
 That covers every `replicated` write. What is left is a `local` write that never reached the standby, as in a cut. The test that is expected to fail now runs with the standby on.
 
