@@ -73,8 +73,9 @@ func TestAnActorThatARollbackHasEmptiedIsHeldWhereverItMoves(t *testing.T) {
 // callOnceReleased requires that the actor is held, and returns its host after a release.
 func (s *backupStage) callOnceReleased(dc wire.DC) *host {
 	s.Helper()
-	if s.call(dc) != nil {
-		s.Fatal("not held: its hook may shut its backup out")
+	if h := s.call(dc); h != nil {
+		s.Error("not held: its hook may shut its backup out")
+		return h
 	}
 	s.hold(false)
 	return s.call(dc)

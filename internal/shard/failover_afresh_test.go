@@ -68,18 +68,36 @@ func (s *failoverStage) failOverTwiceUnrecovered() {
 	s.run(2 * prologue)
 }
 
+// withoutReportsOfLoss drops no frame, but clears a field that release 0.2.0 does not send.
+func withoutReportsOfLoss(f wire.Frame) bool {
+	switch m := f.Body.(type) {
+	case *wire.Renew:
+		m.LossReportedIn = 0
+	case *wire.FoundCopy:
+		m.LossReportedIn = 0
+	}
+	return false
+}
+
 func TestASecondFailoverDoesNotHideTheFirstHomesLoss(t *testing.T) {
 	for name, loseA := range map[string]func(*failoverStage){
-		"it comes back empty": func(s *failoverStage) { s.wipe() },
-		"it is declared lost": func(s *failoverStage) { s.lose(dcA, s.latest().Home) },
+		"it comes back empty": func(s *failoverStage) { s.wipe(); s.run(4 * prologue); s.drops = nil },
+		"it is declared lost": func(s *failoverStage) { s.lose(dcA, s.latest().Home); s.run(4 * prologue); s.drops = nil },
+		"it comes back empty with release 0.2.0, which tells no other datacenter": func(s *failoverStage) {
+			s.drops = func(f wire.Frame) bool {
+				_, found := f.Body.(*wire.FoundCopy)
+				return withoutReportsOfLoss(f) || found
+			}
+			s.wipe()
+			s.run(4 * prologue)
+			s.drops = withoutReportsOfLoss
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, told := newFailoverStage(t), false
 			s.onRing = func(_ *host, m *wire.Ring) { told = told || m.TellsOfLoss }
 			s.failOverTwiceUnrecovered()
 			loseA(s)
-			s.run(4 * prologue)
-			s.drops = nil
 			if s.run(10 * time.Second); told {
 				t.Fatal("woken before any release, so its hook may shut its backup out")
 			}
@@ -122,6 +140,10 @@ func TestAnEarlierReleaseDoesNotCoverTheLossInALaterFailover(t *testing.T) {
 	s.drops = nil
 	if s.run(10 * time.Second); told {
 		t.Fatal("woken before any release, so its hook may shut its backup out")
+	}
+	s.hold(false)
+	if s.run(time.Minute); told {
+		t.Fatal("woken by a plain release, so its hook may shut its backup out")
 	}
 	s.releaseAfresh()
 	if s.run(10 * time.Second); !told {

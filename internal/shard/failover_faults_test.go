@@ -385,9 +385,9 @@ func TestAWatermarkThatRoseAfterAFailoverDoesNotProveThatNothingWasSaved(t *test
 	s.run(3 * time.Second)
 
 	searching := s.drops
-	s.drops = func(f wire.Frame) bool { return searching(f) || toStandby(f) }
 	s.lead(t, detour, true)
-	s.run(2 * prologue)
+	s.run(2 * prologue) // the watermark rises past this loss too
+	s.drops = func(f wire.Frame) bool { return searching(f) || toStandby(f) }
 	s.lead(t, dcA, true)
 	s.run(2 * prologue)
 	s.drops = toStandby

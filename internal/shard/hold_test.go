@@ -23,7 +23,7 @@ func TestEachLossHoldsItsActorsUntilItIsReleased(t *testing.T) {
 	s := newBackupStage(t)
 	for loss := range 2 {
 		s.wipe()
-		if s.call(dcA) != nil || !s.leaders[dcA].Holding() {
+		if !s.leaders[dcA].Holding() || s.call(dcA) != nil || !s.leaders[dcA].Holding() { // the status must not wait for a call
 			t.Fatalf("not held after loss %d", loss)
 		}
 		s.hold(false)

@@ -284,6 +284,7 @@ func (s *backupStage) dropDeltas() {
 func TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby(t *testing.T) {
 	const key = kind + "new"
 	written := []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}}
+	var firstHome wire.DC
 	moveIn := func(s *backupStage) (from wire.DC) {
 		s.dropDeltas()
 		from = s.anyBut(s.standbyOf(0))
@@ -295,6 +296,7 @@ func TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby(t *testing
 	}
 	for name, c := range map[string]struct {
 		story func(*backupStage)
+		after func(*backupStage) // the home's loss
 		held  bool
 	}{
 		"it was created in the last moment": {story: func(s *backupStage) { s.dropDeltas(); s.create(key, written) }},
@@ -314,12 +316,24 @@ func TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby(t *testing
 		"it had moved from a datacenter that is lost too": {held: true, story: func(s *backupStage) {
 			s.destroyDatacenter(moveIn(s), prologue)
 		}},
+		"it had moved from a datacenter that is lost later": {held: true, story: func(s *backupStage) {
+			firstHome = moveIn(s)
+			deltas := s.drops
+			s.drops = func(f wire.Frame) bool { vote, _ := f.Body.(*wire.Consensus); return deltas(f) || vote.GetKey() == key }
+		}, after: func(s *backupStage) {
+			s.run(4 * prologue)
+			s.destroyDatacenter(firstHome, prologue)
+			s.drops = nil
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newCopiedStage(t, 0)
 			c.story(s)
 			savedBy := s.wall()
 			s.destroyDatacenter(0, receiptsExpire)
+			if c.after != nil {
+				c.after(s)
+			}
 			answer := s.tryCall(s.anyBut(), key)
 			if held := answer.Error.GetCode() == wire.CodeHeld; held != c.held {
 				t.Fatalf("wrong hold: the answer is {%v}", answer)
@@ -547,6 +561,10 @@ func TestCallsThatWaitDoNotHoldTheWatermarkBack(t *testing.T) {
 	}
 	for i := range 500 { // some call is always waiting for the standby
 		saves[i%len(saves)]()
+		// Once the lag is long, the Saves are slowed and the watermark catches up. So the end alone would not show it.
+		if until := s.leaders[s.standbyOf(0)].Stats().CopiedUntil[0]; until+1500 < s.wall() {
+			t.Fatalf("wrong time: the copies are said to be complete up to %d, and it is %d", until, s.wall())
+		}
 	}
 	s.cut[0] = true
 	lostAt := s.wall()

@@ -257,3 +257,41 @@ func TestACopyIsNotCalledTheNewestIfANewerMayHaveBeenLost(t *testing.T) {
 		}
 	}
 }
+
+// The home's loss is declared while all others are in reach, so a former standby takes its own watermark for final.
+// The last holder is lost afterwards, before it has adopted the actor.
+func TestAnActorIsHeldIfItsLastHolderIsLostAfterItsHome(t *testing.T) {
+	const key = kind + "new"
+	for name, seeded := range map[string]bool{"seeded": true, "unseeded": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+			s.setStandby(true)
+			s.run(prologue)
+			former := s.standbyOf(0)
+			s.drops = func(f wire.Frame) bool {
+				if m, ok := f.Body.(*wire.Deltas); ok && f.From.DC() == 0 && !seeded {
+					m.Watermarks = nil
+				}
+				return false
+			}
+			s.leaders[0].t.StandbyTimeout, s.cut[former] = 10*time.Second, true
+			s.run(20 * time.Second)
+			s.create(key, []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}})
+			s.run(copyTime)
+			last := s.standbyOf(0)
+			s.cut[former], s.drops = false, func(f wire.Frame) bool {
+				vote, _ := f.Body.(*wire.Consensus)
+				return vote.GetKey() == key
+			}
+			s.destroyDatacenter(0, prologue)
+			s.run(4 * prologue)
+			s.destroyDatacenter(last, prologue)
+			s.drops = nil
+			s.run(prologue)
+			if err := s.tryCall(s.anyBut(former), key).Error; err.GetCode() != wire.CodeHeld {
+				t.Fatalf("not held: it had state, and the error is %v", err)
+			}
+		})
+	}
+}
