@@ -53,3 +53,6 @@ By those figures it would take seven or eight clusters at once, in place of four
 
 Each held a quarter of the machine. Now a small one holds an eighth, and those three hold twice the share of their size. So the worst mixture is lighter than it was.
 The past releases are built from the start, and not while clusters' slots wait for them.
+
+`TestTldraw` also holds twice its share, for its browser and its hosts. On about one core it failed: its paste of 20,000 shapes never arrived, and a host lost its connection six times for 4 s of silence.
+Probably the paste blocks the host for that long, and the client then repeats it. That was not traced. On 32 busy cores the paste takes 10 s.
