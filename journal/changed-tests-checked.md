@@ -10,7 +10,7 @@ The verdicts come from reading, except where a run is named.
 | Change | Verdict |
 |---|---|
 | P5 excuses `not_replicated` after a restart (`noHolder`), and so does the simulator's `kindMayWait` | **Looser, and the old check was right.** The product changed: see the wait for a holder, below. Any one node's restart, or a wait for receipts, was enough. It now takes enough nodes for a rejoin, and a datacenter out of reach (`TestALocalCallWaitsForAHolderOnlyAfterARejoin`). It still ignores the kind, and how long ago the restart was. |
-| P5 excuses a replicated call whose home has no majority (`unnamed`) | **Looser than the product needs,** which is only a first answer for a kind and a holder. It would pass a home that refused them all beside a working standby. One key's history cannot show which is the first. |
+| P5 excuses a replicated call whose home has no majority (`unnamed`) | **Looser than the product needs,** which is only a first answer for a kind and a holder. It would pass a home that refused them all beside a working standby. The excuse now ends once the actor has had a replicated answer under the same cuts. A history does not show the holder, so `TestAKindsFirstReplicatedAnswerNeedsAMajority` covers a name from before the cut. |
 | `TestATaskWaitsForOtherActorsTasks` runs in a bubble | **Its timing was changed, and the race remains.** `actortest` now waits 1 ms before it moves its clock. In a bubble that is exact, but a user's test on a busy machine can still lose the race. |
 | The bits of `unevenSeeds` | Its first bit changed the workload of two recorded seeds. It now takes three, which no recorded failover seed has. |
 | P6 skips a `Replayed` call | Acceptable. A saved reply is rightly old, and the flag comes from the simulator's own record of the run. |
@@ -61,4 +61,5 @@ Their author lists these. A reader who did not write them has [checked them](pro
 | `TestConformance` | It began its 96 stories at once on any machine. On a small one their processes starved the nodes of leases, and a task was [rightly retried](tests-that-failed-by-chance.md#a-tasks-extra-retry-on-a-starved-machine). | Under 32 cores, two stories run for each. No story has changed. |
 | The slots of `e2e`, and `go test -timeout` | A cluster of one node held as many cores as one of fifteen. The suite took 23 of its 30 minutes. | [Shares go by size](tests-side-by-side.md#small-clusters-take-half-a-slot). A package may take 50 minutes. No test's own limit has changed. |
 | `TestAMigrationKeepsActorsThatCallEachOther` | It ignored a refusal of its deposit, and restored once one shard of two knew a kind. | The deposit and the last reads are repeated under one key, and it waits for both shards. The sums that it demands are the same. |
+| `TestALaterRunMeetsTheSameFailureFirst` | Its goroutine slept for 20 ms of real time, so a stall turned it into the expected failure beside it. | The same delay and demand, in a bubble. |
 | `TestWorkUnderWayGoesOnAfterAnUpgrade` | It waited in vain if the call that it interrupts was refused as `overloaded`. | It repeats that call for that refusal alone. |

@@ -29,9 +29,9 @@ and held the manual's changes against the promises of 0.2.0. It follows [an earl
 |---|---|
 | `TestTheHungHandlersOfManyActorsKeepBoundedMemory` gave way to a test that a filled host ends | **The old test still fails.** It is back with its mark, beside the new one. A filled host that serves one actor never ends. |
 | `TestConformance` tells two stories for each core | **A lighter load, also where it had not failed:** 64 at once on 32 cores, in place of 96. The limit now applies only under 32 cores. |
-| The simulator's `expectHold` dates a hold from the run's first rollback | **Looser than the product needs,** which is the rollback that caused it. It excuses only `held_for_restore`. Not tightened. |
-| Its `hasEmptiedActor` and `unreleased` | **A little looser than the product:** any blank actor that has moved counts, while any loss is unreleased. A release must still end every hold. Not tightened. |
-| "the code of a try that has failed begins no more steps" | **Weaker, and the old rule failed harmless tasks.** It now demands one run in both orders, but lets the failed try's function give the result. |
+| The simulator's `expectHold` dates a hold from the run's first rollback | **Looser than the product needs,** which is the rollback that caused it. It excuses only `held_for_restore`. It now goes back only to the last time that every shard had rejoined and no disk showed a hold. |
+| Its `hasEmptiedActor` and `unreleased` | **A little looser than the product:** any blank actor that has moved counts, while any loss is unreleased. A release must still end every hold. The loss must now be in a home that the actor has had. |
+| "the code of a try that has failed begins no more steps" | **Weaker, and the old rule failed harmless tasks.** It now demands one run in both orders, but lets the failed try's function give the result. No host can do better: when that code asks for the step, it looks just like [a queue's innocent job](bugs/queue-aborts-innocent-steps.md), for which the next try may be waiting. So it must run with no word from that try, and a finished step does not run again. |
 | `TestOneSlowReaderLeavesRoomForOthersLargeMessages` lost its mark | Its assertion is the same. **An outside test showed the bug again** with a broadcast, which the test lacks. |
 | `TestAWholeCopyIsCalledTheNewestThoughItsHolderHasRestarted` lost its mark | As strict, but see the last table. |
 | `sent_test.go`, and its likes in TypeScript, are gone | Acceptable. Notes are gone. The tests of long gaps now demand the first reply, where they allowed an error. |

@@ -15,8 +15,9 @@ import (
 	"berth.dev/berth/test/knownbug"
 )
 
+// On real time a busy machine would lengthen the delay, and so turn this test into the next.
 func TestALaterRunMeetsTheSameFailureFirst(t *testing.T) {
-	meetTheSameFailure(t, 20*time.Millisecond)
+	synctest.Test(t, func(t *testing.T) { meetTheSameFailure(t, 20*time.Millisecond) })
 }
 
 func TestALaterRunMeetsTheSameFailureFirstThoughItsGoroutineIsSlow(t *testing.T) {

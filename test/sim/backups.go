@@ -71,7 +71,8 @@ func (d *disk) unreleased(b *wire.Binding) bool {
 		})
 }
 
-// hasEmptiedActor reports whether a shard's disks have an actor that a loss has left with nothing, and some loss is not released.
+// hasEmptiedActor reports whether a shard's disks have an actor that a loss has left with nothing, in this home or an earlier
+// one, and that loss is not released.
 func (g *group) hasEmptiedActor() bool {
 	unreleased := func(dc *datacenter) bool {
 		return !g.data.binding("/hold").Releases(wire.WithLife(nil, dc.index, dc.groups[g.shard].data.progress().LossReportedIn))
@@ -81,7 +82,11 @@ func (g *group) hasEmptiedActor() bool {
 	}
 	for _, e := range g.data.table(lead.Bindings) {
 		b := g.data.binding(e.key[1:])
-		if b.Live() && b.Home == g.dc.index && (b.StateLost || len(b.Stays) > 0 || g.data.unreleased(b)) && g.data.blank(statePrefix(b)) {
+		if !b.Live() || b.Home != g.dc.index || !g.data.blank(statePrefix(b)) {
+			continue
+		}
+		lostEarlier := func(dc *datacenter) bool { return wire.OfDC(b.LeftAt, dc.index) != 0 && unreleased(dc) }
+		if g.data.unreleased(b) || (b.StateLost || len(b.Stays) > 0) && slices.ContainsFunc(g.w.datacenters, lostEarlier) {
 			return true
 		}
 	}

@@ -46,6 +46,7 @@ type admin struct {
 	busy       int
 	holding    bool          // a datacenter has lost everything
 	heldFrom   time.Duration // no shard held before this
+	clearAt    time.Duration // every shard had rejoined by then, and no disk showed a hold
 	released   bool          // for good
 	asked      bool          // for a release
 	accepted   map[acceptance]bool
@@ -317,6 +318,9 @@ func (w *world) watchHolds() {
 		w.expectHold()
 		w.after(w.spread(time.Second), func() { w.hold(pick(w, w.datacenters...), w.drawHold(false), again) })
 	default:
+		if !slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool { return dc.loss == nil && !dc.sound() }) {
+			w.admin.clearAt = w.now
+		}
 		again(true)
 	}
 }
@@ -327,7 +331,7 @@ func (w *world) expectHold() {
 		w.admin.holding, w.admin.heldFrom = true, max(0, w.now-pollEvery)
 		for _, f := range w.faults {
 			if f.Kind == check.Rollback { // its first refusal may leave before its disks show the hold
-				w.admin.heldFrom = min(w.admin.heldFrom, f.Start)
+				w.admin.heldFrom = min(w.admin.heldFrom, max(f.Start, w.admin.clearAt-pollEvery))
 			}
 		}
 	}

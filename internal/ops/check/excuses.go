@@ -70,6 +70,22 @@ func (k *key) mayLackAMajority(op *Op, c *conditions) bool {
 	return false
 }
 
+// namedAlready reports whether an operation's actor has had a replicated answer since the last fault began or ended, and the last
+// change of the key or of a list. A majority has then heard of the actor and of its holder, and need not be reached again.
+func (k *key) namedAlready(op *Op) bool {
+	return slices.ContainsFunc(k.ops, func(proof *Op) bool {
+		if proof.Code != OK || !proof.Has(Replicated) || !k.before(proof, op) {
+			return false
+		}
+		between := func(at time.Duration) bool { return proof.Sent-healing <= at && at <= op.Answered }
+		relisted := func(l List) bool { return between(l.From) || between(l.Until) }
+		return !slices.ContainsFunc(k.faults, func(f Fault) bool {
+			return between(f.Start) || between(f.End) || !f.cuts() && f.during(proof.Sent, op.Answered, 0)
+		}) && !slices.ContainsFunc(k.Lists, relisted) && !slices.ContainsFunc(k.Evacuations, relisted) &&
+			!slices.ContainsFunc(k.changes, func(c *Op) bool { return !k.before(op, c) && (c.pending() || !k.before(c, proof)) })
+	})
+}
+
 // mayHaveRejoined reports whether that home may have lost the memory of its commits. No cut or pause does that,
 // nor does the restart of one node beside two that have run all along.
 func (k *key) mayHaveRejoined(op *Op, c *conditions) bool {

@@ -70,7 +70,7 @@ func (k *key) judge(op *Op) verdict {
 		return originDown
 	case op.Has(WantsReplicated) && k.failedAsUncopied(op) && k.mayLackAStandby(op, &c):
 		return noStandby
-	case op.Code == NotReplicated && op.Has(WantsReplicated) && k.mayLackAMajority(op, &c):
+	case op.Code == NotReplicated && op.Has(WantsReplicated) && k.mayLackAMajority(op, &c) && !k.namedAlready(op):
 		return unnamed
 	case op.Code == NotReplicated && op.needsState() && k.mayBeNamed() && k.mayHaveRejoined(op, &c) && k.mayMissADatacenter(op, &c):
 		return noHolder

@@ -41,3 +41,10 @@ func TestALocalCallWaitsForAHolderOnlyAfterARejoin(t *testing.T) {
 	cut.and(fault(Pause, 5, 10, usEast).nodes(3)).breaks(t, "all have been paused", P5)
 	cut.and(fault(Restart, 5, 10, usEast).nodes(3), fault(Cut, 4, 130, usWest)).holds(t, "all have restarted while another datacenter was away")
 }
+
+func TestOnlyAFirstReplicatedAnswerNeedsAMajority(t *testing.T) {
+	answered := func(at float64) scripted { return write(at, a, 1).with(WantsReplicated | Replicated) }
+	refused := script{fault(Cut, 10, 130, usEast, usWest), write(120, a, 0).with(WantsReplicated).fails(NotReplicated)}
+	refused.and(answered(1)).holds(t, "its holder may be beyond the cut")
+	refused.and(answered(60)).breaks(t, "one was answered in this cut", P5)
+}
