@@ -37,7 +37,7 @@ func (n *node) watchHealth(ctx context.Context) {
 			n.measureHealth()
 		}
 		n.acceptCopyOnceReady()
-		n.store.SetSlow(n.view.Load().SlowNeighbours())
+		n.store.SetSlow(n.poorLeaders())
 	})
 }
 

@@ -598,7 +598,9 @@ type Report struct {
 	Memory   *MemoryReport `protobuf:"bytes,60,opt,name=memory,proto3" json:"memory,omitempty"`
 	Versions *Versions     `protobuf:"bytes,130,opt,name=versions,proto3" json:"versions,omitempty"`
 	// The nodes that it has lately refused because their release is too old.
-	Outdated      []uint32 `protobuf:"varint,131,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated []uint32 `protobuf:"varint,131,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
+	// Some of the hosts that it has not heard for seconds, though another node has.
+	MissedHosts   []uint64 `protobuf:"fixed64,220,rep,packed,name=missed_hosts,json=missedHosts,proto3" json:"missed_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *Report) GetVersions() *Versions {
 func (x *Report) GetOutdated() []uint32 {
 	if x != nil {
 		return x.Outdated
+	}
+	return nil
+}
+
+func (x *Report) GetMissedHosts() []uint64 {
+	if x != nil {
+		return x.MissedHosts
 	}
 	return nil
 }
@@ -2076,7 +2085,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05Vouch\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03off\x18\x02 \x03(\rR\x03off\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xbf\x06\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xe3\x06\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -2102,7 +2111,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\x12.\n" +
 	"\x06memory\x18< \x01(\v2\x16.berth.v1.MemoryReportR\x06memory\x12/\n" +
 	"\bversions\x18\x82\x01 \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x1b\n" +
-	"\boutdated\x18\x83\x01 \x03(\rR\boutdated\"\x8d\x01\n" +
+	"\boutdated\x18\x83\x01 \x03(\rR\boutdated\x12\"\n" +
+	"\fmissed_hosts\x18\xdc\x01 \x03(\x06R\vmissedHosts\"\x8d\x01\n" +
 	"\fMemoryReport\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x03R\x06budget\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\x03R\bresident\x12\x1a\n" +

@@ -684,7 +684,9 @@ type Status struct {
 	Health   *Health   `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	Versions *Versions `protobuf:"bytes,95,opt,name=versions,proto3" json:"versions,omitempty"`
 	// Its data folder is a copy, made while its datacenter was the sole voter. See internal/node/copied.go.
-	Copied        bool `protobuf:"varint,211,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied bool `protobuf:"varint,211,opt,name=copied,proto3" json:"copied,omitempty"`
+	// Only for nodes of the sender's datacenter.
+	Hosts         *HeardHosts `protobuf:"bytes,220,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,77 @@ func (x *Status) GetCopied() bool {
 	return false
 }
 
+func (x *Status) GetHosts() *HeardHosts {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// HeardHosts says which hosts a node hears, so that another can tell a dead link from a dead host. See internal/cluster/health.
+type HeardHosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A checksum of them.
+	Sum uint64 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	// How many it has long missed that half of its datacenter's nodes hear.
+	Missed uint32 `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
+	// Only for a node that has given another sum: a host's address, and a hash of its namespace, in turn.
+	List          []uint64 `protobuf:"fixed64,3,rep,packed,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeardHosts) Reset() {
+	*x = HeardHosts{}
+	mi := &file_berth_v1_link_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeardHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeardHosts) ProtoMessage() {}
+
+func (x *HeardHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeardHosts.ProtoReflect.Descriptor instead.
+func (*HeardHosts) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HeardHosts) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *HeardHosts) GetMissed() uint32 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
+func (x *HeardHosts) GetList() []uint64 {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 // Health is how well a node has been running in the last few seconds. See internal/cluster/health.
 type Health struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +883,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +895,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +908,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Health) GetSlow() bool {
@@ -878,7 +951,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_berth_v1_link_proto_msgTypes[9]
+	mi := &file_berth_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +963,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[9]
+	mi := &file_berth_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +976,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sealed) GetFrame() []byte {
@@ -961,7 +1034,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_berth_v1_link_proto_msgTypes[10]
+	mi := &file_berth_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1046,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[10]
+	mi := &file_berth_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1059,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Replication) GetData() []byte {
@@ -1072,7 +1145,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\xbb\x02\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xe8\x02\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12%\n" +
 	"\x0ehears_by_index\x18\xd2\x01 \x03(\rR\fhearsByIndex\x12\x14\n" +
@@ -1084,7 +1157,13 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04lost\x18] \x01(\rR\x04lost\x12(\n" +
 	"\x06health\x182 \x01(\v2\x10.berth.v1.HealthR\x06health\x12.\n" +
 	"\bversions\x18_ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x17\n" +
-	"\x06copied\x18\xd3\x01 \x01(\bR\x06copied\"J\n" +
+	"\x06copied\x18\xd3\x01 \x01(\bR\x06copied\x12+\n" +
+	"\x05hosts\x18\xdc\x01 \x01(\v2\x14.berth.v1.HeardHostsR\x05hosts\"J\n" +
+	"\n" +
+	"HeardHosts\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x16\n" +
+	"\x06missed\x18\x02 \x01(\rR\x06missed\x12\x12\n" +
+	"\x04list\x18\x03 \x03(\x06R\x04list\"J\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
@@ -1114,7 +1193,7 @@ func file_berth_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_berth_v1_link_proto_goTypes = []any{
 	(Hello_Role)(0),     // 0: berth.v1.Hello.Role
 	(*Hello)(nil),       // 1: berth.v1.Hello
@@ -1125,29 +1204,31 @@ var file_berth_v1_link_proto_goTypes = []any{
 	(*Origin)(nil),      // 6: berth.v1.Origin
 	(*Ping)(nil),        // 7: berth.v1.Ping
 	(*Status)(nil),      // 8: berth.v1.Status
-	(*Health)(nil),      // 9: berth.v1.Health
-	(*Sealed)(nil),      // 10: berth.v1.Sealed
-	(*Replication)(nil), // 11: berth.v1.Replication
-	nil,                 // 12: berth.v1.Origins.ShardsEntry
-	(*Roster)(nil),      // 13: berth.v1.Roster
+	(*HeardHosts)(nil),  // 9: berth.v1.HeardHosts
+	(*Health)(nil),      // 10: berth.v1.Health
+	(*Sealed)(nil),      // 11: berth.v1.Sealed
+	(*Replication)(nil), // 12: berth.v1.Replication
+	nil,                 // 13: berth.v1.Origins.ShardsEntry
+	(*Roster)(nil),      // 14: berth.v1.Roster
 }
 var file_berth_v1_link_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
-	13, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
+	14, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
 	3,  // 2: berth.v1.Hello.versions:type_name -> berth.v1.Versions
-	13, // 3: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
+	14, // 3: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
 	3,  // 4: berth.v1.Welcome.versions:type_name -> berth.v1.Versions
-	12, // 5: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
+	13, // 5: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
 	5,  // 6: berth.v1.Origins.superseded:type_name -> berth.v1.Process
 	5,  // 7: berth.v1.Origins.linked:type_name -> berth.v1.Process
-	9,  // 8: berth.v1.Status.health:type_name -> berth.v1.Health
+	10, // 8: berth.v1.Status.health:type_name -> berth.v1.Health
 	3,  // 9: berth.v1.Status.versions:type_name -> berth.v1.Versions
-	6,  // 10: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 10: berth.v1.Status.hosts:type_name -> berth.v1.HeardHosts
+	6,  // 11: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_link_proto_init() }
@@ -1162,7 +1243,7 @@ func file_berth_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_link_proto_rawDesc), len(file_berth_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

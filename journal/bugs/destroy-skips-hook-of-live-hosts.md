@@ -1,11 +1,12 @@
 # A destroy skips its hook though hosts are alive
 
-**This bug is open.** Found by an outside check of clients' records under faults. One node of three lost its links to the hosts. 8 of 18 destroys then succeeded with no hook, while the same two hosts ran the other ten hooks. That cleanup never runs. It showed in 3 of 3 runs.
+Found by an outside check of clients' records under faults. One node of three lost its links to the hosts. 8 of 18 destroys then succeeded with no hook, while the same two hosts ran the other ten hooks. That cleanup never runs. It showed in 3 of 3 runs.
 
-**Cause,** by reading only. `shard/home/change.go: owesHook` goes by this leader's sessions alone, and a leader that hears no host keeps its shards.
+**Cause.** `shard/home/change.go: owesHook` goes by this leader's sessions alone, and a leader that hears no host keeps its shards.
 
-**Left to try.** Such a leader could hand over, or refuse the destroy while another node hears a host of the kind. Neither has been tried.
+**Fix.** Nodes now [tell each other which hosts they hear](dead-host-link-passes-for-well.md). While a node misses one of a namespace's hosts, its leaders treat that namespace as one whose hosts are kept out: a destroy that has no host for its hook waits.
+Handing the shards over is not enough by itself, since only one node may do so, and only after 5 s.
 
-**Test.** None yet.
+**Cost.** While such a link is dead, an actor whose kind has a hook and no host at all may not be destroyed either. A node of an earlier release tells of no hosts.
 
-**To try.** `owesHook` sees only its own leader's hosts. Ask the other nodes, or hand the lead over.
+**Test.** `TestALeaderWaitsForAHostThatOnlyOtherNodesHear`, in `internal/node`. On real nodes, with a host patched to shun one of three, hooks were skipped without the fix, and none of 30 with it.

@@ -44,6 +44,16 @@ func (v *View) Via(node wire.Addr) wire.Addr {
 	return via[node.Index()]
 }
 
+// GoesRoundANeighbour reports whether some node of this datacenter is reached only by way of another.
+func (v *View) GoesRoundANeighbour() bool {
+	for i, via := range v.datacenters[v.self.DC()].via {
+		if via != 0 && via != wire.NodeAddr(v.self.DC(), i) {
+			return true
+		}
+	}
+	return false
+}
+
 // Leader returns the best guess at the node that leads a shard in a datacenter, or 0.
 func (v *View) Leader(dc wire.DC, shard wire.Shard) wire.Addr {
 	if int(dc) >= len(v.datacenters) {

@@ -29,6 +29,7 @@ var overloads = map[string]struct{ why, advice string }{
 }
 
 func (a *assembly) diagnoseHosts(dc wire.DC) {
+	a.diagnoseHostLinks(dc)
 	name, fit := a.dcName(dc), 0
 	vanished, abridged := map[string]bool{}, map[string]bool{}
 	for _, node := range a.cluster.NodesOf(dc) {
