@@ -473,3 +473,24 @@ func TestTheNextGenerationHearsThatItsTasksHostWasDismissed(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheEndOfAStreamClearsTheCrashesOfItsActor(t *testing.T) {
+	s := newPoisonStage(t)
+	tell := func(a *wire.State, method string, finished bool) {
+		s.say(s.host, &wire.Trial{Key: a.Key, Id: a.Id, Generation: a.Generation, Method: method, Ended: true, Passed: finished})
+	}
+	for round, want := range []uint32{0, 1, 2, 3, 1} {
+		a := s.hang(poison)
+		if a.Crashes != want {
+			t.Fatalf("wrong verdict: in round %d it has %d crashes, and not %d", round, a.Crashes, want)
+		}
+		if round > 1 {
+			get := s.try(a, "get")
+			get.Ended, get.Passed = true, true
+			s.say(s.host, get)
+		}
+		tell(a, "talk", round == 3)
+		s.hang(poison)
+		s.kill()
+	}
+}

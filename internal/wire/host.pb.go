@@ -1302,7 +1302,8 @@ type Trial struct {
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Rises with each trial of one host in one shard.
+	// Rises with each trial of one host in one shard. With 0, and ended, this tells of work outside a trial, and is not sent back:
+	// with passed that it has finished, and otherwise that it is a stream.
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// Of the call or hook that the trial begins with.
 	Method string `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`

@@ -29,4 +29,4 @@ If H4 allowed any other number of hosts, the same two runs with that many deaths
 **Found in review.** Every draining host was spared at first. Work that makes each host drain and then die, as under a supervisor that stops a process for its memory, was never quarantined.
 Only the second death is spared now. `TestWorkThatMakesEachHostDrainAndDieIsQuarantined` failed before, and has a mutant.
 
-**Cost.** Poison that kills a host which was already shutting down kills one more. A stream that takes over 10 s to kill its host is never counted, where it was if its actor happened to be a suspect.
+**Cost.** Poison that kills a host which was already shutting down kills one more. A stream that takes over 10 s to kill its host is [blamed only at its fourth](stream-kills-hosts-late.md).

@@ -37,6 +37,7 @@ type story struct {
 	reply   *wire.Reply   // the last that the host sent
 	recall  *wire.Recall  // that has yet to be answered
 	trial   *wire.Trial   // the last that was sent
+	untried *wire.Trial   // the last word of work outside one
 	deaf    bool          // the home does not answer that by itself
 }
 
@@ -96,6 +97,10 @@ func (s *story) Send(f wire.Frame) {
 			s.note("recall slot%d", m.EntryKey[8])
 		}
 	case *wire.Trial:
+		if m.Number == 0 {
+			s.untried = m
+			break
+		}
 		s.trial = m
 		s.note("%s", describeTrial(m))
 	case *wire.Reply:

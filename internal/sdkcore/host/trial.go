@@ -13,7 +13,7 @@ import (
 // whom to quarantine (shard/home/quarantine.go). Actors that are not suspects never wait for any of this.
 //
 // Most suspects are innocent, so their wait is bounded. One that has waited too long, or is slow while others wait,
-// runs on without a trial. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
+// runs on without a trial: see untried.go. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
 const (
 	// A trial is cut short after this if other suspects need one. See sureLength.
 	firstTrialLength = 50 * time.Millisecond
@@ -37,8 +37,9 @@ type TrialSlot struct {
 	taken   bool
 	waiting int // suspects, in all shards
 	// A suspect that runs without a trial could kill the host during another's, which would then get the blame.
-	// So no trial starts just after one has been let go, and none is long for as long as its handler may run.
-	closedUntil, shortUntil time.Duration
+	// So no trial starts just after one has been let go, and none is long while likelier work runs.
+	closedUntil time.Duration
+	untried     likelihoods
 
 	lastTriesUntil time.Duration // see reserveLastTry
 }
@@ -57,40 +58,70 @@ type trials struct {
 	queue    []*suspect
 	current  *trial
 	number   uint64
+	untried  []*suspect
+	watchAt  time.Duration // of those
 }
 
-func (t *trials) active() bool { return t.current != nil || len(t.queue) > 0 }
+func (t *trials) active() bool { return t.current != nil || len(t.queue) > 0 || len(t.untried) > 0 }
+
+func (t *trials) begin(p *suspect, deadline time.Duration) *trial {
+	t.number++
+	t.current = &trial{suspect: p, number: t.number, firstMethod: p.method, deadline: deadline}
+	return t.current
+}
+
+func (t *trials) holds(p *suspect) bool {
+	return t.current != nil && t.current.suspect == p && !t.current.ended
+}
 
 type suspect struct {
 	actor     *actor
+	crashes   uint32
 	doublings uint32
 	until     time.Duration
 	wokeAt    uint64   // by the wall clock
 	tried     bool     // it has passed a trial
 	streamed  []string // the methods that have streamed in a trial
+	free      bool     // it has been let go
 
 	queued    bool
-	method    string // that it waits to run
 	waitUntil time.Duration
+	suspectWork
+
+	untried bool
+	counted likelihood // in TrialSlot.untried
+}
+
+// suspectWork is the last that has needed a trial.
+type suspectWork struct {
+	method   string
+	call     *Call         // nil until that starts
+	calledAt time.Duration // when its turn came
+	answered bool
+	reported bool // to the home, as a stream that is untried
+}
+
+func (w *suspectWork) streams() bool { return w.call != nil && w.call.stream != nil }
+
+func (p *suspect) finished() bool {
+	return p.answered || p.actor.work == nil || p.actor.phase >= stopped
 }
 
 type trial struct {
 	*suspect
-	number   uint64
-	call     *Call // the last to have needed it
-	answered bool  // that call has been
-	begun    bool  // the home knows of it
-	ended    bool
-	passed   bool
-	deadline time.Duration // of the wait for the home, or once it has begun, of its guaranteed length
-	sendAt   time.Duration
-	calledAt time.Duration // when that call's turn came
+	number      uint64
+	firstMethod string
+	begun       bool // the home knows of it
+	ended       bool
+	passed      bool
+	deadline    time.Duration // of the wait for the home, or once it has begun, of its guaranteed length
+	sendAt      time.Duration
 }
 
-// streamedEnough reports whether the trial's call is a stream that has outlasted any other handler. Nothing repeats it,
+// streamedEnough reports whether the call is a stream that has outlasted any other handler. Nothing repeats it,
 // and it may go on for minutes, in which any death of the host would be blamed on it.
-func (t *trial) streamedEnough(now time.Duration) bool {
-	return t.call != nil && t.call.stream != nil && t.call.stream.started && now >= t.calledAt+wire.MaxTimeout
+func (w *suspectWork) streamedEnough(now time.Duration) bool {
+	return w.streams() && w.call.stream.started && now >= w.calledAt+wire.MaxTimeout
 }
 
 // suspect takes what the home says of a generation that has just loaded.
@@ -102,11 +133,11 @@ func (s *Shard) suspect(a *actor, crashes uint32) {
 		s.trials.suspects = map[*actor]*suspect{}
 	}
 	s.trials.suspects[a] = &suspect{
-		actor: a, doublings: min(crashes-1, maxDoublings), until: s.now + suspectFor, wokeAt: wire.Millis(s.cfg.Wall()),
+		actor: a, crashes: crashes, doublings: min(crashes-1, maxDoublings), until: s.now + suspectFor, wokeAt: wire.Millis(s.cfg.Wall()),
 	}
 }
 
-// sureLength doubles with the second crash, and then quadruples until it covers any handler. Work that kills more slowly is never blamed.
+// sureLength doubles with the second crash, and then quadruples until it covers any handler.
 func (p *suspect) sureLength() time.Duration {
 	return min(firstTrialLength<<(max(2*p.doublings, 1)-1), wire.MaxTimeout)
 }
@@ -125,11 +156,11 @@ func (p *suspect) suspicious(c *Call, now time.Duration) bool {
 // needsTrial reports whether a call, and any hook before it, must wait for a trial to begin.
 func (s *Shard) needsTrial(a *actor, c *Call) bool {
 	p := s.trials.suspects[a]
-	if p == nil {
+	if p == nil || p.untried {
 		return false
 	}
-	if t := s.trials.current; t != nil && t.suspect == p && !t.ended {
-		return !t.begun
+	if s.trials.holds(p) {
+		return !s.trials.current.begun
 	}
 	return p.suspicious(c, s.now)
 }
@@ -137,22 +168,25 @@ func (s *Shard) needsTrial(a *actor, c *Call) bool {
 // awaitTrial queues a suspect. It never waits for more than half of the time that its call has left.
 func (s *Shard) awaitTrial(a *actor, method string, expires time.Duration) {
 	p := s.trials.suspects[a]
-	if t := s.trials.current; p.queued || t != nil && t.suspect == p && !t.ended {
+	if p.queued || s.trials.holds(p) {
 		return
 	}
-	p.queued, p.method, p.waitUntil = true, method, s.now+min(firstTrialWait<<(2*p.doublings), (expires-s.now)/2)
+	p.queued, p.suspectWork, p.waitUntil = true, suspectWork{method: method}, s.now
+	if !p.free { // or else it waits only for the trial that is under way, which could get the blame for it
+		p.waitUntil += min(firstTrialWait<<(2*p.doublings), (expires-s.now)/2)
+	}
 	// The likeliest culprit goes first, or it could always wait too long behind the others, and run without a trial.
 	at := sort.Search(len(s.trials.queue), func(i int) bool { return s.trials.queue[i].doublings < p.doublings })
 	s.trials.queue = slices.Insert(s.trials.queue, at, p)
 	s.cfg.Trials.locked(func() { s.cfg.Trials.waiting++ })
 }
 
-// coverByTrial keeps a trial going until a call that starts in it has been answered, if that call needs one.
+// coverByTrial keeps a trial, or untried work, going until a call that starts in it has been answered, if that call needs one.
 func (s *Shard) coverByTrial(c *Call) {
-	if t := s.trials.current; t != nil && t.actor == c.actor && !t.ended && !c.Hook && t.suspicious(c, s.now) {
-		t.call, t.calledAt, t.answered, t.tried = c, s.now, false, true
-		if c.stream != nil && !slices.Contains(t.streamed, c.Request.Method) {
-			t.streamed = append(t.streamed, c.Request.Method)
+	if p := s.trials.suspects[c.actor]; p != nil && (p.untried || s.trials.holds(p)) && !c.Hook && p.suspicious(c, s.now) {
+		p.suspectWork, p.tried = suspectWork{method: c.Request.Method, call: c, calledAt: s.now}, true
+		if c.stream != nil && !slices.Contains(p.streamed, c.Request.Method) {
+			p.streamed = append(p.streamed, c.Request.Method)
 		}
 	}
 }
@@ -186,10 +220,11 @@ func (s *Shard) advanceTrials() {
 	if s.trials.current == nil {
 		s.startTrial()
 	}
+	s.watchUntried()
 	if t := s.trials.current; t != nil && s.now >= t.sendAt {
 		t.sendAt = s.now + TickEvery
 		s.send(s.leader, &wire.Trial{
-			Key: t.actor.key, Id: t.actor.id, Generation: t.actor.generation, Number: t.number, Method: t.method, Ended: t.ended, Passed: t.passed,
+			Key: t.actor.key, Id: t.actor.id, Generation: t.actor.generation, Number: t.number, Method: t.firstMethod, Ended: t.ended, Passed: t.passed,
 		})
 	}
 }
@@ -197,21 +232,16 @@ func (s *Shard) advanceTrials() {
 // watchTrial ends a trial that is over or out of time. The slot stays taken until the home has heard of the end,
 // or the next suspect could kill the host while this one still stood to get the blame.
 func (s *Shard) watchTrial(t *trial) {
-	a, slot := t.actor, s.cfg.Trials
+	slot := s.cfg.Trials
 	switch {
 	case t.ended && s.now >= t.deadline:
 		s.freeSlot()
 	case t.ended:
-	case t.answered || t.streamedEnough(s.now) || a.work == nil || a.phase >= stopped:
+	case t.finished():
 		t.ended, t.passed, t.deadline, t.sendAt = true, t.begun, s.now+firstTrialWait, 0
 	case s.now >= t.deadline:
 		cut := !t.begun
-		slot.locked(func() {
-			cut = cut || slot.waiting > 0 || s.now < slot.shortUntil
-			if c := a.work.running; cut && c != nil {
-				slot.shortUntil = max(slot.shortUntil, min(c.Deadline, s.now+wire.MaxTimeout))
-			}
-		})
+		slot.locked(func() { cut = cut || slot.waiting > 0 || !slot.untried.accuse(t.suspect, s.now) })
 		if cut {
 			t.ended, t.deadline, t.sendAt = true, s.now+firstTrialWait, 0
 			s.letGo(t.suspect)
@@ -252,7 +282,7 @@ func (s *Shard) startTrial() {
 			return !p.queued
 		})
 		if len(overdue) > 0 {
-			slot.closedUntil, slot.shortUntil = s.now+firstTrialLength, s.now+wire.MaxTimeout
+			slot.closedUntil = s.now + firstTrialLength
 		}
 		if len(k.queue) > 0 && s.now >= slot.closedUntil {
 			next, k.queue, slot.taken = k.queue[0], k.queue[1:], true
@@ -260,18 +290,12 @@ func (s *Shard) startTrial() {
 		slot.waiting -= before - len(k.queue)
 	})
 	if next != nil {
-		k.number++
-		next.queued, k.current = false, &trial{suspect: next, number: k.number, deadline: s.now + firstTrialWait}
+		next.queued = false
+		k.begin(next, s.now+firstTrialWait)
 	}
 	for _, p := range overdue {
 		s.letGo(p)
 	}
-}
-
-// letGo has a suspect run like any other actor from now on.
-func (s *Shard) letGo(p *suspect) {
-	delete(s.trials.suspects, p.actor)
-	s.resume(p.actor)
 }
 
 func (s *Shard) resume(a *actor) {

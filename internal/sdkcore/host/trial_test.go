@@ -79,13 +79,20 @@ func TestALongStreamDoesNotStayOnTrial(t *testing.T) {
 	if s.read(9); s.trial.Ended {
 		t.Fatal("a stream that kills its host soon would not be blamed")
 	}
-	if s.read(1); !s.trial.Ended || !s.trial.Passed || !s.running.Running() {
+	if s.read(1); !s.trial.Ended || s.trial.Passed || !s.running.Running() {
 		t.Fatalf("after 10 s of a stream, its trial is {%v}", s.trial)
+	}
+	s.hear(s.leader, s.trial)
+	if s.read(2); !s.trial.Ended || !s.untried.GetEnded() || s.untried.Passed {
+		t.Fatalf("after 10 s of a stream and more, the home is told {%v} and {%v}", s.trial, s.untried)
+	}
+	s.finish("A")
+	if s.pass(TickEvery); !s.untried.Passed {
+		t.Fatal("the stream has ended, and its actor is not cleared")
 	}
 }
 
 func TestAStreamThatKillsItsHostsLateIsBlamed(t *testing.T) {
-	knownbug.Expect(t, "stream-kills-hosts-late", "would not be blamed")
 	s := leasedStory(t)
 	s.shard.cfg.Trials = &TrialSlot{Freed: func() {}}
 	s.kind.StreamTimeout, s.kind.StreamIdle = 5*time.Minute, time.Minute
@@ -137,4 +144,70 @@ func TestASuspectOfManyCrashesGoesFirstAndIsNotCutShort(t *testing.T) {
 	if s.pass(2 * time.Second); s.trial.Id != testID || s.trial.Ended {
 		t.Fatalf("work that kills after 2 s would not be blamed: {%v}", s.trial)
 	}
+}
+
+// outlastTrials has slow work of both suspects run on outside their trials, and returns the handler of "other".
+func (s *story) outlastTrials() *Call {
+	s.call("a")
+	s.hear(s.leader, s.trial)
+	s.callOther("b")
+	for range 2 {
+		s.pass(TickEvery)
+		s.hear(s.leader, s.trial) // its end
+		s.hear(s.leader, s.trial)
+	}
+	return s.running
+}
+
+func TestSlowWorkGoesBackOnTrialOnceTheWorkBesideItHasFinished(t *testing.T) {
+	s := suspectStory(t)
+	other := s.outlastTrials()
+	if s.pass(time.Second); !s.trial.Ended {
+		t.Fatalf("either may kill the host, and one would be blamed: {%v}", s.trial)
+	}
+	s.shard.Finish(s.now, other, nil, nil)
+	if s.pass(TickEvery); s.trial.Id != testID || s.trial.Ended || s.trial.Method != "edit" {
+		t.Fatalf("only one suspect runs, and would not be blamed: {%v}", s.trial)
+	}
+	if s.untried.GetId() != "other" || !s.untried.Passed {
+		t.Errorf("the other has finished, and the home is told {%v}", s.untried)
+	}
+}
+
+func TestEquallySlowWorkIsBlamedAtItsSecondHost(t *testing.T) {
+	knownbug.Expect(t, "slow-killer-escapes-quarantine", "would not be blamed")
+	s := suspectStory(t)
+	s.outlastTrials()
+	if s.pass(time.Second); s.trial.Ended {
+		t.Error("work that killed its host now would not be blamed")
+	}
+}
+
+func TestWorkThatWasLetGoIsNotBlamedBesideAnotherShardsSuspect(t *testing.T) {
+	for name, beside := range map[string]func(*TrialSlot){
+		"on trial": func(slot *TrialSlot) { slot.taken = true },
+		"waiting":  func(slot *TrialSlot) { slot.waiting++ },
+		"untried":  func(slot *TrialSlot) { slot.untried.add((&suspect{crashes: 1}).likelihood(0), 1) },
+	} {
+		s := suspectStory(t)
+		other := s.outlastTrials()
+		beside(s.shard.cfg.Trials)
+		s.shard.Finish(s.now, other, nil, nil)
+		if s.pass(time.Second); !s.trial.Ended {
+			t.Errorf("it would be blamed for a suspect that is %s", name)
+		}
+	}
+}
+
+func TestALaterRepeatOfASuspectThatWasLetGoEndsAnothersTrialFirst(t *testing.T) {
+	s := suspectStory(t)
+	s.shard.Finish(s.now, s.outlastTrials(), nil, nil)
+	s.pass(TickEvery)
+	s.skip()
+	repeat := s.request("c")
+	repeat.Key, repeat.Id, repeat.Repeat = "default/doc/other", "other", true
+	s.hear(nodeA, repeat)
+	s.want("trial of id ends")
+	s.hear(s.leader, s.trial)
+	s.want("run c")
 }

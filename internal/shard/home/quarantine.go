@@ -51,12 +51,13 @@ const (
 
 // suspects is a copy of the table of that name.
 type suspects struct {
-	byKey    map[string]*wire.Suspect
-	shares   limiter.Shares              // of those
-	missing  map[wire.Addr]*wire.Suspect // by each of their LostHosts
-	reported *[]*wire.Suspect            // replaced and never changed, since other threads read it
-	timer    timer.Timer
-	sweepAt  time.Duration // the shard's age for which the timer is set, or 0
+	byKey     map[string]*wire.Suspect
+	shares    limiter.Shares              // of those
+	missing   map[wire.Addr]*wire.Suspect // by each of their LostHosts
+	streaming map[string]string           // by key: the method of a stream that has run outside its trial, until one of that method finishes
+	reported  *[]*wire.Suspect            // replaced and never changed, since other threads read it
+	timer     timer.Timer
+	sweepAt   time.Duration // the shard's age for which the timer is set, or 0
 }
 
 // trial is what a host last said of its trials in this shard.
@@ -78,7 +79,7 @@ func quarantineAfter(hosts int) time.Duration {
 
 func (h *Home) loadSuspects() {
 	h.suspects.byKey, h.suspects.timer.Fire = map[string]*wire.Suspect{}, h.sweepSuspects
-	h.suspects.missing = map[wire.Addr]*wire.Suspect{}
+	h.suspects.missing, h.suspects.streaming = map[wire.Addr]*wire.Suspect{}, map[string]string{}
 	h.t.Scan(lead.Suspects, "", nil, func(_, value []byte) bool {
 		record := new(wire.Suspect)
 		lead.Decode(value, record)
@@ -121,10 +122,14 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 		h.working.onDismissed(s)
 		return
 	}
-	if s == nil || m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
+	untried := m.Number == 0 && m.Ended
+	if s == nil || !untried && m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
 		return
 	}
-	s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
+	if !untried {
+		s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
+		defer h.t.SendNow(host, m)
+	}
 	record := h.suspects.byKey[m.Key]
 	if record != nil {
 		// The host may be a tenant's, so it is believed only about a suspect that it runs.
@@ -135,16 +140,21 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 			// A slice of the name would keep all of it in memory, and a host can make it as long as a frame.
 			s.trial.actor, s.trial.method = a, strings.Clone(methodOf(m))
 		case m.Passed:
-			record.Crashes = 0 // only in memory: it just sets how long the actor's next trial may take
+			// A stream is not repeated first, as a call is. So its actor's harmless calls would hide how many hosts it has lost.
+			if method, ok := h.suspects.streaming[record.Key]; !ok || method == methodOf(m) {
+				delete(h.suspects.streaming, record.Key)
+				record.Crashes = 0 // only in memory: it just sets how long the actor's next trial may take
+			}
 			// Only the work that was blamed can clear the actor. Otherwise harmless calls would keep a poison alarm's quarantines short.
 			if len(record.LostHosts) > 0 && methodOf(m) == record.Method {
 				h.t.Note("cleared an actor that had been quarantined")
 				h.forgetLostHosts(record, len(record.LostHosts))
 				h.t.Put(lead.Suspects, record.Key, record)
 			}
+		case untried:
+			h.suspects.streaming[record.Key] = strings.Clone(methodOf(m))
 		}
 	}
-	h.t.SendNow(host, m)
 }
 
 func methodOf(m *wire.Trial) string { return m.Method[:min(len(m.Method), 64)] }
@@ -344,6 +354,7 @@ func (h *Home) forgetSuspect(key string) {
 	}
 	h.forgetLostHosts(record, len(record.LostHosts))
 	delete(h.suspects.byKey, key)
+	delete(h.suspects.streaming, key)
 	h.suspects.shares.Add(wire.NamespaceOf(key), -1)
 	h.t.Delete(lead.Suspects, key)
 	if record.QuarantinedUntil != 0 {

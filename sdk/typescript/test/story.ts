@@ -35,6 +35,8 @@ export class Story {
   readonly witnesses: wire.Witness[] = [];
   /** The last that it has sent. */
   trial: wire.Trial | undefined;
+  /** Its last word of work outside a trial. */
+  untried: wire.Trial | undefined;
   readonly #pauses = new Pauses(
     () => this.time,
     () => this.cpuTime,
@@ -60,7 +62,7 @@ export class Story {
       send: (_node, _shard, message) => {
         this.#sent.push(message);
         if (message.$typeName === "berth.v1.Save") this.saves.push(message);
-        if (message.$typeName === "berth.v1.Trial") this.trial = message;
+        if (message.$typeName === "berth.v1.Trial") this[message.number ? "trial" : "untried"] = message;
         if (message.$typeName === "berth.v1.Reply") this.replies.push(message);
         if (message.$typeName === "berth.v1.Witness") this.witnesses.push(message);
         if (message.$typeName === "berth.v1.Request") this.requests.push({ ...message });

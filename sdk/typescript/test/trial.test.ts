@@ -16,8 +16,26 @@ test("a long stream does not stay on trial", async () => {
     await s.lease();
     await s.wait(1000);
   }
-  deepEqual([s.trial.ended, s.trial.passed], [true, true]);
+  deepEqual([s.trial.ended, s.trial.passed], [true, false]);
   equal((await s.wait(100)).join(), "trial", "its stream goes on");
+  await s.hear(s.trial);
+  await s.wait(1000);
+  deepEqual([s.trial.ended, s.untried?.method, s.untried?.passed], [true, "talk", false]);
+});
+
+test("a long stream stays on trial once its actor has lost three hosts", async () => {
+  const s = new Story(actor({ name: "job", methods: { talk: () => new Promise<void>(() => {}) } }));
+  await s.lease();
+  await s.state([], 3);
+  await s.call("talk", { stream: true });
+  ok(s.trial);
+  await s.hear(s.trial);
+  for (let second = 0; second < 15; second++) {
+    await s.flow({ seq: 1n });
+    await s.lease();
+    await s.wait(1000);
+  }
+  equal(s.trial.ended, false);
 });
 
 test("the first stream of each method of a suspect is tried, though another call came first", async () => {

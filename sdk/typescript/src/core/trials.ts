@@ -3,7 +3,7 @@
 // which actor to quarantine. Actors that are not suspects never wait for any of this.
 //
 // Most suspects are innocent, so their wait is bounded. One that has waited too long, or is slow while others wait,
-// runs on without a trial. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
+// runs on without a trial: see untried.ts. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
 
 import { create } from "@bufbuild/protobuf";
 import { MAX_FRAME_AGE } from "../wire/frame.js";
@@ -12,6 +12,7 @@ import type { Actor } from "./actor.js";
 import type { Call } from "./call.js";
 import { MAX_TIMEOUT, TICK_EVERY } from "./host.js";
 import type { Task } from "./turn.js";
+import { Untried } from "./untried.js";
 
 /** A trial is cut short after this if other suspects need one. It doubles with the second crash, and then quadruples until it covers any handler. */
 const FIRST_LENGTH = 50;
@@ -25,15 +26,26 @@ const SUSPECT_FOR = MAX_TIMEOUT + MAX_FRAME_AGE;
 export class Suspect {
   readonly doublings: number;
   readonly #until: number;
-  /** A call has started in a trial. */
-  tried = false;
-  /** The methods that have streamed in a trial. */
-  readonly streamed = new Set<string>();
+  /** A call has started in a trial, or in place of one. */
+  #tried = false;
+  /** The methods that have streamed so. */
+  readonly #streamed = new Set<string>();
   readonly #wokeAt: number;
+  /** It has been let go. */
+  free = false;
+
+  /** Of the last work to have needed a trial. */
+  method = "";
+  /** Of that, once it has started. */
+  call: Call | undefined;
+  /** When its turn came. */
+  #calledAt = 0;
+  /** To the home, as a stream that is untried. */
+  reported = false;
 
   constructor(
     readonly actor: Actor,
-    crashes: number,
+    readonly crashes: number,
   ) {
     this.doublings = Math.min(crashes - 1, MAX_DOUBLINGS);
     this.#until = actor.shard.host.now() + SUSPECT_FOR;
@@ -45,8 +57,35 @@ export class Suspect {
     // However late it comes, since a quarantine may have put it off.
     if (task?.job.type === "alarm" && task.job.alarm.saved.due <= this.#wokeAt) return true;
     // A stream that is opened again is not marked as a repeat, and comes whenever its caller likes.
-    if (call?.request.stream && !this.streamed.has(call.request.method)) return true;
-    return this.actor.shard.host.now() < this.#until && (!call || !this.tried || call.request.repeat);
+    if (call?.request.stream && !this.#streamed.has(call.request.method)) return true;
+    return this.actor.shard.host.now() < this.#until && (!call || !this.#tried || call.request.repeat);
+  }
+
+  /** Hears that such a call waits to start. */
+  expect(call?: Call): void {
+    this.method = !call ? "$destroy" : call.ring ? "$alarm" : call.request.method;
+    this.call = undefined;
+    this.reported = false;
+  }
+
+  start(call?: Call): void {
+    this.expect(call);
+    this.call = call;
+    this.#calledAt = this.actor.shard.host.now();
+    this.#tried = true;
+    if (call?.request.stream) this.#streamed.add(call.request.method);
+  }
+
+  get finished(): boolean {
+    return this.call?.answered === true || this.actor.phase === "stopped" || !this.actor.shard.busy.has(this.actor);
+  }
+
+  /**
+   * Whether the call is a stream that has outlasted any other handler. Nothing repeats it,
+   * and it may go on for minutes, in which any death of the host would be blamed on it.
+   */
+  get streamedEnough(): boolean {
+    return this.call?.stream?.started === true && this.actor.shard.host.now() >= this.#calledAt + MAX_TIMEOUT;
   }
 }
 
@@ -54,10 +93,6 @@ interface Trial {
   readonly suspect: Suspect;
   readonly number: bigint;
   readonly method: string;
-  /** The last to have needed it. */
-  call?: Call | undefined;
-  /** When that call's turn came. */
-  calledAt?: number;
   /** The home knows of it. */
   begun: boolean;
   ended: boolean;
@@ -70,14 +105,14 @@ interface Trial {
 /** Holds one trial at a time, for all of a host's shards. */
 export class Trials {
   readonly #now: () => number;
-  /** In order of arrival. */
-  readonly #waiting = new Map<Suspect, { method: string; until: number }>();
+  /** Until when, in order of arrival. */
+  readonly #waiting = new Map<Suspect, number>();
+  readonly #untried = new Untried();
   #current: Trial | undefined;
   #number = 0n;
   // A suspect that runs without a trial could kill the host during another's, which would then get the blame.
-  // So no trial starts just after one has been let go, and none is long for as long as its handler may run.
+  // So no trial starts just after one has been let go, and none is long while likelier work runs.
   #closedUntil = 0;
-  #shortUntil = 0;
   #lastTriesUntil = 0;
 
   constructor(now: () => number) {
@@ -88,21 +123,19 @@ export class Trials {
   admits(suspect: Suspect, call?: Call, task?: Task): boolean {
     const now = this.#now();
     const trial = this.#current;
-    if (trial?.suspect === suspect && !trial.ended) {
-      if (trial.begun && suspect.suspicious(call, task)) {
-        trial.call = call;
-        trial.calledAt = now;
-        suspect.tried = true;
-        if (call?.request.stream) suspect.streamed.add(call.request.method);
-      }
-      return trial.begun;
+    const held = trial?.suspect === suspect && !trial.ended;
+    if (held && !trial.begun) return false;
+    if (held || this.#untried.has(suspect)) {
+      if (suspect.suspicious(call, task)) suspect.start(call);
+      return true;
     }
     if (!suspect.suspicious(call, task)) return true;
     if (!this.#waiting.has(suspect)) {
-      const method = !call ? "$destroy" : call.ring ? "$alarm" : call.request.method;
+      suspect.expect(call);
       // It never waits for more than half of the time that its call has left.
       const spare = call ? (call.expires - now) / 2 : 1000;
-      this.#waiting.set(suspect, { method, until: now + Math.min(FIRST_WAIT * 4 ** suspect.doublings, spare) });
+      // One that was let go waits only for the trial that is under way, which could get the blame for it.
+      this.#waiting.set(suspect, suspect.free ? now : now + Math.min(FIRST_WAIT * 4 ** suspect.doublings, spare));
     }
     return false;
   }
@@ -132,6 +165,8 @@ export class Trials {
   advance(): void {
     if (this.#current) this.#watch(this.#current);
     if (!this.#current && this.#waiting.size > 0) this.#start();
+    const likeliest = this.#untried.watch(this.#now, !this.#current && this.#waiting.size === 0);
+    if (likeliest) this.#begin(likeliest, this.#now()).begun = true; // it is running already, and has had its time
     const trial = this.#current;
     if (!trial || this.#now() < trial.sendAt) return;
     trial.sendAt = this.#now() + TICK_EVERY;
@@ -149,12 +184,11 @@ export class Trials {
     const { suspect } = trial;
     if (trial.ended) {
       if (now >= trial.deadline) this.#current = undefined;
-    } else if (trial.call?.answered || streamedEnough(trial, now) || !hasWork(suspect)) {
+    } else if (suspect.finished) {
       this.#end(trial, trial.begun);
-    } else if (now >= trial.deadline && (!trial.begun || this.#waiting.size > 0 || now < this.#shortUntil)) {
+    } else if (now >= trial.deadline && (!trial.begun || this.#waiting.size > 0 || !this.#untried.accuses(suspect))) {
       this.#end(trial, false);
-      this.#shortUntil = Math.max(this.#shortUntil, Math.min(trial.call?.expires ?? 0, now + MAX_TIMEOUT));
-      letGo(suspect);
+      this.#letGo(suspect);
     }
   }
 
@@ -166,38 +200,33 @@ export class Trials {
   #start(): void {
     const now = this.#now();
     const overdue: Suspect[] = [];
-    for (const [suspect, { until }] of this.#waiting) {
-      if (hasWork(suspect) && now < until) continue;
+    for (const [suspect, until] of this.#waiting) {
+      if (!suspect.finished && now < until) continue;
       this.#waiting.delete(suspect);
-      if (hasWork(suspect)) overdue.push(suspect);
+      if (!suspect.finished) overdue.push(suspect);
     }
     if (overdue.length > 0) {
       this.#closedUntil = now + FIRST_LENGTH;
-      this.#shortUntil = now + MAX_TIMEOUT;
-      for (const suspect of overdue) letGo(suspect);
+      for (const suspect of overdue) this.#letGo(suspect);
     }
     // The likeliest culprit goes first, or it could always wait too long behind the others, and run without a trial.
     let [first] = this.#waiting;
     for (const other of this.#waiting) if (first && other[0].doublings > first[0].doublings) first = other;
     if (!first || now < this.#closedUntil) return;
-    const [suspect, { method }] = first;
-    this.#waiting.delete(suspect);
-    const [number, deadline] = [++this.#number, now + FIRST_WAIT];
-    this.#current = { suspect, number, method, begun: false, ended: false, passed: false, deadline, sendAt: 0 };
+    this.#waiting.delete(first[0]);
+    this.#begin(first[0], now + FIRST_WAIT);
   }
-}
 
-/**
- * Whether the trial's call is a stream that has outlasted any other handler. Nothing repeats it,
- * and it may go on for minutes, in which any death of the host would be blamed on it.
- */
-const streamedEnough = ({ call, calledAt = 0 }: Trial, now: number): boolean =>
-  call?.stream?.started === true && now >= calledAt + MAX_TIMEOUT;
+  #begin(suspect: Suspect, deadline: number): Trial {
+    const [number, { method }] = [++this.#number, suspect];
+    this.#current = { suspect, number, method, begun: false, ended: false, passed: false, deadline, sendAt: 0 };
+    return this.#current;
+  }
 
-const hasWork = ({ actor }: Suspect): boolean => actor.phase !== "stopped" && actor.shard.busy.has(actor);
-
-/** Has a suspect run like any other actor from now on. */
-function letGo({ actor }: Suspect): void {
-  actor.suspect = undefined;
-  actor.advance();
+  /** Has a suspect's work go on, or start, outside a trial. */
+  #letGo(suspect: Suspect): void {
+    suspect.free ||= !suspect.streamedEnough;
+    this.#untried.add(suspect);
+    suspect.actor.advance();
+  }
 }
