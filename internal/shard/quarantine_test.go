@@ -484,7 +484,7 @@ func TestOnlyTheEndOfAStreamClearsTheCrashesOfItsActor(t *testing.T) {
 		if a.Crashes != want {
 			t.Fatalf("wrong verdict: in round %d it has %d crashes, and not %d", round, a.Crashes, want)
 		}
-		if round > 1 {
+		if round > 0 {
 			get := s.try(a, "get")
 			get.Ended, get.Passed = true, true
 			s.say(s.host, get)

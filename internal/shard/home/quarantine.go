@@ -153,6 +153,7 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 			}
 		case untried:
 			h.suspects.streaming[record.Key] = strings.Clone(methodOf(m))
+			record.Crashes = max(record.Crashes, 1) // a call may have passed its trial first
 		}
 	}
 }
