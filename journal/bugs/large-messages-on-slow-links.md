@@ -21,4 +21,6 @@ Closing the slow reader instead was not built: two honest slow clients would clo
 
 **Tests.** The last four in `internal/node/httpapi/largemessage_test.go`, and `slow_reader_test.go`, whose last shows what stays and is expected to fail.
 
-An outside test then showed it with one slow reader, which joined a broadcast that a fast one had put in the reserve. Only a message's first reader is asked for room. That has no test.
+**One slow reader of broadcasts.** An outside test then showed it with one slow reader, which joined a broadcast that a fast one had put in the reserve. And only a message's first reader was asked for room, so a slow first one closed the fast ones.
+Now every reader is asked, and sharing a message follows the same rule as taking it. A socket that may not share waits for a download of its own, and closes with 1013 after 20 s, as it would alone. That costs a second download.
+The tests are `TestASlowReaderOfBroadcastsLeavesRoomForOthersLargeMessages` and `TestABroadcastNeitherWaitsForASlowReaderNorLendsItRoom`.

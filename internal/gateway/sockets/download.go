@@ -56,6 +56,7 @@ type download struct {
 type attempt struct {
 	startedAt time.Duration
 	message   *wire.Post // nil until there is room for it
+	refused   int        // the readers that have found none since the timer last fired
 	release   func()
 	unasked   []uint32
 	missing   int
@@ -129,7 +130,14 @@ func (h *held) discard() {
 }
 
 // passHeld gives the client the large message that it has waited for, and all behind that up to the next.
+// One that may not share the room that another found, being behind with earlier messages, waits for a download of its own.
 func (k *Socket) passHeld(message *wire.Post) {
+	release := k.client.Hold(message)
+	if release == nil {
+		k.awaitFirst()
+		return
+	}
+	defer release()
 	for post := message; ; post = k.held.posts[0].post {
 		if post != message && post.Size > 0 {
 			k.awaitFirst()
@@ -163,8 +171,11 @@ func (p *party) download() {
 // findRoom takes all the memory at once. Downloads that each held a part could wait for each other for ever.
 func (d *download) findRoom() bool {
 	a, message := d.attempt, &wire.Post{Number: d.post.Number, Text: d.post.Text, Size: d.post.Size}
-	if a.release = d.readers[0].client.Hold(message); a.release == nil {
-		return false
+	for ; a.release == nil; a.refused++ { // a slow reader has no room where a fast one has
+		if a.refused >= len(d.readers) {
+			return false
+		}
+		a.release = d.readers[a.refused].client.Hold(message)
 	}
 	message.Data = make([]byte, message.Size)
 	a.message, a.missing = message, wire.Pieces(len(message.Data))
@@ -219,6 +230,8 @@ func (p *party) reviewDownloads() {
 			d.end(func(k *Socket) { k.drop(wire.CloseLost, wire.CloseReason(errLargeLost)) })
 		case p.s.Now()-max(a.startedAt, own.movedAt) >= maxStall:
 			d.end(func(k *Socket) { k.drop(wire.CloseTryLater, wire.CloseReason(errLargeStalled)) })
+		default:
+			a.refused = 0
 		}
 	}
 	p.forgetDownloads()

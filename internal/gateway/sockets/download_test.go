@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"slices"
 	"testing"
 
 	"berth.dev/berth/internal/wire"
@@ -56,4 +57,44 @@ func TestALargeMessageWaitsForRoomButNotForEver(t *testing.T) {
 	s.idle(pingEvery)
 	s.want("close 1013")
 	s.wantNoHolds()
+}
+
+// laggard is a second client, which has no room while it is behind.
+type laggard struct {
+	*story
+	behind bool
+}
+
+func (l *laggard) Hold(post *wire.Post) func() {
+	if l.behind {
+		return nil
+	}
+	return l.story.Hold(post)
+}
+
+func (l *laggard) Deliver(post *wire.Post) bool {
+	l.seen = append(l.seen, "late "+string(post.Data))
+	return true
+}
+
+func TestABroadcastNeitherWaitsForASlowReaderNorLendsItRoom(t *testing.T) {
+	for _, slowFirst := range []bool{true, false} {
+		s := newStory(t)
+		slow, sockets := &laggard{story: s, behind: true}, []*Socket{s.socket, s.open()}
+		if slowFirst {
+			slices.Reverse(sockets)
+		}
+		sockets[1].client = slow
+		s.push(&wire.Push{Term: 1, Next: 1, Posts: []*wire.Post{{Size: 5, Code: wire.CloseLost}}})
+		if s.pass(downloadRetry); len(s.calls) != 1 {
+			t.Fatalf("%d downloads have begun", len(s.calls))
+		}
+		s.calls[0](&wire.Reply{Body: []byte("large")})
+		s.want("large")
+		slow.behind = false
+		s.pass(downloadRetry)
+		s.calls[1](&wire.Reply{Body: []byte("large")})
+		s.want("large", "late large")
+		s.wantNoHolds()
+	}
 }

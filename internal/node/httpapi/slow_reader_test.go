@@ -45,6 +45,22 @@ func TestOneSubjectsManySocketsLeaveRoomOnANodeOfAnySize(t *testing.T) {
 	}
 }
 
+func TestASlowReaderOfBroadcastsLeavesRoomForOthersLargeMessages(t *testing.T) {
+	for _, sizes := range [][]uint32{{17 << 20, 7 << 20}, {14 << 20, 9 << 20}} {
+		b := newBacklog(limit.PoolOf(32 << 20)) // that of a node with 1 GiB
+		fast, slow := newSocket(b), newSocket(b)
+		for _, size := range sizes {
+			post := &wire.Post{Size: size}
+			release := fast.Hold(post)
+			slow.Hold(post)
+			release()
+		}
+		if newSocket(b).Hold(&wire.Post{Size: 7 << 20}) == nil {
+			t.Errorf("after broadcasts of %d, another's message finds no room", sizes)
+		}
+	}
+}
+
 func TestSeveralSlowReadersLeaveRoomForOthersLargeMessages(t *testing.T) {
 	knownbug.Expect(t, "large-messages-on-slow-links", "finds no room")
 	b := newBacklog(limit.PoolOf(128 << 20))
