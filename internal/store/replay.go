@@ -4,6 +4,7 @@ import pb "go.etcd.io/raft/v3/raftpb"
 
 // replay paces the applying of the log that a node started with. Full write buffers hold back only new entries, and that log
 // may have been written under a larger budget. Raft hands over more entries only once it hears that the last were applied.
+// A disk with no room for a flush waits too. That costs nothing, since such a node takes no entries and leads nothing.
 type replay struct {
 	end    uint64       // the last entry of that log
 	untold []pb.Message // what Raft has yet to hear
@@ -11,18 +12,15 @@ type replay struct {
 
 // reportApplied tells Raft that entries have been applied, now or once the buffers have room.
 func (r *replica) reportApplied(responses []pb.Message) {
-	if r.applied.Index < r.replay.end && r.node.awaitsFlush() {
+	if r.applied.Index < r.replay.end && r.node.state.Full() {
 		r.replay.untold = append(r.replay.untold, responses...)
 	} else {
 		r.deliver(responses)
 	}
 }
 
-// awaitsFlush is false on a disk that has no room for one, where the wait would have no end.
-func (n *node) awaitsFlush() bool { return n.state.Full() && n.space.canFlush() }
-
 func (n *node) resumeReplays() {
-	if n.awaitsFlush() {
+	if n.state.Full() {
 		return
 	}
 	for _, r := range n.replicas {

@@ -5,9 +5,28 @@ import (
 	"math"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestAReplayKeepsToASmallerBudget(t *testing.T) {
+	replayUnderSmallerBudget(t, func(_ *sim, m *machine) { m.stall[bulkLane] = math.MaxInt }) // as a flush is slower than a replay
+}
+
+func TestAReplayWithNoRoomForAFlushKeepsToItsBudgetAndEndsOnceThereIsRoom(t *testing.T) {
+	s := replayUnderSmallerBudget(t, func(s *sim, m *machine) {
+		for m.node.state.Buffered() == 0 { // a node that starts full does not begin its replay
+			s.step()
+		}
+		m.fs.TestingSetDiskUsage(fullDisk)
+		m.node.spaceCheckedIn = 0
+		m.node.checkSpace()
+	})
+	s.machines[0].fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+	s.converge()
+}
+
+func replayUnderSmallerBudget(t *testing.T, hinder func(*sim, *machine)) *sim {
 	small := tinyLimits
 	defer func() { tinyLimits = small }()
 	tinyLimits.flushSegments *= 100
@@ -23,9 +42,10 @@ func TestAReplayKeepsToASmallerBudget(t *testing.T) {
 	s.crash(0)
 	tinyLimits = small
 	s.start(0)
-	m.stall[bulkLane] = math.MaxInt // as a flush is slower than a replay
+	hinder(s, m)
 	s.run(100)
 	if held := m.node.state.Buffered(); held > 4*small.bufferBytes() {
 		t.Errorf("the replay holds %d bytes, with buffers of %d", held, small.bufferBytes())
 	}
+	return s
 }
