@@ -70,7 +70,7 @@
 // A request's timeout counts from a reading of the clock that travels with it. For HTTP that is when its first byte may
 // have arrived: now, unless the process has stalled since the socket was last empty (net/arrival/stall.go). The time
 // that the node then waits for the caller to send the rest is moved out of the timeout, so the deadline stays the same
-// and a slow upload does not look like a queue (wire/deadline.go: DeductUpload).
+// and a slow upload does not look like a queue (wire/deadline.go: DeductUpload). So is the wait for the rest of a frame.
 //
 // Between Berth's own processes the sender gives the reading, and the connection translates it to the receiver's clock,
 // using the offset that pings show (net/transport/peerclock.go). The gateway, the leader and the host each start

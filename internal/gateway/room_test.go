@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func largeCallOf(actor int) *wire.Request {
@@ -223,13 +222,6 @@ func TestSlowUploadsAreNotTakenForOverload(t *testing.T) {
 	}
 }
 
-func TestSlowUploadsOfFramesAreNotTakenForOverload(t *testing.T) {
-	knownbug.Expect(t, "slow-link-looks-like-overload", "calls were refused")
-	if refused := refusalsOfUploads(t, 200*ms, false); refused > 0 {
-		t.Errorf("%d calls were refused", refused)
-	}
-}
-
 func TestQuickUploadsToSlowHandlersAreServed(t *testing.T) {
 	if refused := refusalsOfUploads(t, ms, false); refused > 0 {
 		t.Errorf("%d calls were refused", refused)
@@ -237,7 +229,7 @@ func TestQuickUploadsToSlowHandlersAreServed(t *testing.T) {
 }
 
 // refusalsOfUploads sends 40 calls of 200 KB in each of 12 seconds.
-func refusalsOfUploads(t *testing.T, upload time.Duration, overHTTP bool) (refused int) {
+func refusalsOfUploads(t *testing.T, upload time.Duration, deducted bool) (refused int) {
 	const calls, every, handler = 480, 25 * ms, 400 * ms
 	c := newCrowd(t)
 	c.wait(time.Second)
@@ -246,8 +238,8 @@ func refusalsOfUploads(t *testing.T, upload time.Duration, overHTTP bool) (refus
 		if step < calls {
 			m := callOf(step % crowdSize)
 			m.Body, m.TimeoutFrom = make([]byte, 200_000), int64(c.now-upload)
-			if overHTTP {
-				m.DeductUpload(upload, defaultTimeout) // as package httpapi does
+			if deducted {
+				m.DeductUpload(upload, defaultTimeout) // as a connection does
 			}
 			c.submit(m)
 		}

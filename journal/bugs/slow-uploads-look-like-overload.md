@@ -37,7 +37,7 @@ In the last row they changed in kind: before, nearly all timed out, and now most
 A request may now be queued for half of the time that its upload has left it.
 
 **Limits.** A chunked body of over 32 KiB holds 1 MiB of the memory for reading until it ends, and a wait for that memory is a queue at the node. With 80 such uploads at once, a node of 1 GiB refused 108 of 480, against 226 before. One of 4 GiB refused none.
-The calls of a Go or Node.js client share a connection, and their time on a slow link [still counts as a queue](slow-link-looks-like-overload.md).
+The calls of a Go or Node.js client share a connection, and their time on a slow link [was mended later](slow-link-looks-like-overload.md).
 
 **Tests.** `TestOnlyTheWaitForItsCallerIsDeductedFromARequestsTimeout` in `internal/node/httpapi`, which has a mutant. `TestSlowUploadsAreNotTakenForOverload` in `internal/gateway` now deducts the upload as a connection does, and passes.
 `TestATimeoutCountsFromTheFirstByteOfItsRequest` now checks the deadline, and not the field that it counts from.
