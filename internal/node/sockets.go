@@ -8,6 +8,7 @@ import (
 
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/gateway/sockets"
+	"berth.dev/berth/internal/net/arrival"
 	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/wire"
 )
@@ -62,8 +63,12 @@ func (n *node) serveWeb(ctx context.Context) {
 // webConn is a connection on which the Go client opens one WebSocket.
 type webConn struct {
 	net.Conn
+	socket    net.Conn
 	greetedAt time.Duration
 }
+
+// Sending lets the node see that a slow client is still reading.
+func (c webConn) Sending() (acknowledged uint64, waiting bool) { return arrival.Sending(c.socket) }
 
 // Arrived dates the request from the node's greeting, since the client sends it as soon as it has read that.
 func (c webConn) Arrived() time.Duration { return c.greetedAt }

@@ -157,6 +157,9 @@ func (c *Conn) readError(cause error) error {
 // CloseWrite shuts down the sending side.
 func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
+// Sending is the function of that name, for this connection.
+func (c *Conn) Sending() (acknowledged uint64, waiting bool) { return Sending(c.Conn) }
+
 // Unwatch stops the checks of a connection whose arrival times no longer matter.
 func (c *Conn) Unwatch() { open.Delete(c) }
 

@@ -57,6 +57,9 @@ func (c *Conn) Stream() net.Conn { return c.tls }
 // GreetedAt is when a connection whose role is WEB sent its greeting. Whatever it reads arrived after that.
 func (c *Conn) GreetedAt() time.Duration { return time.Duration(c.echoed.Load()) }
 
+// Socket returns what lies beneath Stream. It must not be read or written.
+func (c *Conn) Socket() net.Conn { return c.socket.Conn }
+
 // TLS describes the handshake.
 func (c *Conn) TLS() tls.ConnectionState { return c.tls.ConnectionState() }
 

@@ -106,13 +106,13 @@ func (s *socket) repay() {
 
 // showsLife reports whether the client has done anything, since the last call, that makes a ping needless.
 //
-// A ping cannot pass a large message, so taking a piece of that counts. While one waits for the client, what it sends does not
-// count: a client that never read would keep the room for its namespace's large messages for ever.
+// A ping cannot pass a large message, so taking a piece of that counts. While one waits for the client, nothing else
+// counts: a client that hardly read would keep the room for its namespace's large messages for ever.
 func (s *socket) showsLife() bool {
-	heard, tookPiece := s.heard.Swap(false), s.tookPiece.Swap(false)
+	heard, tookPiece, reads := s.heard.Swap(false), s.tookPiece.Swap(false), s.draining.advanced()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return tookPiece || heard && s.large == 0 && !s.writingLarge
+	return tookPiece || (heard || reads) && s.large == 0 && !s.writingLarge
 }
 
 // Hold implements sockets.Client.

@@ -38,6 +38,7 @@ type socket struct {
 	pong    chan struct{}
 	// tookPiece is like heard, for a piece of a large message that has been written.
 	tookPiece atomic.Bool
+	draining  draining // the watch's
 	backlog   *backlog
 	recipient recipient // set before it is opened
 	meter     *meter    // set before it runs

@@ -33,6 +33,7 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	defer s.hangUp.Stop()
 	conn.SetPongHandler(s.onPong)
 	watchPieces(conn, func() { s.tookPiece.Store(true) })
+	s.draining = drainingOf(conn)
 	s.watch(ctx, hangUp, conn)
 
 	var writer sync.WaitGroup
