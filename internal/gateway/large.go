@@ -25,6 +25,10 @@ func (l *largeAnswers) add(now, sent time.Duration) { l.at, l.newest = now, max(
 // repeatAt returns when to repeat an overdue attempt. That is now, unless it is a large call that is probably waiting for those
 // before it. Its frame or its reply may have been dropped instead, which shows once a later call is answered, or none is for too long.
 func (g *Gateway) repeatAt(r *request) time.Duration {
+	// Repeats for nobody would keep a host behind. The call is not ended, since its caller may yet be listening.
+	if r.to.IsHost() && r.presence != nil && r.presence.SeemsGone() {
+		return r.deadline
+	}
 	if !r.to.IsHost() || r.way == nil || !limiter.IsLarge(len(r.Body)) || r.way.large.newest > r.sent {
 		return g.now
 	}

@@ -23,9 +23,16 @@ type Client interface {
 	Gone() bool
 }
 
+// Presence is the connection of a caller over HTTP.
+type Presence interface {
+	// SeemsGone reports whether the caller has hung up, or has shut only its sending side, which looks the same.
+	SeemsGone() bool
+}
+
 // origin is where a request's reply goes. One of done, client and sender is set.
 type origin struct {
 	done              func(*wire.Reply)
+	presence          Presence // of done's caller, or nil
 	client            Client
 	sender, neighbour wire.Addr // another gateway, and the node that handed its frame over
 }

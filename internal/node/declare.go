@@ -42,7 +42,7 @@ func (n *node) declareInAll(request *wire.Request, firstLives []uint32, deadline
 		m := request.CloneVT()
 		m.FirstLife = firstLives[shard]
 		m.TimeoutMs = uint32(max(time.Until(deadline), time.Millisecond).Milliseconds()) // 0 is the longest
-		l.submit(m, func(reply *wire.Reply) {
+		l.submit(m, nil, func(reply *wire.Reply) {
 			replies[shard] = reply
 			waiting.Done()
 		})

@@ -22,7 +22,7 @@ on a machine with seven times as much work as cores, and none of 9 timed out.
 ## The cost
 
 A call whose client has hung up, and whose attempt was lost, no longer runs. Its client was already in doubt about it.
-Calls over HTTP, from hosts and from other datacenters are still repeated until their deadlines, as are those of a client that stays connected.
+Calls from hosts and from other datacenters are still repeated until their deadlines, as are those of a client that stays connected.
 
 ## A second way to the same repeats
 
@@ -44,7 +44,15 @@ These figures are from the test's last part alone, with six reads in each of six
 
 So few rounds cannot tell the builds' times apart. Only the count of repeats is clear.
 
+## Over HTTP
+
+When an attempt is overdue, the gateway now asks the caller's socket whether it has been shut. A caller that has shut only its sending side looks the same, and ending its call would fail every handler of over a second.
+So the call is awaited until its deadline, and is repeated only if its home names another generation. Such a caller now gets a timeout if its host drops the reply.
+The test is `TestACallOverHTTPIsAwaitedButNotRepeatedOnceItsCallerSeemsGone`.
+
 ## What remains
+
+A recalled call over HTTP is still repeated, since a caller that has only shut its side must outlast its host. `TestARecalledCallIsNotRepeatedForACallerOverHTTPWhoHasHungUp` is expected to fail.
 
 The read still waits for the calls that the host was sent before their clients hung up, so a machine that is starved enough can still fail the test.
 A gateway prices a call by its request, not by its reply, and its limiters learn of a queue from replies, of which such a host drops most. So it sends that host up to a thousand new calls a second.

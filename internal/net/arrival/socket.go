@@ -157,6 +157,9 @@ func (c *Conn) readError(cause error) error {
 // CloseWrite shuts down the sending side.
 func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
+// SeemsGone reports whether the peer will send no more.
+func (c *Conn) SeemsGone() bool { return hasHungUp(c.Conn.(*net.TCPConn)) }
+
 // Sending is the function of that name, for this connection.
 func (c *Conn) Sending() (acknowledged uint64, waiting bool) { return Sending(c.Conn) }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
@@ -68,7 +69,9 @@ func (b *logBuffer) String() string {
 	return b.text.String()
 }
 
-func (*door) Submit(_ *wire.Request, done func(*wire.Reply)) { done(new(wire.Reply)) }
+func (*door) Submit(_ *wire.Request, _ gateway.Presence, done func(*wire.Reply)) {
+	done(new(wire.Reply))
+}
 
 // dial returns a function that sends text on a new connection, and reads the status of one response.
 func (d *door) dial() func(text string) int {

@@ -41,7 +41,7 @@ func (h *handler) serveDeclareLost(w http.ResponseWriter, r *http.Request, _ tar
 	var c Confirmation
 	err := readOptions(w, r, &c)
 	if err == nil {
-		err = h.submit(&wire.Request{Op: wire.Op_DECLARE_LOST, Home: c.Name}).Error
+		err = h.submit(&wire.Request{Op: wire.Op_DECLARE_LOST, Home: c.Name}, nil).Error
 	}
 	if err != nil {
 		refuse(w, err)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/wire"
 )
@@ -25,7 +26,7 @@ type echo struct {
 	held        chan func() // takes the answers to calls of the method "hold"
 }
 
-func (e *echo) Submit(req *wire.Request, done func(*wire.Reply)) {
+func (e *echo) Submit(req *wire.Request, _ gateway.Presence, done func(*wire.Reply)) {
 	e.timeoutFrom.Store(req.TimeoutFrom)
 	answer := func() { done(&wire.Reply{Id: id, Host: req.Key, Generation: 1, Body: req.Body}) }
 	if req.Method == "hold" {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/tenant/auth"
@@ -82,7 +83,7 @@ func (b *hostileBackend) Restore(context.Context, *wire.Restore) (*wire.Restored
 	return nil, b.refuse(operated)
 }
 
-func (b *hostileBackend) Submit(m *wire.Request, done func(*wire.Reply)) {
+func (b *hostileBackend) Submit(m *wire.Request, _ gateway.Presence, done func(*wire.Reply)) {
 	b.keys = append(b.keys, m.Key)
 	done(wiretest.Spoil(b.Dice, &wire.Reply{Id: id, Body: m.Body}))
 }

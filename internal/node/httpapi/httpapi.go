@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/tenant/auth"
@@ -32,8 +33,8 @@ type Backend interface {
 	Roster
 	Framer
 	// Submit validates a request and carries it out. It calls done exactly once,
-	// within wire.MaxTimeout, from any goroutine; done does not block.
-	Submit(req *wire.Request, done func(*wire.Reply))
+	// within wire.MaxTimeout, from any goroutine; done does not block. presence may be nil.
+	Submit(req *wire.Request, presence gateway.Presence, done func(*wire.Reply))
 	// Stream is Submit for a call that streams. If the reply says Opened, receive then gets
 	// each part, and does not block; and flow, which neither of the two may call, answers them.
 	Stream(req *wire.Request, done func(reply *wire.Reply, flow func(*wire.Flow)), receive func(*wire.Part))
@@ -149,7 +150,7 @@ func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, o
 		return
 	}
 	repeats := req.FailsOver // req is the gateway's once it is submitted
-	reply := h.submit(req)
+	reply := h.submit(req, presenceOf(r))
 	if repeats && reply.Unsaved {
 		setHeader(w, "Berth-Unsaved", "true")
 	}
@@ -167,9 +168,9 @@ var mailboxes = sync.Pool{New: func() any {
 	return &mailbox{replies, func(reply *wire.Reply) { replies <- reply }}
 }}
 
-func (h *handler) submit(req *wire.Request) *wire.Reply {
+func (h *handler) submit(req *wire.Request, presence gateway.Presence) *wire.Reply {
 	box := mailboxes.Get().(*mailbox)
-	h.backend.Submit(req, box.deliver)
+	h.backend.Submit(req, presence, box.deliver)
 	reply := <-box.replies
 	mailboxes.Put(box)
 	return reply

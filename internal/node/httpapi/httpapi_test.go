@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
@@ -71,7 +72,7 @@ func (b *backend) Vouch(context.Context, Vouch) ([]string, *wire.Error) { return
 
 func (b *backend) FinishUpgrade(context.Context) ([]string, *wire.Error) { return nil, nil }
 
-func (b *backend) Submit(req *wire.Request, done func(*wire.Reply)) {
+func (b *backend) Submit(req *wire.Request, _ gateway.Presence, done func(*wire.Reply)) {
 	b.got = req
 	go done(b.reply)
 }

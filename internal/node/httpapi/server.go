@@ -17,6 +17,7 @@ import (
 
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/base/loop"
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/net/arrival"
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/tenant/auth"
@@ -166,6 +167,14 @@ func arrivalOf(r *http.Request) time.Duration {
 		return time.Duration(first)
 	}
 	return c.socket.Arrived() // it was pipelined, and read together with the request before
+}
+
+// presenceOf returns nil if the request's connection cannot tell.
+func presenceOf(r *http.Request) (presence gateway.Presence) {
+	if c := connOf(r); c != nil {
+		presence, _ = c.socket.(gateway.Presence)
+	}
+	return presence
 }
 
 // deductUpload is for a request that has been read whole.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/net/pki/pkitest"
 	"berth.dev/berth/internal/wire"
@@ -42,7 +43,7 @@ type submissions struct {
 	requests chan *wire.Request
 }
 
-func (s *submissions) Submit(req *wire.Request, done func(*wire.Reply)) {
+func (s *submissions) Submit(req *wire.Request, _ gateway.Presence, done func(*wire.Reply)) {
 	s.requests <- req
 	done(new(wire.Reply))
 }

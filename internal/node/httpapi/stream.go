@@ -155,7 +155,7 @@ func (h *handler) useTicket(r *http.Request, key string, due time.Time) *wire.Er
 		return wire.Errorf(wire.CodeStreamBroken, "the caller has gone")
 	}
 	timeout := uint32(min(max(time.Until(due).Milliseconds(), 1), maxTimeoutMs))
-	return h.submit(&wire.Request{Op: wire.Op_TICKET, Key: key, Body: ticket, TimeoutMs: timeout, Resumed: true}).Error
+	return h.submit(&wire.Request{Op: wire.Op_TICKET, Key: key, Body: ticket, TimeoutMs: timeout, Resumed: true}, nil).Error
 }
 
 // eventWriter writes server-sent events.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -103,9 +104,9 @@ func (b *ticketed) Stream(_ *wire.Request, done func(*wire.Reply, func(*wire.Flo
 	})
 }
 
-func (b *ticketed) Submit(req *wire.Request, done func(*wire.Reply)) {
+func (b *ticketed) Submit(req *wire.Request, _ gateway.Presence, done func(*wire.Reply)) {
 	time.Sleep(200 * time.Millisecond) // time for a reader that does not wait to answer the opening
-	b.backend.Submit(req, done)
+	b.backend.Submit(req, nil, done)
 }
 
 func TestOnlyTheCopyThatUsesItsTicketStartsAHandler(t *testing.T) {
