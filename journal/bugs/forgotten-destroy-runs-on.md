@@ -20,6 +20,8 @@ It ran the actor, and e could get the destroy decided behind its back.
 | A rejoin waits for everyone | Rejected. One absent datacenter would stop any that has had a power cut. |
 | An answer counts only if its sender has had a `Grant` from the asker since its own rejoin | Rejected. Two datacenters that lose power together could not count for each other, as `TestOnlyServingDatacentersMakeAQuorum` requires. |
 
+**A fault in the first version.** It also took over the position of the home's log that is saved with the marks. A home that had never sent that position there took it for a witness of a loss, after nothing but restarts. Two seeds of `TestEvacuation` showed that.
+
 **Cost.** `Surveyed` has two new fields, which earlier releases neither send nor read. If other homes' marks exceed 3 MiB they are left out, and that answer is no part of a quorum.
 
 **Tests.** `TestARejoinRelearnsTheMarksOfASilentHome` and `TestAnEndedLifeDoesNotCountTowardAMarksMajority`, each with a mutant. The explorer does not model marks, so the argument above is all that covers other orders.

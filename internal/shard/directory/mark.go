@@ -102,7 +102,7 @@ func (d *Directory) known(m *mark) bool {
 // has acknowledged its mark, so if it forgets the proposal, any quorum that it surveys can tell it which actors are in doubt.
 func (d *Directory) saveMarks(from *peer, m *wire.Grant) {
 	if saved := d.savedMarks(from); isNewer(m, saved) && (len(m.Marks) > 0 || len(saved.Marks) > 0) {
-		d.putMarks(from, m, m.Marks)
+		d.putMarks(from, &wire.Grant{Term: m.Term, Seq: m.Seq, Marks: m.Marks, LogHead: m.LogHead})
 	}
 }
 
@@ -116,8 +116,8 @@ func (d *Directory) savedMarks(of *peer) *wire.Grant {
 	return of.savedMarks
 }
 
-func (d *Directory) putMarks(of *peer, asOf *wire.Grant, keys []string) {
-	of.savedMarks = &wire.Grant{Term: asOf.Term, Seq: asOf.Seq, Marks: keys, LogHead: asOf.LogHead}
+func (d *Directory) putMarks(of *peer, marks *wire.Grant) {
+	of.savedMarks = marks
 	d.t.Put(lead.PeerMarks, of.marksKey(), of.savedMarks)
 }
 
@@ -146,12 +146,13 @@ func (d *Directory) relearnMarks(page *wire.Surveyed) {
 		if home == nil || shown.Grant == nil {
 			continue
 		}
-		saved := d.savedMarks(home)
-		keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Marks, shown.Grant.Marks))))
-		if isNewer(shown.Grant, saved) {
-			saved = shown.Grant
+		// It keeps its own LogHead. The home would take one that it has never sent here for proof that it had lost data.
+		merged := d.savedMarks(home).CloneVT()
+		merged.Marks = slices.Compact(slices.Sorted(slices.Values(append(merged.Marks, shown.Grant.Marks...))))
+		if isNewer(shown.Grant, merged) {
+			merged.Term, merged.Seq = shown.Grant.Term, shown.Grant.Seq
 		}
-		d.putMarks(home, saved, keys)
+		d.putMarks(home, merged)
 		d.t.FlushIfFull()
 	}
 }
