@@ -178,6 +178,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		}},
 		{"R8", "slow after a heal", func(r *Record, a []*Attempt) { a[8].Done += 5 * sec }},
 		{"R8", "never served again", func(r *Record, a []*Attempt) { refuse(a[11], "unavailable") }},
+		{"B6", "held at the end, though it had state", func(r *Record, a []*Attempt) {
+			held := *a[11]
+			held.Op, held.Sent, held.Wrote, held.Done = 99, held.Sent-2*ms, held.Sent-2*ms, held.Sent-ms
+			refuse(&held, "held_for_restore")
+			r.Attempts = slices.Insert(r.Attempts, 11, &held)
+		}},
 		{"T1", "an alarm never rang", func(r *Record, a []*Attempt) { write(r, "s").What = "add" }},
 		{"T1", "an alarm waited for a call", func(r *Record, a []*Attempt) { write(r, "s").At = 50 * sec }},
 		{"T2", "an early alarm", func(r *Record, a []*Attempt) { write(r, "s").At -= 200 * ms }},

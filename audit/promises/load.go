@@ -268,17 +268,34 @@ func (r *run) sweep(class string, from []string) {
 	for key := range keys {
 		all = append(all, key)
 	}
+	var held []string
+	mayBeHeld := class == "sweep" && r.mayHaveEmptied()
+	r.readAll(all, class, from, func(a *Attempt) bool {
+		if a.Code != "held_for_restore" || !mayBeHeld {
+			return a.ok() || !a.Retryable
+		}
+		r.locked(func() { held = append(held, a.Key) })
+		return true
+	})
+	if len(held) > 0 {
+		r.releaseEmptied(held, class, from)
+	}
+}
+
+// readAll reads each key until an answer is final, or its time is up.
+func (r *run) readAll(keys []string, class string, from []string, final func(*Attempt) bool) {
 	end := now() + 40*sec
-	each(all, func(key string) {
+	each(keys, func(key string) {
 		within(max(end-now(), ms), func() bool {
 			a := r.send(Attempt{Kind: "auth", Class: class, Key: key, DC: pick(from)})
 			if a.ok() {
 				a = r.send(Attempt{Kind: "get", Class: class, Key: key, Pin: a.ID, DC: pick(from)})
 			}
-			if !a.ok() && a.Retryable {
+			done := final(a)
+			if !done {
 				time.Sleep(sec)
 			}
-			return a.ok() || !a.Retryable
+			return done
 		})
 	})
 }

@@ -110,6 +110,23 @@ func (r *run) releasing(dc, from string) {
 	})
 }
 
+// mayHaveEmptied reports whether the run's losses may hold actors. With the standby on, that takes those of two datacenters.
+func (r *run) mayHaveEmptied() bool {
+	return len(r.rec.Lost) > 1 || len(r.rec.Lost) == 1 && !r.rec.Copied
+}
+
+// releaseEmptied does as the status must advise, for actors that are still held at the end. The verdict requires that each had nothing.
+func (r *run) releaseEmptied(held []string, class string, from []string) {
+	if !slices.ContainsFunc(r.problems(from[0]), func(p string) bool { return strings.Contains(p, "held for a restore") }) {
+		r.saw("R8", "%s is held, and the status does not say so", held[0])
+		return
+	}
+	for dc := range r.rec.Lost {
+		r.command("B6", "restore", "release", dc, "--dc", from[0])
+	}
+	r.readAll(held, class, from, func(a *Attempt) bool { return a.ok() || !a.Retryable })
+}
+
 // refused declares a datacenter lost while two of its nodes are down, and the rest run. That must be refused, and cost nothing.
 func refused(r *run, d T) {
 	o := r.begin(1)

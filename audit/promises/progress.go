@@ -85,6 +85,12 @@ func (v *verdict) progress() {
 		if v.counts["keys swept"]++; !served(last) {
 			v.fail(map[bool]string{true: "H5", false: "R8"}[strings.Contains(last.Detail, "is quarantined")], "a key was still not served when all faults had long ended", last)
 		}
+		if i := slices.IndexFunc(all, func(a *Attempt) bool { return a.Code == "held_for_restore" }); i >= 0 && last.ok() {
+			hadNothing := func(e *Exec) bool { return e.What == "told" && e.ID == last.ID && e.At > all[i].Sent && e.Due == 0 }
+			if !slices.ContainsFunc(v.Execs, hadNothing) {
+				v.fail("B6", "an actor was held though it had state", all[i], last)
+			}
+		}
 	}
 	if v.Problems != nil || v.Quiet != 0 {
 		told := slices.ContainsFunc(v.Execs, func(e *Exec) bool { return e.What == "told" && len(v.overwritesOf(e.ID)) == 0 })

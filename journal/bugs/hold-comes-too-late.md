@@ -42,3 +42,7 @@ A move takes their names along, and a backup counts the actor as missed. The sta
 `TestStartingAfresh` needs a seed in which the last release has an actor to wake. It looked just after the release, when that is nearly always over, and now looks just before.
 `TestARollbackKeepsAnArrivalOnlyIfItIsWhole`, `TestAMoveThatLostItsCopyIsALoss` and `TestAWatermarkFromAfterAFailoverDoesNotProveThatNothingWasSaved` woke such an actor at once. They now require the hold, release it, and go on as before.
 Two stories of `TestAFileIsKeptForAnActorThatHasMovedAndLostItsState` need a write before the release, so they start from the note that 0.2.0 would have left.
+
+**The audit** then failed in `losses`, `copiedlosses` and `copiedtwodisks`, whose operator never released an actor that a rollback had emptied. It now does so at the end, if the status asks for it, and each such actor must prove to have had nothing.
+With the standby on it releases only if two datacenters have lost data. The actors that were held there had never saved. A home's watermark stands still for 30 s after a rollback, while its recoveries wait for receipts, so it was from before the other datacenter's loss, and before those actors were made.
+To let the standby's later frames renew [that watermark](unseeded-standby-starts-actors-empty.md) was rejected: they do not show that the other datacenter had no copy before.
