@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/sdkcore/harness"
 	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestAHandlerWhoseLeaseEndedBeforeItStartedWaitsForAnother(t *testing.T) {
@@ -50,4 +51,45 @@ func TestAHandlerWhoseLeaseEndedBeforeItStartedWaitsForAnother(t *testing.T) {
 			}
 		})
 	}
+}
+
+// frozenState stops its process for longer than a lease while it is decoded.
+type frozenState struct{ N int }
+
+func (*frozenState) UnmarshalJSON(text []byte) error {
+	if string(text) == `"freeze"` {
+		time.Sleep(1400 * time.Millisecond)
+	}
+	return nil
+}
+
+func TestNoHandlerStartsAfterAFreezeThatOutlastsItsLease(t *testing.T) {
+	knownbug.Expect(t, "superseded-handler-starts", "it started with no lease")
+	synctest.Test(t, func(t *testing.T) {
+		var handler func()
+		began := time.Now()
+		kind := Spec[frozenState]{Name: "k", Methods: Methods[frozenState]{"m": func(*Context, *frozenState, []byte) ([]byte, error) {
+			if time.Since(began) > time.Second {
+				t.Error("it started with no lease")
+			}
+			return nil, nil
+		}}}
+		h, err := newHarnessed(harness.World{
+			Now: func() time.Duration { return time.Since(began) }, Wall: time.Now, Send: func(wire.Frame) {}, Go: func(f func()) { handler = f },
+		}, []Kind{kind})
+		if err != nil {
+			t.Fatal(err)
+		}
+		const key, id = "default/k/a", "aaaaaaaaaaaaaaaaaaaa"
+		for _, m := range []wire.Message{
+			&wire.Lease{Term: 1, Session: 1, Duration: int64(time.Second)},
+			&wire.State{Term: 1, Session: 1, Key: key, Id: id, Generation: 1, Entries: []*wire.Entry{{Key: []byte{wire.UserPrefix}, Value: []byte(`"freeze"`)}}},
+			&wire.Request{Op: wire.Op_CALL, Seq: 1, Key: key, Id: id, Generation: 1, Method: "m"},
+		} {
+			h.Do(func(core *host.Shard, now time.Duration) {
+				core.Receive(now, wire.Frame{From: wire.NodeAddr(0, 0), Body: m})
+			})
+		}
+		handler()
+	})
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
@@ -94,5 +95,28 @@ func TestAFounderOnAnExactImageGivesNoKeyASecondActor(t *testing.T) {
 	s, _ := forkInACut(t, 2)
 	if a, b := s.leaders[dcA].dir.Binding(grownKey), s.leaders[dcB].dir.Binding(grownKey); a != nil && b != nil && a.Id != b.Id {
 		t.Fatalf("one key has the actors %s and %s", a.Id, b.Id)
+	}
+}
+
+// Nothing reaches the founders, so the others go on without them, as after their retirement.
+func TestTwoFormerVotersOnImagesGiveNoKeyASecondActor(t *testing.T) {
+	knownbug.Expect(t, "retired-founders-serve-again", "one key has the actors")
+	s := growthStage{newStageOf(t, "ab", 1), t}
+	founded, images := s.cluster, []memory{s.copyDisk(dcA), s.copyDisk(dcB)}
+	s.addDatacenter()
+	s.addDatacenter()
+	s.askForVoters(newVoters)
+	s.awaitVoters(newVoters)
+	s.run(prologue)
+	s.cluster, s.drops = founded, func(f wire.Frame) bool { return oldVoters.Has(f.From.DC()) != oldVoters.Has(f.To.DC()) }
+	s.run(2 * remote)
+	s.restartOn(dcA, images[dcA])
+	s.restartOn(dcB, images[dcB])
+	s.run(2 * prologue)
+	s.claim(dcA)
+	s.claim(dcC)
+	s.run(time.Second)
+	if a, c := s.leaders[dcA].dir.Binding(grownKey), s.leaders[dcC].dir.Binding(grownKey); a != nil && c != nil && a.Id != c.Id && s.leaders[dcA].Waiting() == nil {
+		t.Fatalf("one key has the actors %s and %s", a.Id, c.Id)
 	}
 }

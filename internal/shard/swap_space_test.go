@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // trimmedPages is enough for a full disk to have a swap erase the staged pages that are in place.
@@ -85,7 +86,8 @@ func TestTheNextLeaderEndsASwapWhoseLastPageFilledTheDisk(t *testing.T) {
 	s.wantPages(0, trimmedPages)
 }
 
-func TestARecoveryWithNoRoomForBothStatesLeavesTheDiskToOthers(t *testing.T) {
+// newCrampedRecovery has an actor whose disks have gone back, and have room for one and a half of its states.
+func newCrampedRecovery(t *testing.T) (_ *swapStage, room *int) {
 	s := &swapStage{backupStage: newCopiedStage(t, swapPages)}
 	old, h := s.copyDisk(dcA), s.call(dcA)
 	s.write(h, 2, swapPages)
@@ -98,6 +100,21 @@ func TestARecoveryWithNoRoomForBothStatesLeavesTheDiskToOthers(t *testing.T) {
 	s.leadOn(t, dcA, old.data, true)
 	pages := swapPages * 3 / 2
 	s.limitDisk(&pages)
+	return s, &pages
+}
+
+func TestARecoveryNeedsRoomOnlyForTheStateThatItBrings(t *testing.T) {
+	knownbug.Expect(t, "recovery-needs-room-for-two", "a call gets .*disk_full")
+	s, _ := newCrampedRecovery(t)
+	s.run(time.Minute)
+	if err := s.tryCall(dcA, savedKey).Error; err != nil {
+		t.Fatalf("a call gets %v", err)
+	}
+	s.wantPages(2, swapPages)
+}
+
+func TestARecoveryWithNoRoomForBothStatesLeavesTheDiskToOthers(t *testing.T) {
+	s, pages := newCrampedRecovery(t)
 	for range 40 {
 		if s.run(time.Second); s.leaders[dcA].t.DiskSpace().RefusesGrowth() {
 			t.Fatal("disk full: it is taken by pages that cannot be used")
@@ -107,7 +124,7 @@ func TestARecoveryWithNoRoomForBothStatesLeavesTheDiskToOthers(t *testing.T) {
 		t.Fatalf("the call's error is %v", err)
 	}
 	s.wantPages(1, swapPages)
-	pages *= 2
+	*pages *= 2
 	s.run(receiptsExpire)
 	s.wantPages(2, swapPages)
 }

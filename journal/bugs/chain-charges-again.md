@@ -7,3 +7,5 @@ Found by an outside test of repeated work. An alarm called an order, which calle
 **The fix.** Notes are gone. Every call in the chain names the alarm, and [its receipt lasts until that is over](../repeated-work.md), which also has the cost.
 
 **The tests.** `TestAChainThatKeepsFailingBetweenTwoCallsChargesOnce`, and its like in `repeated-work.test.ts`.
+
+**Expected to fail,** for what is left: `TestWorkThatHasMetAnOldNodeFindsItsReceiptAfterAnHour`, for a call whose name a node of 0.2.0 has dropped.

@@ -14,3 +14,5 @@
 
 **Still open.** In the same case the lag now stays under about 6 s, 656 calls were answered, and the oldest lost write was 4.6 s old. But of the 734 that failed, some timed out and were not refused.
 Their host had admitted them before the pause, and their Saves waited there for a turn. A host would have to count that wait when it admits a call.
+
+**Expected to fail,** for what is left: `TestALargeWriteIsRefusedIfItsSaveCouldNotHaveItsTurnInTime`.

@@ -37,3 +37,5 @@ The list of expired slots is one slice, of 16 bytes for each Save in the last te
 **Tests.** `many_receipts_test.go` in `internal/sdkcore/host`, `many-receipts.test.ts`, and `TestReceiptsAreLoadedInSmallPages` in `internal/shard`.
 
 **Attacked.** In vain, by reading only, with one key in slots of different pages, a slot that is freed over two steps, and reused slots that come in no order. The TypeScript host visits every run at each expiry, and a wake can leave one run for each page, so that step still grows slowly with the receipts.
+
+**Expected to fail,** for what is left: "a wake does not grow with the receipts", which counts them in place of the time.

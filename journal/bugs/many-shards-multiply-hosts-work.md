@@ -46,3 +46,5 @@ A second reader found that the same eight shards took every turn while their lis
 It is in `internal/shard/lists_test.go`, and the earlier fixes' tests are in `program_test.go`. `TestATenantsHostsCannotMakeADatacenterOfManyShardsSeemDown` is the test of the table, and runs in the soak.
 It now passed four of four runs decided beforehand, under the race detector on three cores, though of a machine far less busy than the table's.
 The simulator's lists are short. With `longListBytes` set to 0, 500 mixed seeds passed.
+
+**Expected to fail,** for what is left: `TestOneHostsListsDoNotFillALinkBeforeAnUpgradeIsFinished`: 25 MiB in a second, at cluster version 1.

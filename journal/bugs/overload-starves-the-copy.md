@@ -35,3 +35,5 @@ It costs writers about half of the copy's rate while they are slowed, and a meth
 The tests are `slowing_test.go`, in `internal/shard` and `internal/sdkcore/host`, and `slowing.test.ts`.
 
 **Still open.** With that line, one rerun of the first case lost a write that was 7.4 s old. That is within the target of 10 s, but the case allows 5 s. It was not traced.
+
+**Expected to fail,** for what is left: `TestTheCopyOfSlowedWritersIsAtMostFiveSecondsBehind`. A small window stands in for the starved processor, so its cause may differ.

@@ -13,3 +13,5 @@ Its nodes have the same disks and files as the retirees, and get the same messag
 **Test.** `TestARetiredFounderOnItsOldDiskIsToldToStop`.
 
 **Cost.** In such a cluster, one attempt to connect each second, from each datacenter to each retired node's address, for good.
+
+**Expected to fail,** for what is left: `TestTwoFormerVotersOnImagesGiveNoKeyASecondActor`, in `internal/shard`.

@@ -27,3 +27,5 @@ It replaces an expected failure that asked a host to hold back an alarm whose Sa
 On real processes, with 3,000 writes of 16 KB a second offered over a link of four times the usual delay, the lag peaked at 3.7 s against 7.0 s. That was one run each, before the rule for `write_pause` changed.
 
 **Cost.** While a namespace is slowed, its deletes and hooks wait too, and so does a read behind its own actor's write. No format changes.
+
+**Expected to fail,** for what is left: `TestNoLocalWriteWaitsForItsCopy`.

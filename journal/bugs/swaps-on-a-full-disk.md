@@ -13,3 +13,5 @@ Now a recovery that is to be staged does not begin until the copy's stated size 
 To write in place would serve the actor, as it did before swaps, but would risk its only other state.
 
 **Tests.** `internal/shard/swap_space_test.go` has one for each. The first has a mutant.
+
+**Expected to fail,** for what is left: `TestARecoveryNeedsRoomOnlyForTheStateThatItBrings`.

@@ -39,3 +39,5 @@ A leader's answer waits for the sync in progress and then for its own. It is goo
 A node that is not current also drops its hosts' frames, so hosts that used to keep their leases now lose them. The fix is kept. Overlapping questions might allow commits of about 4 s, and have not been tried.
 
 **What held.** The same tester ran a build with the race detector under churn. In 11,424 writes, 12 revocations and 15,297 tries by revoked subjects there was no wrong answer.
+
+**Expected to fail,** for what is left: `TestSlowerCommitsDoNotMakeANodeRefuseTenants`, for slow disks.

@@ -15,6 +15,7 @@ import (
 	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // town is three datacenters of three nodes. One node is real, and has just started with old news. The others answer from Sets.
@@ -373,11 +374,19 @@ func TestANodeThatBelievesItLeadsShardZeroConfirmsThatShard(t *testing.T) {
 	}
 }
 
-func TestSlowCommitsDoNotMakeANodeRefuseTenants(t *testing.T) {
+func TestSlowCommitsDoNotMakeANodeRefuseTenants(t *testing.T) { wantTenantsLetIn(t, 2*time.Second) }
+
+// A commit waits for the sync in progress and then for its own, so this is a sync of 1.4 s.
+func TestSlowerCommitsDoNotMakeANodeRefuseTenants(t *testing.T) {
+	knownbug.Expect(t, "slow-disks-refuse-tenants", "it refuses tenants after")
+	wantTenantsLetIn(t, 2800*time.Millisecond)
+}
+
+func wantTenantsLetIn(t *testing.T, commit time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		a2, a3 := wire.NodeAddr(0, 1), wire.NodeAddr(0, 2)
 		w := newTown(t, false, false, []wire.Addr{a2, a3}, []wire.Addr{a2, a3})
-		w.slowDown(2*time.Second, a2)
+		w.slowDown(commit, a2)
 		w.await()
 		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
 			if !w.Current() {

@@ -8,6 +8,7 @@ import type { Host } from "../src/core/host.js";
 import { encodeSlot, slotKey } from "../src/core/slots.js";
 import { Storage } from "../src/core/storage.js";
 import { StateSchema } from "../src/wire/messages.js";
+import { knownBug } from "./known-bug.js";
 
 const [SLOTS, PER_SLOT, PER_PAGE] = [4000, 25, 100];
 const callIn = (slot: number, i: number) => `call-${slot}-${i}` as Bytes;
@@ -62,4 +63,9 @@ test("many receipts expire on time, and are freed in steps", () => {
   for (let slot = 0; slot < SLOTS; slot++) {
     equal(receipts.find(callIn(slot, PER_SLOT - 1), now)?.number, savedAtOf(slot) >= 250_000 ? slot : undefined);
   }
+});
+
+knownBug("many-receipts-never-wake", /a wake indexes 100000/, "a wake does not grow with the receipts", () => {
+  const indexed = load().added.reduce((sum, count) => sum + count);
+  ok(indexed <= 10_000, `a wake indexes ${indexed} receipts before the first call`);
 });
