@@ -87,3 +87,5 @@ Each run was the [shortened `region-loss.json`](recovering-quickly.md#a-quarter-
 
 With room it costs nothing that shows. The first pair lost a third of its cores to other tenants, and so was an unplanned trial with none. There the survivors' own calls stopped failing, though that run also had less steal.
 The price was the slowest orphan's call, which missed its 2 s. **Twice the usual p99 is still missed,** by four to eight times in the quiet runs.
+
+`TestEveryActorFailsOverInTimeThoughTheSurvivorsAreBusy` is expected to fail: while writes queue for 50 ms, under half of 1,000 called actors have a new home after 10 s. With no queue all have.

@@ -180,3 +180,19 @@ func TestAListOfDatacentersFailsUntilItIsMet(t *testing.T) {
 	w.run(0, set)
 	w.wantOnDisksOf(w.file(usEast, "stuck"), europe...)
 }
+
+func TestStateLeavesTheFilesOutsideAList(t *testing.T) {
+	soak(t)
+	knownBug(t, "moved-state-stays-in-files", "still in the files of us-east")
+	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, Standby: new(true)})
+	for _, dc := range []string{usEast, euWest, apNortheast} {
+		w.host(dc, dossier)
+	}
+	text := w.file(usEast, "early")
+	w.run(0, "namespace set default --datacenters eu-west,ap-northeast")
+	for end := time.Now().Add(time.Minute); slices.Contains(w.disksWith(text), usEast); time.Sleep(time.Second) {
+		if time.Now().After(end) {
+			t.Fatal("a minute after the list was met, the text is still in the files of us-east")
+		}
+	}
+}

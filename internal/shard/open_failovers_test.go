@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
+)
+
+// grow gives the actor so much more state, lets that be copied, and then limits every sender's window.
+func (s *failoverStage) grow(bytes, window int) {
+	h := s.first
+	for i := range bytes / (64 << 10) {
+		entries := make([]*wire.Entry, 64)
+		for j := range entries {
+			entries[j] = &wire.Entry{Key: fmt.Appendf(nil, "u%04d.%02d", i, j), Value: make([]byte, 1<<10)}
+		}
+		h.saves++
+		s.say(h, &wire.Save{Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves, Entries: entries})
+		s.run(10 * tick)
+	}
+	s.run(copyTime)
+	for _, l := range s.leaders {
+		l.LimitStandbyQueue(2 * window)
+	}
+}
+
+// wantCopiedWithin waits for what a replicated answer needs: the actor's state in a datacenter other than its home.
+func (s *failoverStage) wantCopiedWithin(limit time.Duration) {
+	s.Helper()
+	began := s.now
+	for copied := false; !copied; s.run(250 * time.Millisecond) {
+		if s.now-began > 2*time.Minute {
+			s.Fatal("never copied")
+		}
+		b := s.latest()
+		if home := s.leaders[b.Home]; !s.cut[b.Home] && s.tryCall(b.Home, savedKey).Error == nil {
+			home.home.Replicated.Standby.Await(b, func(ok bool) { copied = copied || ok })
+		}
+	}
+	if took := s.now - began; took > limit {
+		s.Fatalf("it could answer only after %v", took)
+	}
+}
+
+// The window is that of 120 shards in 4 GiB.
+func TestALargeActorsReplicatedCallsOutlastItsStandby(t *testing.T) {
+	knownbug.Expect(t, "lost-standby-fails-replicated-calls", "it could answer only after")
+	s := newFailoverStage(t)
+	s.grow(32<<20, 180<<10)
+	s.cut[s.standbyOf(dcA)] = true
+	s.put("two")
+	s.wantCopiedWithin(10 * time.Second)
+}
+
+// The window is that of a sender which shares a small queue with those of other lists.
+func TestASmallActorFailsOverInTimeWithTheSmallestWindow(t *testing.T) {
+	knownbug.Expect(t, "lists-shrink-the-window", "it could answer only after")
+	s := newFailoverStage(t)
+	s.grow(512<<10, 4<<10)
+	s.cut[dcA] = true
+	s.wantCopiedWithin(10 * time.Second)
+}
+
+func TestEveryActorFailsOverInTimeThoughTheSurvivorsAreBusy(t *testing.T) {
+	knownbug.Expect(t, "failover-misses-ten-seconds", `only \d+ of 1000 called actors`)
+	const actors = 1000
+	s, wait := newFailoverStage(t), 50*time.Millisecond
+	for i := range actors {
+		s.create(fmt.Sprint(kind, i), []*wire.Entry{{Key: []byte("u")}})
+	}
+	s.run(copyTime)
+	for dc := range wire.DC(len(s.leaders)) {
+		s.queueSaves(dc, &wait)
+	}
+	s.run(prologue)
+	caller, served := s.anyBut(), 0
+	s.cut[dcA] = true
+	for range 40 {
+		for i := range actors {
+			ask := &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: fmt.Sprint(kind, i)}
+			s.send(wire.Frame{From: wire.NodeAddr(caller, gatewayNode), To: wire.LeaderAddr(caller), Body: ask})
+		}
+		s.run(250 * time.Millisecond)
+	}
+	for i := range actors {
+		if s.leaders[caller].dir.Binding(fmt.Sprint(kind, i)).Home != dcA {
+			served++
+		}
+	}
+	if served < actors {
+		t.Fatalf("after 10 s, only %d of %d called actors have a new home", served, actors)
+	}
+}
