@@ -159,8 +159,10 @@ func TestStartingAfresh(t *testing.T) {
 // aboutAfresh tells the notes that TestStartingAfresh must reach.
 func aboutAfresh(note string) bool { return strings.Contains(note, "afresh") }
 
+// endedEarly is the note of a run whose history is not judged.
+const endedEarly = "sim: store: ended at a loss that nobody witnessed"
+
 func TestRealStore(t *testing.T) {
-	const endedEarly = "sim: store: ended at a loss that nobody witnessed"
 	seeds := min(seedsToRun(5), soakSeeds/10)
 	reached, ran := cover(t, seeds, inTurn(storeSeeds, 0, 0, 0, alarmSeeds, SocketSeeds, agentSeeds, deploySeeds, restoreSeeds),
 		required(t, func(note string) bool { return aboutTheStore(note) && note != endedEarly }))
@@ -417,7 +419,10 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int, failur
 	}
 	close(todo)
 	workers.Wait()
-	t.Logf("%d seeds, %d operations, %d failed", ran, ops, len(failures))
+	t.Logf("%d seeds, %d operations, %d failed, %d ended early", ran, ops, len(failures), reached[endedEarly])
+	if early := reached[endedEarly]; early > 3+ran/10 {
+		t.Errorf("%d of %d runs ended early, and were not judged", early, ran)
+	}
 	return reached, failures
 }
 
