@@ -41,12 +41,30 @@ func TestABusyActorServesSoonAfterAShortRollback(t *testing.T) {
 	s.wantServedWithin(10 * time.Second)
 }
 
-func TestARecoveryDoesNotWaitForAnEvacuatedDatacenter(t *testing.T) {
+func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
 	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
 	s := newCopiedStage(t, 1)
-	s.cut[s.evacuateStandby()] = true
+	s.cut[s.anyBut(s.standbyOf(dcA))] = true
 	s.destroyDatacenter(dcA, receiptsExpire)
 	s.wantServedWithin(time.Minute)
+}
+
+func TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo(t *testing.T) {
+	knownbug.Expect(t, "lag-hides-orphans", "wrong hold: .*held_for_restore")
+	s := newCopiedStage(t, 0)
+	s.getOrCreate(dcA, "blank")
+	standby := s.standbyOf(dcA)
+	adopter := s.anyBut(standby)
+	s.drops = func(f wire.Frame) bool {
+		_, watermarks := f.Body.(*wire.LostWatermarks)
+		return watermarks && f.To.DC() == adopter
+	}
+	s.destroyDatacenter(dcA, receiptsExpire)
+	s.run(10 * time.Second)
+	s.destroyDatacenter(standby, prologue)
+	if err := s.tryCall(adopter, kind+"blank").Error; err != nil {
+		t.Fatalf("wrong hold: %v", err)
+	}
 }
 
 func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {

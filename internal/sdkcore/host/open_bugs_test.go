@@ -2,7 +2,6 @@ package host
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -11,20 +10,6 @@ import (
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
 )
-
-func TestAnAnsweredCallDoesNotRunAgainAfterALossThatNobodySaw(t *testing.T) {
-	knownbug.Expect(t, "answered-call-runs-after-loss", "the answered call runs again")
-	s := awakeStory(t)
-	old, m := maps.Clone(s.disk), s.request("a")
-	s.edit(m, "ok", "n=1")
-	s.disk = old
-	s.restart()
-	repeat := s.request("a")
-	repeat.Repeat, s.running = true, nil
-	if s.hear(nodeA, repeat); s.running != nil {
-		t.Error("the answered call runs again")
-	}
-}
 
 func TestACallThatAnOldHostRetriedIsNotMadeAgainWithAnID(t *testing.T) {
 	knownbug.Expect(t, "named-call-beside-an-old-host", "it is debited again")
