@@ -19,7 +19,7 @@ Only proposers ask, so a stale answer costs time and never safety.
 - **Always demanding a live host.** A kind that has been retired everywhere could then never be evacuated, nor could actors be imported while hosts are stopped. So a host is demanded only if some datacenter in reach has one.
   A failover always demands one, since the silent home may have hosts. So does [a move of an actor that needs a version](bugs/host-restart-strands-evacuees.md).
 - **Leaving a lost datacenter's actor without a home until a host starts.** Its state would have one copy meanwhile. It takes a home by the catalog as a last resort.
-- **Asking the holder for an orphan's version before adopting.** That is a round trip in every failover. A proposer first tries the version that the home last announced. If no datacenter has that, a holder goes by its copy, and the others leave the actor to the holder.
+- **Asking the holder for an orphan's version before adopting.** That is a round trip in every failover. A proposer first tries the version that the home last announced, or with no copy [the newest in reach](bugs/failover-follows-the-homes-older-host.md). If no datacenter has that, a holder goes by its copy, and the others leave the actor to the holder.
 
 ## A wrong guess
 

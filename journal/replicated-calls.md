@@ -128,4 +128,4 @@ These attempts were in vain, on real processes:
 - A deploy added the option, and another dropped it during a cut. No message was lost or out of order. While any host announces the option, a cut stops the kind on all of them.
 - 12,000 replicated calls were made at the start of a cut. All failed as `not_replicated`, and no ordinary call failed or took over 0.15 s.
 
-One thing is left. The catalog forgets no method, so a kind that has dropped the option counts as replicated again while it has no host. Its inspections then fail in a cut.
+One thing was [fixed later](bugs/dropped-option-stays-replicated.md): a kind that had dropped the option counted as replicated again while it had no host.

@@ -144,3 +144,22 @@ func TestATaskThatIsDueLaterIsNotTakenForAnAlarm(t *testing.T) {
 		}
 	}
 }
+
+// The host's clock is right, so it ignores each ring until the alarm is due.
+func TestAnAlarmIsOnTimeThoughItsNodesClockIsAhead(t *testing.T) {
+	for name, setRight := range map[string]bool{"for good": false, "for a while": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newAlarmStage(t, 1)
+			s.due = s.now + 8*time.Second
+			s.setFor(kind+"0", s.due)
+			s.wallError = time.Hour
+			s.run(s.due - 100*tick - s.now)
+			if setRight {
+				s.wallError = 0
+			}
+			s.run(100 * tick)
+			clear(s.rungAt)
+			s.wantRung(t, time.Second, 1, 1)
+		})
+	}
+}

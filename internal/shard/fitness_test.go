@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // newUnevenStage has one actor in A, which has written on a host of version 2. B is its standby, and the first choice of every rule.
@@ -185,5 +186,75 @@ func TestAnActorThatWaitsToLeaveStaysWhileItsHostRestarts(t *testing.T) {
 				t.Errorf("stranded in %c", fiveNames[s.latest().Home])
 			}
 		})
+	}
+}
+
+// waitToLeave has an actor whose hosts have no version wait for an evacuation, and then stops the last of those.
+func waitToLeave(t *testing.T) *failoverStage {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	s.first = s.create(savedKey)
+	s.put("one")
+	s.replaceHosts(unfitHosts["no host"], dcB, dcC, dcD, dcE)
+	s.evacuateA()
+	s.run(5 * time.Second)
+	s.replaceHosts(unfitHosts["no host"], dcA)
+	return s
+}
+
+func TestAnActorWithNoHostVersionStaysWhileItsHostRestarts(t *testing.T) {
+	s := waitToLeave(t)
+	if s.run(20 * time.Second); s.latest().Home != dcA {
+		t.Fatalf("stranded in %c", fiveNames[s.latest().Home])
+	}
+	s.replaceHosts(func(h *host) { h.frozen = false }, dcD)
+	if s.run(5 * time.Second); s.latest().Home != dcD {
+		t.Errorf("once D has a host it is in %c", fiveNames[s.latest().Home])
+	}
+}
+
+func TestAnActorWithNoHostVersionStaysWhileItsHostAndItsLeaderRestart(t *testing.T) {
+	knownbug.Expect(t, "host-restart-strands-evacuees", "stranded in")
+	s := waitToLeave(t)
+	s.leadOn(t, dcA, s.copyDisk(dcA).data, false)
+	if s.run(20 * time.Second); s.latest().Home != dcA {
+		t.Errorf("stranded in %c", fiveNames[s.latest().Home])
+	}
+}
+
+func TestAFirstCallPicksNoHomeThatHasJustBeenCutOff(t *testing.T) {
+	for _, cut := range []wire.DC{dcB, dcC} {
+		t.Run(fiveNames[cut:cut+1], func(t *testing.T) {
+			t.Parallel()
+			s := newStageWithoutFailover(t)
+			s.listAll(inBC)
+			s.run(time.Second)
+			s.cut[cut] = true
+			for range 5 { // as a gateway repeats it
+				s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Create: true}})
+				s.run(time.Second)
+			}
+			if b := s.leaders[dcA].dir.Binding(savedKey); !b.Live() || b.Home == cut {
+				t.Errorf("its binding is %v", b)
+			}
+		})
+	}
+}
+
+func TestARequestedMoveWithNoPathInsideItsListStopsNothing(t *testing.T) {
+	t.Parallel()
+	s := newStageWithoutFailover(t)
+	s.listAll(1<<dcA | 1<<dcB)
+	s.run(time.Second)
+	s.create(savedKey)
+	generation := s.tryCall(dcA, savedKey).Generation
+	s.drops = func(f wire.Frame) bool { return f.Within() != 0 }
+	move := &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Version: 1, Home: dcB, Token: 7}
+	if answer := s.ask(dcA, move).(*wire.Answer); answer.Error.GetCode() != wire.CodeUnavailable || s.tryCall(dcA, savedKey).Generation != generation {
+		t.Errorf("it gets %v, and the actor then runs as %v", answer, s.tryCall(dcA, savedKey))
+	}
+	s.drops = nil
+	if s.ask(dcA, move); s.latest().Home != dcB {
+		t.Error("it does not move once it can")
 	}
 }

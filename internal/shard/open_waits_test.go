@@ -61,7 +61,6 @@ func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
 }
 
 func TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder(t *testing.T) {
-	knownbug.Expect(t, "failover-follows-the-homes-older-host", "stranded in c")
 	s := newUnevenStage(t, true)
 	s.replaceHosts(unfitHosts["older hosts"], dcA, dcC)
 	s.run(prologue)

@@ -34,3 +34,8 @@ func (f Frame) Within() Within {
 func ResidencyUnknown(namespace string) *Error {
 	return Errorf(CodeUnavailable, "this node has yet to hear which datacenters may hold the state of %s", namespace)
 }
+
+// NoPathWithin is the error for a move to a datacenter that is heard only through one outside the namespace's list.
+func NoPathWithin(datacenter string) *Error {
+	return Errorf(CodeUnavailable, "%s cannot be reached without a datacenter that is outside the list", datacenter)
+}

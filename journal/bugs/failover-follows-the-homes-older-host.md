@@ -1,11 +1,12 @@
 # Actors fail over to hosts too old to run them
 
-**This bug is open.** Found by an outside test of operations. A home was left with only an older host, and was then cut off. A caller's datacenter with that version adopted all 12 actors, which answered `no_host`, after the heal too.
+Found by an outside test of operations. A home was left with only an older host, and was then cut off. A caller's datacenter with that version adopted all 12 actors, which answered `no_host`, after the heal too.
 
-**Cause,** by reading only. `homeForOrphan` takes the home's last announced version for an upper bound.
+**Cause.** `homeForOrphan` takes the home's last announced version for an upper bound.
 
-**Left to try.** Go by the newest version that the home has ever announced.
+**Fix.** A datacenter with no copy cannot know the actor's version, so it proposes only a home with the newest version that is in reach and allowed. If none of those is fit, it leaves the actor to the holder, which goes by its copy as before.
+To go by the newest version that the home has ever announced lost: every shard would have to store that, for each kind and peer.
 
-**Test.** `TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder` shows it, and is expected to fail.
+**Cost.** In the midst of a deploy, more actors fail over to the datacenters that have it.
 
-**To try.** Have `lastHosts` first try the newest version anywhere, and keep the fallback on the holder.
+**Test.** `TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder`.

@@ -8,6 +8,8 @@
 
 **Cost.** To evacuate such actors of a retired kind, start a host for it, or destroy them.
 
-**What is left.** An actor whose hosts have no version still leaves while its kind runs nowhere, and then needs a host in its new home.
+**With no version.** Such actors may leave while their kind runs nowhere, or a retired kind would stop every evacuation. But a kind whose actors were waiting to leave while it had a host is not retired. A leader now remembers those for ten minutes (`shard/residency/inuse.go`), and meanwhile demands a live host for them too.
 
-**Test.** `TestAnActorThatWaitsToLeaveStaysWhileItsHostRestarts`.
+**What is left.** A new leader has forgotten, and an outage may be longer. The actor then leaves, and needs a host in its new home. Nothing tells a retired kind from one that is down but an operator's word, for which there is no command.
+
+**Tests.** `TestAnActorThatWaitsToLeaveStaysWhileItsHostRestarts` and `TestAnActorWithNoHostVersionStaysWhileItsHostRestarts`. `TestAnActorWithNoHostVersionStaysWhileItsHostAndItsLeaderRestart` is expected to fail.

@@ -11,6 +11,6 @@ The guarantees say that actors outside a new list go on serving until they have 
 | Wait longer after a move that has timed out | Rejected. It is simple, but each attempt still stops up to 128 actors of a shard for 7 s, and the command ends later after any passing fault. |
 | Send a probe that carries the list before stopping anything | Chosen (`shard/residency/probe.go`). The search waits at its actor for the answer. If it went on, a large shard's pause between passes would outlast each answer, and its last actor would never move. |
 
-**What is left.** A move that a caller asks for is not probed, and stops its actor once, for 7 s.
+**A move that a caller asks for** was at first not probed, and stopped its actor for 7 s. Now every move in a namespace with a list waits for a probe before it stops anything, and fails after 2 s without an answer. That costs a round trip, unless a probe was answered in the last 2 s. Its test is `TestARequestedMoveWithNoPathInsideItsListStopsNothing`.
 
 **Test.** `TestAnActorThatCannotMoveIntoAListGoesOnServing`, in `internal/shard`, failed before the fix. It now drops every frame that names the list, as the mesh does, and not only pages.

@@ -14,7 +14,7 @@ import (
 )
 
 // The catalog lists what each datacenter's hosts have ever run, so that a mistyped name or method creates nothing.
-// A method leaves it only when no host has that method, and another of its namespace needs the room.
+// A method leaves it only when no host has that method, and another of its namespace needs the room. But see Forget.
 
 // The whole catalog goes in one Renew (lists.go). It is bounded, or one namespace's hosts could make that too large
 // to send, and so end everybody's leases.
@@ -156,6 +156,18 @@ func (d *Directory) MakeRoom(methods []string) (rebuiltBytes int) {
 	slices.Sort(d.methods)
 	d.methodsSum = checksum(d.methods)
 	return c.total
+}
+
+// Forget takes an option that no host has out of the catalog.
+func (d *Directory) Forget(method string) {
+	i, known := slices.BinarySearch(d.methods, method)
+	if !known || d.catalogSize.users[method] > 0 {
+		return
+	}
+	d.catalogSize.remove(method)
+	d.t.Write(kv.Delete, lead.Catalog, method, nil, nil)
+	d.methods = slices.Concat(d.methods[:i], d.methods[i+1:]) // the old list may be in a Renew
+	d.methodsSum = checksum(d.methods)
 }
 
 // unused returns a namespace's methods that are not in use, longest first.

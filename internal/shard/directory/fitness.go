@@ -155,6 +155,9 @@ func (d *Directory) homeForOrphan(q *Query, b *wire.Binding) (wire.DC, *wire.Err
 	copied, hasCopy := d.CopiedVersion(b)
 	least, likely := max(b.HostVersion, copied), d.lastHosts(b)
 	n := Needs{Key: b.Key, HostVersion: max(least, likely.HostVersion), FailsOver: b.FailoverLease != 0, Host: Always}
+	if !hasCopy { // the home may have been left with older hosts than the actor has run on
+		n.HostVersion = max(n.HostVersion, d.newestWithinReach(b.Key))
+	}
 	n.HasTasks = func() bool { return !likely.PredatesTasks }
 	home, err := d.centralHome(n, except)
 	if err != nil && (hasCopy || d.orphan(b) || d.Failover.WouldHaveCopy(b)) { // or else a holder knows better
@@ -179,4 +182,14 @@ func (d *Directory) lastHosts(b *wire.Binding) *wire.Newest {
 		newest.HostVersion = max(newest.HostVersion, d.hostsIn(dc, kind).GetHostVersion())
 	}
 	return newest
+}
+
+// newestWithinReach returns the highest version of host for a key's actor, among the datacenters that could become its home.
+func (d *Directory) newestWithinReach(key string) (version uint64) {
+	for dc := range d.InReach().All() {
+		if d.NeedAllowed(dc, key) == nil {
+			version = max(version, d.hostsIn(dc, wire.KindOf(key)).GetHostVersion())
+		}
+	}
+	return version
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -61,6 +62,8 @@ type Query struct {
 	verified bool   // a majority has been asked
 	atLeast  uint64 // and showed this version to be decided or in flight
 	claimed  string // the ID that was proposed for this query
+
+	heard quorum.Set // the datacenters that have answered its reads
 }
 
 // AdoptionLimit paces the adoptions that queries cause.
@@ -164,6 +167,11 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 	}
 	if err := d.MayPropose(q.Key); err != nil {
 		q.fail(err)
+		return
+	}
+	if home != q.Home && home != d.t.DC() && !q.heard.Has(home) {
+		// It may have been cut off too lately to be missed. Nobody asked for that home, and the key would be tied to it until the heal.
+		d.readWith(q, quorum.Of(home))
 		return
 	}
 	q.claimed = wire.NewID(d.t.Random)

@@ -13,17 +13,21 @@ import (
 type read struct {
 	query    *Query
 	answered quorum.Set
+	needed   quorum.Set // beside a majority
 	expiry   timer.Timer
 }
 
-func (d *Directory) read(q *Query) {
+func (d *Directory) read(q *Query) { d.readWith(q, 0) }
+
+// readWith is a read that also waits for some datacenters.
+func (d *Directory) readWith(q *Query, needed quorum.Set) {
 	if err := d.NeedMajority(); err != nil {
 		q.fail(err)
 		return
 	}
 	d.t.Note(event.ReadFromMajority)
 	d.readSeq++
-	seq, r := d.readSeq, &read{query: q}
+	seq, r := d.readSeq, &read{query: q, needed: needed}
 	d.reads[seq] = r
 	r.expiry.Fire = func() { delete(d.reads, seq) }
 	d.t.Timers.Set(&r.expiry, q.Expires)
@@ -70,10 +74,10 @@ func (d *Directory) count(from wire.DC, m *wire.ReadResult) {
 	}
 	r.answered = r.answered.With(from)
 	// Its own answer shows that this leader is not deposed. One that is may have slept through a whole change of voters.
-	if r.answered.Has(d.t.DC()) && d.consensus.Voters.Quorum(r.answered) {
+	if r.answered.Has(d.t.DC()) && d.consensus.Voters.Quorum(r.answered) && r.needed&^r.answered == 0 {
 		delete(d.reads, m.Seq)
 		d.t.Timers.Stop(&r.expiry)
-		q.verified = true
+		q.verified, q.heard = true, q.heard|r.answered
 		d.advance(q)
 	}
 }

@@ -151,8 +151,29 @@ func (h *Home) Change(request Change) {
 	h.enter(c, marking)
 	h.dir.Mark(key, func() {
 		// A mark outlives a change that is rolled back while another version, such as a failover, is in flight.
-		if h.changes[key] == c && !beginPrecopy(h, c) {
-			h.stop(c)
+		if h.changes[key] == c {
+			c.oncePathIsOpen(h, func() {
+				if !beginPrecopy(h, c) {
+					h.stop(c)
+				}
+			})
+		}
+	})
+}
+
+// oncePathIsOpen keeps a move from stopping its actor if the target is heard only through a datacenter that may not relay its state.
+func (c *change) oncePathIsOpen(h *Home, next func()) {
+	if c.Op != wire.Op_MOVE || c.Target == h.t.DC() || c.within == 0 {
+		next()
+		return
+	}
+	h.Probe(c.Target, c.within, func(open bool) {
+		switch {
+		case h.changes[c.Binding.Key] != c:
+		case open:
+			next()
+		default:
+			c.giveUpMove(h, wire.NoPathWithin(h.t.Cluster.Datacenters[c.Target].Name))
 		}
 	})
 }

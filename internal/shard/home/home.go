@@ -33,6 +33,8 @@ type Home struct {
 
 	// Keep is offered the state of an actor that has left, and reports whether it has taken it over. See standby.Holder.Keep.
 	Keep func(old, next *wire.Binding, state states.Whole, lastGeneration, hostVersion uint64) bool
+	// Probe is residency.Keeper.OncePathIsKnown.
+	Probe func(to wire.DC, within wire.Within, then func(open bool))
 
 	t      *lead.Term
 	dir    *directory.Directory

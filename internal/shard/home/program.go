@@ -202,6 +202,7 @@ func (all *programs) end(s *session) {
 	}
 	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })
 	for _, kind := range p.runs.kinds {
+		h.Replicated.forgetIfDropped(kind)
 		h.mayReturn[kind] = h.t.Now + sessionLength
 	}
 	all.unlist(p)

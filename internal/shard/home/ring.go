@@ -31,9 +31,11 @@ const (
 	rearTurn  = 32
 
 	// A ring is repeated after firstRepeat, since the host's clock may be a little behind, and then after twice as long each time.
+	// That stops at 0.8 s. If this node's clock is far ahead, the alarm is as late as the wait in which it falls due.
 	firstRepeat = 25 * time.Millisecond
-	recentTries = 2 // 75 ms: after that it is taken for a slow hook, and leaves the window
-	maxTries    = 9 // 13 s: longer than a hook may run, or a dead host go unnoticed
+	doublings   = 5
+	recentTries = 2  // 75 ms: after that it is taken for a slow hook, and leaves the window
+	maxTries    = 20 // 13 s: longer than a hook may run, or a dead host go unnoticed
 	rearPause   = 2 * time.Second
 
 	// glanceEvery is how soon a step of the wall clock is noticed.
@@ -291,7 +293,7 @@ func (h *Home) ring(r *ring) {
 	default:
 		if r.generation != 0 {
 			h.NoteUnanswered(b, r.generation)
-			h.NoteOverdue(b, r.generation, firstRepeat<<r.tries-firstRepeat) // the sum of its waits
+			h.NoteOverdue(b, r.generation, timeForTries(r.tries))
 		}
 		route, err := h.wake(b, nil, 0)
 		_, withdrawing := h.withdrawals[key]
@@ -314,8 +316,13 @@ func (h *Home) ring(r *ring) {
 	}
 }
 
+// timeForTries is the sum of the waits that follow so many tries.
+func timeForTries(tries int) time.Duration {
+	return firstRepeat<<min(tries, doublings) - firstRepeat + time.Duration(max(0, tries-doublings))*(firstRepeat<<doublings)
+}
+
 func (h *Home) tryAgain(r *ring) {
-	h.t.Timers.Set(&r.repeat, h.t.Now+firstRepeat<<r.tries)
+	h.t.Timers.Set(&r.repeat, h.t.Now+timeForTries(r.tries+1)-timeForTries(r.tries))
 	h.setTries(r, r.tries+1)
 }
 

@@ -56,12 +56,13 @@ type Keeper struct {
 	searches []*search             // one for each namespace whose list is not met, in turn
 	moving   map[string]time.Duration
 	probes   probes
+	inUse    kindsInUse
 	step     timer.Timer
 }
 
 // Open takes up the searches that earlier leaders have not finished.
 func Open(t *lead.Term, dir *directory.Directory) *Keeper {
-	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}}
+	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}, inUse: kindsInUse{}}
 	k.step.Fire = k.takeStep
 	for _, namespace := range t.Residencies() {
 		if r := t.Residency(namespace); !r.Met {
@@ -184,8 +185,11 @@ func (k *Keeper) moveExcept(b *wire.Binding, refused quorum.Set, failed func(*wi
 		}})
 		return true
 	}
-	target, err := k.dir.NearestHome(k.Needs(b), refused)
+	target, err := k.dir.NearestHome(k.inUse.amend(k.t.Now, k.Needs(b)), refused)
 	if err != nil {
+		if kind := wire.KindOf(b.Key); k.dir.HasHost(kind) {
+			k.inUse[kind] = k.t.Now
+		}
 		if refused.Len() == 1 { // or else it has been told why
 			failed(err)
 		}
@@ -194,7 +198,7 @@ func (k *Keeper) moveExcept(b *wire.Binding, refused quorum.Set, failed func(*wi
 	if open, pending := k.probes.check(k.t, path{target, k.t.StandbyOf(wire.NamespaceOf(b.Key)).Within}); pending {
 		return false
 	} else if !open {
-		failed(wire.Errorf(wire.CodeUnavailable, "%s cannot be reached without a datacenter that is outside the list", k.t.Cluster.Datacenters[target].Name))
+		failed(wire.NoPathWithin(k.t.Cluster.Datacenters[target].Name))
 		return k.moveExcept(b, refused.With(target), failed)
 	}
 	k.t.Note("began to move an actor into its namespace's datacenters")

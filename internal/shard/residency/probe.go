@@ -3,6 +3,7 @@ package residency
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -23,6 +24,8 @@ type probe struct {
 	openUntil time.Duration
 	askedAt   time.Duration // when the first question since the last answer was sent, or 0
 	againAt   time.Duration
+	waiting   []func(open bool) // as many as the home has changes
+	giveUp    timer.Timer
 }
 
 // probes has one entry for each list and target that this leader has tried.
@@ -51,5 +54,30 @@ func (k *Keeper) OnProbe(from wire.DC, m *wire.ListProbe) {
 		k.t.SendNow(wire.LeaderAddr(from), &wire.ListProbe{Datacenters: m.Datacenters, Answered: true})
 	} else if p := k.probes[path{from, wire.Within(m.Datacenters)}]; p != nil {
 		p.openUntil, p.askedAt = k.t.Now+probeLife, 0
+		p.release(k.t, true)
+	}
+}
+
+// OncePathIsKnown says, now or within probeLife, whether the state of namespaces with a list can get to a datacenter.
+func (k *Keeper) OncePathIsKnown(to wire.DC, within wire.Within, then func(open bool)) {
+	way := path{to, within}
+	if open, _ := k.probes.check(k.t, way); open {
+		then(true)
+		return
+	}
+	p := k.probes[way]
+	if p.waiting = append(p.waiting, then); len(p.waiting) == 1 {
+		p.giveUp.Fire = func() { p.release(k.t, false) }
+		k.t.Timers.Set(&p.giveUp, k.t.Now+probeLife)
+	}
+}
+
+func (p *probe) release(t *lead.Term, open bool) {
+	waiting := p.waiting
+	p.waiting = nil
+	t.Timers.Stop(&p.giveUp)
+	for _, then := range waiting {
+		then(open)
+		t.FlushIfFull()
 	}
 }
