@@ -26,6 +26,6 @@ Each actor keeps the test that it had, applied to its own namespace.
 
 ## What it costs
 
-Up to 16 names in each Renew and Grant, and up to 64 namespaces in a Renew while they are behind. Past either bound the old rule applies, which is safe.
+Up to 16 names in each Renew and Grant, past which the old rule applies, which is safe. Renews also list the namespaces that are behind, [64 in each on average](bugs/many-lagging-namespaces.md).
 Names by namespace wait for cluster version 3, since a leader of 0.2.0 would acknowledge a name for all, and leave an earlier scope on disk.
 The first replicated write of a listed namespace in a shard may wait one more round trip.

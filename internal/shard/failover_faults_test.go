@@ -398,3 +398,20 @@ func TestAWatermarkThatRoseAfterAFailoverDoesNotProveThatNothingWasSaved(t *test
 		}
 	}
 }
+
+// Its commits take 0.4 s, and whatever room one makes is taken at once.
+func TestAHomeWhoseStoreIsFarBehindKeepsItsLease(t *testing.T) {
+	s := newFailoverStage(t)
+	term, until := s.leaders[dcA].t, s.now+12*time.Second
+	s.commitDelay = 400 * tick
+	s.homeEvery(tick, func() {
+		for s.now < until && !term.Congested() {
+			term.Confirm(func() {})
+		}
+	})
+	for s.now < until+3*time.Second {
+		if s.run(100 * tick); s.leaders[dcA].dir.Failover.NeedLease(s.latest()) != nil || s.latest().Version != 1 {
+			t.Fatalf("load alone has cost it its lease, with %v to go", until-s.now)
+		}
+	}
+}

@@ -167,3 +167,27 @@ func TestANamespaceThatIsBehindStaysInDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestManyNamespacesThatCannotBeCopiedKeepNoOtherFromFailingOver(t *testing.T) {
+	s := &tenantStage{failoverStage: newFailoverStage(t)}
+	namespaces, methods := []*wire.Namespace{{Name: "default", Standby: wire.StandbyOn, StandbyVersion: s.standbyVersion}}, []string{}
+	for i := range 200 {
+		name := fmt.Sprint("tenant", i)
+		namespaces = append(namespaces, &wire.Namespace{Name: name, Standby: wire.StandbyOn, StandbyVersion: 1, Datacenters: 1<<dcA | 1<<dcE, DatacentersVersion: 1})
+		methods = append(methods, name+"/seat/add")
+	}
+	for dc, settings := 0, wire.NewStandbySettings(namespaces...); dc < len(s.standby); dc++ {
+		s.standby[dc] = settings
+	}
+	s.say(&host{addr: wire.HostAddr(100), dc: dcA}, &wire.Heartbeat{Methods: methods})
+	s.run(time.Second)
+	for _, n := range namespaces[1:] {
+		s.beginCreates(n.Name+"/seat/", 1)
+	}
+	s.run(5 * time.Second)
+	s.destroyDatacenter(dcE, prologue)
+	s.run(8 * time.Second)
+	s.electOn(dcC, s.disk(dcC))
+	s.run(prologue)
+	s.wantFailover()
+}

@@ -80,3 +80,20 @@ func TestAnActorWithNoReplicatedCallServesThoughManyOfItsKindHaveHadOne(t *testi
 	s.nameActors(600)
 	s.wantALocalActorToServeWithoutTheStandby()
 }
+
+// The first read is one that a gateway has repeated, as it does after a second.
+func TestAReadDoesNotWaitForTheCopyOfAnothersFence(t *testing.T) {
+	knownbug.Expect(t, "slow-read-stops-reads-in-a-cut", "the next read waits")
+	s := newReplicatedStage(t, 1)
+	route := s.route("k")
+	s.withholdCopies()
+	s.seq++
+	s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), Body: &wire.Request{
+		Seq: s.seq, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation, Method: "get", IdempotencyKey: "slow", Repeat: true,
+	}})
+	s.run(100 * tick)
+	seq := s.begin(route, "get")
+	if s.run(time.Second); s.replies[seq] == nil {
+		t.Error("the next read waits, though nothing has written")
+	}
+}

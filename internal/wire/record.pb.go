@@ -2220,10 +2220,8 @@ type FailoverHome struct {
 	HoldersSince uint64 `protobuf:"varint,6,opt,name=holders_since,json=holdersSince,proto3" json:"holders_since,omitempty"`
 	HoldersLease uint64 `protobuf:"varint,7,opt,name=holders_lease,json=holdersLease,proto3" json:"holders_lease,omitempty"`
 	// The last of its leases from which an actor is known to have failed over. Word of that lease's end may come later.
-	LeftLease    uint64              `protobuf:"varint,8,opt,name=left_lease,json=leftLease,proto3" json:"left_lease,omitempty"`
-	HoldersApart []*NamespaceHolders `protobuf:"bytes,9,rep,name=holders_apart,json=holdersApart,proto3" json:"holders_apart,omitempty"`
-	// That home's last word that it had the state of all namespaces copied but a few.
-	PartlyCopied  *PartlyCopied `protobuf:"bytes,10,opt,name=partly_copied,json=partlyCopied,proto3" json:"partly_copied,omitempty"`
+	LeftLease     uint64              `protobuf:"varint,8,opt,name=left_lease,json=leftLease,proto3" json:"left_lease,omitempty"`
+	HoldersApart  []*NamespaceHolders `protobuf:"bytes,9,rep,name=holders_apart,json=holdersApart,proto3" json:"holders_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2317,13 +2315,6 @@ func (x *FailoverHome) GetLeftLease() uint64 {
 func (x *FailoverHome) GetHoldersApart() []*NamespaceHolders {
 	if x != nil {
 		return x.HoldersApart
-	}
-	return nil
-}
-
-func (x *FailoverHome) GetPartlyCopied() *PartlyCopied {
-	if x != nil {
-		return x.PartlyCopied
 	}
 	return nil
 }
@@ -2710,7 +2701,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\aR\x05kinds\x12\x1b\n" +
 	"\tall_kinds\x18\x03 \x01(\bR\ballKinds\x12\x18\n" +
-	"\aholders\x18\x04 \x01(\rR\aholders\"\xad\x03\n" +
+	"\aholders\x18\x04 \x01(\rR\aholders\"\xf6\x02\n" +
 	"\fFailoverHome\x12.\n" +
 	"\x06actors\x18\x01 \x03(\v2\x16.berth.v1.LeasedActorsR\x06actors\x12\x16\n" +
 	"\x06upsets\x18\x02 \x01(\x04R\x06upsets\x12*\n" +
@@ -2721,9 +2712,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rholders_lease\x18\a \x01(\x04R\fholdersLease\x12\x1d\n" +
 	"\n" +
 	"left_lease\x18\b \x01(\x04R\tleftLease\x12?\n" +
-	"\rholders_apart\x18\t \x03(\v2\x1a.berth.v1.NamespaceHoldersR\fholdersApart\x12;\n" +
-	"\rpartly_copied\x18\n" +
-	" \x01(\v2\x16.berth.v1.PartlyCopiedR\fpartlyCopied\"J\n" +
+	"\rholders_apart\x18\t \x03(\v2\x1a.berth.v1.NamespaceHoldersR\fholdersApartJ\x04\b\n" +
+	"\x10\v\"J\n" +
 	"\x10NamespaceHolders\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\aholders\x18\x02 \x01(\rR\aholders\"\x93\x01\n" +
@@ -2795,12 +2785,11 @@ var file_berth_v1_record_proto_depIdxs = []int32{
 	19, // 10: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
 	26, // 11: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
 	24, // 12: berth.v1.FailoverHome.holders_apart:type_name -> berth.v1.NamespaceHolders
-	25, // 13: berth.v1.FailoverHome.partly_copied:type_name -> berth.v1.PartlyCopied
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }

@@ -653,7 +653,6 @@ func (m *FailoverHome) CloneVT() *FailoverHome {
 	r.HoldersSince = m.HoldersSince
 	r.HoldersLease = m.HoldersLease
 	r.LeftLease = m.LeftLease
-	r.PartlyCopied = m.PartlyCopied.CloneVT()
 	if rhs := m.Actors; rhs != nil {
 		tmpContainer := make([]*LeasedActors, len(rhs))
 		for k, v := range rhs {
@@ -2688,16 +2687,6 @@ func (m *FailoverHome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PartlyCopied != nil {
-		size, err := m.PartlyCopied.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x52
-	}
 	if len(m.HoldersApart) > 0 {
 		for iNdEx := len(m.HoldersApart) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HoldersApart[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3695,10 +3684,6 @@ func (m *FailoverHome) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.PartlyCopied != nil {
-		l = m.PartlyCopied.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8781,42 +8766,6 @@ func (m *FailoverHome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HoldersApart = append(m.HoldersApart, &NamespaceHolders{})
 			if err := m.HoldersApart[len(m.HoldersApart)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PartlyCopied", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.PartlyCopied == nil {
-				m.PartlyCopied = &PartlyCopied{}
-			}
-			if err := m.PartlyCopied.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

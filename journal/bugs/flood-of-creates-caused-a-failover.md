@@ -14,7 +14,10 @@ Each failover is now logged with its shard, home and reason, as is a home's stop
 Setup now ends by finding each actor that can fail over, moves back those that have left, and says so in the report. The check is unchanged.
 With a home frozen for 7 s during a small setup, 80 actors were moved back, and there was no violation. No automatic test does that.
 
-**What is left.** A leader whose store is far behind still drops those frames, since it could not answer them before a commit anyway. A failover from a full inbox was not reproduced on one machine.
+**A third cause.** A leader whose store was far behind dropped those frames, on the guess that it could not use them before a commit anyway. But under a flood it is nearly always that far behind, though it commits all the time.
+With commits of 0.4 s it lost its lease within 3 s. It now takes them as it does hosts' heartbeats.
+
+**What is left.** A failover from a full inbox was not reproduced on one machine.
 In the same setup a leader of us-west took over 3 s to begin serving after a handover, and its hosts' leases lapsed. That was not looked into, and a silence so long can cause a failover too.
 
-**Tests.** `TestAFloodOfClaimsCostsNoLease`, with the mutant `leases_wait_behind_claims`, and `TestAFailoverIsLoggedOnceWithItsReason`.
+**Tests.** `TestAFloodOfClaimsCostsNoLease`, with the mutant `leases_wait_behind_claims`, `TestAHomeWhoseStoreIsFarBehindKeepsItsLease`, and `TestAFailoverIsLoggedOnceWithItsReason`.

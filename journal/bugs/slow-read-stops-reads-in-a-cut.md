@@ -7,4 +7,6 @@ Those runs came before [another fix](replicated-read-has-one-copy.md), since whi
 
 **Left to try.** Let a read's reply leave without waiting for the copy of a Save that holds only a fence. A repeat after a failover would then need another way to be stopped. That has not been tried.
 
-**Test.** None yet.
+The slow read itself must wait: if it were answered and its home then failed over, a late attempt could write. Only the reads after it could be spared, for the 2 s until they stop anyway. Both SDKs' hosts release results in the order of their Saves, so each would need a second line for reads.
+
+**Test.** `TestAReadDoesNotWaitForTheCopyOfAnothersFence` shows the second half, and is expected to fail.

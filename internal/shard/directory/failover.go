@@ -60,6 +60,7 @@ type failoverLease struct {
 	key    string
 	ending *wire.Binding // the last version of that, or nil
 	saved  wire.FailoverHome
+	partly *wire.PartlyCopied // that home's last word that it had all namespaces copied but some, or nil
 
 	grantedUntil  time.Duration // by this shard
 	withheldUntil time.Duration // it grants no more, so as to be free to vote
@@ -158,7 +159,7 @@ func (f *Failover) fill(m *wire.Renew) *wire.Renew {
 	number := f.of(f.d.t.DC()).number()
 	if uncopied, known := f.uncopied(); known && len(uncopied) == 0 {
 		m.CopiedUnder = number
-	} else if known && len(uncopied) <= maxUncopiedNamed {
+	} else if known && f.timeToName(len(uncopied)) {
 		m.PartlyCopiedUnder, m.UncopiedNamespaces = number, uncopied
 	}
 	if asks := f.asks(); asks || f.suspects != 0 {

@@ -200,7 +200,7 @@ func (f *Failover) needCopies(b *wire.Binding) *wire.Error {
 		why = "the newest copy of its state may be in " + d.t.Cluster.List(wire.Within(missing)) + ", which cannot be reached either"
 	} else if !d.t.StandbyOf(namespace).On {
 		why = "its namespace has no standby"
-	} else if f.inDoubt(b.Home, namespace) && has(f.of(b.Home).saved.PartlyCopied.GetUncopiedNamespaces(), namespace) {
+	} else if f.inDoubt(b.Home, namespace) && has(f.of(b.Home).partly.GetUncopiedNamespaces(), namespace) {
 		why = "it has yet to copy that namespace's state again" // the lease has ended for another's sake
 	} else {
 		return nil

@@ -15,7 +15,16 @@ import (
 // So each of those *upsets* puts the home's copies in doubt, until the home says that it has copied everything again.
 // It may leave some namespaces out of that word, so that one which cannot be copied keeps no other from failing over.
 
-func (f *Failover) load(l *failoverLease) { f.d.t.Get(lead.Progress, l.key, &l.saved) }
+// partlySuffix names a record apart, since that may be long, and the other is saved with each binding.
+const partlySuffix = "/partly"
+
+func (f *Failover) load(l *failoverLease) {
+	f.d.t.Get(lead.Progress, l.key, &l.saved)
+	if partly := new(wire.PartlyCopied); f.d.t.Get(lead.Progress, l.key+partlySuffix, partly) {
+		l.partly = partly
+	}
+}
+
 func (f *Failover) save(l *failoverLease) { f.d.t.Put(lead.Progress, l.key, &l.saved) }
 
 // onBinding is part of the batch that saves any binding. The old one may be nil.
@@ -84,8 +93,13 @@ func (f *Failover) upsets(home wire.DC) uint64 {
 	return uint64(f.d.own().Life) + sumOf(f.d.firstLife) - uint64(f.d.firstLife[home])
 }
 
-// maxUncopiedNamed bounds the namespaces that a Renew leaves out. With more, it says that none is copied.
-const maxUncopiedNamed = 64
+// namesPerRenew is how many namespaces a Renew leaves out, on average. A longer list goes in only some.
+const namesPerRenew = 64
+
+// timeToName reports whether a Renew may now have a list of so many namespaces. Shards take turns.
+func (f *Failover) timeToName(namespaces int) bool {
+	return namespaces <= wire.MaxNamespaces && (int(f.d.t.Now/renewEvery)+int(f.d.t.Shard))%(1+(namespaces-1)/namesPerRenew) == 0
+}
 
 // copiedState is how far this home has come with copying its state since the last upset anywhere.
 type copiedState struct {
@@ -126,16 +140,16 @@ func (f *Failover) mayHaveActors(namespace string) bool {
 // noteCopied takes a Renew that was admitted, and whose sender therefore knew of this shard's life.
 func (f *Failover) noteCopied(home wire.DC, m *wire.Renew) {
 	l, upsets := f.of(home), f.upsets(home)
-	switch partly := l.saved.PartlyCopied; {
+	switch partly := l.partly; {
 	case l.saved.Upsets == upsets || sumOf(m.FirstLives) != sumOf(f.d.firstLife):
 	case m.CopiedUnder != 0:
 		l.saved.Upsets, l.saved.CopiedFromLease, l.saved.CopiedFromLife = upsets, max(m.CopiedUnder, l.number()), f.d.firstLife[home]
 		f.save(l)
 	case m.PartlyCopiedUnder != 0 && (partly.GetUpsets() != upsets || fewerOf(partly.UncopiedNamespaces, m.UncopiedNamespaces)):
-		l.saved.PartlyCopied = &wire.PartlyCopied{
+		l.partly = &wire.PartlyCopied{
 			Upsets: upsets, FromLease: max(m.PartlyCopiedUnder, l.number()), FromLife: f.d.firstLife[home], UncopiedNamespaces: m.UncopiedNamespaces,
 		}
-		f.save(l)
+		f.d.t.Put(lead.Progress, l.key+partlySuffix, l.partly)
 	}
 }
 
@@ -147,7 +161,7 @@ func fewerOf(was, now []string) bool {
 // copiedFrom returns the lease and the life from which a home's word holds that it has copied a namespace since the last upset.
 func (f *Failover) copiedFrom(home wire.DC, namespace string) (lease uint64, life uint32, copied bool) {
 	saved, upsets := &f.of(home).saved, f.upsets(home)
-	if partly := saved.PartlyCopied; namespace != "" && partly != nil && partly.Upsets == upsets && !has(partly.UncopiedNamespaces, namespace) {
+	if partly := f.of(home).partly; namespace != "" && partly != nil && partly.Upsets == upsets && !has(partly.UncopiedNamespaces, namespace) {
 		return partly.FromLease, partly.FromLife, true
 	}
 	return saved.CopiedFromLease, saved.CopiedFromLife, saved.Upsets == upsets
