@@ -282,7 +282,7 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 		saving := time.Duration(m.SavingUs) * time.Microsecond
 		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable() || m.Error.GetCode() == wire.CodeCallCycle)
 		if r.Method == wire.SocketMethod && m.Error == nil {
-			r.line.sockets.ended(g.now - saving)
+			r.line.sockets.ended(a.sent, g.now-saving)
 		}
 	}
 }

@@ -34,8 +34,8 @@ func TestSocketsKeepTheirShareBehindAnotherGatewaysCalls(t *testing.T) {
 	message := &request{Request: &wire.Request{Method: wire.SocketMethod}}
 	for handler, want := range map[time.Duration]int{20 * time.Millisecond: 125, time.Second: 3, time.Microsecond: maxSharedEvents} {
 		l := &line{each: queue / 2}
-		l.sockets.ended(queue)
-		l.sockets.ended(queue + handler)
+		l.sockets.ended(0, queue)
+		l.sockets.ended(0, queue+handler)
 		for !l.hopeless(message, left) {
 			l.calls, l.sockets.events = l.calls+1, l.sockets.events+1
 		}
@@ -52,5 +52,25 @@ func TestCallersHaveAShareOfALineThatSocketsKeepFull(t *testing.T) {
 	}
 	if calls := l.calls - l.sockets.events; calls != 25 {
 		t.Errorf("the line takes %d calls, want 25", calls)
+	}
+}
+
+// After a refusal a socket sends one message at a time, and then one more with each answer, while the line still counts that one.
+func TestASocketThatWasSetBackGetsItsShareAgain(t *testing.T) {
+	const queue, handler = 5100 * time.Millisecond, 20 * time.Millisecond
+	l, message := &line{each: queue}, &request{Request: &wire.Request{Method: wire.SocketMethod}}
+	l.sockets.ended(0, queue)
+	type event struct{ sent, ends time.Duration }
+	inLine := []event{{queue, 2 * queue}}
+	for len(inLine) < 64 {
+		first := inLine[0]
+		l.sockets.ended(first.sent, first.ends)
+		for range 2 {
+			if l.calls, l.sockets.events = len(inLine), len(inLine); l.hopeless(message, wire.MaxTimeout) {
+				t.Fatalf("a message is refused behind %d others", len(inLine))
+			}
+			inLine = append(inLine, event{first.ends, max(first.ends+queue, inLine[len(inLine)-1].ends+handler)})
+		}
+		inLine = inLine[1:]
 	}
 }

@@ -8,4 +8,6 @@
 
 **Test.** `TestSocketsHaveAShareOfALineThatCallersKeepFull` and `TestSocketsKeepTheirShareBehindAnotherGatewaysCalls`.
 
-**Still open.** On the merged code the same load showed it again in one run of two, on a busy machine: 9 of 151 messages, and then 150 of 150. Callers were given a share of the line after this fix, which is the first suspect.
+**It showed again,** in two runs of three, each time with 9 messages. We suspected the callers' own share, wrongly. After a refusal a socket sends one message at a time, and the time between those is again the whole queue.
+If that was over half of a call's time, the second message was refused, so the socket never got far enough to show its true pace. Now only two events that were in the line together count, and until there have been such, a line takes four.
+So a slow actor can be sent four events where it was sent one or two, once in each line's life. `TestASocketThatWasSetBackGetsItsShareAgain` shows it.
