@@ -17,3 +17,6 @@ So it now has a window of 512 for its steps' calls, in which actors take turns. 
 **Cost.** Such an actor's repeat of a call can be a tick later. If all of a Node.js host's steps' calls take over a second, it starts 512 a second.
 
 **Tests.** `TestAsManyStepsAsAnActorMayHaveCallAtOnce`, and `wide-tasks.test.ts`.
+
+**Found in review.** A call of a try that had ended stayed in the window's line, so a cancelled step's `finally` was late, and its actor's later calls waited behind it. It now leaves at once, which that file tests too.
+A call's 10 s begin as it leaves the window. To count its wait would fail the steps of a wide task for Berth's own pacing.

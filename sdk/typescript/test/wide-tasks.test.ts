@@ -74,3 +74,51 @@ test("steps' calls leave a window at a time, and neither slow ones nor a wide ac
   await held;
   while (arrived.length < 6 * 256 + 1) await setImmediate();
 });
+
+test("a cancelled task's calls stop waiting for the window", async () => {
+  let [arrived, ended] = [0, 0];
+  let open = () => {};
+  const gate = new Promise<void>((resolve) => (open = resolve));
+  const other = actor({
+    name: "other",
+    methods: {
+      async get() {
+        arrived++;
+        await gate;
+      },
+    },
+  });
+  const wide = actor({
+    name: "wide",
+    tasks: {
+      async fan(task, name: string) {
+        const call = (_: unknown, i: number) =>
+          task.step(`call-${i}`, (step) =>
+            step
+              .actor<typeof other>("other", `${name}-${i}`)
+              .call.get()
+              .finally(() => ended++),
+          );
+        await Promise.all(Array.from({ length: 256 }, call));
+      },
+    },
+    methods: {
+      start: (c, name: string) => c.tasks.start("fan", name).id,
+      cancel: (c, id: string) => c.tasks.cancel(id),
+      hold: () => gate,
+    },
+  });
+  const cluster = new TestCluster([wide, other]);
+  const held = cluster.actor(wide, "held").call.hold(); // so that the clock does not wait for the handlers
+  const { call } = cluster.actor(wide, "k");
+  for (const name of ["a", "b"]) await call.start(name);
+  while (arrived < 512) await setImmediate();
+  const id = await call.start("c");
+  for (let i = 0; i < 100; i++) await setImmediate();
+  await call.cancel(id);
+  for (let i = 0; i < 100; i++) await setImmediate();
+  const endedByCancel = ended;
+  open();
+  await held;
+  equal(endedByCancel, 256);
+});

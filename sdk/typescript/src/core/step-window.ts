@@ -2,7 +2,7 @@
 // that each was repeated, and other actors' calls would wait behind them.
 
 import type { Actor } from "./actor.js";
-import { Queue } from "./queue.js";
+import type { TaskCalls } from "./task-calls.js";
 
 const WINDOW = 512;
 /** A call counts for no longer than this, or those to a datacenter that is cut off would stop all the others. */
@@ -13,23 +13,36 @@ export interface Place {
   readonly since: number;
 }
 
+type Waiter = (place: Place | undefined) => void;
+
 /** Bounds the calls that a host's steps have just made. Actors take turns. */
 export class StepWindow {
   readonly #now: () => number;
   /** Oldest first. */
   readonly #places = new Set<Place>();
-  readonly #waiting = new Map<Actor, Queue<(place: Place) => void>>();
+  readonly #waiting = new Map<Actor, Set<Waiter>>();
+  readonly #waitersOf = new WeakMap<TaskCalls, Set<Waiter>>();
 
   constructor(now: () => number) {
     this.#now = now;
   }
 
-  enter(actor: Actor): Promise<Place> {
+  /** It gives no place if the step's try ends first. */
+  enter(calls: TaskCalls): Promise<Place | undefined> {
     return new Promise((resolve) => {
-      if (!this.#waiting.has(actor)) this.#waiting.set(actor, new Queue());
-      this.#waiting.get(actor)?.push(resolve);
+      if (calls.over) return resolve(undefined);
+      const { actor } = calls;
+      this.#waiting.set(actor, (this.#waiting.get(actor) ?? new Set<Waiter>()).add(resolve));
+      this.#waitersOf.set(calls, (this.#waitersOf.get(calls) ?? new Set<Waiter>()).add(resolve));
       this.admit();
     });
+  }
+
+  /** Ends the waits of a try that is over, which would otherwise use up its actor's turns. */
+  abandon(calls: TaskCalls): void {
+    const line = this.#waiting.get(calls.actor);
+    for (const waiter of this.#waitersOf.get(calls) ?? []) if (line?.delete(waiter)) waiter(undefined);
+    if (line?.size === 0) this.#waiting.delete(calls.actor);
   }
 
   leave(place: Place): void {
@@ -49,9 +62,10 @@ export class StepWindow {
       if (this.#places.size >= WINDOW) return;
       const place = { since: now };
       this.#places.add(place);
-      line.shift()?.(place);
+      const [first] = line;
+      if (first && line.delete(first)) first(place);
       this.#waiting.delete(actor);
-      if (line.first) this.#waiting.set(actor, line);
+      if (line.size > 0) this.#waiting.set(actor, line);
     }
   }
 }

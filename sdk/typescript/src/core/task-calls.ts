@@ -67,6 +67,7 @@ export class TaskCalls implements Origin {
     this.over = true;
     this.#tasks.callers.delete(this);
     this.actor.shard.outgoing.abandon(this);
+    this.actor.shard.host.stepWindow?.abandon(this);
     // The signal's listeners are the user's code, which must not run in the middle of the host's.
     if (this.#controller) queueMicrotask(() => asHandler(this, () => this.#controller?.abort()));
   }
