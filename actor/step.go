@@ -41,8 +41,12 @@ func Step[S, T any](t *Task[S], name string, run func(s *StepContext) (T, error)
 		go func() {
 			ctx, cancel := context.WithCancel(t.Context)
 			defer cancel()
+			ctx, failed := t.tries.begin(ctx, name)
 			t.shard.guard(ctx, t.run, name, func() ([]byte, error) { return encodeValue(run(&StepContext{ctx, t.shard, t.run, try})) },
 				func(value []byte, err *wire.Error) {
+					if err != nil {
+						failed()
+					}
 					t.shard.do(func(core *host.Shard, now time.Duration) { core.FinishTry(now, try, value, err) })
 				})
 		}()
@@ -95,9 +99,10 @@ func orNoTimeout(timeout time.Duration) time.Duration {
 
 // await always decodes what was saved, so that the first run gets the same value as any later one.
 func await[T, S any](t *Task[S], step *host.Step) (value T, _ error) {
-	var rank int
+	rank := -1 // a refusal of its name has none
 	done := make(chan *wire.Reply, 1)
 	step.Rank, step.Done = &rank, func(value []byte, err *wire.Error) { done <- &wire.Reply{Body: value, Error: err} }
+	step.Abandoned = t.tries.includeCaller()
 	t.shard.do(func(core *host.Shard, now time.Duration) { core.Step(now, t.run, step) })
 	if len(done) > 0 {
 		t.failures.replayed.Add(1)
@@ -107,9 +112,11 @@ func await[T, S any](t *Task[S], step *host.Step) (value T, _ error) {
 		return value, t.Err()
 	case outcome := <-done:
 		if e := outcome.Error; e != nil {
-			t.failures.take(t, rank, func() {
-				t.shard.do(func(core *host.Shard, now time.Duration) { core.TookFailure(now, t.run, rank) })
-			})
+			if rank >= 0 {
+				t.failures.take(t, rank, func() {
+					t.shard.do(func(core *host.Shard, now time.Duration) { core.TookFailure(now, t.run, rank) })
+				})
+			}
 			return value, &StepError{step.Name, e.Code, e.Detail}
 		}
 		return decodeValue[T]("the result of the step "+step.Name, outcome.Body)

@@ -80,6 +80,7 @@ type Task[S any] struct {
 	shard    *shard
 	run      *host.TaskRun
 	failures *failureOrder
+	tries    *failedTries
 }
 
 // ID returns the task's ID.
@@ -115,7 +116,7 @@ func (s Spec[S]) compileTasks(p *program) error {
 	p.kind.Tasks, p.kind.TaskTries, p.kind.KeepTasks = slices.Sorted(maps.Keys(s.Tasks)), s.TaskTries, s.KeepTasks
 	p.kind.ResumesAfterLoss = s.ResumeTasksAfterLoss
 	p.runTask = func(ctx context.Context, sh *shard, run *host.TaskRun) ([]byte, error) {
-		return s.Tasks[run.Name](&Task[S]{ctx, sh, run, newFailureOrder()}, bytes.Clone(run.Input))
+		return s.Tasks[run.Name](&Task[S]{ctx, sh, run, newFailureOrder(), new(failedTries)}, bytes.Clone(run.Input))
 	}
 	if s.OnTaskEnd != nil {
 		p.kind.TaskEnds = func(ended host.TaskInfo) any {

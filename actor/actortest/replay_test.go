@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,5 +72,36 @@ func TestTasksKeepTheOrderOfTheirStarts(t *testing.T) {
 	a.Sleep()
 	if after, err := actortest.Call[[]string](a, "list", nil); len(before) != 20 || !slices.Equal(before, after) {
 		t.Errorf("the tasks were %q, and after a sleep are %q (%v)", before, after, err)
+	}
+}
+
+func TestAnInnerStepRunsOnceIfAFailedTryAndTheNextBothReachIt(t *testing.T) {
+	for first := range 2 {
+		var ran atomic.Int32
+		turns, begun := [2]chan struct{}{make(chan struct{}), make(chan struct{})}, make(chan struct{})
+		h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
+			return actor.Step(t, "turn", func(s *actor.StepContext) (string, error) {
+				try, tool := s.Failures(), make(chan error, 1)
+				go func() {
+					<-turns[try]
+					_, err := actor.Step(t, "tool", func(*actor.StepContext) (int32, error) { return ran.Add(1), nil })
+					if tool <- err; try == first {
+						close(turns[1-first])
+					} else {
+						close(begun)
+					}
+				}()
+				if try == 0 {
+					return "", errors.New("the model is busy")
+				}
+				close(turns[first])
+				<-begun
+				return "done", <-tool
+			})
+		})
+		h.Advance(5 * time.Second)
+		if wantLog(t, a, `completed "done"`); ran.Load() != 1 {
+			t.Errorf("the tool ran %d times", ran.Load())
+		}
 	}
 }

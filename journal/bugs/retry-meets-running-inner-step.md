@@ -7,8 +7,11 @@ Found by an outside test of tasks.
 **The cause.** A retry frees the names of its inner steps, but both hosts refused a freed name whose step was not done.
 
 **The fix.** The new try takes that step over, and the failed try's code gets an error. To give the outcome to both would have had both ask for the next step.
-Names that were taken between the two tries are freed too. In TypeScript the code of a failed try gives way to any other claim to a name. At first it could begin no step at all, which [failed harmless tasks](queue-aborts-innocent-steps.md). Go cannot tell whose goroutine asks, so one that outlives its try, and begins a step during the next, still fails the task with that error.
+Names that were taken between the two tries are freed too. In TypeScript the code of a failed try gives way to any other claim to a name. At first it could begin no step at all, which [failed harmless tasks](queue-aborts-innocent-steps.md). 
+Go at first could not tell whose goroutine asked, so one that outlived its try, and began a step during the next, still failed the task. It now has the same rule.
+A goroutine inherits its profiler's labels, so each try gets a set of its own, and a step looks at its caller's (`actor/tries.go`). To let any name be taken twice during a retry would have needed no labels, but would give a loop that forgot to number its steps one result twice, in silence.
+A goroutine that replaces its labels, or a pool's worker that was started outside the try, is not known for the try's, and its second claim fails the task as any does.
 
-**The tests.** A transcript in `tasks.txt`, for both hosts, and `replay.test.ts`.
+**The tests.** A transcript in `tasks.txt`, for both hosts, `TestAnInnerStepRunsOnceIfAFailedTryAndTheNextBothReachIt` and `replay.test.ts`.
 
-**The cost.** None.
+**The cost.** In Go, a few allocations for each try, and the label `berth.step` in profiles.

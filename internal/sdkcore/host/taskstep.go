@@ -38,6 +38,9 @@ type Step struct {
 	Done func(value []byte, err *wire.Error)
 	// Rank is optional. If the step has failed, it is set by then to how many of the task's failed before it, and is owed to Shard.TookFailure.
 	Rank *int
+	// Abandoned says that the code which asks for it seems to be left over from a try that has failed.
+	// A pool's worker may seem so too, so this only decides which of two claims to a name gives way.
+	Abandoned bool
 
 	run     *TaskRun
 	saved   wire.StepRecord
@@ -80,12 +83,18 @@ func (t *task) checkValue(what string, value []byte, earlier int) *wire.Error {
 // Step begins one of a run's steps, or gives it the outcome that an earlier run has saved.
 func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 	s.inRun(now, r, func() {
+		if st.Abandoned && r.names[st.Name] != 0 {
+			st.Done(nil, errTwoSteps(st.Name))
+			return
+		}
 		if err := r.admit(st); err != nil {
 			r.finish(nil, err)
 			return
 		}
-		r.begun++
-		st.run, r.names[st.Name] = r, r.begun
+		if st.run, r.names[st.Name] = r, 0; !st.Abandoned {
+			r.begun++
+			r.names[st.Name] = r.begun
+		}
 		if r.takeOver(st) {
 			return
 		}
