@@ -71,7 +71,8 @@ func (d *disk) unreleased(b *wire.Binding) bool {
 		})
 }
 
-// hasEmptiedActor reports whether a shard's disks have an actor that a loss has left with nothing, and some loss is not released.
+// hasEmptiedActor reports whether a shard's disks have an actor that a loss has left with nothing, in this home or an earlier
+// one, and that loss is not released.
 func (g *group) hasEmptiedActor() bool {
 	unreleased := func(dc *datacenter) bool {
 		return !g.data.binding("/hold").Releases(wire.WithLife(nil, dc.index, dc.groups[g.shard].data.progress().LossReportedIn))
@@ -81,7 +82,11 @@ func (g *group) hasEmptiedActor() bool {
 	}
 	for _, e := range g.data.table(lead.Bindings) {
 		b := g.data.binding(e.key[1:])
-		if b.Live() && b.Home == g.dc.index && (b.StateLost || len(b.Stays) > 0 || g.data.unreleased(b)) && g.data.blank(statePrefix(b)) {
+		if !b.Live() || b.Home != g.dc.index || !g.data.blank(statePrefix(b)) {
+			continue
+		}
+		lostEarlier := func(dc *datacenter) bool { return wire.OfDC(b.LeftAt, dc.index) != 0 && unreleased(dc) }
+		if g.data.unreleased(b) || (b.StateLost || len(b.Stays) > 0) && slices.ContainsFunc(g.w.datacenters, lostEarlier) {
 			return true
 		}
 	}
@@ -91,6 +96,16 @@ func (g *group) hasEmptiedActor() bool {
 func (d *disk) holding(dc wire.DC) bool {
 	progress := d.progress()
 	return d.binding("/hold").GetHolds() || !d.binding("/hold").Releases(wire.WithLife(progress.FirstLives, dc, progress.EmptyUntilLife))
+}
+
+// mayLackReplicatedWrite reports whether, at some moment since a time, a home could not know that it had all of an actor's replicated
+// writes. A backup must have every write that was acknowledged before it, so it can then only name the actor, and fail.
+func (g *group) mayLackReplicatedWrite(k *key, b *wire.Binding, since time.Duration) bool {
+	w := g.w
+	w.noteRejoins()
+	replicated := func(op *operation) bool { return op.key == k && op.Flags&(check.WantsReplicated|check.Replicated) != 0 }
+	return (w.plan.standby.kindsWait || slices.ContainsFunc(w.ops, replicated)) && b.HomeLife < g.data.seat(g.dc.index).GetLife() &&
+		max(w.operator.partialAt[g], w.operator.unsoundAt[g]) >= since
 }
 
 // expectBackup is called as one begins, and returns its check.
@@ -106,6 +121,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 		}
 	}
 	beganAt, inspectWork := w.now, w.expectWorkBackedUp()
+	w.noteRejoins()
 	return func(header *wire.BackupHeader, bundles []*wire.Bundle) {
 		omitted := map[string]bool{}
 		for _, bundle := range bundles {
@@ -126,6 +142,9 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			stayed := b.Version == w.latest[k.name].Version
 			// The file says that it lacks the actor. That takes a move, or a fault that has cost its home the failover lease.
 			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && dc.groups[k.shard].mayLackLease(b, beganAt)) {
+				continue
+			}
+			if omitted[k.name] && dc.groups[k.shard].mayLackReplicatedWrite(k, b, beganAt) {
 				continue
 			}
 			b := w.latest[k.name]
