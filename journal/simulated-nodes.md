@@ -20,5 +20,6 @@ It found no lost commit and no wrong answer in 2,000 seeds. About one seed in 15
 - If they note it during a cut, and lose their disks before the heal, no other datacenter has heard.
 
 The wait is right. Those disks cannot know that the node held nothing, and the status names it. The way out is to start that node again, or to vouch that it is off, so the simulated operator now starts it.
+`TestAShardThatHasLostItsDisksDoesNotWaitForANodeThatLeft` shows the wait, and is expected to fail.
 
 The simulator does not tell leaders that shards may have moved, so the hold that follows a loss in such a datacenter is left to the audit's scenarios.

@@ -4,11 +4,15 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
+	"net"
 	"testing"
 
+	"berth.dev/berth/client"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/net/pki/pkitest"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestARemovedNodesCertificateGetsOnlyTheRoster(t *testing.T) {
@@ -49,5 +53,26 @@ func TestARemovedNodesCertificateGetsOnlyTheRoster(t *testing.T) {
 		t.Error("its news is taken")
 	case must(before.Merge(welcome.Roster)).Node(removed).Standing != cluster.Removed:
 		t.Error("it does not learn of its removal")
+	}
+}
+
+// Its thief says that it is one of three nodes, and neither of the others bears that out.
+func TestAClientDoesNotTakeARemovedNodeForItsDatacenter(t *testing.T) {
+	knownbug.Expect(t, "nodes-trust-each-other", "the client trusts it")
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ca, address := pkitest.New(t), l.Addr().String()
+	admit := func(*wire.Hello, tls.ConnectionState) (*wire.Welcome, error) {
+		return &wire.Welcome{Datacenter: "a", Addr: uint64(wire.NodeAddr(0, 0)), Shards: 1, Nodes: []string{address, address, address}}, nil
+	}
+	go func() { // it ends with the test
+		_ = transport.Serve(t.Context(), l, ca.Node("a", "removed"), admit, func(c *transport.Conn, _ *wire.Hello) { _ = c.Run(func(wire.Frame) {}) })
+	}()
+	c, err := client.Dial(t.Context(), client.Config{Nodes: []string{address}, TLS: ca.Client()})
+	if err == nil {
+		defer c.Close()
+		t.Error("the client trusts it")
 	}
 }

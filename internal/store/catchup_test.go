@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/test/knownbug"
 )
 
 // pad proposes a value that is no part of the ledger, unless the shard has no leader or too many batches in flight.
@@ -370,6 +371,19 @@ func TestASlowRefillOutlastsManySmallCommits(t *testing.T) {
 	s.start(c)
 	s.until("c has caught up", func() bool { l.pad("small", 1, 1); return s.ready(c) })
 	s.wantSnapshots(1)
+}
+
+func TestARefillEndsThoughItsLinkIsSlowerThanTheWrites(t *testing.T) {
+	knownbug.Expect(t, "refill-never-ends", "gave up waiting until c has caught up")
+	s, l := settled(t)
+	l.grow(100)
+	for _, m := range s.machines {
+		m.node.retainEntries, m.node.retainSegments = 100, 1
+	}
+	s.bandwidth[[2]int{a, c}] = 128
+	s.replaceDisk(c, nil)
+	s.start(c)
+	s.until("c has caught up", func() bool { l.pad("large", 2048, 4); return s.ready(c) })
 }
 
 // Each chunk takes four times as long as the first wait for its receipt.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"testing"
 
@@ -46,6 +47,26 @@ func TestAShardRecoversFromAPowerCutThoughTwoOtherNodesAreDead(t *testing.T) {
 			s.run(600)
 			if len(l.terms) == 0 {
 				t.Fatalf("a minute after its three replicas came back, the shard has no leader: %v", s.machines[a].node.readiness())
+			}
+		})
+	}
+}
+
+// d had left, and the disks that knew it are lost. The other datacenters could refill the shard.
+func TestAShardThatHasLostItsDisksDoesNotWaitForANodeThatLeft(t *testing.T) {
+	knownbug.Expect(t, "shard-waits-for-a-node-that-left", "the shard has no leader")
+	for _, left := range [][]int{nil, {d}} {
+		t.Run(fmt.Sprint(len(left), " left"), func(t *testing.T) {
+			s, l := withSpares(t, 4)
+			s.reach = always
+			s.powerOff(left...)
+			l.mayLose = true
+			for _, i := range []int{a, b, c} {
+				s.replaceDisk(i, nil)
+			}
+			s.startAll(a, b, c)
+			if s.run(600); len(l.terms) == 0 {
+				t.Fatalf("after a minute the shard has no leader: %v", s.machines[a].node.readiness())
 			}
 		})
 	}

@@ -9,3 +9,8 @@ Hosts and clients have no roster, so they take any certificate under the root fo
 
 **Tried.** An answer with names and standings but no addresses passed its test, and was taken out. Before it stops, the removed node may pass that roster to a neighbour that has missed both the removal and an addition.
 A node keeps the first address that it learns for another, so that neighbour could never dial the new node. A refusal in place of the roster would leave removed nodes of earlier releases running.
+
+**Considered.** A welcome could name the removed nodes, but a process that has just started has had none, and the thief of a certificate would answer it first.
+It would need another node's word for the one that it has reached, or certificates that expire within hours. The first stops the clients of a lone survivor, and the second a datacenter that is long cut off from its authority.
+
+**Test.** `TestAClientDoesNotTakeARemovedNodeForItsDatacenter` is expected to fail.

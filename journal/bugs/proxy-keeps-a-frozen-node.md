@@ -18,3 +18,8 @@ It sends none [if no node seems frozen](one-url-doubles-a-slow-call.md).
 **Cost.** The HTTP requests of a client with one URL go to one node at a time.
 
 **Tests.** "a client with one url leaves a frozen node behind it" in `sdk/typescript/test/proxy.test.ts`, and `TestBehindAProxy`.
+
+**Preflights** carry no such header, so a third of a browser's still met the frozen node, and waited for 90 s. They change nothing, so nginx now tries the next node after 1 s, and waits in full only if all are that slow.
+A node that is so slow gets up to four times as many preflights. The test is `TestAPreflightPassesOverAFrozenNodeBehindNginx`.
+
+**What stays.** Any other plain request may have been carried out, so it cannot be sent again. `TestPlainCallersAvoidAFrozenNodeBehindNginx` is expected to fail.

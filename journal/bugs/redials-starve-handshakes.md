@@ -29,3 +29,5 @@ Here the queue was in the delay proxy, which held up to 20,000 descriptors. But 
 with all four parts, some links come up there and are lost again. So the fix moves the limit, and a machine can still be too small.
 
 **Test.** `TestKeepWaitsLongerForANodeThatIsShortOfCPU` never connects without the first part. The others have only the runs above.
+
+**What stays.** A node that takes over 1.5 s to answer a greeting is never linked to, for the reason in part 3. `TestKeepWaitsLongerForANodeThatIsSlowToGreet` is expected to fail.

@@ -13,3 +13,5 @@ That is at least a million entries, and 16 million for each GiB of cache. The wa
 **Tests.** `TestASlowRefillOutlastsManySmallCommits`, `TestChunksThatAreSentAgainDoNotChokeASlowLink`.
 
 **Cost.** That memory, and disk space that is otherwise free, during a long refill.
+
+**What stays.** On a link that is slower than the writes, only slowing the callers could end a refill, and they are promised not to pay for a faulty node. `TestARefillEndsThoughItsLinkIsSlowerThanTheWrites` is expected to fail.

@@ -79,6 +79,52 @@ func (w *world) nginxOutlastsFailures() {
 	}
 }
 
+// nginxBeforeAFrozenNode uses stand-ins for three nodes. The first to get a request answers none, and tells of each.
+func nginxBeforeAFrozenNode(t *testing.T) (through string, met <-chan struct{}) {
+	w := &world{T: t, ctx: t.Context()}
+	w.options.Port = runInParallel(t)
+	var frozen atomic.Int32
+	var nodes []string
+	meetings := make(chan struct{}, 100)
+	for i := range int32(3) {
+		node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/healthz" && (frozen.CompareAndSwap(0, i+1) || frozen.Load() == i+1) {
+				meetings <- struct{}{}
+				<-r.Context().Done()
+			}
+		}))
+		t.Cleanup(node.Close)
+		nodes = append(nodes, node.URL)
+	}
+	return w.nginxBefore(nodes), meetings
+}
+
+func TestAPreflightPassesOverAFrozenNodeBehindNginx(t *testing.T) {
+	through, _ := nginxBeforeAFrozenNode(t)
+	if got := fetch("OPTIONS", through+"v1", ""); got.Status != http.StatusOK {
+		t.Errorf("it got %d", got.Status)
+	}
+}
+
+func TestPlainCallersAvoidAFrozenNodeBehindNginx(t *testing.T) {
+	if _, err := exec.LookPath("../../bin/nginx"); err != nil {
+		t.Skip("run `make nginx` first")
+	}
+	knownBug(t, "proxy-keeps-a-frozen-node", "met the frozen node again")
+	through, met := nginxBeforeAFrozenNode(t)
+	for i := range 100 {
+		answered := make(chan struct{})
+		go func() { fetch("POST", through+"v1", ""); close(answered) }()
+		select {
+		case <-answered:
+		case <-met:
+			if i > 0 {
+				t.Fatalf("request %d met the frozen node again", i)
+			}
+		}
+	}
+}
+
 func (w *world) nginxOutlastsARoll() {
 	through := w.nginx()
 	for _, node := range w.processes("node", usEast) {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/net/pki/pkitest"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestKeepWaitsLongerForANodeThatIsShortOfCPU(t *testing.T) {
@@ -35,5 +37,31 @@ func TestKeepWaitsLongerForANodeThatIsShortOfCPU(t *testing.T) {
 	Keep(ctx, l.Addr().String(), ca.Client(), &wire.Hello{}, func(*Conn, *wire.Welcome) { connected = true; cancel() })
 	if err := <-served; err != nil || !connected {
 		t.Errorf("connected is %t, and the server ended with %v", connected, err)
+	}
+}
+
+func TestKeepWaitsLongerForANodeThatIsSlowToGreet(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "redials-starve-handshakes", "gave up on the greeting twice")
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ca := pkitest.New(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var greetings atomic.Int32
+	admit := func(*wire.Hello, tls.ConnectionState) (*wire.Welcome, error) {
+		if greetings.Add(1) > 2 {
+			cancel()
+		}
+		sleep(ctx, 2*greetTimeout)
+		return &wire.Welcome{}, ctx.Err()
+	}
+	go func() { _ = Serve(ctx, l, ca.Node("dc", "server"), admit, func(*Conn, *wire.Hello) {}) }() // it ends with ctx
+
+	connected := false
+	if Keep(ctx, l.Addr().String(), ca.Client(), &wire.Hello{}, func(*Conn, *wire.Welcome) { connected = true; cancel() }); !connected {
+		t.Error("the dialler gave up on the greeting twice")
 	}
 }
