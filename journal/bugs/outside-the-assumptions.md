@@ -11,3 +11,7 @@ A browser's client says `"maybe"` to everything for this reason. A ticket for ea
 **The test.** `TestARequestThatAProxyResendsIsNotToldNo` shows the first, and is expected to fail.
 
 **A design exists for reads,** as a second reading found. If the home confirms the generation after the call has arrived, the answer was true during the call, so a later pause does no harm. That costs a round trip inside the datacenter for each read, and has not been built. The argument holds for a handler's start and its outside effects.
+
+That design is larger than it looks. A home's leader leads by a lease too, and may share the paused machine, so it would have to ask a second replica for each read. Reads would then stop in every election, and a replicated one would have to ask its standby.
+**A design with no round trip covers less.** A host could remember each node's clock from one connection to the next, and drop its leases when a greeting shows that its own has fallen behind. Any call that was made after the pause follows such a greeting.
+It misses a gateway that was paused with the host, and it has not been built either.
