@@ -21,3 +21,4 @@ The time that a call spends behind others in its own client still counts. The ga
 The expected failure was the second with no deduction, and no connection in it.
 
 **Cost.** Two readings of the clock for each read that ends inside a frame.
+Under overload nothing changed: of 12,000 calls of 200 KB from 100 Go clients on fast links, 7,910 to 8,330 were served before and 7,721 to 8,689 after, in three runs each. All others were refused.
