@@ -133,3 +133,39 @@ func TestAFewBulkySavesThatWaitForALateCopyPauseTheirWriters(t *testing.T) {
 		t.Fatalf("no pause, at a lag of %v", s.longestLag)
 	}
 }
+
+// Callers come at a fixed rate, and their host refuses them during a pause. It sends 512 KiB of their Saves at a time, and keeps the rest.
+func TestBulkyWritersThatOutrunTheCopyAreRefusedOrSoonSaved(t *testing.T) {
+	const saveBytes, hostsWindow = 100 << 10, 6
+	s := newFloodStage(t)
+	s.leaders[0].t.StandbyQueueBytes = 1 << 20
+	var (
+		queued      []time.Duration
+		longestWait time.Duration
+	)
+	sent := map[string]time.Duration{}
+	s.onSaved = func(m *wire.Saved) {
+		if admitted, bulky := sent[m.Id]; bulky {
+			longestWait = max(longestWait, s.now-admitted)
+			delete(sent, m.Id)
+		}
+	}
+	for end, step := s.now+20*time.Second, 0; s.now < end; s.run(10 * time.Millisecond) {
+		s.longestLag = max(s.longestLag, s.lag())
+		if pause, _ := s.leaders[0].sender.WritePause("default"); pause == 0 {
+			queued = append(queued, s.now, s.now)
+		}
+		for ; len(queued) > 0 && len(sent) < hostsWindow; queued = queued[1:] {
+			w := s.savers[s.writes%500]
+			sent[w.state.Id], w.size = queued[0], saveBytes
+			s.save(w, &wire.Entry{Key: []byte("u"), Value: make([]byte, saveBytes)})
+			s.writes++
+		}
+		step++ // others' small Saves share the line
+		s.save(s.savers[500+step%1000], &wire.Entry{Key: []byte("u"), Value: []byte("small")})
+	}
+	t.Log(s.longestLag, s.writes, longestWait, len(queued))
+	if longestWait > 2*time.Second || len(queued) > 100 || s.longestLag > 2*time.Second || s.writes < 500 {
+		t.Fatalf("the lag reached %v, with %d writes, a wait of %v and %d left", s.longestLag, s.writes, longestWait, len(queued))
+	}
+}

@@ -12,7 +12,21 @@
 
 **Cost.** During a pause, the repeat of a saved call is refused as `overloaded` if its actor is still loading.
 
-**Still open.** In the same case the lag now stays under about 6 s, 656 calls were answered, and the oldest lost write was 4.6 s old. But of the 734 that failed, some timed out and were not refused.
-Their host had admitted them before the pause, and their Saves waited there for a turn. A host would have to count that wait when it admits a call.
+## Slowed large writes timed out
 
-**Expected to fail,** for what is left: `TestALargeWriteIsRefusedIfItsSaveCouldNotHaveItsTurnInTime`.
+**How it showed.** An outside test then found that, of 1,563 such calls, 88 waited over 6 s and 18 timed out in doubt. Their host had admitted them before the pause, and their Saves waited there for a turn.
+
+**A wrong guess** was that a host must count that wait when it admits a call. A trace of the sender showed why the wait was so long.
+
+- The slowing began only after the sender's queue had overflowed. The actors whose Saves it had dropped were then sent whole, four at a time, so the copy fell from 8 MB a second to 2, and the lag rose to 7 s with hardly any writes.
+- At that lag writers get an eighth of what is copied, so the fifteen calls on the host took ten seconds. The lag then vanished, and it all began again.
+- The pause came and went, since it went by the average size of the Saves in the line, and most of those were small.
+
+**Fix.** A namespace that has outrun its copy for 0.75 s is also slowed once the queue is three quarters full, and its Saves then wait for room (`standby/send_line.go`). So none is dropped. Bulky Saves are counted apart, and a window of them sets the pause at any lag, until 100 ms after it has gone.
+A wait for room during an upload was tried, and held writers for 5 s, since the Saves that follow an upload keep their room until it ends. So that wait is only while there is none.
+
+In one run of the same case after the fix, no call waited over a second, and the lag stayed near 1 s.
+
+**Cost.** Bulky writers that outrun the copy are refused sooner: at a lag of 0.75 s, and not of 1.5 s.
+
+**Test.** `TestBulkyWritersThatOutrunTheCopyAreRefusedOrSoonSaved`, in `internal/shard`, had a wait of 5.6 s before. It replaces an expected failure that asked a host to refuse with no pause from its home.

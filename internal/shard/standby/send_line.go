@@ -15,6 +15,8 @@ const (
 	longestLine = 1
 	// A host sends no more Saves of minBulk or more while bulkWindow of them is unanswered.
 	minBulk, bulkWindow = 32 << 10, 512 << 10
+	// The line empties between a host's windows, however many are to come. So a pause for those lasts this much longer.
+	bulkLingers = 100 * time.Millisecond
 
 	lineEvery    = 10 * time.Millisecond
 	savesPerStep = 512
@@ -24,6 +26,7 @@ const (
 type line struct {
 	waiting []waitingSave
 	total   amount
+	bulk    int // the bytes of those of minBulk or more
 	timer   timer.Timer
 }
 
@@ -32,10 +35,13 @@ type waitingSave struct {
 	write func()
 }
 
-// tooLong takes a full window of bulky Saves for a long line while the copy is late, since any number more may wait on their host.
-func (l *line) tooLong(w *slowing) bool {
-	hidesMore := l.total.bytes >= max(bulkWindow, l.total.saves*minBulk)
-	return l.total.exceeds(w.copied.times(longestLine)) || hidesMore && w.price > 1
+func (l *line) tooLong(w *slowing) bool { return l.total.exceeds(w.copied.times(longestLine)) }
+
+func bulkOf(bytes int) int {
+	if bytes < minBulk {
+		return 0
+	}
+	return bytes
 }
 
 // slowed returns a namespace's slowing, and for how long that lasts if nothing more is acknowledged. It returns nil if there is none.
@@ -49,7 +55,8 @@ func (g *Senders) slowed(name string) (*slowing, time.Duration) {
 
 func (g *Senders) mustWait(name string) bool {
 	w, _ := g.slowed(name)
-	if w == nil || !w.inDebt() && g.ofNamespace(name).hasPlace() { // a Save that found none would cost another scan
+	// A Save that found no place would cost another scan, and one that found no room would have its whole state sent.
+	if s := g.ofNamespace(name); w == nil || !w.inDebt() && s.hasPlace() && !s.main.crowded() {
 		return false
 	}
 	w.waitedAt = g.t.Now
@@ -69,12 +76,24 @@ func (g *Senders) Delay(name string, bytes int, write func()) {
 		g.t.Timers.Set(&l.timer, g.t.Now+lineEvery)
 	}
 	l.waiting, l.total = append(l.waiting, waitingSave{bytes, write}), l.total.plus(oneSave(bytes))
+	l.bulk += bulkOf(bytes)
+}
+
+// noteBulk takes a full window of bulky Saves for a long line, since any number more may wait on their host.
+func (g *Senders) noteBulk(name string) {
+	if w, _ := g.slowed(name); w != nil {
+		w.bulkyUntil = g.t.Now + bulkLingers
+	}
 }
 
 func (g *Senders) advanceLine(name string, l *line) {
+	if l.bulk >= bulkWindow {
+		g.noteBulk(name)
+	}
 	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested() && !g.mustWait(name); n++ {
 		next := l.waiting[0]
 		l.waiting[0], l.waiting, l.total = waitingSave{}, l.waiting[1:], l.total.minus(oneSave(next.bytes))
+		l.bulk -= bulkOf(next.bytes)
 		next.write()
 	}
 	if len(l.waiting) == 0 {
@@ -87,7 +106,7 @@ func (g *Senders) advanceLine(name string, l *line) {
 // WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
 func (g *Senders) WritePause(name string) (pause time.Duration, slowed bool) {
 	w, lasts := g.slowed(name)
-	if l := g.lines[name]; w != nil && l != nil && l.tooLong(w) {
+	if l := g.lines[name]; w != nil && (l != nil && l.tooLong(w) || g.t.Now < w.bulkyUntil) {
 		pause = lasts
 	}
 	return pause, w != nil

@@ -44,6 +44,8 @@ type slowing struct {
 	price    float64
 	owed     amount        // negative if acknowledgements have paid in advance
 	waitedAt time.Duration // when a Save last had to wait
+
+	bulkyUntil time.Duration // see noteBulk
 }
 
 func (w *slowing) wrote(bytes int) {
@@ -116,7 +118,7 @@ func (s *sender) reviewSlowing() {
 		}
 		late := w.lateSince != 0 && o.advancedAt >= w.lateSince+slowAfter
 		// At ten times the copy's rate, the seconds that it takes to be late would leave ten times as many of lag.
-		boundToBeLate := w.excess.exceeds(w.copied.times(slowAbove.Seconds()))
+		boundToBeLate := w.excess.exceeds(w.copied.times(slowAbove.Seconds())) || w.excess.exceeds(amount{}) && o.crowded()
 		// Writers that it still holds back would otherwise run free, each time that the copy had caught up.
 		needed := w.on && ns.mark.at > w.excusedAt && now-w.waitedAt < slowAfter
 		w.on = heavy && (late || boundToBeLate || needed)
