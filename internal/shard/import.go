@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/shard/lead"
@@ -40,6 +42,6 @@ func (l *Leader) importPiece(m *wire.Restore, p *wire.Piece, done func(*wire.Ver
 	}
 	l.dir.Resolve(&directory.Query{
 		Key: p.Key, Need: directory.Current, Version: p.Version, Create: p.Page == 0, Home: l.t.DC(), NamedHome: true, Import: source,
-		HostVersion: p.HostVersion, Done: found, Expires: l.t.Now + askLife,
+		HostVersion: p.HostVersion, HasTasks: slices.ContainsFunc(p.Entries, wire.NeedsTasks), Done: found, Expires: l.t.Now + askLife,
 	})
 }

@@ -39,6 +39,10 @@ func TestAClaimedActorIsHeldUntilItHasItsState(t *testing.T) {
 // The imported actor may have saved this batch itself, in a generation of the same number.
 func TestAReaderStartsAgainAfterAnImport(t *testing.T) {
 	s := newBackupStage(t)
+	for _, h := range s.hosts {
+		h.knowsTasks = true
+	}
+	s.run(time.Second)
 	batch := wire.Marshal(&wire.Output{Generation: 1, Events: []*wire.OutputEvent{{Data: []byte("one")}}})
 	s.saveEntries(taskEntry(&wire.TaskRecord{Batches: 1}), &wire.Entry{Key: []byte(wire.OutputKey(savedTask, 0)), Value: batch})
 	s.header, s.bundle = s.backUp(0, func() {})
@@ -98,4 +102,23 @@ func TestAnActorThatMovedBeforeItsImportDoesNotStartEmptyAfterAFailover(t *testi
 	s.cut[dcC] = false
 	s.run(5 * time.Second)
 	s.wantAwaitsImportAwayFrom(dcC)
+}
+
+func TestAnActorWithTasksIsNotImportedToHostsThatKnowNone(t *testing.T) {
+	s := newBackupStage(t)
+	s.change(wire.Op_DESTROY)
+	a := s.bundle.Actors[0]
+	a.Entries = append([]*wire.Entry{taskEntry(&wire.TaskRecord{})}, a.Entries...)
+	backup.StripForClaim(nil, a)
+	offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { t.Fatalf("its verdict is %v", v) })
+	offer.Import, offer.Claim = true, true
+	offer.Take(s.ask(dcA, offer.Next()).(*wire.Restored).Verdicts) // which name the tombstone
+	if v := s.ask(dcA, offer.Next()).(*wire.Restored).Verdicts[0]; v.Error.GetCode() != wire.CodeNoHost {
+		t.Fatalf("its verdict is %v", v)
+	}
+	for _, h := range s.hosts {
+		h.knowsTasks = true
+	}
+	s.run(time.Second)
+	s.wantImport(true, wire.Verdict_CLAIMED)
 }

@@ -984,7 +984,7 @@ type Restore struct {
 	Again bool `protobuf:"varint,211,opt,name=again,proto3" json:"again,omitempty"`
 	// Instead of all that, only have the node say which cluster this is.
 	Identify bool `protobuf:"varint,212,opt,name=identify,proto3" json:"identify,omitempty"`
-	// With import: only make the actors, which are held until they get their state. The pieces have no entries.
+	// With import: only make the actors, which are held until they get their state. A piece has no entries, but for one that shows any tasks.
 	Claim         bool `protobuf:"varint,213,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
