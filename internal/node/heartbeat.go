@@ -125,7 +125,7 @@ func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 // continues completes a heartbeat from the one before, and reports whether to pass it on.
 func (h *hostHeartbeats) continues(before, m *wire.Heartbeat) bool {
 	m.Name, m.Methods, m.HostVersion, m.Lease = before.Name, before.Methods, before.HostVersion, before.Lease
-	m.KnowsTasks, m.Program = before.KnowsTasks, before.Program
+	m.KnowsTasks, m.KeepsAlarmKeys, m.Program = before.KnowsTasks, before.KeepsAlarmKeys, before.Program
 	// A host cannot take back that it has gone. If it could, two tiny frames would have every shard end its session and
 	// store a new one, with all of its methods.
 	m.Gone, m.Draining = m.Gone || before.Gone, m.Draining || before.Draining

@@ -2,10 +2,12 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/wire/stream"
+	"berth.dev/berth/test/knownbug"
 )
 
 func (s *backupStage) wantImport(claim bool, want wire.Verdict_Kind) {
@@ -53,5 +55,57 @@ func TestAReaderStartsAgainAfterAnImport(t *testing.T) {
 	}
 	if seen != "[one][][one]" {
 		t.Errorf("the reader has had %s; want its event, a reset, and the event", seen)
+	}
+}
+
+func TestAnImportGivesAnOlderHostNoAlarmWhoseCallsItWouldRepeat(t *testing.T) {
+	for name, c := range map[string]struct {
+		oldHost  bool
+		failures uint32
+		want     string
+	}{
+		"a new host": {false, 1, "the source's"}, "an untried alarm": {true, 0, "its own"}, "one between tries": {true, 1, wire.CodeNotUpgraded},
+	} {
+		s := newBackupStage(t)
+		s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1", Failures: c.failures})})
+		s.header, s.bundle = s.backUp(0, func() {})
+		for _, h := range s.hosts {
+			h.rekeysAlarms = c.oldHost
+		}
+		s.change(wire.Op_DESTROY)
+		var got string
+		offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { got = v.Error.GetCode() })
+		offer.Import = true
+		for m, left := offer.Next(), 2*savedPages; m != nil && left > 0; m, left = offer.Next(), left-1 {
+			offer.Take(s.ask(0, m).(*wire.Restored).Verdicts)
+		}
+		_, after := s.backUp(0, func() {})
+		for _, a := range after.GetActors() {
+			for _, e := range a.Entries {
+				if alarm := new(wire.Alarm); string(e.Key) == "lpay" && alarm.UnmarshalVT(e.Value) == nil && alarm.Token != "1.1" {
+					setBy, _ := alarm.Setting(a.Id)
+					got = map[string]string{a.Id: "its own", s.bundle.Actors[0].Id: "the source's"}[setBy]
+				}
+			}
+		}
+		if got != c.want {
+			t.Errorf("wrong verdict: with %s, the alarm's keys are %q, and not %q", name, got, c.want)
+		}
+	}
+}
+
+func TestAnOlderHostThatStartsAfterAnImportGetsNoAlarmBetweenTries(t *testing.T) {
+	knownbug.Expect(t, "import-charges-again-on-old-hosts", "runs on an older host")
+	s := newBackupStage(t)
+	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1", Failures: 1})})
+	s.header, s.bundle = s.backUp(0, func() {})
+	s.change(wire.Op_DESTROY)
+	s.wantImport(false, wire.Verdict_RESTORED)
+	for _, h := range s.hosts {
+		h.rekeysAlarms = true
+	}
+	s.run(time.Second)
+	if answer := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey}).(*wire.Answer); answer.Host != 0 {
+		t.Error("it runs on an older host")
 	}
 }

@@ -166,9 +166,11 @@ type Heartbeat struct {
 	// The full keys of at most five actors with a task or an alarm that has lately kept failing. They are only for the status.
 	FailingTaskKeys []string `protobuf:"bytes,120,rep,name=failing_task_keys,json=failingTaskKeys,proto3" json:"failing_task_keys,omitempty"`
 	// The host's SDK knows tasks' entries, whether or not its kinds have tasks. Only in a connection's first heartbeat.
-	KnowsTasks    bool `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnowsTasks bool `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
+	// It takes the ID in an imported alarm's token for the keys of that alarm's calls. Only in a connection's first heartbeat.
+	KeepsAlarmKeys bool `protobuf:"varint,122,opt,name=keeps_alarm_keys,json=keepsAlarmKeys,proto3" json:"keeps_alarm_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -320,6 +322,13 @@ func (x *Heartbeat) GetKnowsTasks() bool {
 	return false
 }
 
+func (x *Heartbeat) GetKeepsAlarmKeys() bool {
+	if x != nil {
+		return x.KeepsAlarmKeys
+	}
+	return false
+}
+
 // Lease lets a host run a shard's actors until asked_at + duration, both in nanoseconds.
 // A new leader announces itself with a duration of 0.
 type Lease struct {
@@ -449,6 +458,8 @@ type Quota struct {
 	ReceiptsFull bool `protobuf:"varint,5,opt,name=receipts_full,json=receiptsFull,proto3" json:"receipts_full,omitempty"`
 	// They are near that, or past it. An actor that has 8 KiB of receipts then stays awake until they have expired, and deletes them.
 	FreesReceipts bool `protobuf:"varint,6,opt,name=frees_receipts,json=freesReceipts,proto3" json:"frees_receipts,omitempty"`
+	// How much of their limit is left, in percent. A node of release 0.2.0 sends none.
+	ReceiptRoom uint32 `protobuf:"varint,7,opt,name=receipt_room,json=receiptRoom,proto3" json:"receipt_room,omitempty"`
 	// Set while the shard is short of disk space.
 	Disk *DiskLimit `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Set while the home limits even the hooks, and the closes of sockets: each may grow its actor by at most `hook_room`.
@@ -533,6 +544,13 @@ func (x *Quota) GetFreesReceipts() bool {
 		return x.FreesReceipts
 	}
 	return false
+}
+
+func (x *Quota) GetReceiptRoom() uint32 {
+	if x != nil {
+		return x.ReceiptRoom
+	}
+	return 0
 }
 
 func (x *Quota) GetDisk() *DiskLimit {
@@ -2154,7 +2172,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xfe\x03\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xa8\x04\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2174,7 +2192,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
 	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\x12\x1f\n" +
 	"\vknows_tasks\x18y \x01(\bR\n" +
-	"knowsTasks\"\xbd\x02\n" +
+	"knowsTasks\x12(\n" +
+	"\x10keeps_alarm_keys\x18z \x01(\bR\x0ekeepsAlarmKeys\"\xbd\x02\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
@@ -2184,7 +2203,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0ftakes_ephemeral\x18? \x01(\bR\x0etakesEphemeral\x12'\n" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
-	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xfd\x02\n" +
+	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\"\xa0\x03\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -2193,7 +2212,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"stateBytes\x12\x12\n" +
 	"\x04room\x18\x04 \x01(\x03R\x04room\x12#\n" +
 	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12%\n" +
-	"\x0efrees_receipts\x18\x06 \x01(\bR\rfreesReceipts\x12'\n" +
+	"\x0efrees_receipts\x18\x06 \x01(\bR\rfreesReceipts\x12!\n" +
+	"\freceipt_room\x18\a \x01(\rR\vreceiptRoom\x12'\n" +
 	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\x12!\n" +
 	"\flimits_hooks\x18M \x01(\bR\vlimitsHooks\x12\x1b\n" +
 	"\thook_room\x18N \x01(\x03R\bhookRoom\x12)\n" +

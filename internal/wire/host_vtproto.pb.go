@@ -38,6 +38,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.PeakRoundTrip = m.PeakRoundTrip
 	r.HungActors = m.HungActors
 	r.KnowsTasks = m.KnowsTasks
+	r.KeepsAlarmKeys = m.KeepsAlarmKeys
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -111,6 +112,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.Room = m.Room
 	r.ReceiptsFull = m.ReceiptsFull
 	r.FreesReceipts = m.FreesReceipts
+	r.ReceiptRoom = m.ReceiptRoom
 	r.Disk = m.Disk.CloneVT()
 	r.LimitsHooks = m.LimitsHooks
 	r.HookRoom = m.HookRoom
@@ -627,6 +629,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsAlarmKeys {
+		i--
+		if m.KeepsAlarmKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.KnowsTasks {
 		i--
 		if m.KnowsTasks {
@@ -950,6 +964,11 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x8a
+	}
+	if m.ReceiptRoom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptRoom))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.FreesReceipts {
 		i--
@@ -2436,6 +2455,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.KnowsTasks {
 		n += 3
 	}
+	if m.KeepsAlarmKeys {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2504,6 +2526,9 @@ func (m *Quota) SizeVT() (n int) {
 	}
 	if m.FreesReceipts {
 		n += 2
+	}
+	if m.ReceiptRoom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiptRoom))
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -3515,6 +3540,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnowsTasks = bool(v != 0)
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAlarmKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAlarmKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3933,6 +3978,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FreesReceipts = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptRoom", wireType)
+			}
+			m.ReceiptRoom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiptRoom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

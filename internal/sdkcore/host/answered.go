@@ -13,6 +13,9 @@ import (
 // maxKeptReply bounds a reply that is saved though its own call has no receipt there.
 const maxKeptReply = 1 << 10
 
+// Reads must not use up the room of writes. So a mark has its reply, and is left at all, only while so many percent of that are free.
+const roomForReplies, roomForMarks = 75, 50
+
 // answerMarks returns the key of that mark, and of the one that stands for it if the reply is too long.
 // As a fence's does, each has the fingerprint in the part that is looked up.
 func answerMarks(idempotencyKey string) (withReply, without string) {
@@ -70,11 +73,11 @@ func (s *Shard) recallAnswer(c *Call) bool {
 // markAnswer follows a success. Reads must go on while room is short, so those leave no mark.
 func (s *Shard) markAnswer(c *Call, reply []byte) {
 	a := c.actor
-	if c.effect || !c.hasCallersKey() || s.shortOfRoom(a) || s.receiptsAreTooMany(a) || s.wasAnswered(c) {
+	if c.effect || !c.hasCallersKey() || s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks || s.wasAnswered(c) {
 		return
 	}
 	mark, without := answerMarks(c.Request.IdempotencyKey)
-	if len(reply) > maxKeptReply {
+	if len(reply) > maxKeptReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
 		mark, reply = without, nil
 	}
 	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)

@@ -79,3 +79,30 @@ func TestARepeatOfACallThatChangedNothingLetsNoOtherActorWrite(t *testing.T) {
 	s.renew()
 	s.want("#3 sold out")
 }
+
+func TestReadsLeaveHalfOfTheRoomForReceiptsToWrites(t *testing.T) {
+	for name, leave := range map[string]func(s *story, percent int){
+		"the namespace's": func(s *story, percent int) {
+			s.shard.learnQuotas(&wire.Quota{Namespace: "default", ReceiptRoom: uint32(percent)})
+		},
+		"the host's": func(s *story, percent int) { s.shard.ShareReceipts((100 - percent) * (maxReceipts / 100)) },
+	} {
+		for percent, want := range map[int]string{75: "a reply", 74: "a mark", 50: "a mark", 49: "nothing"} {
+			s := awakeStory(t)
+			leave(s, percent)
+			m := s.request("poll")
+			m.KeepReceipt = true
+			s.hear(nodeA, m)
+			s.finish(strings.Repeat("x", 1000))
+			got := "nothing"
+			if size := s.save.GetReceiptBytes(); size > 1000 {
+				got = "a reply"
+			} else if size > 0 {
+				got = "a mark"
+			}
+			if got != want {
+				t.Errorf("with %d%% of %s room left, a read saves %s, and not %s", percent, name, got, want)
+			}
+		}
+	}
+}

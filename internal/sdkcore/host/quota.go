@@ -18,6 +18,7 @@ type quota struct {
 	hooksPausedUntil             time.Duration
 	lazyActorBytes               int64
 	freesReceipts                bool
+	receiptRoom                  uint32
 	slowing                      slowing
 }
 
@@ -47,7 +48,7 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 		}
 		*q = quota{
 			m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()),
-			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes, m.FreesReceipts,
+			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()), m.LazyActorBytes, m.FreesReceipts, m.ReceiptRoom,
 			q.slowing.paused(s.now, time.Duration(m.WritePause)),
 		}
 	}

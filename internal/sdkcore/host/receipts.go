@@ -245,6 +245,15 @@ func (s *Shard) ShareReceipts(inAll int) (own int) {
 	return s.receipts
 }
 
+// receiptRoom returns about how much of the room for an actor's receipts is left, in percent, by the nearest of its limits.
+func (s *Shard) receiptRoom(a *actor) int {
+	room := 100 - (s.receipts+s.receiptsElsewhere+a.receipts.count())/(maxReceipts/100)
+	if q := s.quotas[wire.NamespaceOf(a.key)]; q != nil {
+		return min(room, int(q.receiptRoom))
+	}
+	return room
+}
+
 // receiptsAreTooMany reports whether an actor may have no more. It can so take only half of what the others leave.
 func (s *Shard) receiptsAreTooMany(a *actor) bool {
 	return s.receipts+s.receiptsElsewhere+a.receipts.count() >= maxReceipts

@@ -31,6 +31,7 @@ func (h *Home) quota(namespace string) *wire.Quota {
 		Namespace: namespace, ActorBytes: s.Quotas.ActorBytes, StateBytes: s.Quotas.StateBytes,
 		Room: s.Quotas.StateBytes - s.Used.StateBytes, ReceiptsFull: receiptsFull(s),
 		Disk: h.diskLimit(use), LazyActorBytes: s.Quotas.LazyActorBytes,
+		ReceiptRoom: uint32(max(0, 100-s.Used.ReceiptBytes/((s.Quotas.StateBytes+receiptAllowance)/100))),
 	}
 	pause, _ := h.Replicated.Standby.WritePause(namespace)
 	q.WritePause = int64(pause)

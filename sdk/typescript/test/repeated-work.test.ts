@@ -383,3 +383,17 @@ test("a replicated alarm that has failed for long may still make a new call", as
   await cluster.advance(HOUR + 10 * MINUTE);
   equal(cluster.actor(wallet, "ann").state.total, 111);
 });
+
+test("reads leave half of the room for receipts to writes", async () => {
+  const saved: string[] = [];
+  for (const receiptRoom of [75, 74, 50, 49]) {
+    const s = new Story(actor({ name: "job", methods: { read: () => "x".repeat(900) } }));
+    await s.lease();
+    await s.state([]);
+    s.shard.quotas.learn(create(wire.QuotaSchema, { namespace: "default", receiptRoom }), s.time);
+    await s.call("read", { keepReceipt: true, idempotencyKey: "poll" });
+    const bytes = s.saves.at(-1)?.receiptBytes ?? 0n;
+    saved.push(bytes > 900n ? "a reply" : bytes > 0n ? "a mark" : "nothing");
+  }
+  deepEqual(saved, ["a reply", "a mark", "a mark", "nothing"]);
+});

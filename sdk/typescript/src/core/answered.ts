@@ -3,6 +3,7 @@
 // fresh answer. But one that would write saves nothing, and gets the first reply.
 
 import type { Actor } from "./actor.js";
+import { LONGEST_KEPT_REPLY } from "./brief-reply.js";
 import { type Bytes, toArray } from "./bytes.js";
 import type { Call } from "./call.js";
 import { Failure } from "./host.js";
@@ -10,6 +11,9 @@ import { mayRecur } from "./renewal.js";
 
 /** Bounds a reply that is saved though its own call has no receipt there. */
 export const MAX_KEPT_REPLY = 1024;
+
+/** Reads must not use up the room of writes. So a mark has its reply, and is left at all, only while so many percent of that are free. */
+const [ROOM_FOR_REPLIES, ROOM_FOR_MARKS] = [75, 50];
 
 export const ANSWERED = new Failure(
   "idempotency_key_reused",
@@ -46,14 +50,11 @@ export function recallAnswer({ storage, calls, shard }: Actor, call: Call): bool
 /** Follows a success that wrote nothing. Reads must go on while room is short, so those leave no mark. */
 export function markAnswer(actor: Actor, call: Call, reply: Uint8Array): void {
   const { storage, shard } = actor;
-  if (
-    !hasCallersKey(call) ||
-    shard.quotas.shortOfRoom(actor.key) ||
-    storage.receiptsAreTooMany ||
-    wasAnswered(actor, call)
-  )
-    return;
+  if (!hasCallersKey(call) || shard.quotas.shortOfRoom(actor.key) || wasAnswered(actor, call)) return;
+  const room = Math.min(storage.receiptRoom, shard.quotas.receiptRoom(actor.key));
+  if (room < ROOM_FOR_MARKS) return;
   const mark = markOf(call.idempotencyKey);
-  if (reply.length > MAX_KEPT_REPLY) storage.addMark(call.request, toArray(markOf(mark)).toString());
+  if (reply.length > (room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : MAX_KEPT_REPLY))
+    storage.addMark(call.request, toArray(markOf(mark)).toString());
   else storage.addMark(call.request, toArray(mark).toString(), reply);
 }

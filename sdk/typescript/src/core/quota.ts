@@ -157,6 +157,11 @@ export class Quotas {
     return quota !== undefined && (quota.disk !== undefined || quota.receiptsFull);
   }
 
+  /** How much of that room is left, in percent. */
+  receiptRoom(key: string): number {
+    return this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota.receiptRoom ?? 100;
+  }
+
   /** Whether an actor should stay awake for its receipts to expire, since its namespace is short of room for them. */
   freesReceipts({ key, shard, storage: { receipts } }: Actor): boolean {
     const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;

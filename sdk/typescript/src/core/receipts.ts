@@ -39,6 +39,8 @@ const index = new ReceiptIndex();
 /** How many more receipts a host has memory for. */
 export interface Allowance {
   left: number;
+  /** What is left of an empty host, if it has a limit. */
+  readonly most?: number;
 }
 
 /** How many receipts take as much memory. */

@@ -57,7 +57,7 @@ class Server implements Host {
   datacenter = "";
   readonly pacer = new Pacer(now);
   readonly stepWindow = new StepWindow(() => this.now());
-  readonly receipts: { left: number };
+  readonly receipts: { left: number; readonly most: number };
   readonly cache: CacheBudget;
   readonly trials = new Trials(now);
   readonly pauses = new Pauses(now, cpuTime, pausedTime);
@@ -92,7 +92,8 @@ class Server implements Host {
     this.name = settings.name;
     this.#settings = settings;
     this.#memory = new Memory(settings.memory - (lazy ? THREAD_BYTES : 0));
-    this.receipts = { left: Math.floor(this.#memory.limit / HEAP_PER_RECEIPT) };
+    const most = Math.floor(this.#memory.limit / HEAP_PER_RECEIPT);
+    this.receipts = { left: most, most };
     this.cache = new CacheBudget(settings.cache);
     const warn = (message: string) => settings.log.warn(`berth: ${message}`);
     if (lazy) this.#reader = new BlockingReader(warn);
@@ -238,6 +239,7 @@ class Server implements Host {
       hostVersion: version,
       lease: toNanoseconds(lease),
       knowsTasks: true,
+      keepsAlarmKeys: true,
     };
   }
 }
