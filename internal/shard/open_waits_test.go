@@ -41,12 +41,30 @@ func TestABusyActorServesSoonAfterAShortRollback(t *testing.T) {
 	s.wantServedWithin(10 * time.Second)
 }
 
-func TestARecoveryDoesNotWaitForAnEvacuatedDatacenter(t *testing.T) {
+func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
 	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
 	s := newCopiedStage(t, 1)
-	s.cut[s.evacuateStandby()] = true
+	s.cut[s.anyBut(s.standbyOf(dcA))] = true
 	s.destroyDatacenter(dcA, receiptsExpire)
 	s.wantServedWithin(time.Minute)
+}
+
+func TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo(t *testing.T) {
+	knownbug.Expect(t, "lag-hides-orphans", "wrong hold: .*held_for_restore")
+	s := newCopiedStage(t, 0)
+	s.getOrCreate(dcA, "blank")
+	standby := s.standbyOf(dcA)
+	adopter := s.anyBut(standby)
+	s.drops = func(f wire.Frame) bool {
+		_, watermarks := f.Body.(*wire.LostWatermarks)
+		return watermarks && f.To.DC() == adopter
+	}
+	s.destroyDatacenter(dcA, receiptsExpire)
+	s.run(10 * time.Second)
+	s.destroyDatacenter(standby, prologue)
+	if err := s.tryCall(adopter, kind+"blank").Error; err != nil {
+		t.Fatalf("wrong hold: %v", err)
+	}
 }
 
 func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
@@ -61,7 +79,6 @@ func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
 }
 
 func TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder(t *testing.T) {
-	knownbug.Expect(t, "failover-follows-the-homes-older-host", "stranded in c")
 	s := newUnevenStage(t, true)
 	s.replaceHosts(unfitHosts["older hosts"], dcA, dcC)
 	s.run(prologue)
@@ -80,4 +97,21 @@ func TestAnActorWithNoReplicatedCallServesThoughManyOfItsKindHaveHadOne(t *testi
 	s := newLocalStage(t)
 	s.nameActors(600)
 	s.wantALocalActorToServeWithoutTheStandby()
+}
+
+// The first read is one that a gateway has repeated, as it does after a second.
+func TestAReadDoesNotWaitForTheCopyOfAnothersFence(t *testing.T) {
+	knownbug.Expect(t, "slow-read-stops-reads-in-a-cut", "the next read waits")
+	s := newReplicatedStage(t, 1)
+	route := s.route("k")
+	s.withholdCopies()
+	s.seq++
+	s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), Body: &wire.Request{
+		Seq: s.seq, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation, Method: "get", IdempotencyKey: "slow", Repeat: true,
+	}})
+	s.run(100 * tick)
+	seq := s.begin(route, "get")
+	if s.run(time.Second); s.replies[seq] == nil {
+		t.Error("the next read waits, though nothing has written")
+	}
 }

@@ -2,7 +2,8 @@
 //
 // Creates, moves, adoptions and senders obey a list from the moment that their node knows it. What is left for this package is
 // the past: it saves the list, so that no later leader acts on an earlier one, and then searches until it finds nothing outside.
-// Meanwhile it moves its own actors in, and has its spare copies released.
+// Meanwhile it moves its own actors in, and has its spare copies released. With or without a list, it has the pages of abandoned
+// moves erased (stalled.go).
 //
 // It guarantees that once every shard in every datacenter has reported a list as met, twice in a row, no state is outside it,
 // and none will be. A claim that was made before its proposer knew the list keeps that proposer from reporting, first as a
@@ -56,12 +57,14 @@ type Keeper struct {
 	searches []*search             // one for each namespace whose list is not met, in turn
 	moving   map[string]time.Duration
 	probes   probes
+	stalled  stalledArrivals
+	inUse    kindsInUse
 	step     timer.Timer
 }
 
 // Open takes up the searches that earlier leaders have not finished.
 func Open(t *lead.Term, dir *directory.Directory) *Keeper {
-	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}}
+	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}, stalled: stalledArrivals{seenAt: t.Now}, inUse: kindsInUse{}}
 	k.step.Fire = k.takeStep
 	for _, namespace := range t.Residencies() {
 		if r := t.Residency(namespace); !r.Met {
@@ -75,6 +78,9 @@ func Open(t *lead.Term, dir *directory.Directory) *Keeper {
 func (k *Keeper) watch() {
 	if !k.dir.Serving() {
 		return
+	}
+	for _, key := range k.stalled.look(k.t) {
+		k.endArrival(k.dir.Binding(key))
 	}
 	if settings := k.t.StandbySettings(); settings != k.settings {
 		k.settings = settings
@@ -184,8 +190,11 @@ func (k *Keeper) moveExcept(b *wire.Binding, refused quorum.Set, failed func(*wi
 		}})
 		return true
 	}
-	target, err := k.dir.NearestHome(k.Needs(b), refused)
+	target, err := k.dir.NearestHome(k.inUse.amend(k.t.Now, k.Needs(b)), refused)
 	if err != nil {
+		if kind := wire.KindOf(b.Key); k.dir.HasHost(kind) {
+			k.inUse[kind] = k.t.Now
+		}
 		if refused.Len() == 1 { // or else it has been told why
 			failed(err)
 		}
@@ -194,7 +203,7 @@ func (k *Keeper) moveExcept(b *wire.Binding, refused quorum.Set, failed func(*wi
 	if open, pending := k.probes.check(k.t, path{target, k.t.StandbyOf(wire.NamespaceOf(b.Key)).Within}); pending {
 		return false
 	} else if !open {
-		failed(wire.Errorf(wire.CodeUnavailable, "%s cannot be reached without a datacenter that is outside the list", k.t.Cluster.Datacenters[target].Name))
+		failed(wire.NoPathWithin(k.t.Cluster.Datacenters[target].Name))
 		return k.moveExcept(b, refused.With(target), failed)
 	}
 	k.t.Note("began to move an actor into its namespace's datacenters")
@@ -225,7 +234,6 @@ func (k *Keeper) endArrival(b *wire.Binding) {
 	if !b.Live() || k.dir.Owns(b) {
 		return
 	}
-	k.t.Note("asked a home to end a move out of its namespace's datacenters")
 	k.t.Send(wire.LeaderAddr(b.Home), &wire.Ask{
 		Op: wire.Op_MOVE, Key: b.Key, Id: b.Id, Home: b.Home, Version: b.Version, Learned: b, Token: k.token(b.Home), KeepToken: true,
 	})
