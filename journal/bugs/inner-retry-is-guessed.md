@@ -57,5 +57,15 @@ A loop that has no ID, and goes on until it likes an answer, stays as it was. It
 Each sends one body in its first run, fails, and sends another in its second, to the same actor and method, with no ID. With the right bytes, every message and saved entry is the same in both.
 The second alarm's new call is promised to run ("another body is another call"), so the first's runs too. Refusing both stops the second for good, and [replaying the first reply](inner-call-wrong-receipt.md) loses its charge.
 
-**A design exists for the loop,** as a second reading found. Its first call wrote nothing and so left nothing, its second wrote, and in the next run the first writes.
+**Why no host can tell the loop.** A second reading proposed that a call which wrote nothing leave [the mark that a client's does](repeat-charges-and-says-sold-out.md), so that the next run's first call gets its first answer again. That breaks other programs.
+Take two alarms. One asks for a seat until it gets one. The other asks for a seat for each of two guests, and fails unless both have one. In the first run of each, the first call is refused and the second succeeds, and the run then fails.
+In the next run, each makes the same first call, and there is a seat. Every message and saved entry is the same in both. The host has three things that it can do:
+
+| It | The loop | The two guests |
+|---|---|---|
+| Runs the call, as it does | Takes two seats | Right |
+| Gives it its first answer | Right | The first guest is refused in every run, so the alarm never ends. A call that did not write is promised to be made anew. |
+| Gives it the second call's reply | Right | The first guest gets the seat that the first run gave to the second. A call that wrote is promised its own first reply. |
+
+To refuse the call loudly ends neither alarm. Only an ID says which is meant. `TestACallThatWasRefusedIsMadeAnewThoughALaterOneWrote` holds the second alarm to its promise, and `TestALoopWithNoIDTakesOneSeat` is expected to fail.
 If an actor's call that wrote nothing left [the mark that a client's does](repeat-charges-and-says-sold-out.md), also for its handler's own error, the first call would get its first answer again, and the second its receipt. That costs a commit for each such read. It has not been built.

@@ -21,3 +21,8 @@ A goroutine that by itself takes longer than its lead to act on a failure is sti
 **The cost.** 3 bytes for each step. Outcomes that an earlier release saved come first, in the order of asking.
 
 **Still open.** Go's order rests on those times, so a slow goroutine still makes a task pay both refunds. `TestALaterRunMeetsTheSameFailureFirstThoughItsGoroutineIsSlow` shows it, and is expected to fail.
+
+**Why some wait must end.** In one later run, the goroutine of the step that failed first is slow to reach it. In another, a deploy has removed that step, which is allowed with no new version. Until the slow one arrives, the host sees the same in both.
+If it holds the second failure until the first is asked for, the deployed task never goes on. If it ever lets it go, a slower goroutine comes after it. The same holds once the first has been returned: its goroutine may be slow to act, or may have acted and ended.
+A dump of the goroutines does not tell a timer that the run depends on from one that it does not. To notice afterwards that the run asks for a step which the first never took comes in time, but that is also what a renamed step does, and that is promised to run.
+So longer waits would only move the bound, and every task that has handled a failure would pay them at each resume. The guide's remedy needs no timing.
