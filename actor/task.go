@@ -153,7 +153,7 @@ func (sh *shard) guard(ctx context.Context, run *host.TaskRun, step string, do f
 	}()
 	value, err := do()
 	problem := problemOf(err)
-	if call, ok := errors.AsType[*client.Error](err); ok && problem.Code == wire.CodeActorError && (call.Code == wire.CodeUnavailable || call.Code == wire.CodeTimeout) {
+	if call, ok := errors.AsType[*client.Error](err); ok && problem.Code == wire.CodeActorError && (&wire.Error{Code: call.Code}).Retryable() {
 		problem.Code = wire.CodeUnavailable // for which a step is excused at first
 	}
 	if err != nil && ctx.Err() == nil {

@@ -17,7 +17,7 @@ A call takes effect once because its target keeps a receipt, for 10 minutes of a
 ## The rule
 
 Each call of such work names it, and passes the name down its chain. Its receipt goes in a slot that begins with that name. When the slot would expire, its actor asks the work's actor whether the work is still owed.
-Only "no", or an authoritative `not_found`, frees the slot. So a cut, a missing host, a hold, lost state and an older host all keep it, and nothing is ever in doubt.
+Only "no", or the tombstone of the work's actor, frees the slot. So a cut, a missing host, a hold, lost state and an older host all keep it, and nothing is ever in doubt.
 
 The caller saves nothing. Its answer comes from its alarms, tasks and connections, and waits for its last Save as any read does. So no code has to know all the ways in which work ends.
 The question goes by key and not by ID, so it follows a migration.

@@ -70,7 +70,7 @@ func (a *Actor) call(m *wire.Request) (reply *wire.Reply) {
 // send takes a call to the actor, which it creates and wakes if it must.
 func (a *Actor) send(m *wire.Request, done func(*wire.Reply)) {
 	if err := a.refuse(m); err != nil {
-		done(&wire.Reply{Error: err})
+		done(&wire.Reply{Error: err, Binding: &wire.Binding{Destroyed: a.id == ""}}) // nothing is imported here
 		return
 	}
 	if a.id == "" {

@@ -13,6 +13,7 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
+	"berth.dev/berth/client"
 	"berth.dev/berth/test/knownbug"
 )
 
@@ -104,5 +105,20 @@ func TestAnInnerStepRunsOnceIfAFailedTryAndTheNextBothReachIt(t *testing.T) {
 		if wantLog(t, a, `completed "done"`); ran.Load() != 1 {
 			t.Errorf("the tool ran %d times", ran.Load())
 		}
+	}
+}
+
+func TestAStepOutlastsACutWhateverItsCallIsTold(t *testing.T) {
+	for _, code := range []string{"unavailable", "timeout", "no_majority", "not_replicated", "no_host"} {
+		h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
+			return actor.Step(t, "pay", func(s *actor.StepContext) (string, error) {
+				if s.Failures() < 7 {
+					return "", &client.Error{Code: code, Retryable: true}
+				}
+				return code, nil
+			})
+		})
+		h.Advance(3 * time.Minute)
+		wantLog(t, a, fmt.Sprintf("completed %q", code))
 	}
 }

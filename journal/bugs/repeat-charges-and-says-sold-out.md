@@ -15,4 +15,4 @@ Before cluster version 3 a node may drop that word, so there a repeat that has c
 **Beside 0.2.0.** A target on a released host did not know the flag, and still wrote. A gateway now puts `?` before such a call's method, which only a new host takes off. An old one still answers from a receipt, and otherwise runs nothing, so the repeat gets its first reply.
 To have the home refuse the call, as it does one with an ID beside 0.1.0, would need each host's release in its session and in routes.
 
-**The cost.** The field `only_reads`. While its target is on an old host, a repeated read gets the first reply and not a fresh one, or an error if that was over 1 KiB.
+**The cost.** The field `only_reads`. While its target is on an old host, a repeated read gets the first reply and not a fresh one, which is [kept at any length](retried-read-fails-beside-old-host.md).

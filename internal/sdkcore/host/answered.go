@@ -71,13 +71,14 @@ func (s *Shard) recallAnswer(c *Call) bool {
 }
 
 // markAnswer follows a success. Reads must go on while room is short, so those leave no mark.
-func (s *Shard) markAnswer(c *Call, reply []byte) {
+// The reply of one that has called others is kept at any length: if one of those is on an older host, even a read's repeat needs it.
+func (s *Shard) markAnswer(c *Call, reply []byte, called bool) {
 	a := c.actor
 	if c.effect || !c.hasCallersKey() || s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks || s.wasAnswered(c) {
 		return
 	}
 	mark, without := answerMarks(c.Request.IdempotencyKey)
-	if len(reply) > maxKeptReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
+	if len(reply) > maxKeptReply && !called || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
 		mark, reply = without, nil
 	}
 	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)

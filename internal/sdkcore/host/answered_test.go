@@ -106,3 +106,21 @@ func TestReadsLeaveHalfOfTheRoomForReceiptsToWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong(t *testing.T) {
+	s, page := awakeStory(t), strings.Repeat("long", 500)
+	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
+	for _, err := range []*wire.Error{nil, wire.Errorf(wire.CodeUnknownMethod, "")} {
+		m := s.request("page")
+		m.KeepReceipt = true
+		s.hear(nodeA, m)
+		s.shard.Call(s.now, s.running, "default/doc/old", "text", nil, nil, func(*wire.Reply) {})
+		s.hear(s.leader, &wire.Reply{Seq: s.inner.Seq, Error: err})
+		if s.finish(page); err == nil {
+			s.ack()
+		}
+	}
+	if s.renew(); string(s.reply.Body) != page {
+		t.Errorf("the repeat gets %v", s.reply.Error)
+	}
+}

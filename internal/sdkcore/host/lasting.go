@@ -170,7 +170,8 @@ func (s *Shard) askWhatIsOwed(a *actor) {
 // hearOfWork frees a slot if its work is over, or that work's actor has been destroyed.
 func (s *Shard) hearOfWork(a *actor, sl *lastingSlot, reply *wire.Reply) {
 	r, l := a.receipts, a.receipts.lasting
-	if string(reply.Body) != "false" && reply.Error.GetCode() != wire.CodeNotFound {
+	// A key that has never had an actor here may yet be imported, with its work.
+	if destroyed := reply.Error.GetCode() == wire.CodeNotFound && reply.Binding.GetDestroyed(); string(reply.Body) != "false" && !destroyed {
 		sl.askAt = s.now - r.born + receiptLife[kept]
 		heap.Push(&l.queue, sl)
 		return

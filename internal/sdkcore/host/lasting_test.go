@@ -34,12 +34,13 @@ func TestAReceiptLastsUntilItsWorkIsKnownToBeOver(t *testing.T) {
 		answer *wire.Reply
 		kept   bool
 	}{
-		"it is owed":                {&wire.Reply{Body: []byte("true")}, true},
-		"nobody answers":            {nil, true},
-		"its actor has an old host": {&wire.Reply{Error: wire.Errorf(wire.CodeUnknownMethod, "")}, true},
-		"its actor has lost state":  {&wire.Reply{Error: wire.Errorf(wire.CodeStateLost, "")}, true},
-		"it is over":                {&wire.Reply{Body: []byte("false")}, false},
-		"its actor is destroyed":    {&wire.Reply{Error: wire.Errorf(wire.CodeNotFound, "")}, false},
+		"it is owed":                    {&wire.Reply{Body: []byte("true")}, true},
+		"nobody answers":                {nil, true},
+		"its actor has an old host":     {&wire.Reply{Error: wire.Errorf(wire.CodeUnknownMethod, "")}, true},
+		"its actor has lost state":      {&wire.Reply{Error: wire.Errorf(wire.CodeStateLost, "")}, true},
+		"it is over":                    {&wire.Reply{Body: []byte("false")}, false},
+		"its actor is destroyed":        {&wire.Reply{Error: wire.Errorf(wire.CodeNotFound, ""), Binding: &wire.Binding{Destroyed: true}}, false},
+		"its actor is not imported yet": {&wire.Reply{Error: wire.Errorf(wire.CodeNotFound, "")}, true},
 	} {
 		s := walletStory(t)
 		s.edit(s.callOfWork(1), "paid", "n=1")

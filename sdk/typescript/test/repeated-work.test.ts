@@ -211,7 +211,8 @@ for (const [name, answer, kept] of [
   ["nobody answers", undefined, true],
   ["its actor has an old host", { error: { code: "unknown_method" } }, true],
   ["it is over", { body: Buffer.from("false") }, false],
-  ["its actor is destroyed", { error: { code: "not_found" } }, false],
+  ["its actor is destroyed", { error: { code: "not_found" }, binding: { destroyed: true } }, false],
+  ["its actor is not imported yet", { error: { code: "not_found" } }, true],
 ] as const) {
   test(`a receipt of repeated work is ${kept ? "kept" : "freed"} if ${name}`, async () => {
     const story = await Story.awake(
@@ -382,6 +383,22 @@ test("a replicated alarm that has failed for long may still make a new call", as
   await cluster.actor(invoice, "a").call.issue();
   await cluster.advance(HOUR + 10 * MINUTE);
   equal(cluster.actor(wallet, "ann").state.total, 111);
+});
+
+test("the reply of a read that has called others is kept at any length", async () => {
+  const till = actor({ name: "till", methods: { text: () => "long".repeat(500) } });
+  const shop = actor({
+    name: "shop",
+    state: { stock: 0 },
+    methods: {
+      restock: (c) => ++c.state.stock,
+      buy: async (c) => (c.state.stock ? --c.state.stock : c.actor<typeof till>("till", "a").call.text()),
+    },
+  });
+  const a = new TestCluster([till, shop], { log }).actor(shop, "a");
+  const first = await a.call.buy(undefined, { idempotencyKey: "order" });
+  await a.call.restock();
+  equal(await a.call.buy(undefined, { idempotencyKey: "order" }), first);
 });
 
 test("reads leave half of the room for receipts to writes", async () => {

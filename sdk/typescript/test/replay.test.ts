@@ -2,6 +2,7 @@
 
 import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
+import { BerthError } from "../src/errors.js";
 import { actor, type TaskContext, TerminalError, taskEvent } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
 
@@ -97,4 +98,14 @@ test("a step that a queue starts in the async context of a failed try still runs
   );
   await cluster.advance(5000);
   deepEqual(task()?.result, ["ran", "planned"]);
+});
+
+test("a step outlasts a cut, whatever its call is told", async () => {
+  for (const code of ["unavailable", "timeout", "no_majority", "not_replicated", "no_host"] as const) {
+    const { cluster, task } = await started((t) =>
+      t.step("pay", ({ failures }) => (failures < 7 ? Promise.reject(new BerthError(code, "cut off")) : code)),
+    );
+    await cluster.advance(180_000);
+    equal(task()?.result, code);
+  }
 });

@@ -6,7 +6,7 @@ import type { Actor } from "./actor.js";
 import { LONGEST_KEPT_REPLY } from "./brief-reply.js";
 import { type Bytes, toArray } from "./bytes.js";
 import type { Call } from "./call.js";
-import { Failure } from "./host.js";
+import { Failure, MAX_BODY } from "./host.js";
 import { mayRecur } from "./renewal.js";
 
 /** Bounds a reply that is saved though its own call has no receipt there. */
@@ -54,7 +54,8 @@ export function markAnswer(actor: Actor, call: Call, reply: Uint8Array): void {
   const room = Math.min(storage.receiptRoom, shard.quotas.receiptRoom(actor.key));
   if (room < ROOM_FOR_MARKS) return;
   const mark = markOf(call.idempotencyKey);
-  if (reply.length > (room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : MAX_KEPT_REPLY))
-    storage.addMark(call.request, toArray(markOf(mark)).toString());
+  // If it has called an actor on an older host, even a read's repeat needs the first reply.
+  const longest = room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : call.called ? MAX_BODY : MAX_KEPT_REPLY;
+  if (reply.length > longest) storage.addMark(call.request, toArray(markOf(mark)).toString());
   else storage.addMark(call.request, toArray(mark).toString(), reply);
 }

@@ -55,11 +55,13 @@ export class WorkQuestions {
   }
 
   /** Frees a slot if its work is over, or that work's actor has been destroyed. */
-  #hear(slot: LastingSlot, { body, error }: Reply): void {
+  #hear(slot: LastingSlot, { body, error, binding }: Reply): void {
     const { storage, shard } = this.actor;
     this.underWay--;
     if (this.over) return;
-    if (fromArray(body) === "false" || error?.code === "not_found") storage.receipts?.free(slot);
+    // A key that has never had an actor here may yet be imported, with its work.
+    const destroyed = error?.code === "not_found" && binding?.destroyed;
+    if (fromArray(body) === "false" || destroyed) storage.receipts?.free(slot);
     else storage.receipts?.keep(slot, shard.host.now());
     this.actor.advance();
   }

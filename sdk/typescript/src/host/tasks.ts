@@ -67,9 +67,7 @@ function launch(
       if (!origin.over) log.error(`berth: ${origin.actor.key}: ${what} failed: ${inspect(error)}`);
       const failure = failureOf(error);
       // A step is excused at first if what it called was out of reach.
-      return error instanceof BerthError && (error.code === "unavailable" || error.code === "timeout")
-        ? new Failure("unavailable", failure.detail)
-        : failure;
+      return error instanceof BerthError && error.retryable ? new Failure("unavailable", failure.detail) : failure;
     }
   };
   const start = () =>

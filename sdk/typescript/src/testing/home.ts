@@ -179,7 +179,10 @@ export class Home implements Host {
     for (;;) {
       if (request.id && this.records.get(request.key)?.id !== request.id)
         return refuse("stale_actor", "it was destroyed");
-      if (request.noCreate && !this.records.has(request.key)) return refuse("not_found", "the key has no actor");
+      if (request.noCreate && !this.records.has(request.key)) {
+        const error = { code: "not_found", detail: "the key has no actor" };
+        return create(wire.ReplySchema, { error, binding: { destroyed: true } }); // nothing is imported here
+      }
       const record = this.getOrCreate(request.key);
       if (request.op === wire.Op.GET_OR_CREATE) return create(wire.ReplySchema, { id: record.id });
       const reply = await new Promise<wire.Reply>((resolve) => {
