@@ -123,6 +123,12 @@ func (w *world) troubleLink(a, b *process) {
 	})
 }
 
+// misses reports whether a neighbour hears a host that a node does not, in a plan whose nodes tell each other so.
+func (n *node) misses(host *process) bool {
+	hears := func(other *node) bool { return other.silence(host) < time.Second }
+	return n.w.plan.comparesHosts && !hears(n) && slices.ContainsFunc(n.dc.nodes, hears)
+}
+
 // reconnect has a host repeat its questions at once, as it does when it has a new connection to a node.
 func (w *world) reconnect(p, to *process) {
 	if h := w.hosts[p.addr]; h != nil && w.oneIn(2) {

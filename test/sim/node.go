@@ -59,6 +59,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 			RunWait:   n.runWait,
 			Standby:   n.standbySettings,
 			Connected: func(host wire.Addr) bool { return n.connected(w.hosts[host].process) },
+			Missed:    func(host wire.Addr) bool { return n.misses(w.hosts[host].process) },
 		}))
 	}
 	dc.nodes[index] = n

@@ -41,6 +41,7 @@ type plan struct {
 	hostsWitness bool // no fault touches a host
 
 	singleLinks    bool // see linkSeeds
+	comparesHosts  bool // see node.misses
 	keepsDeadlines bool // frames carry them, as on a real connection
 	oneHome        bool // callers and faults keep to the first datacenter
 	conditions     bool // see conditionSeeds

@@ -74,6 +74,12 @@ var rareBranches = map[string]direction{
 		p.length, p.keys, p.opGap, p.ops = 8*time.Second, 100, 10*time.Millisecond, []wire.Op{wire.Op_CALL}
 		p.bigState, p.standby.switched, p.standby.queueBytes = false, false, 64
 	}},
+	"sent a call round a dead link to its host": {linkSeeds, func(w *world) {
+		onlyFaults(w, 200*time.Millisecond)
+		p := &w.plan
+		p.nodes, p.hosts, p.sleepAfter, p.faults, p.comparesHosts = 3, 2, 20*time.Second, []faultKind{anyLink, anyLink, anyLink, twoLeaders}, true
+		p.ops = append(p.ops, slices.Repeat([]wire.Op{wire.Op_CALL}, 20)...)
+	}},
 	"trimmed an outbox": {SocketSeeds, func(w *world) {
 		onlyFaults(w, 2*time.Second, "cut off")
 		w.plan.length, w.plan.postBytes, w.plan.keys, w.plan.ops = 8*time.Second, 900<<10, 1, []wire.Op{wire.Op_CALL}
