@@ -2,9 +2,11 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func (s *backupStage) setAside() (copies int) {
@@ -64,5 +66,64 @@ func TestOffErasesACopyThatIsSetAsideOnlyOnceAListHasFailedForIt(t *testing.T) {
 		if s.run(2 * prologue); s.setAside() != step.kept {
 			t.Fatalf("%d copies are set aside after %+v", s.setAside(), step)
 		}
+	}
+}
+
+func TestAWriteAfterACleanRestartSetsNothingAside(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.wantNothingAsideAfterARestart()
+	s.destroyDatacenter(dcA, receiptsExpire)
+	s.run(copyTime)
+	s.wantPages(3, 1)
+}
+
+func TestAWriteAfterACleanRestartSetsNothingAsideThoughADatacenterIsAway(t *testing.T) {
+	knownbug.Expect(t, "restart-under-load-blocks-list", "1 copies are set aside")
+	s := newCopiedStage(t, 1)
+	s.cut[s.anyBut(s.standbyOf(dcA))] = true
+	s.wantNothingAsideAfterARestart()
+}
+
+// The standby lacks the last Save from before the restart, so the next cannot be applied, and the state is sent whole.
+func (s *backupStage) wantNothingAsideAfterARestart() {
+	s.dropDeltas()
+	s.write(s.call(dcA), 2, 1)
+	s.run(time.Second)
+	s.restart(dcA)
+	s.run(2 * prologue)
+	s.write(s.call(dcA), 3, 1)
+	s.drops = nil
+	if s.run(4 * prologue); s.setAside() != 0 {
+		s.Fatalf("%d copies are set aside", s.setAside())
+	}
+}
+
+func TestAWriteOnOldDisksSetsTheNewerCopyAside(t *testing.T) {
+	s := newLocalStage(t)
+	standby := s.goBackUnwitnessed(func() { s.put("two") })
+	s.onRing = func(*host, *wire.Ring) {}
+	s.write(s.call(dcA), 3, 1)
+	s.cut[standby] = false
+	if s.run(receiptsExpire + 6*prologue); s.setAside() == 0 {
+		t.Fatal("the only copy of the lost write is gone")
+	}
+}
+
+func TestAFailoverSetsAsideNoWriteThatWasNeverAnswered(t *testing.T) {
+	for name, closed := range map[string]bool{"the former home is sent the state": false, "it is told to release its copy": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newFailoverStage(t)
+			s.cut[dcA] = true
+			s.put("never copied")
+			s.awaitEnding(5 * time.Second)
+			if s.wantRunning("one"); closed {
+				s.send(wire.Frame{From: wire.NodeAddr(dcB, gatewayNode), To: wire.LeaderAddr(dcB), Body: &wire.Evacuate{Close: 1 << dcA}})
+			}
+			s.run(prologue)
+			s.cut[dcA] = false
+			if s.run(time.Minute); s.setAside() != 0 || len(s.holders()) != 1 || closed == (s.holders()[0] == dcA) {
+				t.Fatalf("%d copies are set aside, and %v hold one", s.setAside(), s.holders())
+			}
+		})
 	}
 }

@@ -37,3 +37,6 @@ The tests are `slowing_test.go`, in `internal/shard` and `internal/sdkcore/host`
 **Still open.** With that line, one rerun of the first case lost a write that was 7.4 s old. That is within the target of 10 s, but the case allows 5 s. It was not traced.
 
 **Expected to fail,** for what is left: `TestTheCopyOfSlowedWritersIsAtMostFiveSecondsBehind`. A small window stands in for the starved processor, so its cause may differ.
+
+[A later trace](first-tries-pass-for-repeats.md#slowed-large-writes-timed-out) of large writes showed one cause of such lags: once the queue has dropped Saves, states are sent whole, which is far slower. Writers are now slowed before that, and the lag there fell from 7 s to 1 s.
+That does not help if the queue overflows within 0.75 s, or while a large state is being sent, so the expected failure stays. The first case needs eight cores, and has not been run again.
