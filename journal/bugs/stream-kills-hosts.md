@@ -1,6 +1,6 @@
 # A stream that killed its host could be reopened without end
 
-Fixed for a stream that kills within 10 s, which is as long as any other handler has. One that takes longer is [still open](stream-kills-hosts-late.md).
+Fixed for a stream that kills within 10 s, which is as long as any other handler has. One that takes longer was [fixed later](stream-kills-hosts-late.md).
 
 **How it showed.** A stream's handler killed its host, and its caller opened it again. Work that kills its hosts should be [put off after two](../../docs/reference/faults.md#an-actor-that-kills-its-hosts), and this killed one each time.
 Nothing was lost, and no answer was wrong. A review of the code found it.
