@@ -98,7 +98,7 @@ func (s *server) relieveMemory() {
 	if s.full {
 		s.eachShard(func(core *host.Shard, _ time.Duration) { core.AddClog(&s.clog) })
 	}
-	s.clogged = s.clogged || s.clog.Check(s.now(), s.full, s.actorsShare)
+	s.clogged = s.clogged || s.clog.Check(s.now(), s.full)
 	reading := s.monitor.Reading()
 	if reading.Pressure < memory.High || reading.Cycle == s.cycle {
 		return
@@ -108,20 +108,11 @@ func (s *server) relieveMemory() {
 	if s.shrinkCache(int(reading.Excess() * float64(reading.Live))) {
 		return
 	}
-	idleness := s.idleness()
+	idleness := new(host.Idleness)
+	s.eachShard(func(core *host.Shard, now time.Duration) { core.AddIdleness(now, idleness) })
 	idle, working := idleness.Cutoff(reading.Excess()), idleness.WorkCutoff(reading.Overflow())
 	s.eachShard(func(core *host.Shard, now time.Duration) {
 		core.SleepIdle(now, idle)
 		core.SleepWorking(now, working)
 	})
-}
-
-func (s *server) idleness() *host.Idleness {
-	idleness := new(host.Idleness)
-	s.eachShard(func(core *host.Shard, now time.Duration) { core.AddIdleness(now, idleness) })
-	return idleness
-}
-
-func (s *server) actorsShare() float64 {
-	return float64(s.idleness().Bytes()) / float64(s.monitor.Reading().Live)
 }

@@ -31,7 +31,6 @@ It is now known by its type, and logged (`host/uncaught.ts`). A test in `uncaugh
 To refuse an actor for the handlers of others would be the same harm, and only the end of the process frees what a handler itself holds.
 So a host that has hung handlers, and has been too full to serve any actor for a minute, now hands over and ends (`sdkcore/host/clog.go`, `core/clog.ts`). It served nobody, so nothing is lost, unless nothing restarts it and the handlers would have returned later.
 Real hosts of both SDKs, with 256 MiB, were sent 100 calls that each hung with 3 MiB. Both exited with the code 1, about a minute after they were full.
-A review found that one small actor with steady callers kept such a host alive, and refusing all others, for good. It now also ends if its actors take under a tenth of its live memory. To end any full host that has a hung handler would restart one that is rightly full of tasks.
 
 **Tests.** `TestAHungHandlerDoesNotKeepTheStateOfAnEndedGeneration`, `TestAnActorWhoseHandlersGoOnHangingCannotFillItsHost` and `TestAHandlerThatRunsOnKeepsItsStateUnlessThatMustGo` in `internal/sdkcore/host`,
 and `TestAHungHandlerWhoseStateWasFreedGetsNoAnswerToARead` in `actor`, each with a mutant. `hung-memory.test.ts` has twins of the first three.
@@ -40,4 +39,8 @@ The first, and its twin, were expected to fail, and asked for the state to go at
 
 **The cost.** While memory is short, an actor whose handlers go on hanging is refused for up to 10 minutes at a time, whatever the method. A Go read that panics or waits leaves a lock held if the program has not deferred its release, and one that waits does so in any case.
 
-**Still open.** Nothing bounds what hung handlers keep. A host that they have filled takes no new actor, and does not end while it serves actors that take a tenth of its memory. `TestTheHungHandlersOfManyActorsKeepBoundedMemory` shows the first, and is expected to fail.
+**Still open.** Nothing bounds what hung handlers keep. A host that they have filled takes no new actor, and does not end while it can still serve one. `TestTheHungHandlersOfManyActorsKeepBoundedMemory` shows the first, and is expected to fail.
+
+**A fix that was undone.** One small actor with steady callers keeps such a host alive. So the host was also made to end if its actors' saved state took under a tenth of its live memory.
+An outside test of the SDKs then filled a healthy host with running steps, of 2 MiB of variables each, and added one hung handler that held nothing. Both SDKs' hosts ended after a minute, and 40 to 68 steps began again.
+A host cannot tell whose variables fill it, and to end a host that works is worse than the old bug.

@@ -1,18 +1,15 @@
 package host
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // cloggedAfter gives handlers that only wait for a slow service time to return.
 const cloggedAfter = time.Minute
 
-// Clog tells when a host should end: it has hung handlers and is full, and either serves nobody or has little of its memory in actors.
+// Clog tells when a host should end: it has hung handlers, and so little memory that it serves nobody.
 // Only the end of its process frees what they hold. The zero value is ready for use.
 type Clog struct {
-	fullSince, uselessSince time.Duration // or 0
-	hung, awake             bool
+	since       time.Duration // or 0
+	hung, awake bool
 }
 
 // AddClog adds the shard to the next Check.
@@ -21,24 +18,12 @@ func (s *Shard) AddClog(c *Clog) {
 }
 
 // Check reports whether the host should end. A full one takes no new actors.
-// It asks for the actors' share of the live memory once a minute at most.
-func (c *Clog) Check(now time.Duration, full bool, actorsShare func() float64) bool {
-	stuck, useless := full && c.hung, !c.awake
-	if c.hung, c.awake = false, false; !stuck {
-		c.fullSince, c.uselessSince = 0, 0
-		return false
+func (c *Clog) Check(now time.Duration, full bool) bool {
+	if !full || !c.hung || c.awake {
+		c.since = 0
+	} else if c.since == 0 {
+		c.since = now
 	}
-	if c.fullSince, c.uselessSince = cmp.Or(c.fullSince, now), cmp.Or(c.uselessSince, now); !useless {
-		c.uselessSince = 0
-	} else if now-c.uselessSince >= cloggedAfter {
-		return true
-	}
-	if now-c.fullSince < cloggedAfter {
-		return false
-	}
-	c.fullSince = now
-	return actorsShare() < littleShare
+	c.hung, c.awake = false, false
+	return c.since != 0 && now-c.since >= cloggedAfter
 }
-
-// littleShare allows for a state that takes several times its saved size.
-const littleShare = 0.1

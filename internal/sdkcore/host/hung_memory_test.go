@@ -112,11 +112,10 @@ func TestAnActorWhoseHandlersGoOnHangingCannotFillItsHost(t *testing.T) {
 func TestAHostThatTheHungHandlersOfManyActorsHaveFilledEnds(t *testing.T) {
 	s := leasedStory(t)
 	var clog Clog
-	actorsShare := 0.5
 	endsWithin := func(limit time.Duration, full bool) (ends bool) {
 		for until := s.now + limit; s.now < until && !ends; s.pass(time.Second) {
 			s.shard.AddClog(&clog)
-			ends = clog.Check(s.now, full, func() float64 { return actorsShare })
+			ends = clog.Check(s.now, full)
 		}
 		return ends
 	}
@@ -131,10 +130,6 @@ func TestAHostThatTheHungHandlersOfManyActorsHaveFilledEnds(t *testing.T) {
 	if endsWithin(2*cloggedAfter, true) {
 		t.Fatal("it ends, though it has actors that it can serve")
 	}
-	if actorsShare = 0.01; endsWithin(time.Second, false) || endsWithin(cloggedAfter, true) || !endsWithin(2*time.Second, true) {
-		t.Fatal("its actors take little of its memory, and it does not end after a minute")
-	}
-	actorsShare = 0.5
 	s.shard.cfg.OutOfMemory = func() bool { return true }
 	if endsWithin(cloggedAfter/2, true) || endsWithin(time.Second, false) || endsWithin(cloggedAfter-time.Second, true) {
 		t.Fatal("it ends, though it has not been out of memory for long")

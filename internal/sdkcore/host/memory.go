@@ -46,9 +46,6 @@ func shortestIn(bucket int) time.Duration {
 	return time.Duration(bucket-shift<<idleBits) << shift
 }
 
-// Bytes is about the memory of all the actors.
-func (h *Idleness) Bytes() int64 { return h.total }
-
 // Cutoff returns how long an actor must have been idle to be put to sleep, so that a fraction of the actors' memory is freed.
 func (h *Idleness) Cutoff(fraction float64) time.Duration {
 	wanted := int64(fraction*float64(h.total)) - h.leaving

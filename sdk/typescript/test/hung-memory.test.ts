@@ -91,7 +91,7 @@ test("an actor whose handlers go on hanging cannot fill its host", async () => {
 test("a host that hung handlers have filled ends once it has served nobody for a minute", async () => {
   const { s, pass } = await hangingStory();
   const clog = new Clog();
-  const endsAt = (seconds: number, full = true) => clog.check([s.shard], seconds * 1000, full, 10_000);
+  const endsAt = (seconds: number, full = true) => clog.check([s.shard], seconds * 1000, full);
   await pass(5000);
   await pass(10_000);
   deepEqual([endsAt(0), endsAt(100)], [false, false], "it has an actor that it can serve");
@@ -105,15 +105,4 @@ test("a host that hung handlers have filled ends once it has served nobody for a
   };
   await rejects(runUntilEnded(new AbortController().signal, console, { clogged: Promise.resolve(), leave }), /filled/);
   ok(left);
-});
-
-test("it also ends though it serves an actor, if actors take little of its memory", async () => {
-  const { s, pass } = await hangingStory();
-  const clog = new Clog();
-  await pass(5000);
-  await pass(10_000);
-  deepEqual(
-    [0, 59, 60].map((seconds) => clog.check([s.shard], seconds * 1000, true, 100 << 20)),
-    [false, false, true],
-  );
 });

@@ -6,11 +6,6 @@ import { USER } from "./storage.js";
 /** About what an awake actor takes besides its state. */
 const ACTOR_OVERHEAD = 3 << 10;
 
-export function bytesOf({ pages, storage }: Actor): number {
-  const state = pages ? pages.cache.bytes + (storage.entries.get(USER as Bytes)?.length ?? 0) : storage.stateBytes;
-  return state + ACTOR_OVERHEAD;
-}
-
 /**
  * Puts a host's least recently used actors to sleep, until a fraction of the actors' memory is on its way to being freed.
  *
@@ -23,7 +18,9 @@ export function sleepLeastRecentlyUsed(shards: readonly Shard[], fraction: numbe
   for (const shard of shards) {
     for (const actor of shard.actors) {
       if (actor.phase === "over") continue;
-      const [{ storage }, bytes] = [actor, bytesOf(actor)];
+      const { pages, storage } = actor;
+      const state = pages ? pages.cache.bytes + (storage.entries.get(USER as Bytes)?.length ?? 0) : storage.stateBytes;
+      const bytes = state + ACTOR_OVERHEAD;
       total += bytes;
       if (actor.leaving) freed += bytes;
       else if (storage.tasks?.keepAwake) working.push({ actor, bytes, at: storage.tasks.since });

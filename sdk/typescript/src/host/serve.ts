@@ -168,7 +168,7 @@ class Server implements Host {
       this.#full = this.#memory.tight;
       this.#sendBeat(false);
     }
-    if (this.#clog.check(this.#shards, now(), this.#full, this.#memory.live)) this.#onClogged();
+    if (this.#clog.check(this.#shards, now(), this.#full)) this.#onClogged();
     const excess = this.#memory.takeExcess();
     this.cache.regrow();
     // The cache gives way first. The actors that have been idle longest have nothing in it, so their sleep would free little.
