@@ -31,6 +31,7 @@ const (
 // links is a host's connections to the nodes of its datacenter.
 type links struct {
 	tls     *tls.Config
+	removed transport.Removals
 	tokens  *bearer.Keeper
 	dialers sync.WaitGroup
 	conns   [256]atomic.Pointer[transport.Conn] // by the node's index
@@ -52,7 +53,7 @@ type links struct {
 func (s *server) connect(addresses []string, config *tls.Config, roots *pki.Roots) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.tls, s.hangUps = config, make(map[string]context.CancelFunc)
+	s.tls, s.hangUps = s.removed.Guard(config), make(map[string]context.CancelFunc)
 	for _, address := range transport.RecallNodes(addresses) {
 		s.dial(address)
 	}
@@ -122,7 +123,9 @@ func (s *server) join(address string, conn *transport.Conn, welcome *wire.Welcom
 	if s.stage == gone || s.allShards() == nil {
 		return false
 	}
-	s.learn(welcome)
+	if s.learn(welcome); s.removed.Bars(conn) {
+		return false
+	}
 	// Another name for a listed node, or a load balancer, would give that node two connections.
 	if len(welcome.Nodes) > 0 && !slices.Contains(s.listed, address) {
 		s.hangUp(address)
@@ -139,6 +142,12 @@ func (s *server) join(address string, conn *transport.Conn, welcome *wire.Welcom
 
 // learn dials the nodes that a welcome adds, and hangs up on those that it shows removed. An older welcome undoes neither. The caller holds s.mu.
 func (s *server) learn(welcome *wire.Welcome) {
+	s.removed.Learn(welcome)
+	for i := range s.conns {
+		if conn := s.conns[i].Load(); conn != nil && s.removed.Bars(conn) {
+			conn.Close()
+		}
+	}
 	before := slices.Clone(s.listed)
 	for i, address := range welcome.Nodes {
 		if i == len(s.listed) {
@@ -189,7 +198,12 @@ func (s *server) listen(conn *transport.Conn, node wire.Addr) {
 				s.learn(welcome)
 			}
 		} else if f.From = node; int(f.Shard) < len(shards) {
-			shards[f.Shard].do(func(core *host.Shard, now time.Duration) { core.Receive(now, f) })
+			shards[f.Shard].do(func(core *host.Shard, now time.Duration) {
+				if _, isCall := f.Body.(*wire.Request); isCall {
+					core.NeedLeaseFrom(conn.InStepSince())
+				}
+				core.Receive(now, f)
+			})
 		}
 	})
 	s.mu.Lock() // or the shards could hear of this end after the start of the next connection

@@ -39,6 +39,8 @@ type datacenter struct {
 	saves      int
 	seq        uint64
 	waiting    map[uint64]waitingCall
+
+	laterSessions uint64 // how often the host has been declared dead
 }
 
 type hostLog struct {
@@ -115,7 +117,7 @@ func (d *datacenter) receive(node int, c *transport.Conn, f wire.Frame) {
 				d.methods = m.Methods
 			}
 			for shard := range wire.Shard(shards) {
-				c.Send(wire.Frame{Shard: shard, Body: &wire.Lease{Term: 1, Session: 1, AskedAt: m.AskedAt, Duration: int64(time.Minute)}})
+				c.Send(wire.Frame{Shard: shard, Body: &wire.Lease{Term: 1, Session: 1 + d.laterSessions, AskedAt: m.AskedAt, Duration: int64(time.Minute)}})
 			}
 		}
 	case *wire.Load:

@@ -66,6 +66,7 @@ type Client struct {
 	shards     int
 	roster     atomic.Pointer[[]*node] // see nodes
 	tls        *tls.Config
+	removed    transport.Removals
 	tokens     *bearer.Keeper
 	refusal    atomic.Pointer[transport.Refusal] // the last since a node was joined, while its node goes on refusing
 	trace      Trace
@@ -108,11 +109,11 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		datacenter: first.welcome.Datacenter,
 		shards:     int(first.welcome.Shards),
 		leaders:    make([]atomic.Int32, first.welcome.Shards),
-		tls:        cfg.TLS,
 		tokens:     tokens,
 		trace:      cfg.Trace,
 		keyPrefix:  rand.Text()[:16],
 	}
+	c.tls = c.removed.Guard(cfg.TLS)
 	c.windows.byNamespace.Store(&map[string][]throttle.Window{})
 	c.life, c.end = context.WithCancel(context.Background())
 	for i := range c.stripes {

@@ -131,7 +131,9 @@ func (c *Client) reconnect() {
 }
 
 func (c *Client) serve(n *node, l *link) {
-	n.link.Store(l)
+	if n.link.Store(l); c.removed.Bars(l.conn) { // the news came during its greeting
+		l.conn.Close()
+	}
 	c.refusal.Store(nil)
 	_ = l.conn.Run(func(f wire.Frame) { // however it ends, the cure is another connection
 		switch m := f.Body.(type) {

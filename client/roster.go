@@ -17,6 +17,12 @@ func (c *Client) learn(welcome *wire.Welcome, first *contact) {
 	c.following.Lock()
 	defer c.following.Unlock()
 	known := c.nodes()
+	c.removed.Learn(welcome)
+	for _, n := range known {
+		if l := n.link.Load(); l != nil && c.removed.Bars(l.conn) {
+			l.conn.Close()
+		}
+	}
 	nodes, changed := slices.Clip(known), false
 	for i, address := range welcome.Nodes {
 		if i == len(nodes) {

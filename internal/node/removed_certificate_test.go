@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
 	"net"
+	"slices"
+	"sync"
 	"testing"
 
+	"berth.dev/berth/actor"
 	"berth.dev/berth/client"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/net/pki/pkitest"
@@ -53,6 +57,64 @@ func TestARemovedNodesCertificateGetsOnlyTheRoster(t *testing.T) {
 		t.Error("its news is taken")
 	case must(before.Merge(welcome.Roster)).Node(removed).Standing != cluster.Removed:
 		t.Error("it does not learn of its removal")
+	case !slices.Equal(n.welcome().Removed, []string{"a3"}):
+		t.Errorf("hosts and clients are told to distrust %v", n.welcome().Removed)
+	}
+}
+
+// The thief answers at the address of a node that is still listed.
+func TestHostsAndClientsShowNothingToANodeThatTheyKnowWasRemoved(t *testing.T) {
+	for name, run := range map[string]func(ctx context.Context, address, caFile string){
+		"client": func(ctx context.Context, address, caFile string) {
+			for ctx.Err() == nil { // a busy machine may fail a dial
+				if c, err := client.Dial(ctx, client.Config{Nodes: []string{address}, CAFile: caFile}); err == nil {
+					<-ctx.Done()
+					c.Close()
+				}
+			}
+		},
+		"host": func(ctx context.Context, address, caFile string) {
+			methods := actor.Methods[struct{}]{"m": func(*actor.Context, *struct{}, []byte) ([]byte, error) { return nil, nil }}
+			if err := actor.Serve(ctx, actor.Config{Nodes: []string{address}, CAFile: caFile}, actor.Spec[struct{}]{Name: "k", Methods: methods}); err != nil {
+				t.Error(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ca, welcome := pkitest.New(t), &wire.Welcome{Datacenter: "a", Addr: uint64(wire.NodeAddr(0, 0)), Shards: 1, Removed: []string{"removed"}}
+			var listeners [2]net.Listener
+			for i := range listeners {
+				l, err := net.Listen("tcp", "127.0.0.1:0")
+				if err != nil {
+					t.Fatal(err)
+				}
+				listeners[i], welcome.Nodes = l, append(welcome.Nodes, l.Addr().String())
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			thief, dials := ca.Node("a", "removed"), make(chan bool, 1<<10)
+			thief.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+				if dials <- true; len(dials) > 2 {
+					stop()
+				}
+				return nil, nil
+			}
+			var nodes sync.WaitGroup
+			defer nodes.Wait()
+			defer stop()
+			for i, config := range []*tls.Config{ca.Node("a", "a1"), thief} {
+				admit := func(*wire.Hello, tls.ConnectionState) (*wire.Welcome, error) {
+					if config == thief {
+						t.Error("the thief was greeted")
+						stop()
+					}
+					return welcome, nil
+				}
+				nodes.Go(func() { // it ends with ctx
+					_ = transport.Serve(ctx, listeners[i], config, admit, func(c *transport.Conn, _ *wire.Hello) { _ = c.Run(func(wire.Frame) {}) })
+				})
+			}
+			run(ctx, welcome.Nodes[0], ca.File)
+		})
 	}
 }
 

@@ -155,6 +155,13 @@ func (n *node) welcome() *wire.Welcome {
 			welcome.Nodes[i] = node.Address
 		}
 	}
+	for _, d := range n.nodes().Datacenters {
+		for _, node := range d.Nodes {
+			if node.Standing == cluster.Removed {
+				welcome.Removed = append(welcome.Removed, node.Name)
+			}
+		}
+	}
 	return welcome
 }
 

@@ -222,6 +222,8 @@ type Welcome struct {
 	// Where every node of this datacenter listens, so that knowing one is enough. They are by index, and one that was removed is empty.
 	// Hosts and clients are sent another Welcome whenever this changes.
 	Nodes []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The names of the cluster's nodes that have been removed, whose certificates are no longer to be trusted.
+	Removed []string `protobuf:"bytes,93,rep,name=removed,proto3" json:"removed,omitempty"`
 	// The cluster's ID. Release 0.1.0 sends none.
 	Cluster string `protobuf:"bytes,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// In answer to a Hello with one.
@@ -300,6 +302,13 @@ func (x *Welcome) GetShards() uint32 {
 func (x *Welcome) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Welcome) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -1106,7 +1115,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x01\x12\b\n" +
 	"\x04HOST\x10\x02\x12\b\n" +
 	"\x04NODE\x10\x03\x12\a\n" +
-	"\x03WEB\x10\x1e\"\xd8\x02\n" +
+	"\x03WEB\x10\x1e\"\xf2\x02\n" +
 	"\aWelcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\x06R\x04addr\x12\x1e\n" +
@@ -1115,6 +1124,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"datacenter\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12\x18\n" +
+	"\aremoved\x18] \x03(\tR\aremoved\x12\x18\n" +
 	"\acluster\x18\a \x01(\tR\acluster\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x18\n" +
 	"\aprocess\x18[ \x01(\x06R\aprocess\x12.\n" +

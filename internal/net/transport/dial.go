@@ -14,6 +14,7 @@ import (
 
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/net/pki"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -89,7 +90,7 @@ func (c *Conn) sayHello(hello *wire.Hello) (*wire.Welcome, error) {
 	if welcome.Error != "" {
 		return nil, &Refusal{welcome.Code, welcome.Error}
 	}
-	c.protocol = welcome.Protocol
+	c.protocol, c.peer = welcome.Protocol, pki.Peer(c.TLS())
 	return welcome, nil
 }
 

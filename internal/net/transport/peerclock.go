@@ -18,15 +18,27 @@ type peerClock struct {
 	known             bool
 	current, previous time.Duration // the highest sample of this period, and of the one before
 	periodStart       time.Duration
+	inStepSince       time.Duration // our reading at the first sample, or at the last leap
+}
+
+// minLeap is more than clocks drift between two pings, and less than a lease's margin for drift.
+const minLeap = 50 * time.Millisecond
+
+// watch notes a reading that lies ahead of what the samples allow, as it does once our machine has been paused with its clocks.
+func (p *peerClock) watch(theirs int64, ours time.Duration) {
+	if theirs != 0 && time.Duration(p.translate(theirs)) > ours+minLeap {
+		p.inStepSince = ours
+	}
 }
 
 // observe takes a reading that the peer made when it sent a frame, and ours from after we had read that frame.
 func (p *peerClock) observe(theirs int64, ours time.Duration) {
+	p.watch(theirs, ours)
 	sample := time.Duration(theirs) - ours
 	switch {
 	case theirs == 0:
 	case !p.known:
-		*p = peerClock{known: true, current: sample, previous: sample, periodStart: ours}
+		*p = peerClock{known: true, current: sample, previous: sample, periodStart: ours, inStepSince: ours}
 	case ours-p.periodStart >= wire.MaxFrameAge:
 		p.current, p.previous, p.periodStart = sample, p.current, ours
 	default:

@@ -441,6 +441,7 @@ test("frames that waited out a blocked event loop are not delivered", async () =
   let [blocked, late] = [false, 0];
   const address = nodesOf("ap-northeast")[0]?.address as string;
   const connection: Connection = new Connection(address, createSecureContext({ ca }), 1n << 63n, "", {
+    removed: new Set(),
     welcomed() {
       connection.send(0, create(HeartbeatSchema, { askedAt: 1n }));
       setImmediate(() => {

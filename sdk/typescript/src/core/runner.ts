@@ -99,6 +99,7 @@ export class Runner {
     this.#starved &&= this.#actor.pages?.waiting === true;
     if (this.#starved) return false;
     if (phase === "stopping") return this.#sayFarewell(kind);
+    if (!shard.leaseAge.covers(this.#actor.failoverLease !== 0n)) return false;
     const call = calls.queued.first;
     return phase === "serving" && call !== undefined && this.#actor.leased && this.#paced() && this.#take(call, kind);
   }

@@ -19,6 +19,7 @@ import { Chain } from "./chain.js";
 import { Drain } from "./drain.js";
 import { FailoverLease } from "./failover.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
+import { LeaseAge } from "./lease-age.js";
 import { LossReports } from "./loss-reports.js";
 import { Outgoing } from "./outgoing.js";
 import { ShardPages } from "./pages.js";
@@ -62,6 +63,7 @@ export class Shard {
   readonly pages: ShardPages;
   readonly timers: Timers;
   readonly failover: FailoverLease;
+  readonly leaseAge = new LeaseAge();
   /** What its actors' sockets share: the last term whose leader takes ephemeral messages, and the memory of large ones. */
   readonly sockets = { ephemeralTerm: 0n, largeBytes: 0 };
 
@@ -286,7 +288,8 @@ export class Shard {
     this.tasks.allowed ||= m.clusterVersion >= 2;
     this.passesOnlyReads ||= m.clusterVersion >= 3;
     this.#leasedUntil = Math.max(this.#leasedUntil, toMilliseconds(m.askedAt + m.duration));
-    if (this.failover.extend(m) || lapsed) this.#advanceAll();
+    const renewed = this.leaseAge.note(m);
+    if (this.failover.extend(m) || lapsed || renewed) this.#advanceAll();
   }
 
   #onOrder(m: Order): void {

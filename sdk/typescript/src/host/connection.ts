@@ -2,7 +2,7 @@
 // long that waited in the socket while this process was frozen or busy. See docs/host-protocol.md.
 
 import { performance } from "node:perf_hooks";
-import { connect, type SecureContext, type TLSSocket } from "node:tls";
+import { checkServerIdentity, connect, type SecureContext, type TLSSocket } from "node:tls";
 import { create } from "@bufbuild/protobuf";
 import {
   Decoder,
@@ -22,6 +22,7 @@ import { PeerClock } from "./peer-clock.js";
 import { Unsent } from "./unsent.js";
 
 const SERVER_NAME = "node.berth.internal";
+const BARRED = "its certificate is that of a node which has been removed";
 const GREET_TIMEOUT = 2500;
 /** How long a closed connection has to get its last frames across. */
 const LINGER = 500;
@@ -30,8 +31,11 @@ const MAX_UNSENT = 3 * MAX_FRAME;
 const unsent = new Unsent(() => performance.now());
 
 export interface Listener {
+  /** The names of the nodes that have been removed, whose certificates are not to be trusted. */
+  readonly removed: ReadonlySet<string>;
   welcomed(welcome: Welcome): void;
-  received(frame: Frame): void;
+  /** See PeerClock for the time. */
+  received(frame: Frame, inStepSince: number): void;
 }
 
 export class Connection {
@@ -45,12 +49,22 @@ export class Connection {
   readonly #nodeClock = new PeerClock();
   #phase: "greeting" | "open" | "closed" = "greeting";
   #timer: NodeJS.Timeout;
+  /** The name in the node's certificate. */
+  #peer = "";
   /** They ride with other frames. A host's heartbeats come often enough to carry them. */
   readonly #pings = new Pings(now());
 
   constructor(address: string, secureContext: SecureContext, addr: bigint, token: string, listener: Listener) {
     this.#listener = listener;
-    this.#socket = connect({ ...parseAddress(address), secureContext, servername: SERVER_NAME }).setNoDelay();
+    this.#socket = connect({
+      ...parseAddress(address),
+      secureContext,
+      servername: SERVER_NAME,
+      checkServerIdentity: (name, certificate) => {
+        this.#peer = String(certificate.subject?.CN);
+        return this.barred ? new Error(BARRED) : checkServerIdentity(name, certificate);
+      },
+    }).setNoDelay();
     this.#timer = setTimeout(() => this.#break("the node did not answer"), GREET_TIMEOUT);
     this.ended = new Promise((resolve) => {
       let cause: Error | undefined;
@@ -68,6 +82,10 @@ export class Connection {
     const sentAt = toNanoseconds(now());
     this.#encoder.add(0, create(HelloSchema, { ...speaks, role: Hello_Role.HOST, addr, token, sentAt }));
     this.#socket.write(this.#encoder.take());
+  }
+
+  get barred(): boolean {
+    return this.#listener.removed.has(this.#peer);
   }
 
   /** Loses the message if the connection is closed or far behind. Whoever waits for it asks again. */
@@ -125,8 +143,11 @@ export class Connection {
 
   #deliver(frame: Frame): void {
     const { message } = frame;
-    if (message.$typeName === "berth.v1.Request") message.timeoutFrom = this.#nodeClock.translate(message.timeoutFrom);
-    this.#listener.received(frame);
+    if (message.$typeName === "berth.v1.Request") {
+      this.#nodeClock.watch(message.timeoutFrom, now()); // a ping may only follow it
+      message.timeoutFrom = this.#nodeClock.translate(message.timeoutFrom);
+    }
+    this.#listener.received(frame, this.#nodeClock.inStepSince);
   }
 
   #greet(message: Message): void {

@@ -23,7 +23,7 @@ export interface LinksOptions {
   readonly addr: bigint;
   /** Hears of each new connection, and returns the first message to send on it. */
   introduce(welcome: Welcome): Message;
-  received(node: number, frame: Frame): void;
+  received(node: number, frame: Frame, inStepSince: number): void;
   /** Hears of the token that a node has been shown, at each connection and each refresh. */
   admitted(node: number, address: string, token: string): void;
   disconnected(node: number): void;
@@ -41,6 +41,7 @@ export class Links {
   #cluster = "";
   /** By the node's index; empty once it is removed. */
   readonly #listed: string[] = [];
+  readonly #removed = new Set<string>();
   #closed = false;
 
   constructor(addresses: readonly string[], options: LinksOptions) {
@@ -94,15 +95,16 @@ export class Links {
         trouble = error.cause === undefined ? error.message : `${error.message}: ${error.cause}`;
       });
       if (this.#closed) return;
-      const connection = new Connection(address, tls(), addr, token ?? "", {
-        received: (frame) => {
+      const connection: Connection = new Connection(address, tls(), addr, token ?? "", {
+        removed: this.#removed,
+        received: (frame, inStepSince) => {
           if (frame.message.$typeName === "berth.v1.Welcome") this.#learn(frame.message);
-          else received(node, frame);
+          else received(node, frame, inStepSince);
         },
         welcomed: (welcome) => {
           trouble = this.#meet(welcome);
           if (trouble !== refusal) [refusal, warned] = [trouble, false]; // a warning that it was down must not hide this
-          if (trouble || this.#isAlias(address)) return connection.close();
+          if (trouble || connection.barred || this.#isAlias(address)) return connection.close();
           node = Number(welcome.addr);
           this.#byNode.set(node, connection);
           connection.send(0, introduce(welcome));
@@ -151,7 +153,9 @@ export class Links {
   }
 
   /** Dials the nodes that a welcome adds, and hangs up on those that it shows removed. An older welcome undoes neither. */
-  #learn({ nodes }: Welcome): void {
+  #learn({ nodes, removed }: Welcome): void {
+    for (const name of removed) this.#removed.add(name);
+    for (const connection of this.#byAddress.values()) if (connection?.barred) connection.close();
     const before = this.#listed.join();
     nodes.forEach((address, i) => {
       if (address === "") this.#byAddress.get(this.#listed[i] ?? "")?.close();

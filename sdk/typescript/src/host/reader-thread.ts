@@ -6,7 +6,7 @@ import { createSecureContext } from "node:tls";
 import { parentPort, workerData } from "node:worker_threads";
 import { create } from "@bufbuild/protobuf";
 import { Decoder, Encoder, type Frame } from "../wire/frame.js";
-import { type ReadPage, RefreshSchema } from "../wire/messages.js";
+import { type ReadPage, RefreshSchema, type Welcome } from "../wire/messages.js";
 import { Connection } from "./connection.js";
 import type { Command, Route, Shared } from "./reader.js";
 
@@ -20,6 +20,7 @@ interface Link {
 const { status, frame: room } = workerData as Shared;
 const addr = randomBytes(8).readBigUInt64BE() | (1n << 63n);
 const links = new Map<number, Link>();
+const removed = new Set<string>();
 const encoder = new Encoder();
 /** The last request, until it is answered. An answer to an earlier one could overwrite the page that the host is reading. */
 let wanted: { ticket: number; node: number; shard: number; message: ReadPage } | undefined;
@@ -33,7 +34,13 @@ function answer(frame: Uint8Array = new Uint8Array()): void {
   wanted = undefined;
 }
 
+function learn(welcome: Welcome): void {
+  for (const name of welcome.removed) removed.add(name);
+  for (const { connection } of links.values()) if (connection?.barred) connection.close();
+}
+
 function received({ shard, message }: Frame): void {
+  if (message.$typeName === "berth.v1.Welcome") learn(message);
   if (message.$typeName !== "berth.v1.Page" || shard !== wanted?.shard || message.number !== wanted.message.number)
     return;
   encoder.add(shard, message);
@@ -43,6 +50,7 @@ function received({ shard, message }: Frame): void {
 function dial(node: number, link: Link): void {
   const { address, roots, token } = link.route;
   const connection = new Connection(address, createSecureContext({ ca: roots, minVersion: "TLSv1.3" }), addr, token, {
+    removed,
     received,
     welcomed() {
       Atomics.store(status, 2, 1);

@@ -102,8 +102,10 @@ class Server implements Host {
       tokens: settings.tokens,
       addr: randomBytes(8).readBigUInt64BE() | (1n << 63n),
       introduce: (welcome) => this.#introduce(welcome),
-      received: (node, { shard, message }) => {
+      received: (node, { shard, message }, inStepSince) => {
         if (message.$typeName === "berth.v1.Page") this.#reader?.heardFrom(node);
+        if (message.$typeName === "berth.v1.Request" && this.#shards[shard]?.leaseAge.need(inStepSince))
+          this.heartbeat();
         this.#shards[shard]?.receive(node, message);
       },
       admitted: (node, address, token) => this.#reader?.follow(node, { address, token, roots: settings.roots() }),
