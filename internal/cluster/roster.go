@@ -69,8 +69,26 @@ func (d *Datacenter) validateNodes() error {
 		return fmt.Errorf("%s lists an added node before a founding one", d.Name)
 	case slices.ContainsFunc(d.Nodes, func(n Node) bool { return n.Standing.rank() < 0 }):
 		return fmt.Errorf("%s has a node whose standing is neither %q nor %q", d.Name, Leaving, Removed)
-	case !d.Retired && d.count(func(n Node) bool { return n.Standing == Active }) < min(founders, 3):
+	case d.count(func(n Node) bool { return n.Standing != Removed }) <= 3:
+		return d.needEnoughActive()
+	}
+	return nil
+}
+
+func (d *Datacenter) needEnoughActive() error {
+	if !d.Retired && d.count(func(n Node) bool { return n.Standing == Active }) < min(d.Founders(), 3) {
 		return fmt.Errorf("%s would be left with too few nodes for its replicas: add another first", d.Name)
+	}
+	return nil
+}
+
+// NeedEnoughActive fails if too many of a datacenter's nodes are leaving. Merge can bring that about, if one removal was
+// forgotten when the next began. It is safe, since they keep their replicas until a node is added, but release 0.2.0 refuses it.
+func (c *Cluster) NeedEnoughActive() error {
+	for i := range c.Datacenters {
+		if err := c.Datacenters[i].needEnoughActive(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -182,6 +200,9 @@ func (c *Cluster) Demote(node wire.Addr, to Standing) (*Cluster, error) {
 	}
 	next := c.clone()
 	next.Datacenters[node.DC()].Nodes[node.Index()].Standing = to
+	if err := next.Datacenters[node.DC()].needEnoughActive(); err != nil {
+		return next, err
+	}
 	return next, next.Validate()
 }
 

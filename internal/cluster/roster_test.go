@@ -65,10 +65,37 @@ func TestNoTwoDatacentersMayAddOneName(t *testing.T) {
 
 // The first removal was made in a cut, and only a node that was off remembers it. Nodes whose rosters do not merge refuse to link.
 func TestRostersMergeThoughARemovalWasForgotten(t *testing.T) {
-	knownbug.Expect(t, "forgotten-removal-splits-rosters", "would be left with too few nodes")
 	four, _ := withDatacenters(3).Add(0, &wire.Enlisted{Name: "a4", Address: "a4:1"})
 	forgotten, _ := four.Demote(wire.NodeAddr(0, 0), Leaving)
 	later, _ := four.Demote(wire.NodeAddr(0, 1), Leaving)
+	merged, err := later.Merge(forgotten.Roster())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := merged.Demote(wire.NodeAddr(0, 2), Leaving); err == nil {
+		t.Error("a third may leave")
+	}
+	if _, err := merged.Demote(wire.NodeAddr(0, 0), Removed); err == nil {
+		t.Error("one may go before a node has been added")
+	}
+	five, err := merged.Add(0, &wire.Enlisted{Name: "a5", Address: "a5:1"})
+	for i := 0; i < 2 && err == nil; i++ {
+		five, err = five.Demote(wire.NodeAddr(0, i), Removed)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []*Cluster{four, forgotten, later, merged} {
+		if caughtUp, err := c.Merge(five.Roster()); err != nil || caughtUp.Checksum() != five.Checksum() {
+			t.Errorf("a node that was away cannot catch up: %v", err)
+		}
+	}
+}
+
+func TestRostersMergeThoughAnAdditionWasForgotten(t *testing.T) {
+	knownbug.Expect(t, "forgotten-removal-splits-rosters", "where this node's has another")
+	forgotten, _ := withDatacenters(3).Add(0, &wire.Enlisted{Name: "a4", Address: "a4:1"})
+	later, _ := withDatacenters(3).Add(0, &wire.Enlisted{Name: "a5", Address: "a5:1"})
 	if _, err := later.Merge(forgotten.Roster()); err != nil {
 		t.Fatal(err)
 	}

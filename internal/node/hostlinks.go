@@ -17,12 +17,13 @@ const hostLinksEvery = 200 * time.Millisecond
 // watchHostLinks compares the hosts that this node hears with those that its neighbours do.
 func (n *node) watchHostLinks(ctx context.Context) {
 	wakeup.Repeat(ctx, hostLinksEvery, func() {
-		nodes := n.nodes().NodesOf(n.self.DC())
 		var neighbours []*wire.HeardHosts
-		for _, other := range nodes {
-			neighbours = append(neighbours, n.hostsHeardBy(other))
+		for _, other := range n.nodes().NodesOf(n.self.DC()) {
+			if other != n.self {
+				neighbours = append(neighbours, n.hostsHeardBy(other))
+			}
 		}
-		n.hostLinks.Store(n.hostLinks.Load().Next(clock.Now(), n.heardHosts(), neighbours, len(nodes), n.store.Settled()))
+		n.hostLinks.Store(n.hostLinks.Load().Next(clock.Now(), n.heardHosts(), neighbours, n.store.Settled()))
 	})
 }
 

@@ -11,10 +11,10 @@ import (
 
 // A leader lets no destroy skip its hook until a session's length after the time that it is given.
 func TestALeaderWaitsForAHostThatOnlyOtherNodesHear(t *testing.T) {
-	theirs := new(health.HostLinks).Next(0, []health.HeardHost{{Addr: wire.HostAddr(1), Namespace: "acme"}}, nil, 3, true)
+	theirs := new(health.HostLinks).Next(0, []health.HeardHost{{Addr: wire.HostAddr(1), Namespace: "acme"}}, nil, true)
 	n, ours := &node{namespaces: namespace.NewSet(nil)}, new(health.HostLinks)
 	for now := time.Second; now <= time.Minute; now += time.Second {
-		ours = ours.Next(now, nil, []*wire.HeardHosts{theirs.For(ours.For(nil)), theirs.For(new(wire.HeardHosts))}, 3, true)
+		ours = ours.Next(now, nil, []*wire.HeardHosts{theirs.For(ours.For(nil)), theirs.For(new(wire.HeardHosts))}, true)
 	}
 	n.hostLinks.Store(ours)
 	for name, want := range map[string]time.Duration{"acme": time.Minute, "rival": 0} {

@@ -68,9 +68,18 @@ func recall(cfg *cluster.Config) (*cluster.Config, error) {
 	return &recalled, nil
 }
 
+// merge is Cluster.Merge, but refuses what a node of release 0.2.0 would, while one may still run.
+func (n *node) merge(c *cluster.Cluster, r *wire.Roster) (*cluster.Cluster, error) {
+	merged, err := c.Merge(r)
+	if err == nil && merged != c && n.versions.get().Floor < wire.Version3 {
+		err = merged.NeedEnoughActive()
+	}
+	return merged, err
+}
+
 // learn takes in a roster. It does not block.
 func (n *node) learn(r *wire.Roster) {
-	if err := n.amend(func(c *cluster.Cluster) (*cluster.Cluster, error) { return c.Merge(r) }); err != nil {
+	if err := n.amend(func(c *cluster.Cluster) (*cluster.Cluster, error) { return n.merge(c, r) }); err != nil {
 		n.forgeries.Do(func() { n.log.Error("refused news of the cluster's nodes", "error", err) })
 	}
 }

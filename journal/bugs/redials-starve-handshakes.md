@@ -11,7 +11,7 @@ Here the queue was in the delay proxy, which held up to 20,000 descriptors. But 
 
 1. The wait for a TLS handshake doubles after each slow attempt, up to 12 s. A cut fails the TCP connect, which still gets 1 s, so a heal is noticed no later.
 2. Swaps of rosters that have timed out take turns, one for each other datacenter.
-3. The greeting after the handshake keeps its 1.5 s, since each side learns its peer's clock from it. If that times out, the peer is there but busy, and the dialler waits for a random part of its patience.
+3. The greeting after the handshake at first kept its 1.5 s, since each side learns its peer's clock from it. If it times out, the peer is there but busy, and the dialler waits for a random part of its patience.
 4. The proxy's courier shares no lock with the connections that are being made or ended. A dump had 309 goroutines queued for it.
 
 **What each gains.** These are single runs of 25 nodes on two cores of a busy machine. The last two columns are the time until a create succeeded after all nodes had been paused for 5 s, beside so many busy loops.
@@ -30,4 +30,6 @@ with all four parts, some links come up there and are lost again. So the fix mov
 
 **Test.** `TestKeepWaitsLongerForANodeThatIsShortOfCPU` never connects without the first part. The others have only the runs above.
 
-**What stays.** A node that takes over 1.5 s to answer a greeting is never linked to, for the reason in part 3. `TestKeepWaitsLongerForANodeThatIsSlowToGreet` is expected to fail.
+**A slow greeting.** Part 3 left a node that took over 1.5 s to answer with no link for ever. After a slow attempt the greeting now gets 4 s, which is all that any frame gets: a node that is slower could keep no link.
+The clocks are then put right (`transport/dial.go: correctClocks`). The dialler pings before any other frame, and takes the welcome to have come after 1.5 s.
+So for up to 8 s it may read the peer's deadlines up to 2.5 s early, and never later than before. `TestKeepWaitsLongerForANodeThatIsSlowToGreet` shows it. The runs above were not repeated.

@@ -36,8 +36,12 @@ On real processes, nodes refused tenants for no longer than before: at a first s
 
 With three nodes in one of the datacenters and syncs of 1.3 s, 13 of 405 lookups were refused, against 0 of 406. None was refused with syncs of up to 0.9 s.
 A leader's answer waits for the sync in progress and then for its own. It is good for 5 s from the question, and a node has one question open at a time, so two successive waits must total under 5 s.
-A node that is not current also drops its hosts' frames, so hosts that used to keep their leases now lose them. The fix is kept. Overlapping questions might allow commits of about 4 s, and have not been tried.
+A node that is not current also drops its hosts' frames, so hosts that used to keep their leases now lose them. The fix is kept.
+
+**Questions now overlap.** A node begins a canvass every 1.5 s while its namespaces are near their expiry, and each waits up to 3.5 s for a leader. So commits of 3 s cause no refusal, and ones of 3.5 s only a short one when they begin.
+`TestSlowerCommitsDoNotMakeANodeRefuseTenants` shows it; the table was not measured again. A node that hears no leader has up to three canvasses open, and asks that much more.
+No design allows a commit of 5 s, since the answer would be older than a revocation may take.
 
 **What held.** The same tester ran a build with the race detector under churn. In 11,424 writes, 12 revocations and 15,297 tries by revoked subjects there was no wrong answer.
 
-**Expected to fail,** for what is left: `TestSlowerCommitsDoNotMakeANodeRefuseTenants`, for slow disks.
+**Expected to fail,** for what is left: `TestCommitsOfFourSecondsDoNotMakeANodeRefuseTenants`, for slow disks.

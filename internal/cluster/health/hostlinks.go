@@ -33,12 +33,13 @@ type HostLinks struct {
 	at           time.Duration
 	brief, whole *wire.HeardHosts
 	unheardSince map[wire.Addr]time.Duration // of those that a neighbour hears
+	counted      map[wire.Addr]bool          // in Missed
 	missedAt     map[uint64]time.Duration    // by the hash of a namespace: when one of its hosts was last missed
 }
 
-// Next takes the hosts that the node hears now, and the last word of the neighbours that it hears, in a datacenter of so many nodes.
+// Next takes the hosts that the node hears now, and the last word of the neighbours that it hears, or nil for one that it does not.
 // A node that is not settled does not ask to be spared its shards, since it is not ready until it has led them once.
-func (l *HostLinks) Next(now time.Duration, heard []HeardHost, neighbours []*wire.HeardHosts, nodes int, settled bool) *HostLinks {
+func (l *HostLinks) Next(now time.Duration, heard []HeardHost, neighbours []*wire.HeardHosts, settled bool) *HostLinks {
 	next := &HostLinks{at: now, whole: new(wire.HeardHosts), unheardSince: map[wire.Addr]time.Duration{}, missedAt: map[uint64]time.Duration{}}
 	hears := map[wire.Addr]bool{}
 	for _, h := range heard {
@@ -51,7 +52,11 @@ func (l *HostLinks) Next(now time.Duration, heard []HeardHost, neighbours []*wir
 	maps.Copy(next.missedAt, l.missedAt)
 	maps.DeleteFunc(next.missedAt, func(_ uint64, at time.Duration) bool { return now-at > missesKept })
 	hearers := map[[2]uint64]int{} // by host and namespace
+	nodes := 1                     // one that is down says nothing of where a host can be reached
 	for _, theirs := range neighbours {
+		if theirs != nil {
+			nodes++
+		}
 		for list := theirs.GetList(); len(list) >= 2; list = list[2:] {
 			if host := wire.Addr(list[0]); !hears[host] {
 				next.noteUnheard(l, host, list[1])
@@ -59,8 +64,11 @@ func (l *HostLinks) Next(now time.Duration, heard []HeardHost, neighbours []*wir
 			}
 		}
 	}
-	for host, count := range hearers {
-		if settled && 2*count >= nodes && now-next.unheardSince[wire.Addr(host[0])] >= lastingAfter {
+	next.counted = map[wire.Addr]bool{}
+	for key, count := range hearers {
+		// Once counted it stays so, or a neighbour that has just restarted, and hears no host yet, would send the shards back.
+		if host := wire.Addr(key[0]); settled && (2*count >= nodes || l.counted[host]) && now-next.unheardSince[host] >= lastingAfter {
+			next.counted[host] = true
 			next.whole.Missed++
 		}
 	}

@@ -17,6 +17,7 @@ type hearing struct {
 	now   time.Duration
 	nodes [3]*HostLinks
 	said  [3][3]*wire.HeardHosts // by listener, then speaker
+	down  [3]bool
 }
 
 func (h *hearing) run(d time.Duration, heard ...[]HeardHost) {
@@ -25,13 +26,16 @@ func (h *hearing) run(d time.Duration, heard ...[]HeardHost) {
 			if l == nil {
 				l = new(HostLinks)
 			}
-			h.nodes[i] = l.Next(h.now, heard[i], h.said[i][:], len(h.nodes), true)
+			h.nodes[i] = l.Next(h.now, heard[i], h.said[i][:], true)
 		}
 		before := h.said
 		for i, l := range h.nodes {
 			for j := range h.nodes {
 				if i != j {
 					h.said[j][i] = l.For(before[i][j])
+				}
+				if h.down[i] {
+					h.said[j][i] = nil
 				}
 			}
 		}
@@ -83,6 +87,25 @@ func TestAtMostOneNodeHandsOverItsShardsForTheHostsThatItMisses(t *testing.T) {
 		h.run(10*time.Second, c.heard...)
 		if got := WorstLinked(nodes, func(node wire.Addr) *wire.HeardHosts { return h.nodes[node.Index()].For(nil) }); got != c.want {
 			t.Errorf("%s: it is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestANodeThatMissesAHostSaysSoThroughANeighboursRestart(t *testing.T) {
+	one := []HeardHost{acmeHost}
+	for _, before := range []time.Duration{0, 10 * time.Second} {
+		h := new(hearing)
+		h.run(before, nil, one, one)
+		h.down[2] = true
+		if h.run(10*time.Second, nil, one, nil); h.nodes[0].For(nil).Missed != 1 {
+			t.Error("it takes its shards back while the neighbour is down")
+		}
+		h.down[2] = false
+		if h.run(time.Second, nil, one, nil); h.nodes[0].For(nil).Missed != 1 {
+			t.Error("it takes its shards back before the host has dialled the neighbour again")
+		}
+		if h.run(time.Second, one, one, one); h.nodes[0].For(nil).Missed != 0 {
+			t.Error("a mended link still counts")
 		}
 	}
 }

@@ -60,18 +60,22 @@ func dial(ctx context.Context, address string, config *tls.Config, hello *wire.H
 
 	c := newConn(raw, tls.Client, config)
 	var welcome *wire.Welcome
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
+	handshake := time.AfterFunc(patience, func() { giveUp(context.DeadlineExceeded) })
+	defer handshake.Stop()
 	if _, err := c.greet(ctx, true, func() (_ *wire.Hello, err error) {
-		// Each side learns its peer's clock from the greeting, so that gets no more time, or deadlines would be read as later.
-		defer time.AfterFunc(greetTimeout, func() { giveUp(errBusy) }).Stop()
+		wait := greetTimeout
+		if patience > greetTimeout {
+			handshake.Stop()
+			wait = wire.MaxFrameAge // after which the connection would be stale
+		}
+		defer time.AfterFunc(wait, func() { giveUp(errBusy) }).Stop()
 		welcome, err = c.sayHello(hello)
 		return hello, err
 	}); err != nil {
-		if errors.Is(context.Cause(ctx), errBusy) {
-			err = errBusy
+		if cause := context.Cause(ctx); errors.Is(cause, context.DeadlineExceeded) {
+			err = cause
 		}
 		return nil, nil, fmt.Errorf("greeting %s: %w", address, err)
 	}
@@ -91,7 +95,18 @@ func (c *Conn) sayHello(hello *wire.Hello) (*wire.Welcome, error) {
 		return nil, &Refusal{welcome.Code, welcome.Error}
 	}
 	c.protocol, c.peer = welcome.Protocol, pki.Peer(c.TLS())
-	return welcome, nil
+	if due := time.Duration(hello.SentAt) + greetTimeout; clock.Now() > due && hello.Role != wire.Hello_WEB {
+		err = c.correctClocks(welcome, due)
+	}
+	return welcome, err
+}
+
+// correctClocks follows a slow greeting. Each side has learned its peer's clock from that, and would read deadlines as later
+// than they are. So the welcome is taken to have come when it was due, and the peer gets a new reading before any other frame.
+func (c *Conn) correctClocks(welcome *wire.Welcome, due time.Duration) error {
+	c.peerClock.observe(welcome.SentAt, due)
+	_, err := c.tls.Write(wire.Frame{Body: &wire.Ping{SentAt: int64(clock.Now())}}.Append(nil))
+	return err
 }
 
 // Keep stays connected to a node until ctx ends. It calls serve with each

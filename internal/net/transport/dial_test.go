@@ -10,7 +10,6 @@ import (
 
 	"berth.dev/berth/internal/net/pki/pkitest"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestKeepWaitsLongerForANodeThatIsShortOfCPU(t *testing.T) {
@@ -42,7 +41,6 @@ func TestKeepWaitsLongerForANodeThatIsShortOfCPU(t *testing.T) {
 
 func TestKeepWaitsLongerForANodeThatIsSlowToGreet(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "redials-starve-handshakes", "gave up on the greeting twice")
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -27,7 +27,7 @@ const minLeap = 50 * time.Millisecond
 // watch notes a reading that lies ahead of what the samples allow, as it does once our machine has been paused with its clocks.
 func (p *peerClock) watch(theirs int64, ours time.Duration) {
 	if theirs != 0 && time.Duration(p.translate(theirs)) > ours+minLeap {
-		p.inStepSince = ours
+		p.inStepSince = max(p.inStepSince, ours)
 	}
 }
 

@@ -30,24 +30,27 @@ const (
 	// canvassBefore is how long before the expiry a node stops waiting for shard 0.
 	canvassBefore = 3 * time.Second
 	// canvassTimeout is how long a node waits for answers, once it has a leader's. One that has been away must first get its
-	// links back, and so waits for longestTimeout. So does one that has no leader's answer, since commits may be slow.
+	// links back, and so waits for longestTimeout.
 	canvassTimeout, longestTimeout = time.Second, 3 * time.Second
+	// canvassEvery is how soon one canvass follows another that is still open. If each waited for the last, two commits would
+	// have to fit in currentFor. slowestCommit is then the latest that a leader's answer can keep a node current.
+	canvassEvery  = 1500 * time.Millisecond
+	slowestCommit = currentFor - canvassEvery
 	// compareEvery bounds how long a node misses a revocation that another datacenter in reach knows of.
 	compareEvery = 2 * time.Second
 )
 
 // keepCurrent canvasses whenever the namespaces are near their expiry or past it, until ctx ends.
 func (a *Admin) keepCurrent(ctx context.Context) {
+	var open sync.WaitGroup
+	defer open.Wait()
 	for ctx.Err() == nil {
 		wait := a.cfg.Namespaces.Expiry() - canvassBefore - clock.Now()
 		if wait <= 0 {
-			a.canvass(ctx)
-			continue
+			wait = canvassEvery
+			open.Go(func() { a.canvass(ctx) })
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(wait):
-		}
+		pause(ctx, wait)
 	}
 }
 
@@ -71,7 +74,7 @@ func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
 		return true
 	}
 	returning := !set.Current()
-	ctx, cancel := context.WithTimeout(ctx, longestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, slowestCommit)
 	defer cancel()
 
 	var mu sync.Mutex
@@ -81,7 +84,7 @@ func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
 		defer mu.Unlock()
 		// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
 		waited := returning && heard.enough(c, here) || !returning && clock.Now() >= began+canvassTimeout
-		if waited && heard.reachedLeaders(a.cfg.View(), here) {
+		if (waited || clock.Now() >= began+longestTimeout) && heard.reachedLeaders(a.cfg.View(), here) {
 			cancel()
 		}
 	}

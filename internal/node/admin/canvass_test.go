@@ -378,8 +378,12 @@ func TestSlowCommitsDoNotMakeANodeRefuseTenants(t *testing.T) { wantTenantsLetIn
 
 // A commit waits for the sync in progress and then for its own, so this is a sync of 1.4 s.
 func TestSlowerCommitsDoNotMakeANodeRefuseTenants(t *testing.T) {
-	knownbug.Expect(t, "slow-disks-refuse-tenants", "it refuses tenants after")
 	wantTenantsLetIn(t, 2800*time.Millisecond)
+}
+
+func TestCommitsOfFourSecondsDoNotMakeANodeRefuseTenants(t *testing.T) {
+	knownbug.Expect(t, "slow-disks-refuse-tenants", "it refuses tenants after")
+	wantTenantsLetIn(t, 4*time.Second)
 }
 
 func wantTenantsLetIn(t *testing.T, commit time.Duration) {

@@ -38,7 +38,9 @@ func (s *socket) accept(m received, actor Socket) {
 			s.mu.Unlock()
 			return
 		}
+		s.pongs.begin()
 		s.awaitActor()
+		s.pongs.end()
 	}
 	s.count(m)
 	s.mu.Unlock()

@@ -77,25 +77,29 @@ func TestACloseWhoseReasonIsNotUTF8IsNotEchoed(t *testing.T) {
 }
 
 func TestAPingIsAnsweredWhileItsActorIsFarBehind(t *testing.T) {
-	pingBehind(t, 1500)
+	pingBehind(t, 1500, 0)
 }
 
 func TestAPingIsAnsweredBehindMoreThanANodeReadsAhead(t *testing.T) {
-	knownbug.Expect(t, "ping-waits-behind-messages", "want a pong")
-	pingBehind(t, 15_000)
+	pingBehind(t, 15_000, 0)
 }
 
-func pingBehind(t *testing.T, messages int) {
+func TestAPingGetsItsOwnPayloadBackBehindMoreThanANodeReadsAhead(t *testing.T) {
+	knownbug.Expect(t, "ping-waits-behind-messages", "want a pong")
+	pingBehind(t, 15_000, 4)
+}
+
+func pingBehind(t *testing.T, messages int, payload byte) {
 	synctest.Test(t, func(t *testing.T) {
 		a := &slowActor{doorman: make(doorman, 2*messages)}
 		way := dialPipe(t, SocketHandler(a), actors+"k/connect")
 		defer way.client.Close()
 		go func() {
-			_, _ = way.client.Write(append(bytes.Repeat(clientFrame(2, 1), messages), clientFrame(opcodePing, 0)...))
+			_, _ = way.client.Write(append(bytes.Repeat(clientFrame(2, 1), messages), clientFrame(opcodePing, int(payload))...))
 		}()
 		_ = way.client.SetReadDeadline(time.Now().Add(10 * time.Second))
 		frame := make([]byte, 2)
-		if _, err := io.ReadFull(way.client, frame); err != nil || frame[0] != finalBit|opcodePong {
+		if _, err := io.ReadFull(way.client, frame); err != nil || frame[0] != finalBit|opcodePong || frame[1] != payload {
 			t.Errorf("the client reads %x, %v; want a pong", frame, err)
 		}
 		a.client.Close(1000, "")

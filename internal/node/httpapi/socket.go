@@ -36,6 +36,7 @@ type socket struct {
 	leaving atomic.Bool // the client's close has come, and nothing after it is read
 	pinging atomic.Bool // a ping is being written
 	pong    chan struct{}
+	pongs   pongs
 	// tookPiece is like heard, for a piece of a large message that has been written.
 	tookPiece atomic.Bool
 	draining  draining // the watch's

@@ -32,6 +32,7 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	s.mu.Unlock()
 	defer s.hangUp.Stop()
 	conn.SetPongHandler(s.onPong)
+	s.pongs.write = func() error { return conn.WriteControl(websocket.PongMessage, nil, time.Time{}) }
 	watchPieces(conn, func() { s.tookPiece.Store(true) })
 	s.draining = drainingOf(conn)
 	s.watch(ctx, hangUp, conn)
