@@ -79,3 +79,48 @@ func TestARepeatOfACallThatChangedNothingLetsNoOtherActorWrite(t *testing.T) {
 	s.renew()
 	s.want("#3 sold out")
 }
+
+func TestReadsLeaveHalfOfTheRoomForReceiptsToWrites(t *testing.T) {
+	for name, leave := range map[string]func(s *story, percent int){
+		"the namespace's": func(s *story, percent int) {
+			s.shard.learnQuotas(&wire.Quota{Namespace: "default", ReceiptRoom: uint32(percent)})
+		},
+		"the host's": func(s *story, percent int) { s.shard.ShareReceipts((100 - percent) * (maxReceipts / 100)) },
+	} {
+		for percent, want := range map[int]string{75: "a reply", 74: "a mark", 50: "a mark", 49: "nothing"} {
+			s := awakeStory(t)
+			leave(s, percent)
+			m := s.request("poll")
+			m.KeepReceipt = true
+			s.hear(nodeA, m)
+			s.finish(strings.Repeat("x", 1000))
+			got := "nothing"
+			if size := s.save.GetReceiptBytes(); size > 1000 {
+				got = "a reply"
+			} else if size > 0 {
+				got = "a mark"
+			}
+			if got != want {
+				t.Errorf("with %d%% of %s room left, a read saves %s, and not %s", percent, name, got, want)
+			}
+		}
+	}
+}
+
+func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong(t *testing.T) {
+	s, page := awakeStory(t), strings.Repeat("long", 500)
+	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
+	for _, err := range []*wire.Error{nil, wire.Errorf(wire.CodeUnknownMethod, "")} {
+		m := s.request("page")
+		m.KeepReceipt = true
+		s.hear(nodeA, m)
+		s.shard.Call(s.now, s.running, "default/doc/old", "text", nil, nil, func(*wire.Reply) {})
+		s.hear(s.leader, &wire.Reply{Seq: s.inner.Seq, Error: err})
+		if s.finish(page); err == nil {
+			s.ack()
+		}
+	}
+	if s.renew(); string(s.reply.Body) != page {
+		t.Errorf("the repeat gets %v", s.reply.Error)
+	}
+}
