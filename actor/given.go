@@ -118,7 +118,7 @@ func (c *comparison) identical(a, b reflect.Value) bool {
 			same = same && c.identical(a.Field(i), b.Field(i))
 		}
 	case reflect.Func:
-		same = a.IsNil() && b.IsNil()
+		same = a.IsNil() && b.IsNil() || a.CanAddr() && b.CanAddr() && closureOf(a) == closureOf(b)
 	case reflect.Float32, reflect.Float64:
 		same = math.Float64bits(a.Float()) == math.Float64bits(b.Float())
 	default:
@@ -207,9 +207,15 @@ func extentOf(v reflect.Value) extent {
 	at := extent{reference: reference{v.Type(), v.Pointer()}}
 	if v.Kind() == reflect.Slice {
 		at.length = v.Len()
+	} else if v.Kind() == reflect.Func {
+		at.at = closureOf(v)
 	}
 	return at
 }
+
+// closureOf returns the address that a variable of a function type holds. That leads to what the function has captured,
+// while reflect's Pointer names only its code. One that captures nothing has the same address each time that it is made.
+func closureOf(function reflect.Value) uintptr { return *(*uintptr)(function.Addr().UnsafePointer()) }
 
 // sharedBy returns what two decodings both refer to. That is the program's and not the state's. Other goroutines may be
 // changing it, so it is not read. The two are walked level by level, since their elements may be in different orders.
@@ -264,6 +270,10 @@ func eachReference(v reflect.Value, visit func(reflect.Value)) {
 		eachReference(v.Elem(), visit)
 	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Chan, reflect.UnsafePointer:
 		if !v.IsNil() {
+			visit(v)
+		}
+	case reflect.Func:
+		if !v.IsNil() && v.CanAddr() {
 			visit(v)
 		}
 	}
@@ -339,7 +349,7 @@ func (c *copier) unshare(v reflect.Value) {
 		if !v.IsNil() && !c.shared[extentOf(v)] {
 			v.Set(c.copyTarget(v))
 		}
-	case reflect.Chan, reflect.UnsafePointer:
+	case reflect.Chan, reflect.UnsafePointer, reflect.Func:
 		c.partial = c.partial || !v.IsNil() && !c.shared[extentOf(v)]
 	case reflect.Float32, reflect.Float64:
 		c.hasNaN = c.hasNaN || math.IsNaN(v.Float())

@@ -63,33 +63,58 @@ func (*frozenState) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-func TestNoHandlerStartsAfterAFreezeThatOutlastsItsLease(t *testing.T) {
-	knownbug.Expect(t, "superseded-handler-starts", "it started with no lease")
+// startAfterFreeze runs a call whose host is frozen for longer than its lease, and then hears that its session is over.
+func startAfterFreeze(t *testing.T, state, body string, wrap func(Method[frozenState]) Method[frozenState]) {
 	synctest.Test(t, func(t *testing.T) {
 		var handler func()
 		began := time.Now()
-		kind := Spec[frozenState]{Name: "k", Methods: Methods[frozenState]{"m": func(*Context, *frozenState, []byte) ([]byte, error) {
+		kind := Spec[frozenState]{Name: "k", Methods: Methods[frozenState]{"m": wrap(func(*Context, *frozenState, []byte) ([]byte, error) {
 			if time.Since(began) > time.Second {
 				t.Error("it started with no lease")
 			}
 			return nil, nil
-		}}}
+		})}}
 		h, err := newHarnessed(harness.World{
 			Now: func() time.Duration { return time.Since(began) }, Wall: time.Now, Send: func(wire.Frame) {}, Go: func(f func()) { handler = f },
 		}, []Kind{kind})
 		if err != nil {
 			t.Fatal(err)
 		}
-		const key, id = "default/k/a", "aaaaaaaaaaaaaaaaaaaa"
-		for _, m := range []wire.Message{
-			&wire.Lease{Term: 1, Session: 1, Duration: int64(time.Second)},
-			&wire.State{Term: 1, Session: 1, Key: key, Id: id, Generation: 1, Entries: []*wire.Entry{{Key: []byte{wire.UserPrefix}, Value: []byte(`"freeze"`)}}},
-			&wire.Request{Op: wire.Op_CALL, Seq: 1, Key: key, Id: id, Generation: 1, Method: "m"},
-		} {
+		hear := func(m wire.Message) {
 			h.Do(func(core *host.Shard, now time.Duration) {
 				core.Receive(now, wire.Frame{From: wire.NodeAddr(0, 0), Body: m})
 			})
 		}
-		handler()
+		const key, id = "default/k/a", "aaaaaaaaaaaaaaaaaaaa"
+		hear(&wire.Lease{Term: 1, Session: 1, Duration: int64(time.Second)})
+		hear(&wire.State{Term: 1, Session: 1, Key: key, Id: id, Generation: 1, Entries: []*wire.Entry{{Key: []byte{wire.UserPrefix}, Value: []byte(state)}}})
+		hear(&wire.Request{Op: wire.Op_CALL, Seq: 1, Key: key, Id: id, Generation: 1, Method: "m", Body: []byte(body)})
+		time.AfterFunc(4*time.Second, func() {
+			hear(&wire.Lease{Term: 1, Session: 2, AskedAt: int64(time.Since(began)), Duration: int64(time.Second)})
+		})
+		if handler(); time.Since(began) < time.Second {
+			t.Error("the host was never frozen")
+		}
+	})
+}
+
+func TestNoHandlerStartsAfterAFreezeThatOutlastsItsLease(t *testing.T) {
+	startAfterFreeze(t, `"freeze"`, "", func(m Method[frozenState]) Method[frozenState] { return m })
+}
+
+func TestNoHandlerStartsAfterAFreezeWhileItsInputIsDecoded(t *testing.T) {
+	startAfterFreeze(t, `{}`, `"freeze"`, func(m Method[frozenState]) Method[frozenState] {
+		return JSON(func(ctx *Context, state *frozenState, _ frozenState) ([]byte, error) { return m(ctx, state, nil) })
+	})
+}
+
+// No check can be one step with the start that follows it.
+func TestNoHandlerStartsAfterAFreezeThatFollowsTheLastCheck(t *testing.T) {
+	knownbug.Expect(t, "superseded-handler-starts", "it started with no lease")
+	startAfterFreeze(t, `{}`, "", func(m Method[frozenState]) Method[frozenState] {
+		return func(ctx *Context, state *frozenState, body []byte) ([]byte, error) {
+			time.Sleep(1400 * time.Millisecond)
+			return m(ctx, state, body)
+		}
 	})
 }
