@@ -331,3 +331,72 @@ func TestAReadWorksThoughItsHookForWakingIsOverTheRate(t *testing.T) {
 		}
 	}
 }
+
+// deleteOnAFullDisk has each actor run a SQL delete that rewrites some MiB of its database's pages, and frees 2 MiB more.
+func deleteOnAFullDisk(t *testing.T, actors, changed int) (s *homeStage, errs []*wire.Error) {
+	var routes []*wire.Answer
+	s = newHomeStage(t, &hosting.Kind{Methods: []string{"get", "delete"}, SleepAfter: time.Hour})
+	space := s.homeLimit(new(int64(wire.Unlimited)))
+	s.handle = func(c *hosting.Call) []byte {
+		for i := range changed + 2 {
+			switch key := fmt.Sprint(wire.DatabasePrefix, i); {
+			case c.Request.Method == "get":
+				return nil
+			case c.Request.Method == "delete" && i >= changed:
+				c.Delete(key)
+			default:
+				c.Put(key, bytes.Repeat([]byte(c.Request.Method[:1]), 1<<20))
+			}
+		}
+		c.NoteStatements(0, c.Request.Method == "add")
+		return nil
+	}
+	for i := range actors {
+		if err := s.invoke(fmt.Sprint(i), "add"); err != nil {
+			t.Fatal(err)
+		}
+		routes = append(routes, s.route(fmt.Sprint(i)))
+	}
+	s.run(5 * time.Second)
+	space.GrowRoom, space.WriteRoom = 0, 0
+	s.run(5 * time.Second)
+	var calls []uint64
+	for _, route := range routes {
+		calls = append(calls, s.begin(route, "delete"))
+	}
+	s.run(5 * time.Second)
+	for _, seq := range calls {
+		if s.replies[seq] == nil {
+			t.Fatal("a delete has no answer")
+		}
+		errs = append(errs, s.replies[seq].Error)
+	}
+	return s, errs
+}
+
+func TestAFullDiskAppliesASQLDeleteThatNeedsAJournal(t *testing.T) {
+	s, errs := deleteOnAFullDisk(t, 1, 3)
+	if errs[0] != nil {
+		t.Fatalf("the delete gets %v", errs[0])
+	}
+	if size := s.leaders[0].t.Standing("default").Used.StateBytes; size < 3<<20 || size >= 4<<20 {
+		t.Errorf("the actor still takes %d bytes", size)
+	}
+}
+
+func TestAFullDiskServesActorsWhoseLargeSQLDeletesRace(t *testing.T) {
+	s, errs := deleteOnAFullDisk(t, 4, 3)
+	for i, want := range []string{"", wire.CodeDiskFull, wire.CodeDiskFull, wire.CodeDiskFull} {
+		if errs[i].GetCode() != want {
+			t.Errorf("delete %d gets %v", i, errs[i])
+		}
+	}
+	s.wantReadsAndDestroys(4)
+}
+
+func TestAFullDiskTakesASQLDeleteOfAnySize(t *testing.T) {
+	knownbug.Expect(t, "full-disk-refuses-sql-delete", wire.CodeDiskFull)
+	if _, errs := deleteOnAFullDisk(t, 1, 6); errs[0] != nil {
+		t.Errorf("the delete gets %v", errs[0])
+	}
+}

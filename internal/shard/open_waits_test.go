@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -101,17 +102,56 @@ func TestAnActorWithNoReplicatedCallServesThoughManyOfItsKindHaveHadOne(t *testi
 
 // The first read is one that a gateway has repeated, as it does after a second.
 func TestAReadDoesNotWaitForTheCopyOfAnothersFence(t *testing.T) {
-	knownbug.Expect(t, "slow-read-stops-reads-in-a-cut", "the next read waits")
 	s := newReplicatedStage(t, 1)
 	route := s.route("k")
 	s.withholdCopies()
-	s.seq++
-	s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), Body: &wire.Request{
-		Seq: s.seq, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation, Method: "get", IdempotencyKey: "slow", Repeat: true,
-	}})
-	s.run(100 * tick)
+	slow := s.beginSlowRead(route, "slow")
 	seq := s.begin(route, "get")
 	if s.run(time.Second); s.replies[seq] == nil {
 		t.Error("the next read waits, though nothing has written")
 	}
+	if reply := s.replies[slow]; reply != nil {
+		t.Errorf("before its fence is copied, the slow read gets %v", reply)
+	}
+}
+
+func TestAReadWaitsForTheCopyOfAWriteAmongFences(t *testing.T) {
+	for _, order := range []string{"wf", "fw", "fwf"} {
+		s := newReplicatedStage(t, 1)
+		route := s.route("k")
+		s.withholdCopies()
+		for i, step := range order {
+			if step == 'f' {
+				s.beginSlowRead(route, fmt.Sprint("slow", i))
+			} else {
+				s.begin(route, "add")
+				s.run(100 * tick)
+			}
+		}
+		seq := s.begin(route, "get")
+		if s.run(time.Second); s.replies[seq] != nil {
+			t.Errorf("%s: a read gets %v", order, s.replies[seq])
+		}
+	}
+}
+
+func TestASlowReadIsAnsweredWithNoCopy(t *testing.T) {
+	knownbug.Expect(t, "slow-read-stops-reads-in-a-cut", "the slow read waits")
+	s := newReplicatedStage(t, 1)
+	route := s.route("k")
+	s.withholdCopies()
+	seq := s.beginSlowRead(route, "slow")
+	if s.run(time.Second); s.replies[seq] == nil {
+		t.Error("the slow read waits, though nothing has written")
+	}
+}
+
+func (s *homeStage) beginSlowRead(route *wire.Answer, key string) uint64 {
+	s.seq++
+	seq := s.seq
+	s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), Body: &wire.Request{
+		Seq: seq, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation, Method: "get", IdempotencyKey: key, Repeat: true,
+	}})
+	s.run(100 * tick)
+	return seq
 }

@@ -115,6 +115,7 @@ func (c *Call) canEndDoubt() bool {
 // saveFence holds a call's result again, behind its fence.
 func (s *Shard) saveFence(c *Call) {
 	a, w := c.actor, c.actor.work
+	before, alone := a.latestSave(), w.backlog.empty() && a.journal == nil
 	c.fenced = true
 	w.backlog.addFence(c)
 	w.heldBytes -= len(c.reply)
@@ -124,6 +125,9 @@ func (s *Shard) saveFence(c *Call) {
 		w.backlog.addFence(&Call{Request: new(wire.Request), fenced: true})
 	}
 	s.flush(a) // so that it has receipts
+	if alone && w.backlog.empty() && a.kind.Replicated {
+		w.uncopied.noteFence(before)
+	}
 	if notice {
 		m := a.fencesInMemory()
 		m.noticeIn, m.noticeUntil = c.release, s.now+noticeEvery

@@ -33,6 +33,8 @@ type journal struct {
 	// If the backlog's Save is to commit a journal: its parts, their size, and how much their writes add to the actor's.
 	parts         [][]*wire.Entry
 	bytes, growth int64
+	// tolerated means that the latest journal was begun on a full disk, within its tolerance. It frees nothing until it is applied.
+	tolerated bool
 }
 
 // journalStep is one Save.
@@ -103,10 +105,16 @@ func (s *Shard) mayJournal(c *Call) *wire.Error {
 	case !s.tasks.allowed: // a node of release 0.1.0 could give the actor to a host that ignores journals
 		return wire.Errorf(wire.CodeTooLarge, "the call wrote more than %d bytes, which is the limit until `berth upgrade finish`", MaxWrites)
 	case q == nil, c.Hook && c.actor.work.parting && q.limitsHooks:
-	case q.disk != nil:
+	case q.disk != nil && !q.toleratesJournal(s.now, c):
 		return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
 	}
 	return nil
+}
+
+// toleratesJournal reports whether a call only deletes from its database, and may stage that in the room that hooks have on a full disk.
+// The namespace must not be ahead of its rate, or the home could refuse a part.
+func (q *quota) toleratesJournal(now time.Duration, c *Call) bool {
+	return q != nil && q.disk.GetNoGrowth() && now >= q.pausedUntil && c.relievesDatabase()
 }
 
 func (s *Shard) partBytes() int { return cmp.Or(s.cfg.JournalPart, partBytes) }
@@ -128,6 +136,7 @@ func (s *Shard) beginJournal(c *Call) {
 		a.journal = new(journal)
 	}
 	j, w := a.journal, a.work
+	j.tolerated = s.quotas[wire.NamespaceOf(a.key)].toleratesJournal(s.now, c)
 	typed := c.writes.typedState()
 	j.parts, j.bytes = splitIntoParts(&c.writes, s.partBytes()), 0
 	j.growth = c.growth() - typed.growthOver(a.state)
@@ -184,7 +193,7 @@ func (j *journal) queueApplying(size, final int64) {
 // flushJournal makes the journal's next step the actor's Save if it may, and reports whether the backlog must wait.
 func (s *Shard) flushJournal(a *actor) bool {
 	j, w, q := a.journal, a.work, s.quotas[wire.NamespaceOf(a.key)]
-	switch short := q != nil && q.disk != nil; {
+	switch short := q != nil && q.disk != nil && !j.tolerated; {
 	case len(j.steps) == 0:
 		if j.parts == nil {
 			a.journal = nil

@@ -105,6 +105,9 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 			return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
 		}
 		q.room -= growth
+		if q.toleratesJournal(s.now, c) {
+			q.hookRoom -= staged // or several would be staged at once, and the home would end them all
+		}
 	}
 	a.size.State += growth
 	return nil

@@ -7,7 +7,6 @@ import (
 
 	"berth.dev/berth/internal/sdkcore/dbfile"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func (s *story) limitDisk(limit *wire.DiskLimit) {
@@ -84,7 +83,6 @@ func TestSQLCanDeleteAndMigrateAtALimit(t *testing.T) {
 }
 
 func TestAFullDiskTakesASQLDeleteThatChangesManyPages(t *testing.T) {
-	knownbug.Expect(t, "full-disk-refuses-sql-delete", wire.CodeDiskFull)
 	p := newPlayer()
 	p.playAll("tasks; wake; call 1")
 	p.shard.learnQuotas(&wire.Quota{Namespace: "default", ActorBytes: 1 << 30, Room: 1 << 30, Disk: &wire.DiskLimit{NoGrowth: true, NoWrites: true}})

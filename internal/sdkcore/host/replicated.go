@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -19,6 +20,24 @@ const maxUncopiedSaves = 128
 type uncopied struct {
 	page  *wire.State    // the last, or nil
 	saves []uncopiedSave // those after actor.saved that have committed, in order
+	// The Saves after fencesAfter, up to fencesTo, hold only fences.
+	fencesAfter, fencesTo uint64
+}
+
+// noteFence hears that the Save after the given one holds only a fence.
+func (u *uncopied) noteFence(after uint64) {
+	if after != u.fencesTo {
+		u.fencesAfter = after
+	}
+	u.fencesTo = after + 1
+}
+
+// passesFences reports whether a call that is being held has only read, and would wait only for the copies of other calls' fences.
+// Those are no part of what it has seen, so one slow read does not stop the others while the standby is out of reach.
+func (c *Call) passesFences() bool {
+	a, u := c.actor, &c.actor.work.uncopied
+	return c.saves && c.release == u.fencesTo && u.fencesAfter <= a.saved &&
+		c.err == nil && !c.effect && !c.fenced && c.stream == nil && len(c.attempts) > 0 && !strings.HasPrefix(c.Request.Method, "$")
 }
 
 type uncopiedSave struct {

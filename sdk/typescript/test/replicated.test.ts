@@ -44,6 +44,26 @@ test("many attempts that wait for a copy do not look like overload", async () =>
   );
 });
 
+test("a read waits for the copy of a write, but not for that of another call's fence", async () => {
+  const methods = { add: (c: { state: number }) => ++c.state, get: () => 0 };
+  const story = new Story(actor({ name: "counter", durability: "replicated", state: 0, methods }));
+  await story.lease();
+  await story.hear(create(StateSchema, { ...named, session: 1n, lastSave: Buffer.from("loaded") }));
+  await story.hear(confirmed("loaded"));
+  await story.call("get", { idempotencyKey: "slow", repeat: true });
+  await story.hear(create(SavedSchema, { ...named, seq: 1n, lastSave: Buffer.from("fence") }));
+  equal(story.replies.length, 0);
+  await story.call("get");
+  equal(story.replies.length, 1);
+
+  await story.call("add");
+  await story.hear(create(SavedSchema, { ...named, seq: 2n, lastSave: Buffer.from("write") }));
+  await story.call("get");
+  equal(story.replies.length, 1);
+  await story.hear(confirmed("write"));
+  equal(story.replies.length, 4);
+});
+
 test("a misspelt durability is refused", async () => {
   const durability = "replicate" as "replicated";
   throws(() => compile([actor({ name: "k", durability, methods: { get() {} } })], console), /durability/);

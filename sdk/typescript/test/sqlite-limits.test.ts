@@ -1,4 +1,4 @@
-import { match } from "node:assert/strict";
+import { equal, match } from "node:assert/strict";
 import { test } from "node:test";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { actor } from "../src/index.js";
@@ -56,4 +56,30 @@ for (const [name, [quota, sql, want, migration]] of Object.entries(cases)) {
       match(await run(), want);
     });
   }
+}
+
+for (const [hookRoom, taken] of [
+  [4n << 20n, true],
+  [2n << 20n, false],
+] as const) {
+  test(`a delete that changes 3 MiB of pages, on a full disk with ${hookRoom} bytes for hooks`, async () => {
+    const db = sqlite({ migrations: ["create table t(v)"], timeLimit: 60_000 });
+    let sql = `with recursive n(i) as (select 1 union all select i + 1 from n where i < 3000)
+      insert into t select randomblob(900) from n`;
+    const story = await Story.awake(actor({ name: "db", methods: { run: (c) => void db.exec(c, sql) } }));
+    story.shard.tasks.allowed = true;
+    let acknowledged = 0;
+    const run = async () => {
+      await story.call("run");
+      while (acknowledged < story.saves.length) await story.saved(++acknowledged);
+    };
+    await run();
+    const quota = create(QuotaSchema, { ...full, limitsHooks: true, hookRoom, namespace: "default" });
+    story.shard.quotas.learn(quota, story.time);
+    const before = acknowledged;
+    sql = "delete from t where rowid % 4 = 0";
+    await run();
+    equal(story.replies.at(-1)?.error?.code, taken ? undefined : "disk_full");
+    equal(acknowledged - before, taken ? 7 : 0, "three parts are staged, committed and applied");
+  });
 }

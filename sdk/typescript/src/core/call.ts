@@ -77,6 +77,12 @@ export class Call {
     );
   }
 
+  /** It is a caller's call of one of the program's methods, and has succeeded with nothing to save. */
+  get onlyRead(): boolean {
+    if (this.outcome instanceof Failure || this.wrote || this.fenced || this.stream) return false;
+    return this.attempts.length > 0 && !this.request.method.startsWith("$");
+  }
+
   /** What a slot holds for it: its receipt, or its fence. */
   get remembered(): Receipt {
     return this.fenced ? { idempotencyKey: fenceKey(this.idempotencyKey), reply: NO_REPLY } : this;

@@ -175,11 +175,14 @@ export class Calls {
       !call.request.stream &&
       !storage.onceLost &&
       !storage.receipts?.find(call.idempotencyKey, this.#now());
-    call.awaits = storage.latest;
+    // Other calls' fences are no part of what a read has seen, so one slow read does not stop the rest while the standby is out of reach.
+    const passes = this.#actor.kind?.replicated && storage.awaitsOnlyFences && call.onlyRead;
+    call.awaits = passes ? storage.saved : storage.latest;
     if (call.request.replicated) storage.awaitedUpTo = Math.max(storage.awaitedUpTo, call.awaits);
     if (call.awaits > storage.saved) call.savingSince = this.#now();
     this.#heldBytes += call.reply.length;
-    this.#held.push(call);
+    if (passes) this.#held.unshift(call);
+    else this.#held.push(call);
   }
 
   /** The only way out for an outcome. */

@@ -80,6 +80,8 @@ export class Journal {
   readonly steps: Step[] = [];
   /** The parts that the backlog's Save is to commit, or that have been loaded. */
   parts: Write[][] = [];
+  /** The latest was begun on a full disk, within its tolerance. It frees nothing until it is applied. */
+  tolerated = false;
   /** How much their writes add to the actor's size. */
   #growth = 0;
   /** As in the mark, if one has been loaded. */

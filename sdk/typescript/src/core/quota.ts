@@ -96,7 +96,7 @@ export interface Need {
 }
 
 interface Known {
-  readonly quota: Quota;
+  quota: Quota;
   room: number;
   readonly pausedUntil: number;
   readonly hooksPausedUntil: number;
@@ -143,6 +143,16 @@ export class Quotas {
   pausedUntil(key: string): number | undefined {
     const known = this.#byNamespace.get(key.slice(0, key.indexOf("/")));
     return known?.quota.disk && known.pausedUntil;
+  }
+
+  /**
+   * Whether a turn only deletes from its database, and may stage that in the room that hooks have on a full disk.
+   * The namespace must not be ahead of its rate, or the home could refuse a part.
+   */
+  toleratesJournal(turn: Turn, now: number): boolean {
+    const { key } = turn.actor;
+    const known = this.#byNamespace.get(key.slice(0, key.indexOf("/")));
+    return known?.quota.disk?.noGrowth === true && now >= known.pausedUntil && relievesDatabase(turn);
   }
 
   /** Whether what an actor's hooks write draws on a tolerance. */
@@ -214,7 +224,8 @@ export class Quotas {
       return undefined;
     }
     if (disk && job.type === "hook" && pausesHook(known, need, now)) return new Failure("disk_full", disk.detail);
-    if ((cramped || turn.needsJournal) && disk) return new Failure("disk_full", disk.detail);
+    const mayJournal = !turn.needsJournal || this.toleratesJournal(turn, now);
+    if ((cramped || !mayJournal) && disk) return new Failure("disk_full", disk.detail);
     if (cramped && exempt(turn)) return exceeded(quota, "state_bytes", quota.stateBytes);
     if (disk && relievesDatabase(turn)) {
       const written = need.written + replyBytes + SHRINK_CREDIT * Math.min(growth, 0);
@@ -228,6 +239,8 @@ export class Quotas {
       if (growth > Math.max(room, 0) || cramped || (quota.receiptsFull && turn.call?.idempotencyKey))
         return exceeded(quota, "state_bytes", quota.stateBytes);
     }
+    // Several would otherwise be staged at once, and the home would end them all.
+    if (turn.needsJournal && disk) known.quota = { ...quota, hookRoom: quota.hookRoom - BigInt(turn.written) };
     known.room -= growth;
     return undefined;
   }
