@@ -1,8 +1,10 @@
 package actortest_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"runtime/pprof"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -78,6 +80,16 @@ func TestTasksKeepTheOrderOfTheirStarts(t *testing.T) {
 }
 
 func TestAnInnerStepRunsOnceIfAFailedTryAndTheNextBothReachIt(t *testing.T) {
+	reachAnInnerStepTwice(t, func() {})
+}
+
+// A worker that was started outside the try has no label of the try's either.
+func TestAnInnerStepRunsOnceThoughItsGoroutinesHaveLabelsOfTheirOwn(t *testing.T) {
+	knownbug.Expect(t, "retry-meets-running-inner-step", "failed task_failed")
+	reachAnInnerStepTwice(t, func() { pprof.SetGoroutineLabels(context.Background()) })
+}
+
+func reachAnInnerStepTwice(t *testing.T, prepare func()) {
 	for first := range 2 {
 		var ran atomic.Int32
 		turns, begun := [2]chan struct{}{make(chan struct{}), make(chan struct{})}, make(chan struct{})
@@ -85,6 +97,7 @@ func TestAnInnerStepRunsOnceIfAFailedTryAndTheNextBothReachIt(t *testing.T) {
 			return actor.Step(t, "turn", func(s *actor.StepContext) (string, error) {
 				try, tool := s.Failures(), make(chan error, 1)
 				go func() {
+					prepare()
 					<-turns[try]
 					_, err := actor.Step(t, "tool", func(*actor.StepContext) (int32, error) { return ran.Add(1), nil })
 					if tool <- err; try == first {

@@ -85,13 +85,14 @@ type run struct {
 
 	operator sync.Mutex // held through a command that several may want to run
 
-	mu      sync.Mutex
-	rec     Record
-	ops     atomic.Int64
-	stopped atomic.Bool // the load
-	over    atomic.Bool // the run
-	busy    sync.WaitGroup
-	lastID  sync.Map // key to an ID that it has had
+	mu       sync.Mutex
+	rec      Record
+	released releaseTimes
+	ops      atomic.Int64
+	stopped  atomic.Bool // the load
+	over     atomic.Bool // the run
+	busy     sync.WaitGroup
+	lastID   sync.Map // key to an ID that it has had
 }
 
 func (r *run) spawn(log string, env []string, args ...string) *exec.Cmd {

@@ -268,17 +268,19 @@ func (r *run) sweep(class string, from []string) {
 	for key := range keys {
 		all = append(all, key)
 	}
-	var held []string
-	mayBeHeld := class == "sweep" && r.mayHaveEmptied()
+	var held, holding []string
+	if class == "sweep" {
+		r.locked(func() { holding = r.released.mayHold(&r.rec) })
+	}
 	r.readAll(all, class, from, func(a *Attempt) bool {
-		if a.Code != "held_for_restore" || !mayBeHeld {
+		if a.Code != "held_for_restore" || len(holding) == 0 {
 			return a.ok() || !a.Retryable
 		}
 		r.locked(func() { held = append(held, a.Key) })
 		return true
 	})
 	if len(held) > 0 {
-		r.releaseEmptied(held, class, from)
+		r.releaseEmptied(holding, held, class, from)
 	}
 }
 

@@ -21,6 +21,9 @@ func (r *run) command(promise string, args ...string) {
 	if !within(60*sec, func() bool { _, err = r.cli(args...); return err == nil }) {
 		r.saw(promise, "%v", err)
 	}
+	if len(args) > 2 && args[1] == "release" {
+		r.locked(func() { r.released.note(args[2], now()) })
+	}
 }
 
 var vouchCommand = regexp.MustCompile("`berth (dc vouch [^`]*)`")
@@ -110,18 +113,41 @@ func (r *run) releasing(dc, from string) {
 	})
 }
 
-// mayHaveEmptied reports whether the run's losses may hold actors. With the standby on, that takes those of two datacenters.
-func (r *run) mayHaveEmptied() bool {
-	return len(r.rec.Lost) > 1 || len(r.rec.Lost) == 1 && !r.rec.Copied
+// releaseTimes has when a scenario last released each datacenter's losses.
+type releaseTimes map[string]T
+
+// note takes the word after `restore release`. A flag there means every datacenter.
+func (t *releaseTimes) note(word string, at T) {
+	if *t == nil {
+		*t = releaseTimes{}
+	}
+	if strings.HasPrefix(word, "-") {
+		word = ""
+	}
+	(*t)[word] = at
+}
+
+// mayHold returns the datacenters whose losses may still hold actors. With the standby on, that takes those of two.
+// It leaves out one that was released after its last loss, or a second release would hide that the first had missed actors.
+func (t releaseTimes) mayHold(rec *Record) (holding []string) {
+	if rec.Copied && len(rec.Lost) < 2 {
+		return nil
+	}
+	for dc, first := range rec.Lost {
+		if max(t[dc], t[""]) < max(first, rec.lastLoss(dc, never)) {
+			holding = append(holding, dc)
+		}
+	}
+	return holding
 }
 
 // releaseEmptied does as the status must advise, for actors that are still held at the end. The verdict requires that each had nothing.
-func (r *run) releaseEmptied(held []string, class string, from []string) {
+func (r *run) releaseEmptied(homes, held []string, class string, from []string) {
 	if !slices.ContainsFunc(r.problems(from[0]), func(p string) bool { return strings.Contains(p, "held for a restore") }) {
 		r.saw("R8", "%s is held, and the status does not say so", held[0])
 		return
 	}
-	for dc := range r.rec.Lost {
+	for _, dc := range homes {
 		r.command("B6", "restore", "release", dc, "--dc", from[0])
 	}
 	r.readAll(held, class, from, func(a *Attempt) bool { return a.ok() || !a.Retryable })

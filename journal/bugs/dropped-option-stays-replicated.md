@@ -9,3 +9,5 @@
 **Cost.** None. If a kind's new hosts all end within 3 s of its old ones, it counts as replicated until its next hosts end.
 
 **Test.** `TestAKindWithNoHostIsReplicatedOnlyIfItsLastHostsWere`.
+
+**Still open.** `TestAKindIsNotReplicatedIfTheHostsThatDroppedTheOptionEndAtOnce` shows those 3 s, and is expected to fail.

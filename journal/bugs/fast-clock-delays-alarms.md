@@ -9,3 +9,5 @@
 **Cost.** A ring that is never answered is sent 20 times, and not 9. While the clock stays ahead, an alarm can also fall due in the pause of up to 3 s between two rings.
 
 **Test.** `TestAnAlarmIsOnTimeThoughItsNodesClockIsAhead`.
+
+**Still open.** That test's alarm falls due during a ring. `TestAnAlarmIsOnTimeWheneverItFallsDueOnANodeWhoseClockIsAhead` also tries the pause between two, and is expected to fail.

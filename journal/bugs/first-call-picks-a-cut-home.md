@@ -10,3 +10,5 @@ A shorter silence for this choice was rejected. Renews are 0.5 s apart, so a qua
 **Cost.** Such a create takes a round trip to its home before its claim. One whose home is the caller's own, or is named, takes none.
 
 **Test.** `TestAFirstCallPicksNoHomeThatHasJustBeenCutOff`.
+
+**Still open.** That cost breaks the promise that a claim with no conflict takes one round trip. `TestACreateWhoseHomeIsChosenTakesOneRoundTrip` is expected to fail.

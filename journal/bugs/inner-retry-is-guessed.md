@@ -68,4 +68,6 @@ In the next run, each makes the same first call, and there is a seat. Every mess
 | Gives it the second call's reply | Right | The first guest gets the seat that the first run gave to the second. A call that wrote is promised its own first reply. |
 
 To refuse the call loudly ends neither alarm. Only an ID says which is meant. `TestACallThatWasRefusedIsMadeAnewThoughALaterOneWrote` holds the second alarm to its promise, and `TestALoopWithNoIDTakesOneSeat` is expected to fail.
-If an actor's call that wrote nothing left [the mark that a client's does](repeat-charges-and-says-sold-out.md), also for its handler's own error, the first call would get its first answer again, and the second its receipt. That costs a commit for each such read. It has not been built.
+
+**That leaves out a run whose host dies.** Only the run after it could be given the first answers again. The loop would then take one seat, and the two guests would fail once more and be right in the run after.
+That costs a commit for each call that wrote nothing, and a record of which runs have failed. It has not been built.

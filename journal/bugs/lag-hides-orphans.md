@@ -23,3 +23,5 @@ They are now passed on at once to a datacenter that comes into reach (`TestAData
 
 **Still open.** `TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo` shows that last hold, and is expected to fail. The others cannot lend their watermark to the search: it counts only for a claim that was made after it had come, and they cannot tell whether this one was.
 The adopter could ask them for it before each claim on an orphan of which it has none. That is one more round trip in every such recovery, and was not built.
+
+[Two rollbacks in turn](hold-comes-too-late.md) also hold an actor that never saved, though its standby has lost nothing. `TestAnActorThatSavedNothingStartsEmptyThoughTwoDatacentersGoBackInTurn` is expected to fail.

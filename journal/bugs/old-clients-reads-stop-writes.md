@@ -12,3 +12,5 @@ To know the old client's keys by their form would have helped only that client. 
 **The tests.** `TestReadsLeaveHalfOfTheRoomForReceiptsToWrites` and `repeated-work.test.ts`.
 
 **The cost.** The field `receipt_room`. From half of the limit, and not only at it, the repeat of a call that changed nothing may write.
+
+**Still open.** That cost is the other bug again, and the clients that showed this one can keep a namespace at half for as long as they read. `TestARepeatOfACallThatChangedNothingWritesNothingThoughRoomIsShort` is expected to fail.

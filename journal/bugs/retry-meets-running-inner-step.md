@@ -15,3 +15,5 @@ A goroutine that replaces its labels, or a pool's worker that was started outsid
 **The tests.** A transcript in `tasks.txt`, for both hosts, `TestAnInnerStepRunsOnceIfAFailedTryAndTheNextBothReachIt` and `replay.test.ts`.
 
 **The cost.** In Go, a few allocations for each try, and the label `berth.step` in profiles.
+
+**Still open.** `TestAnInnerStepRunsOnceThoughItsGoroutinesHaveLabelsOfTheirOwn` shows the goroutine that is not known for its try's, and is expected to fail.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"berth.dev/berth/internal/base/kv"
@@ -123,7 +124,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 	beganAt, inspectWork := w.now, w.expectWorkBackedUp()
 	w.noteRejoins()
 	return func(header *wire.BackupHeader, bundles []*wire.Bundle) {
-		omitted := map[string]bool{}
+		omitted, awaitsHolder := map[string]bool{}, map[string]bool{}
 		for _, bundle := range bundles {
 			for _, a := range bundle.Actors {
 				w.inspectBackedUp(header, a, acknowledged[a.Id])
@@ -131,7 +132,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 				delete(acknowledged, a.Id)
 			}
 			for _, o := range bundle.Omitted {
-				omitted[o.Key] = true
+				omitted[o.Key], awaitsHolder[o.Key] = true, strings.Contains(o.Reason, "has a newer copy")
 			}
 		}
 		for i, b := range began {
@@ -144,7 +145,7 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			if omitted[k.name] && (!stayed || b.FailoverLease != 0 && dc.groups[k.shard].mayLackLease(b, beganAt)) {
 				continue
 			}
-			if omitted[k.name] && dc.groups[k.shard].mayLackReplicatedWrite(k, b, beganAt) {
+			if awaitsHolder[k.name] && dc.groups[k.shard].mayLackReplicatedWrite(k, b, beganAt) {
 				continue
 			}
 			b := w.latest[k.name]
