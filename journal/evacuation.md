@@ -31,7 +31,7 @@ The shard then decides that the datacenter is *emptied*, in the same record. So 
 - **Copies that are set aside stay.** Waiting would take a week, and erasing them might erase the only place that has some writes.
 - **The catalog is not enough to choose a home.** It lists what a datacenter has ever run, so actors would go where their hosts stopped last year. While something is closed, each `Renew` lists the kinds that have a host now.
 
-An emptied datacenter that was switched off used to [hold up recoveries](bugs/recovery-waits-for-everyone.md), since a home asks every datacenter for its copy.
+An emptied datacenter that is switched off still holds up recoveries, since a home asks every datacenter for its copy. Leaving it out needs proof that the evacuation has not been cancelled since, and that is not built. The command says so.
 
 ## Speed
 

@@ -42,10 +42,10 @@ func TestABusyActorServesSoonAfterAShortRollback(t *testing.T) {
 	s.wantServedWithin(10 * time.Second)
 }
 
-func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
+func TestARecoveryDoesNotWaitForAnEvacuatedDatacenter(t *testing.T) {
 	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
 	s := newCopiedStage(t, 1)
-	s.cut[s.anyBut(s.standbyOf(dcA))] = true
+	s.cut[s.evacuateStandby()] = true
 	s.destroyDatacenter(dcA, receiptsExpire)
 	s.wantServedWithin(time.Minute)
 }

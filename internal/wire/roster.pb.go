@@ -417,8 +417,6 @@ type Closure struct {
 	Closed uint32 `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Those of them that have found that they have none left.
 	Emptied uint32 `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"`
-	// Those of the emptied ones that have no copy either, and take none until they are out of this. No recovery needs them.
-	Vacant uint32 `protobuf:"varint,172,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	// Those of them that are to be retired. They are given no vote.
 	Leaving uint32 `protobuf:"varint,210,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Those that have been. This only grows, and they stay closed.
@@ -474,13 +472,6 @@ func (x *Closure) GetClosed() uint32 {
 func (x *Closure) GetEmptied() uint32 {
 	if x != nil {
 		return x.Emptied
-	}
-	return 0
-}
-
-func (x *Closure) GetVacant() uint32 {
-	if x != nil {
-		return x.Vacant
 	}
 	return 0
 }
@@ -742,12 +733,11 @@ const file_berth_v1_roster_proto_rawDesc = "" +
 	"\x06Voting\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x02 \x01(\rR\x06voters\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\rR\x04next\"\xc2\x01\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\"\xa9\x01\n" +
 	"\aClosure\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\rR\x06closed\x12\x18\n" +
-	"\aemptied\x18\x03 \x01(\rR\aemptied\x12\x17\n" +
-	"\x06vacant\x18\xac\x01 \x01(\rR\x06vacant\x12\x19\n" +
+	"\aemptied\x18\x03 \x01(\rR\aemptied\x12\x19\n" +
 	"\aleaving\x18\xd2\x01 \x01(\rR\aleaving\x127\n" +
 	"\vretirements\x18\xd3\x01 \x03(\v2\x14.berth.v1.RetirementR\vretirements\"p\n" +
 	"\n" +

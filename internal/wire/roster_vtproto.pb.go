@@ -169,7 +169,6 @@ func (m *Closure) CloneVT() *Closure {
 	r.Version = m.Version
 	r.Closed = m.Closed
 	r.Emptied = m.Emptied
-	r.Vacant = m.Vacant
 	r.Leaving = m.Leaving
 	if rhs := m.Retirements; rhs != nil {
 		tmpContainer := make([]*Retirement, len(rhs))
@@ -641,13 +640,6 @@ func (m *Closure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.Vacant != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vacant))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.Emptied != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Emptied))
 		i--
@@ -944,9 +936,6 @@ func (m *Closure) SizeVT() (n int) {
 	}
 	if m.Emptied != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Emptied))
-	}
-	if m.Vacant != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Vacant))
 	}
 	if m.Leaving != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Leaving))
@@ -2026,25 +2015,6 @@ func (m *Closure) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Emptied |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 172:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vacant", wireType)
-			}
-			m.Vacant = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Vacant |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,17 +1,17 @@
-# A recovery waited for a datacenter that held nothing
+# A recovery waits for a datacenter that holds nothing
 
-**Found by** a reading of the documents and the journal, where it was [written down as a limit](../evacuation.md). After a declaration, any silent datacenter, even an evacuated one, stopped every recovery.
+**This bug is open.** A reading of the documents and the journal found it [written down as a limit](../evacuation.md). After a declaration, any silent datacenter, even an evacuated one, stops every recovery.
 
 **Cause.** The search for the newest copy asks every datacenter that has not been declared lost.
 
-**Why "emptied" is not enough.** An emptied datacenter stays the standby, or becomes it later, for state that no other may hold. And the recovering home may have missed a cancellation, after which it is a standby like any other.
+**What was tried, and undone.** A datacenter that found neither actors nor copies decided that it was *vacant*, and took no copy until a majority had decided otherwise. A recovery went without it, once a majority had confirmed that record since the loss.
+"Emptied" alone is not enough, since such a datacenter may become a standby again, and the recovering home may have missed that.
 
-**Fix.** A datacenter that finds neither actors nor copies decides that it is *vacant* as well as emptied (`shard/directory/closure.go`). From its proposal on it takes no copy. If it is sent one, it first has the datacenters decide that it is vacant no longer.
-A recovery goes without one that is vacant and silent, once a majority has confirmed the record since the last loss (`shard/recovery/vacant.go`).
+An outside test found two faults in that.
 
-**Cost.** `Closure` has a new field, which is set only from cluster version 3. The first copy that a vacant datacenter must take waits for a majority. It then counts as any other until it is evacuated anew.
+- [A home that was cut off with the vacant datacenter](vacant-standby-refuses-replicated-calls.md) could answer no replicated call, which is promised. That is worse than this wait, which is stated, and ends with a declaration.
+- Actors that fail over still waited for it, if their home was declared lost before they had been recovered (`directory/failover_holders.go: HoldersFor`).
 
-**Tests.** `TestARecoveryDoesNotWaitForAnEvacuatedDatacenter`. `TestARecoveryWaitsForADatacenterWhoseEvacuationWasCancelled` and `TestAVacantDatacenterTakesCopiesOnlyOnceTheOthersKnow` each have a mutant.
+While an evacuated datacenter may take a copy with no majority, nobody else can know that it has none.
 
-**Still open.** A silent datacenter that is not evacuated stops every recovery, though it may never have held a copy. A home changes its standby without a majority, so that copying goes on in a cut, and nobody else need know whom it chose.
-To name each holder first, as for a failover, would end the wait, but a home and its neighbour that were cut off together could then make no second copy. `TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy` shows it, and is expected to fail.
+**Test.** `TestARecoveryDoesNotWaitForAnEvacuatedDatacenter` shows it, and is expected to fail.

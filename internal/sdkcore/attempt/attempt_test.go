@@ -435,3 +435,15 @@ func TestARequestInDoubtIsNeverSaidToBeRefusedForAFullDisk(t *testing.T) {
 		t.Errorf("gave up with %s", got)
 	}
 }
+
+// After a rejoin every call meets a fence, and a handler may make hundreds of calls in a row.
+func TestACallPassesItsFirstFenceAtOnce(t *testing.T) {
+	p, req := New(Intent{Op: wire.Op_CALL}, 0, time.Hour, rand.Uint64), wire.Request{}
+	for fence, atOnce := range []bool{true, false} {
+		p.Next(&req, 0)
+		step := p.Answered(&wire.Reply{Error: &wire.Error{Code: wire.CodeUnavailable, Fence: uint64(fence + 1)}}, 0)
+		if step.Result != nil || atOnce != (step.Wait == 0) {
+			t.Fatalf("fence %d is followed by %+v", fence+1, step)
+		}
+	}
+}

@@ -25,6 +25,7 @@ func (p *Plan) acted(reply *wire.Reply, now time.Duration) Step {
 		return p.fail(err)
 	}
 	p.maybe, p.doubted = p.maybe || err.Maybe, p.doubted || err.Maybe
+	firstFence := p.op == wire.Op_CALL && p.fence == 0 && err.Fence != 0
 	p.fence = cmp.Or(err.Fence, p.fence)
 	wasPinned := p.pin != ""
 	if !wasPinned && p.op == wire.Op_CALL && (err.Maybe || err.Code == wire.CodeConfirmActor) {
@@ -54,6 +55,8 @@ func (p *Plan) acted(reply *wire.Reply, now time.Duration) Step {
 		if p.op = wire.Op_GET_OR_CREATE; p.intent.NoCreate {
 			p.op = wire.Op_LOOKUP_AUTHORITATIVE
 		}
+	case firstFence && p.deadline-now > 2*p.margin: // after a rejoin every call meets one, and waiting does not help
+		return p.proceed(now)
 	}
 	return p.retry(err, now)
 }

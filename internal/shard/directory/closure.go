@@ -25,8 +25,6 @@ type Closure struct {
 
 	obeyedBy    [quorum.MaxDatacenters]uint64 // what each peer last said of that
 	obeyedSince time.Duration                 // by all who are not lost, or 0
-
-	vacatingIn uint64 // the last version in which this leader has claimed to be vacant
 }
 
 func (c *Closure) adopt(record *wire.Closure) {
@@ -50,24 +48,6 @@ func (c *Closure) Closed(dc wire.DC) bool { return quorum.Set(c.record.GetClosed
 
 // Emptied reports whether a datacenter is closed, and is home to no actor.
 func (c *Closure) Emptied(dc wire.DC) bool { return quorum.Set(c.record.GetEmptied()).Has(dc) }
-
-// Vacant returns the datacenters that are emptied, and have no copy.
-func (c *Closure) Vacant() quorum.Set { return quorum.Set(c.record.GetVacant()) }
-
-// MayTakeCopies reports whether a home may count on a copy here. A version in flight may be the one that makes this datacenter
-// vacant. One that is vacant has been sent a copy because there is no other place for it, and so proposes to be vacant no longer.
-func (c *Closure) MayTakeCopies() bool {
-	here := c.d.t.DC()
-	switch {
-	case c.MayGo(): // the copy would go with it, perhaps after a replicated answer
-		return false
-	case c.Vacant().Has(here):
-		_ = c.propose(func(next *wire.Closure) { next.Vacant &^= 1 << here }) // the copy is sent again
-		return false
-	}
-	v := c.d.open[closedKey]
-	return v == nil || v.number() != c.vacatingIn && (!v.inherited || !c.Closed(here) || c.Emptied(here))
-}
 
 // NeedOpen returns an error if a datacenter is closed.
 func (c *Closure) NeedOpen(dc wire.DC) *wire.Error {
@@ -100,22 +80,15 @@ func (c *Closure) Change(m *wire.Evacuate) *wire.Error {
 		return wire.Errorf(wire.CodeBadRequest, "no other datacenter is left to take the actors")
 	}
 	return c.propose(func(next *wire.Closure) {
-		next.Closed, next.Emptied, next.Vacant, next.Leaving = closed, next.Emptied&closed, next.Vacant&closed, next.Leaving&closed
+		next.Closed, next.Emptied, next.Leaving = closed, next.Emptied&closed, next.Leaving&closed
 	})
 }
 
 // ProposeEmptied follows a search that began while Sealed was true of this version of the record, and found no actor here.
-// Vacant says that it found no copy either, and that none has come since it began.
-func (c *Closure) ProposeEmptied(version uint64, vacant bool) {
-	if version != c.record.GetVersion() || !c.Sealed() {
-		return
+func (c *Closure) ProposeEmptied(version uint64) {
+	if version == c.record.GetVersion() && c.Sealed() {
+		_ = c.propose(func(next *wire.Closure) { next.Emptied |= 1 << c.d.t.DC() }) // the next search tries again
 	}
-	_ = c.propose(func(next *wire.Closure) { // the next search tries again
-		next.Emptied |= 1 << c.d.t.DC()
-		if vacant && c.d.t.ClusterVersion() >= wire.Version3 { // an earlier release would go on taking copies
-			next.Vacant, c.vacatingIn = next.Vacant|1<<c.d.t.DC(), next.Version
-		}
-	})
 }
 
 func (c *Closure) propose(change func(next *wire.Closure)) *wire.Error {

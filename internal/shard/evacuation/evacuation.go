@@ -230,7 +230,7 @@ func (e *Evacuator) count() (wait time.Duration) {
 	default:
 		if e.phase = resting; e.sealedAt != 0 && !e.dir.Closure.Emptied(e.t.DC()) {
 			e.t.Note("found an evacuated datacenter empty")
-			e.dir.Closure.ProposeEmptied(e.sealedAt, e.left.kept == 0 && !e.outdated)
+			e.dir.Closure.ProposeEmptied(e.sealedAt)
 		}
 		return 2 * shortestRest // for that to be decided
 	}

@@ -58,12 +58,8 @@ func (r *Recoverer) source(b *wire.Binding) (_ *wire.Adoption, adopted bool) {
 // until this one loses data, since the replacement may have been the standby by then.
 func (r *Recoverer) mustAnswer(b *wire.Binding) uint32 {
 	bits := (1<<len(r.t.Cluster.Datacenters) - 1) &^ r.dir.Lost()
-	source, adopted := r.source(b)
-	if adopted {
+	if source, adopted := r.source(b); adopted {
 		bits &^= uint32(r.spared(b, source))
-	}
-	if !adopted || source.FailoverLease == 0 && r.dir.DeclaredSince(source) { // a failover goes by the holders' names
-		bits &^= uint32(r.vacant.needless(r))
 	}
 	return bits | 1<<r.t.DC()
 }

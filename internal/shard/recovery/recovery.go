@@ -101,7 +101,6 @@ type Recoverer struct {
 	headroom headroom
 	exposure exposure
 	settings settingsCheck
-	vacant   vacancies
 }
 
 type stage int
@@ -144,10 +143,7 @@ func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
 	r.headroom.expectFlood(t.Now)
 	r.pumping.Fire = r.pump
-	t.Every(lead.ConfirmEvery, func() {
-		r.settings.watch(r)
-		r.vacant.watch(r)
-	})
+	t.Every(lead.ConfirmEvery, func() { r.settings.watch(r) })
 	r.sweep.open(r)
 	return r
 }

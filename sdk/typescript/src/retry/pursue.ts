@@ -101,8 +101,8 @@ export class Pursuer {
         if (!(error instanceof BerthError)) throw error;
         if (error.endsDoubt && past.executed) throw error;
         if (error.executed === "maybe") past = { executed: "maybe", actorId: error.actorId };
-        let wait =
-          failures === 0 && error.code === "stale_actor" ? 0 : backoff(failures, FIRST_BACKOFF, LONGEST_BACKOFF);
+        const atOnce = failures === 0 && (error.code === "stale_actor" || error.fence);
+        let wait = atOnce ? 0 : backoff(failures, FIRST_BACKOFF, LONGEST_BACKOFF);
         let inTime = 2 * wait < left();
         if (error.cutOff) {
           // Only twice more: once soon, in case the cut is healing, and once as late as will do.
