@@ -1423,8 +1423,6 @@ type Restoration struct {
 	EarlierRestores []uint64 `protobuf:"fixed64,50,rep,packed,name=earlier_restores,json=earlierRestores,proto3" json:"earlier_restores,omitempty"`
 	// The revision of the copy that the actor's last recovery took.
 	RecoveredFrom *Revision `protobuf:"bytes,51,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
-	// The arrivals of the last stays that a failover has ended, and of which this state has every answered write.
-	WholeStays []uint64 `protobuf:"varint,172,rep,packed,name=whole_stays,json=wholeStays,proto3" json:"whole_stays,omitempty"`
 	// With newest_copy: that copy had outlasted an "off", and so may be of any age. The actor is held until a restore or a release.
 	OutlastedOff bool `protobuf:"varint,52,opt,name=outlasted_off,json=outlastedOff,proto3" json:"outlasted_off,omitempty"`
 	// What the actor's last few earlier losses took, oldest first.
@@ -1564,13 +1562,6 @@ func (x *Restoration) GetEarlierRestores() []uint64 {
 func (x *Restoration) GetRecoveredFrom() *Revision {
 	if x != nil {
 		return x.RecoveredFrom
-	}
-	return nil
-}
-
-func (x *Restoration) GetWholeStays() []uint64 {
-	if x != nil {
-		return x.WholeStays
 	}
 	return nil
 }
@@ -1970,7 +1961,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\tUNORDERED\x10\t\x12\t\n" +
 	"\x05TAKEN\x10\n" +
 	"\x12\v\n" +
-	"\aCLAIMED\x10\x14\"\x96\x05\n" +
+	"\aCLAIMED\x10\x14\"\xf4\x04\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -1990,9 +1981,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"newestCopy\x12*\n" +
 	"\x11newer_may_be_lost\x18\xb4\x01 \x01(\bR\x0enewerMayBeLost\x12)\n" +
 	"\x10earlier_restores\x182 \x03(\x06R\x0fearlierRestores\x129\n" +
-	"\x0erecovered_from\x183 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12 \n" +
-	"\vwhole_stays\x18\xac\x01 \x03(\x04R\n" +
-	"wholeStays\x12#\n" +
+	"\x0erecovered_from\x183 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12#\n" +
 	"\routlasted_off\x184 \x01(\bR\foutlastedOff\x120\n" +
 	"\fearlier_gaps\x185 \x03(\v2\r.berth.v1.GapR\vearlierGaps\"Q\n" +
 	"\x03Gap\x12&\n" +

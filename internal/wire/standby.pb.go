@@ -283,8 +283,6 @@ type Delta struct {
 	More bool `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
 	// With a whole state: the revision of the copy that it was recovered from, if it was. That copy need not be set aside.
 	RecoveredFrom *Revision `protobuf:"bytes,20,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
-	// With a whole state: the arrivals of the stays of which it has every answered write. Nor need a copy from one of those.
-	WholeStays []uint64 `protobuf:"varint,172,rep,packed,name=whole_stays,json=wholeStays,proto3" json:"whole_stays,omitempty"`
 	// Some receipts whose keys Berth chose have been left out. In a transfer the last page says so for all.
 	OmitsReceipts bool `protobuf:"varint,12,opt,name=omits_receipts,json=omitsReceipts,proto3" json:"omits_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -401,13 +399,6 @@ func (x *Delta) GetMore() bool {
 func (x *Delta) GetRecoveredFrom() *Revision {
 	if x != nil {
 		return x.RecoveredFrom
-	}
-	return nil
-}
-
-func (x *Delta) GetWholeStays() []uint64 {
-	if x != nil {
-		return x.WholeStays
 	}
 	return nil
 }
@@ -2176,7 +2167,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf6\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd4\x03\n" +
 	"\x05Delta\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -2190,9 +2181,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\rR\x04page\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
-	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12 \n" +
-	"\vwhole_stays\x18\xac\x01 \x03(\x04R\n" +
-	"wholeStays\x12%\n" +
+	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12%\n" +
 	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"\xce\x01\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +

@@ -6,9 +6,8 @@ Found by an outside test of lists of datacenters. 0.2.0 has it too.
 
 **Cause.** The former home kept its state as a copy. That had a last Save which had never been copied, and so never answered. It was above the revision that the actor had gone on from, and was set aside.
 
-**Fix.** A recovery that is complete notes which stay it has ended, and that note goes wherever the state does, until a loss or a restore. The stay then counts among those [of which the state has every answered write](restart-under-load-blocks-list.md).
-After a failover that is not complete, the copy is set aside as before.
+**What was tried, and undone.** A recovery that was complete noted which stay it had ended, and holders then [erased copies from that stay](restart-under-load-blocks-list.md). But "complete" speaks only of the writes since the stay's last loss, so that [erased an only copy](failover-erases-copy-from-before-a-loss.md).
 
-**Cost.** `Restoration` has a new field, for the last five such stays.
+**Left to try.** Note the stay only if the former home said, with the copy, that it had had no loss.
 
-**Test.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered`.
+**Test.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` shows it, and is expected to fail.

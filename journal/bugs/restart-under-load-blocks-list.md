@@ -6,12 +6,9 @@ Found by an outside test of lists of datacenters.
 
 **Cause.** It is [the same as after a move](restart-blocks-list-for-a-week.md). The standby lacked an actor's last Save from before the restart, so the next could not be applied, and the state was sent whole. Its generation had jumped, which the holder took for a possible loss.
 
-**Fix.** A home that every datacenter has answered since its rejoin, and of which none has shown a loss, has every write of its actors' present stays. A holder of a later one would have been a witness.
-It already said so when it released a spare copy. One rule now serves releases and whole states: the home names the stays of which the state has every answered write, and a copy from one of those is erased (`shard/standby/hold_records.go: wholeStays`).
+**What was tried, and undone.** With each whole state, a home named the stays of which that had every answered write, and the holder erased a copy from one of those. It named the present stay if every datacenter had answered its rejoin and none had shown a loss, as it already does when it releases a spare copy.
+The argument was that a holder of a later write would have been a witness. But a holder may have answered from other disks, so that [erased an only copy](returned-standby-erases-only-copy.md). A list that waits is the milder bug.
 
-**What is left.** A state that is sent whole while some datacenter has yet to answer the rejoin still has its copy set aside, since the home may have gone back. So does that of an actor which has lived through a loss in its present home.
-`TestAWriteAfterACleanRestartSetsNothingAsideThoughADatacenterIsAway` shows the first, and is expected to fail. The holder's own answer to the rejoin may be enough there. That was not proved, and a mistake would erase an only copy.
+**Left to try.** The same, but a holder disregards it for a copy from before its own last loss. Or the state records the revision from which each jump of its generation began, which rests on no witness.
 
-**Cost.** `Delta` has a new field, which earlier releases neither send nor read.
-
-**Tests.** `TestAWriteAfterACleanRestartSetsNothingAside`, and for the other direction `TestAWriteOnOldDisksSetsTheNewerCopyAside`.
+**Tests.** `TestAWriteAfterACleanRestartSetsNothingAside` and `TestAWriteAfterACleanRestartSetsNothingAsideThoughADatacenterIsAway` are expected to fail. `TestAWriteOnOldDisksSetsTheNewerCopyAside` holds the other direction.

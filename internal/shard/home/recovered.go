@@ -167,9 +167,6 @@ func (w *copyWriter) note() *wire.Restoration {
 			note.LostLives = wire.MergeLives(note.LostLives, h.lossBehind(b, a))
 		}
 	}
-	if a := directory.Adoption(b); w.copy.Complete && a != nil {
-		note.WholeStays = append(note.WholeStays[max(0, len(note.WholeStays)-directory.MaxEarlierAdoptions):], a.Generation)
-	}
 	note.RecoveredFrom = w.copy.Revision
 	return note
 }

@@ -65,10 +65,19 @@ func (r *Releaser) needsNoCopy(b *wire.Binding) bool {
 		!r.local.states.Note(states.Of(b)).Partial
 }
 
+// intactSinceArrival reports whether an actor's state is sure to have every write that it has made in this home, whatever restarts there were.
+func (r *Releaser) intactSinceArrival(b *wire.Binding) bool {
+	_, unsurveyed := r.dir.Unsurveyed()
+	return !unsurveyed && b.HomeLife >= r.t.Progress.IntactSince
+}
+
 func (r *Releaser) release(holder wire.DC, spare *wire.CopyVersion, b *wire.Binding, n states.SaveNumber, beat uint64, offSince *uint64) {
-	from := ancestor(spare.Revision, recoveredFrom(r.local.states, b, n), wholeStays(r.t, r.dir, r.local.states, b, n))
+	ancestor := spare.Revision
+	if !r.intactSinceArrival(b) || ancestor.GetArrival() != b.Generation {
+		ancestor = recoveredFrom(r.local.states, b, n)
+	}
 	r.confirmed[holder] = append(r.confirmed[holder], &wire.CopyVersion{
-		Key: b.Key, Id: b.Id, Revision: n.Revision(b), Beat: beat, RecoveredFrom: from, OffSince: offSince,
+		Key: b.Key, Id: b.Id, Revision: n.Revision(b), Beat: beat, RecoveredFrom: ancestor, OffSince: offSince,
 	})
 	r.t.Timers.Set(&r.sending, r.t.Now)
 }
