@@ -7,7 +7,7 @@ Of those, 149 are fixed, 10 are fixed in part and 5 are open. The [README](../RE
 
 ## Outside tests
 
-Each was made on real processes by a tester who wrote none of the code. The supply of bugs is not dry: every one of them found something.
+Each was made on real processes by a tester who wrote none of the code. The supply of bugs is not dry: all but the two shortest found something.
 
 | Of | Code | Load and faults | New bugs | Bred by a fix | Still open |
 |---|---|---|---|---|---|
@@ -24,11 +24,23 @@ Each was made on real processes by a tester who wrote none of the code. The supp
 | A third record | `2a3bf992` | 74,919 requests, 283 faults and operations. 116 promises held, 3 broke, 107 were not checked | 2 | 0 | 1 |
 | Delayed Saves, holds and the store | Later | 4,903 requests, 12 faults, and 24 kills at founding | 2 | 1 | 2 |
 | Lasting receipts | Later | 288 charges, one outage of 400 s. It was cut short, before any question came due | 0 | 0 | 0 |
+| SQL's interruption in Go | Later | One short run | 0 | 0 | 0 |
+| Upgrades from both releases, and migrations | `b6934c96` | 25,408 operations, 41 restarts, 39 deploys. 3,355 charges each took effect once | 4 | 2 | Parts of 3 |
+| The unexplained failures, and the audit | `b6934c96` | 17 audits: 908,801 requests, 466 faults. No untold loss or wrong answer | 2 | 0 | 2 |
+| A fourth record | `b6934c96` | 18,575 requests, 818 sockets, 4,183 long retries, 452 faults. Not security, values, overload, full disks or mixed releases | 2 | 1 | 0 |
+| Fixes of dead links, trials and slow readers | `b210cfba` | About 20,800 requests and messages, 29 faults | 3 | 1 | @FIXES@ |
+| Fixes of marks, steps and clogged hosts | `946354c3` | 18,697 requests, 49 kills and stops | 5 | 4 | @ONCE@ |
+| Fixes of rejoins, recoveries and placement | `946354c3` | About 9,000 requests, 44 faults and evacuations | 3 | 2 | @STATE@ |
+| A fix that erased copies | Later | About 245,000 requests, over 120 faults | 2 | 2 | 0, since it was undone |
 
-Two readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md).
+Three readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md), [third](proofs-and-limits-checked.md).
 
 ## Lessons
 
+- **The later the fix, the likelier it was to breed.** Of the 13 bugs that the last four outside tests found, 9 came from the fixes that they were given. What is left are the bugs that have no simple rule.
+- **A fix that erases needs a proof, and tests are none.** One spared operators a week's wait by erasing copies that seemed needless. It passed its tests, the simulator and the audit, and lost answered writes in two ways. It was undone.
+- **A new rule can mask an old one.** Eleven mutants survived or died of another cause once every emptied actor was held. Each rule was still needed, and its test had stopped reaching it.
+- **The mutants fill a disk.** One whole run leaves about 28 GB in Go's build cache, nearly all of it theirs. A run once failed for lack of room.
 - **Fixes breed bugs where they add traffic.** Three came from pings that were added to spare slow listeners, and one from a second copy of a slow request. Each passed its own test and script. The pings were taken out again, since the old bug was milder.
 - **A test that reads the wall clock tests the machine.** One that gave a loop 15 s passed here, and failed on a slower machine. It now watches for the visits themselves.
 - **A check can go quiet.** A new bit of the simulator's seeds overlapped that of sockets, and turned them off. Only the tests that demand rare branches noticed.
@@ -36,9 +48,25 @@ Two readers who wrote none of the changes checked the changed tests, the proofs,
 
 ## What the fixes cost
 
-Speed has not yet been timed against `75e64305`. These figures are single runs on a busy machine.
+`75e64305` and `b6934c96` ran `docs/measure.sh` alternately, three times each, on a virtual machine of 32 cores that did nothing else. These are medians and ranges.
+
+| | `75e64305` | `b6934c96` |
+|---|---|---|
+| `load 0.25`: CPU for an operation, µs | 185 (183–222) | 208 (199–228) |
+| Its p99 overhead, ms | 31 (26–34) | 23 (23–24) |
+| Steal in those runs, s | 99 (20–169) | 65 (18–109) |
+| `agents`: CPU for an operation, µs | 496 (487–585) | 560 (505–668) |
+| Its operations that failed | 16,640 (16,430–34,521) | 0 (0–16,236) |
+| `kills`: the slowest call when a node is killed, s | 0.41 (0.39–0.42) | 0.40 (0.39–0.42) |
+| When a host is | 2.2 (1.8–2.2) | 2.2 (1.9–2.2) |
+
+No run had a violation. CPU falls as steal rises, and in the two runs of `load` with least steal it differs by 3%. So the cost is between that and 12%, and is not settled.
+`agents` overloaded that machine in four runs of six, with little steal, though [the manual](../docs/performance.md) gives it a p99 overhead of 26 to 70 ms. Its disk may be slower. The cause was not looked for.
+
+The other figures are single runs on a busy machine.
 
 - **Availability.** A replicated kind stops answering reads 3 s into a cut, and each actor's first such answer needs a majority. After a restart with the standby away, those actors wait. Writers who outrun the copy are slowed, and then refused. An actor that a rollback has emptied is held. Several commands need a majority even to change nothing.
+- **Round trips.** A create whose home Berth chooses takes one more. For 23 s after a rejoin, each call is fenced once. A host's first call on a new connection waits for a fresh lease.
 - **Commits.** A read under its caller's own key, and a repeat that fails, wait for one more. A lone node syncs twice for each.
 - **Processor.** TypeScript takes 25 ms to encode 100,000 numbers, against 4. SQL in Node.js is perhaps a fifth slower, since SQLite's WebAssembly is rewritten at load so that it can be interrupted.
 - **Formats.** Cluster version 3, a file `store/end`, and optional fields, which each bug's page names.
@@ -312,23 +340,23 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [inlined-entry-hides-a-large-one](bugs/inlined-entry-hides-a-large-one.md) | PROMISE | Open, with its test |
 | [typed-files-are-misread](bugs/typed-files-are-misread.md) | WRONG | Fixed |
 | [cert-issue-race](bugs/cert-issue-race.md) | WRONG | Fixed |
-| unread-violations | WRONG? | Not yet looked into |
+| unread-violations | WRONG? | Not reproduced, at a hundredth of the load |
 | full-size-loss-never-settled | HANG? | Not yet looked into |
-| two-writes-lost | LOSS? | Not yet looked into |
+| two-writes-lost | LOSS? | Not reproduced, in 9 runs of rollbacks |
 | failover-is-not-dry | LOSS? | Not yet looked into |
-| untried-faults | LOSS? | Not yet looked into |
-| [rolled-back-destroy-went-on](bugs/rolled-back-destroy-went-on.md) | CRASH? | Not yet looked into |
+| untried-faults | LOSS? | Five were tried. Lists showed two hangs, and the rest held. Not 10 GiB, or a failed sync |
+| [rolled-back-destroy-went-on](bugs/rolled-back-destroy-went-on.md) | CRASH? | Not reproduced, in 7 cuts. The case of enrolment may not have been reached |
 | overload-breaks-heals | HANG? | Not yet looked into |
-| typescript-audits-fail | PROMISE? | Not yet looked into |
-| slow-handover | PROMISE? | Not yet looked into |
+| typescript-audits-fail | PROMISE? | Not reproduced, with two of the 12 seeds |
+| slow-handover | PROMISE? | Not reproduced, in 12 restarts |
 | large-mesh-never-forms | HANG? | Not yet looked into |
 | nine-at-size | PROMISE? | Not yet looked into |
-| slow-after-heal | PROMISE? | Not yet looked into |
+| slow-after-heal | PROMISE? | Not reproduced, after a cut of 50 s at 4,900 operations a second |
 | [full-node-holds-uncounted-state](bugs/full-node-holds-uncounted-state.md) | HANG? | Not yet looked into |
 | collapse-under-steal | HANG? | Not yet looked into |
 | seen-once | HANG? | Not yet looked into |
 | stalls | PROMISE? | Not yet looked into |
-| late-alarms | PROMISE? | Not yet looked into |
+| late-alarms | PROMISE? | Not reproduced, with both seeds |
 | unread-replies-memory | CRASH? | Not reproduced, in one run |
 | slow-http-refusals | PROMISE? | Not yet looked into |
 | replicated-excuses | TEST | Fixed |
@@ -349,7 +377,7 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | helpful-operator | TEST | Not yet looked into |
 | swaps-drop-p5 | TEST | Not yet looked into |
 | late-holder-spared | TEST | Not yet looked into |
-| unjudged-runs-pass | TEST | Not yet looked into |
+| unjudged-runs-pass | TEST | The simulator counts those that end early, and fails past a tenth |
 | any-failure-is-expected | TEST | Fixed |
 | soak-only | TEST | Not yet looked into |
 | small-easings | TEST | Not yet looked into |
