@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 const poison, neighbour = kind + "poison", kind + "neighbour"
@@ -492,5 +493,33 @@ func TestOnlyTheEndOfAStreamClearsTheCrashesOfItsActor(t *testing.T) {
 		tell(a, "talk", round == 3)
 		s.hang(poison)
 		s.kill()
+	}
+}
+
+// loseHostsInALongStream has six hosts die during a long stream, each once the last quarantine should be over.
+func loseHostsInALongStream(t *testing.T) *poisonStage {
+	s := newPoisonStage(t)
+	s.hang(poison)
+	s.kill()
+	for range 5 {
+		m := s.try(s.hang(poison), "talk")
+		m.LongStream = true
+		s.say(s.host, m)
+		s.run(10 * tick)
+		s.kill()
+		s.wantCode(poison, wire.CodeUnavailable)
+		s.run(18 * time.Second)
+	}
+	return s
+}
+
+func TestALongStreamIsNeverPutOffForLong(t *testing.T) {
+	loseHostsInALongStream(t).wantCode(poison, "")
+}
+
+func TestALongStreamThatKeepsKillingIsPutOffForLonger(t *testing.T) {
+	knownbug.Expect(t, "harmless-stream-is-put-off-for-minutes", "may kill another")
+	if loseHostsInALongStream(t).route(poison, 0).Error == nil {
+		t.Error("18 s after its sixth host, it may kill another")
 	}
 }

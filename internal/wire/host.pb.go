@@ -1337,6 +1337,8 @@ type Trial struct {
 	Ended  bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
 	// With ended: its handlers finished. Otherwise the trial was cut short, and shows nothing.
 	Passed bool `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`
+	// The work is a stream that has lasted 10 s. Any death of the host would fall in it, so it lengthens no quarantine.
+	LongStream bool `protobuf:"varint,8,opt,name=long_stream,json=longStream,proto3" json:"long_stream,omitempty"`
 	// Sent by a node, with no other field: an operator has had this host disconnected, so its silence is no death.
 	Dismissed     bool `protobuf:"varint,40,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1418,6 +1420,13 @@ func (x *Trial) GetEnded() bool {
 func (x *Trial) GetPassed() bool {
 	if x != nil {
 		return x.Passed
+	}
+	return false
+}
+
+func (x *Trial) GetLongStream() bool {
+	if x != nil {
+		return x.LongStream
 	}
 	return false
 }
@@ -2383,7 +2392,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"next_bytes\x18\a \x01(\rR\tnextBytes\x12\x1a\n" +
 	"\bmeasured\x18\b \x01(\rR\bmeasured\x12%\n" +
-	"\x0emeasured_bytes\x18\t \x01(\x03R\rmeasuredBytes\"\xc5\x01\n" +
+	"\x0emeasured_bytes\x18\t \x01(\x03R\rmeasuredBytes\"\xe6\x01\n" +
 	"\x05Trial\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2393,7 +2402,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06method\x18\x05 \x01(\tR\x06method\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x16\n" +
-	"\x06passed\x18\a \x01(\bR\x06passed\x12\x1c\n" +
+	"\x06passed\x18\a \x01(\bR\x06passed\x12\x1f\n" +
+	"\vlong_stream\x18\b \x01(\bR\n" +
+	"longStream\x12\x1c\n" +
 	"\tdismissed\x18( \x01(\bR\tdismissed\"I\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

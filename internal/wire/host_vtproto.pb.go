@@ -357,6 +357,7 @@ func (m *Trial) CloneVT() *Trial {
 	r.Method = m.Method
 	r.Ended = m.Ended
 	r.Passed = m.Passed
+	r.LongStream = m.LongStream
 	r.Dismissed = m.Dismissed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1724,6 +1725,16 @@ func (m *Trial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.LongStream {
+		i--
+		if m.LongStream {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Passed {
 		i--
 		if m.Passed {
@@ -2939,6 +2950,9 @@ func (m *Trial) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Passed {
+		n += 2
+	}
+	if m.LongStream {
 		n += 2
 	}
 	if m.Dismissed {
@@ -6237,6 +6251,26 @@ func (m *Trial) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Passed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongStream", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LongStream = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dismissed", wireType)

@@ -225,6 +225,7 @@ func (s *Shard) advanceTrials() {
 		t.sendAt = s.now + TickEvery
 		s.send(s.leader, &wire.Trial{
 			Key: t.actor.key, Id: t.actor.id, Generation: t.actor.generation, Number: t.number, Method: t.firstMethod, Ended: t.ended, Passed: t.passed,
+			LongStream: t.streamedEnough(s.now),
 		})
 	}
 }

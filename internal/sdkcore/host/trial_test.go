@@ -211,3 +211,23 @@ func TestALaterRepeatOfASuspectThatWasLetGoEndsAnothersTrialFirst(t *testing.T) 
 	s.hear(s.leader, s.trial)
 	s.want("run c")
 }
+
+func TestYoungWorkDoesNotShieldALongStreamThatHasLostMoreHosts(t *testing.T) {
+	for crashes, shields := range map[uint32]bool{1: false, 2: false, 3: true} {
+		s := leasedStory(t)
+		s.shard.cfg.Trials = &TrialSlot{Freed: func() {}}
+		s.kind.StreamTimeout, s.kind.StreamIdle = 5*time.Minute, time.Minute
+		state := s.state()
+		state.Crashes = 3
+		s.hear(s.leader, state)
+		s.stream("a")
+		s.hear(s.leader, s.trial)
+		if s.read(9); s.trial.LongStream {
+			t.Error("a young stream is called long")
+		}
+		s.shard.cfg.Trials.untried.add((&suspect{crashes: crashes}).likelihood(0), 1)
+		if s.read(3); s.trial.Ended != shields || !s.trial.LongStream {
+			t.Errorf("beside young work that has lost %d hosts, its trial is {%v}", crashes, s.trial)
+		}
+	}
+}

@@ -15,15 +15,15 @@ import (
 // or for a stream that has run for so long that any death would have fallen in it.
 const sureCrashes = 3
 
-// likelihood ranks work by the hosts that it has lost. All other work is likelier than a long stream, and 0 is never blamed.
+// likelihood ranks work by the hosts that it has lost. Among equals a long stream is the less likely, and 0 is never blamed.
 type likelihood uint64
 
 func (p *suspect) likelihood(now time.Duration) likelihood {
 	switch {
 	case !p.streamedEnough(now):
-		return 1<<32 + likelihood(p.crashes)
+		return 2*likelihood(p.crashes) + 1
 	case p.crashes >= sureCrashes:
-		return likelihood(p.crashes)
+		return 2 * likelihood(p.crashes)
 	}
 	return 0
 }

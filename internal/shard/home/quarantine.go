@@ -67,6 +67,8 @@ type trial struct {
 	method  string
 	heardAt time.Duration
 	ended   bool
+
+	longStream bool
 }
 
 // quarantineAfter returns how long a quarantine lasts once so many trials in a row have lost their hosts.
@@ -127,7 +129,7 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 		return
 	}
 	if !untried {
-		s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
+		s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended, longStream: m.LongStream}
 		defer h.t.SendNow(host, m)
 	}
 	record := h.suspects.byKey[m.Key]
@@ -232,6 +234,10 @@ func (h *Home) quarantine(a *actor, t trial) {
 	h.t.Note("quarantined an actor")
 	// A version that is already running is no news of a fix, and must not end the quarantine at once.
 	record.HostVersion = max(a.session.version, h.newest(wire.KindOf(record.Key)))
+	// A long stream never passes its trial, so kills from outside would otherwise lock a harmless one out for ever longer.
+	if t.longStream && record.Method != alarmMethod {
+		h.forgetLostHosts(record, len(record.LostHosts))
+	}
 	record.Host, record.Method = a.session.name, t.method
 	h.forgetLostHosts(record, max(0, len(record.LostHosts)+1-maxLostHosts))
 	record.LostHosts, h.suspects.missing[a.session.host] = append(record.LostHosts, uint64(a.session.host)), record

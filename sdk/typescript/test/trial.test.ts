@@ -1,5 +1,7 @@
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { test } from "node:test";
+import type { Suspect } from "../src/core/trials.js";
+import { Untried } from "../src/core/untried.js";
 import { actor } from "../src/index.js";
 import { Story } from "./story.js";
 
@@ -36,6 +38,17 @@ test("a long stream stays on trial once its actor has lost three hosts", async (
     await s.wait(1000);
   }
   equal(s.trial.ended, false);
+  equal(s.trial.longStream, true);
+});
+
+test("young work does not shield a long stream that has lost more hosts", () => {
+  const suspect = (crashes: number, streamedEnough: boolean) => ({ crashes, streamedEnough }) as Suspect;
+  const accused = [1, 2, 3].map((crashes) => {
+    const untried = new Untried();
+    untried.add(suspect(crashes, false));
+    return untried.accuses(suspect(3, true));
+  });
+  deepEqual(accused, [true, true, false]);
 });
 
 test("the first stream of each method of a suspect is tried, though another call came first", async () => {

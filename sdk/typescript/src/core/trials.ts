@@ -172,7 +172,8 @@ export class Trials {
     trial.sendAt = this.#now() + TICK_EVERY;
     const { shard, key, id, generation } = trial.suspect.actor;
     const { number, method, ended, passed } = trial;
-    shard.send(shard.leader, create(TrialSchema, { key, id, generation, number, method, ended, passed }));
+    const longStream = trial.suspect.streamedEnough;
+    shard.send(shard.leader, create(TrialSchema, { key, id, generation, number, method, ended, passed, longStream }));
   }
 
   /**

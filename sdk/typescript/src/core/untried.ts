@@ -13,10 +13,10 @@ import type { Suspect } from "./trials.js";
  */
 const SURE_CRASHES = 3;
 
-/** Ranks work by the hosts that it has lost. All other work is likelier than a long stream, and 0 is never blamed. */
+/** Ranks work by the hosts that it has lost. Among equals a long stream is the less likely, and 0 is never blamed. */
 function likelihood({ crashes, streamedEnough }: Suspect): number {
-  if (!streamedEnough) return 2 ** 32 + crashes;
-  return crashes >= SURE_CRASHES ? crashes : 0;
+  if (!streamedEnough) return 2 * crashes + 1;
+  return crashes >= SURE_CRASHES ? 2 * crashes : 0;
 }
 
 export class Untried {
