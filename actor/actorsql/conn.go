@@ -20,8 +20,9 @@ const (
 	maxPattern = 1000
 
 	// An exclusive lock spares each commit a write of the first page. Durability is Berth's job.
-	settings = `pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
-		pragma cache_size=-256; pragma foreign_keys=on; pragma recursive_triggers=off; pragma trusted_schema=on`
+	// The schema is trusted before any pragma reads it, or a check that calls base64 would be taken for damage.
+	settings = `pragma trusted_schema=on; pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
+		pragma cache_size=-256; pragma foreign_keys=on; pragma recursive_triggers=off`
 	format = "pragma page_size=4096; pragma auto_vacuum=incremental;"
 	// Each write gives back some free pages, or an actor that had reached its quota could never get below it.
 	commitWrites = "pragma incremental_vacuum(256); commit"

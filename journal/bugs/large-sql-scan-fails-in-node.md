@@ -8,6 +8,9 @@
 
 **Found on the way.** A handler that had been run again kept *every* page that it read afterwards, even those that it awaited. An export of 10 GiB would have been held whole. The cache now holds no more than the limit, and nothing that is awaited.
 
+**Built, and dropped.** Past the limit, `demand` asked for the late page once more, in place of failing. That passes the test below, whose home answers every second request.
+A real reader gives up at once on a node that has been late, or once it has blocked for 200 ms, until the event loop has run. To wait on regardless would stop the heartbeats, and cost every actor of the host its lease.
+
 **Test.** "a table of 100 MB can be read and dropped when its pages are late", in `sqlite.test.ts`.
 
 "a synchronous statement reads 100 MB whose pages are late" shows what is left, and is expected to fail.

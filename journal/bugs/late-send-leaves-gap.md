@@ -36,4 +36,7 @@ The first design read the option from the kind, and marked each inherited entry 
 
 **Attacked.** Both hosts were read for a bound socket under a move, a repeated connect and a change of language, and no fault was found. Generations only rise, and a repeated connect gets the position of its first run, which precedes the close.
 
+**Built, and dropped.** Binding every socket, whatever its kind says, is one line in `newConnection`. The next host then closes the socket before it sends, so there is no gap.
+But it closes the sockets of programs that never send late, too: `ExampleActor_Connect` failed with "the connection has been closed". That is worse than the bug.
+
 **Still open.** A send from a timer can be lost while later messages arrive and the socket stays open. Use bound sockets. `TestNoSendOvertakesALostOne` shows it, and is expected to fail.

@@ -38,4 +38,7 @@ The list of expired slots is one slice, of 16 bytes for each Save in the last te
 
 **Attacked.** In vain, by reading only, with one key in slots of different pages, a slot that is freed over two steps, and reused slots that come in no order. The TypeScript host visits every run at each expiry, and a wake can leave one run for each page, so that step still grows slowly with the receipts.
 
+**No index at all** would spare the wake that work, so we timed a bare search of 3,000 slots of 60 KB, which is about 3 million receipts. It took 147 to 192 ms, on a busy machine.
+Each call with a new key would stop its host for that long, and the slots would still have to be loaded. It was not built into the host.
+
 **Expected to fail,** for what is left: "a wake does not grow with the receipts", which counts them in place of the time.

@@ -26,6 +26,9 @@ Take many sleeping actors whose hook saves a new random value at each wake, and 
 
 Nor does it help to save a hook's writes together with a delete that frees more. A full disk frees that space only after a compaction, and needs the hook's at once.
 
+The third was built, in four lines of `chargeGrowth`, and made the test below pass. We then gave twelve actors a hook that counts their wakes, read the count, and restarted their host twice on a full disk.
+All twelve gave the same count in different generations, such as 1, 2, 2, 2. A caller had so been shown a write that was then lost, and the change was dropped.
+
 ## The tests
 
 `TestReadsOfSleepersWorkThoughTheirHooksForWakingHaveNoRoom` in `internal/shard` is expected to fail.

@@ -1,6 +1,7 @@
 // The twin of actor/actorsql/conn.go.
 
 import { rebuildIndexes } from "./build.js";
+import { addExtensions } from "./extensions.js";
 import { refusal } from "./guard.js";
 import { capi, check, loaded, native, OUT, type Pointer, wasm } from "./library.js";
 import { abandon } from "./overflow.js";
@@ -25,8 +26,8 @@ const interrupted = (): SqlError =>
   new SqlError("the statement was interrupted at its timeLimit or its handler's deadline", "SQLITE_INTERRUPT");
 
 /** An exclusive lock spares each commit a write of the first page. Durability is Berth's job. */
-const SETTINGS = `pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
-  pragma cache_size=-256; pragma foreign_keys=on; pragma recursive_triggers=off; pragma trusted_schema=on;
+const SETTINGS = `pragma trusted_schema=on; pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off;
+  pragma temp_store=memory; pragma cache_size=-256; pragma foreign_keys=on; pragma recursive_triggers=off;
   pragma hard_heap_limit=${MAX_MEMORY}`;
 const FORMAT = "pragma journal_mode=memory; pragma page_size=4096; pragma auto_vacuum=incremental;";
 /** Each write gives back some free pages, or an actor that had reached its quota could never get below it. */
@@ -119,6 +120,7 @@ export class Connection {
     capi.sqlite3_limit(db, capi.SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN);
     check(db, capi.sqlite3_db_config(db, capi.SQLITE_DBCONFIG_DEFENSIVE, 1, 0));
     check(db, native.sqlite3_set_authorizer(db, authorize, db));
+    addExtensions(db);
     native.sqlite3_progress_handler(db, 100, onProgress, 0);
     this.#exec(pages === 0 ? FORMAT + SETTINGS : SETTINGS);
   }

@@ -74,6 +74,14 @@ interface Functions extends Polling {
   sqlite3_set_authorizer(db: Pointer, callback: Pointer, argument: Pointer): number;
   sqlite3_progress_handler(db: Pointer, steps: number, callback: Pointer, argument: Pointer): void;
   sqlite3_status(what: number, current: Pointer, highest: Pointer, reset: number): number;
+  sqlite3_create_function_v2(db: Pointer, name: Pointer, count: number, flags: number, ...rest: Pointer[]): number;
+  sqlite3_user_data(context: Pointer): number;
+  sqlite3_value_type(value: Pointer): number;
+  sqlite3_value_blob(value: Pointer): Pointer;
+  sqlite3_value_bytes(value: Pointer): number;
+  sqlite3_result_int(context: Pointer, value: number): void;
+  sqlite3_result_text(context: Pointer, value: Pointer, bytes: number, free: Pointer): void;
+  sqlite3_result_blob(context: Pointer, value: Pointer, bytes: number, free: Pointer): void;
   sqlite3_close_v2(db: Pointer): number;
   sqlite3_randomness(bytes: number, into: Pointer): void;
   emscripten_stack_get_current(): Pointer;

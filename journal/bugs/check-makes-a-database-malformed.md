@@ -1,0 +1,10 @@
+# A check that called base64 made a database unreadable
+
+**How it showed.** Found by a new test for [another bug](language-change-locks-a-table.md). In Go, a table whose check called `base64` could be made and written.
+On the next connection every statement failed with "malformed database schema (priced) - unsafe use of base64()". Nothing stored was damaged.
+
+**Cause.** A connection set `trusted_schema` last, after a pragma that reads the schema. Go's build does not mark `base64` as safe in a schema that is not trusted.
+
+**Fix.** Both SDKs set it first. It costs nothing, and such databases open again.
+
+**Test.** The table `priced` in `actor/actorsql/testdata/statements.txt`, on which `TestStatements` failed before.
