@@ -103,8 +103,10 @@ class Server implements Host {
       tokens: settings.tokens,
       addr: randomBytes(8).readBigUInt64BE() | (1n << 63n),
       introduce: (welcome) => this.#introduce(welcome),
-      received: (node, { shard, message }) => {
+      received: (node, { shard, message }, inStepSince) => {
         if (message.$typeName === "berth.v1.Page") this.#reader?.heardFrom(node);
+        if (message.$typeName === "berth.v1.Request" && this.#shards[shard]?.leaseAge.need(inStepSince))
+          this.heartbeat();
         this.#shards[shard]?.receive(node, message);
       },
       admitted: (node, address, token) => this.#reader?.follow(node, { address, token, roots: settings.roots() }),
@@ -168,7 +170,7 @@ class Server implements Host {
       this.#full = this.#memory.tight;
       this.#sendBeat(false);
     }
-    if (this.#clog.check(this.#shards, now(), this.#full, this.#memory.live)) this.#onClogged();
+    if (this.#clog.check(this.#shards, now(), this.#full)) this.#onClogged();
     const excess = this.#memory.takeExcess();
     this.cache.regrow();
     // The cache gives way first. The actors that have been idle longest have nothing in it, so their sleep would free little.
