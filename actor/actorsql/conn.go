@@ -20,8 +20,7 @@ const (
 	maxPattern = 1000
 
 	// An exclusive lock spares each commit a write of the first page. Durability is Berth's job.
-	// The schema is trusted before any pragma reads it, or a check that calls base64 would be taken for damage.
-	settings = `pragma trusted_schema=on; pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
+	settings = `pragma locking_mode=exclusive; pragma journal_mode=memory; pragma synchronous=off; pragma temp_store=memory;
 		pragma cache_size=-256; pragma foreign_keys=on; pragma recursive_triggers=off`
 	format = "pragma page_size=4096; pragma auto_vacuum=incremental;"
 	// Each write gives back some free pages, or an actor that had reached its quota could never get below it.
@@ -92,7 +91,9 @@ func (c *conn) open() (err error) {
 	c.sqlite.Limit(sqlite3.LIMIT_LENGTH, maxValue)
 	c.sqlite.Limit(sqlite3.LIMIT_LIKE_PATTERN_LENGTH, maxPattern)
 	_, err = c.sqlite.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
-	return cmp.Or(err, c.memory.find(c.sqlite), fts5.Register(c.sqlite), c.sqlite.SetAuthorizer(c.authorize), c.sqlite.Exec(setup))
+	// The schema is trusted before anything reads it, or a check that calls base64 would be taken for damage.
+	_, trustErr := c.sqlite.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)
+	return cmp.Or(err, trustErr, c.memory.find(c.sqlite), fts5.Register(c.sqlite), c.sqlite.SetAuthorizer(c.authorize), c.sqlite.Exec(setup))
 }
 
 func (c *conn) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {

@@ -71,7 +71,10 @@ function argument(value: Pointer, name: string): Argument {
 
 function give(context: Pointer, result: Result): void {
   if (result === null) return;
-  if (typeof result === "number") return native.sqlite3_result_int(context, result);
+  if (typeof result === "number") {
+    native.sqlite3_result_int(context, result);
+    return;
+  }
   const at = wasm.alloc(result.length + 1);
   Buffer.from(result).copy(heap(at, result.length));
   const take = typeof result === "string" ? native.sqlite3_result_text : native.sqlite3_result_blob;
