@@ -338,17 +338,18 @@ func deleteOnAFullDisk(t *testing.T, actors, changed int) (s *homeStage, errs []
 	s = newHomeStage(t, &hosting.Kind{Methods: []string{"get", "delete"}, SleepAfter: time.Hour})
 	space := s.homeLimit(new(int64(wire.Unlimited)))
 	s.handle = func(c *hosting.Call) []byte {
+		method := c.Request.Method
 		for i := range changed + 2 {
 			switch key := fmt.Sprint(wire.DatabasePrefix, i); {
-			case c.Request.Method == "get":
+			case method == "get":
 				return nil
-			case c.Request.Method == "delete" && i >= changed:
+			case method == "delete" && i >= changed:
 				c.Delete(key)
 			default:
-				c.Put(key, bytes.Repeat([]byte(c.Request.Method[:1]), 1<<20))
+				c.Put(key, bytes.Repeat([]byte(method[:1]), 1<<20))
 			}
 		}
-		c.NoteStatements(0, c.Request.Method == "add")
+		c.NoteStatements(0, method == "add")
 		return nil
 	}
 	for i := range actors {
