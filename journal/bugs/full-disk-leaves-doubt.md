@@ -18,6 +18,8 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 - A stream, a WebSocket's message, a move, and a get-or-create that the TypeScript client repeats over HTTP. No fence was built for those.
 - A get-or-create that has been tried in two datacenters, or whose shard already has 1,024 fences.
 
+A move could be given the fence of a create, but that alone would be worse than the doubt. Disks that go back lose a fence, and the one that follows a rejoin does not stop moves, so a "no" could turn out false. This has been read, and not built.
+
 A fenced key also cannot be created for about 23 s after there is room, where the audit allows writes 11 s to resume. The fence must outlast every attempt, and cannot tell a new request from an old one.
 
 `TestARepeatedMoveThatFindsTheDiskFullIsNotLeftInDoubt` is expected to fail. The audit counts a `"maybe"` with a full disk's detail against R11 under any code, so it can report that promise as broken.

@@ -11,7 +11,7 @@ Hosts and clients took any certificate under the root for a node's. And any node
 A node keeps the first address that it learns for another, so that neighbour could never dial the new node. A refusal in place of the roster would leave removed nodes of earlier releases running.
 
 **Fix.** A welcome names the cluster's removed nodes. Both hosts and the Go client then fail the handshake with such a certificate, before they show a token, and close any connection that has one (`transport/removals.go`).
-It costs one field, which older programs ignore. The tests are `TestHostsAndClientsShowNothingToANodeThatTheyKnowWasRemoved` and `TestARemovedNodesCertificateIsBarredOnceThatIsKnown`.
+It costs one field, which older programs ignore. The tests are `TestHostsAndClientsShowNothingToANodeThatTheyKnowWasRemoved` and `TestARemovedNodesCertificateIsBarredOnceThatIsKnown`, and one in `sdk/typescript/e2e/cluster.test.ts`.
 
 **What stays.** Callers over HTTPS check only the name in their URL. And a process that has just started has had none, and the thief of a certificate would answer it first.
 It would need another node's word for the one that it has reached, or certificates that expire within hours. The first stops the clients of a lone survivor, and the second a datacenter that is long cut off from its authority.

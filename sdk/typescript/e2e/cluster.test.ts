@@ -436,6 +436,16 @@ test("a host, a client and a socket outlast their tokens", async (t) => {
   deepEqual(heard, ["still here"]);
 });
 
+test("a host does not greet the holder of a removed node's certificate", async () => {
+  const { address, name } = nodesOf("us-east")[0] ?? { address: "", name: "" };
+  const connection: Connection = new Connection(address, createSecureContext({ ca }), 1n << 63n, "", {
+    removed: new Set([name]),
+    welcomed: () => connection.close(),
+    received() {},
+  });
+  match(String(await connection.ended), /has been removed/);
+});
+
 // It is last, since it stops this process's hosts too.
 test("frames that waited out a blocked event loop are not delivered", async () => {
   let [blocked, late] = [false, 0];
