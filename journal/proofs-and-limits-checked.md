@@ -9,7 +9,7 @@ It follows [an earlier check](proofs-and-tests-checked.md). The verdicts come fr
 
 | Change | Verdict |
 |---|---|
-| The audit releases emptied actors at its end | **Looser than the product needs.** The hold is promised, but the audit also released a loss that its scenario had released already, which hid a release that missed actors. It no longer does (`TestNoLossIsReleasedTwice`). It shows that a held actor had nothing left, and not that it never saved. |
+| The audit releases emptied actors at its end | **Looser than the product needs.** The hold is promised, but the audit also released a loss that its scenario had released already, which hid a release that missed actors. It no longer does (`TestNoLossIsReleasedTwice`). It shows that a held actor had nothing left, and not that it never saved. One run of `losses` needed both releases, and passed. |
 | The audit's R8 was reworded | **That list forbids it.** R8 has its words back, and a note says what is not checked. With the standby on, the hold that it excused is a bug: see the last table. |
 | The simulator's `mayLackReplicatedWrite` | **It excused an omission for any reason.** The file must now say that it waits for a holder. It is still wider than the product: any rejoin of that datacenter during the backup counts, since the simulator does not see a brief wait. Five of its six uses in 1,099 seeds needed that. |
 | `TestALargeWriteIsRefusedIfItsSaveCouldNotHaveItsTurnInTime` is gone | Acceptable. It modelled a home that slows Saves with no pause, and the fix is in the home. Its replacement models the host, so only one run on real processes has had both. |
@@ -21,6 +21,9 @@ It follows [an earlier check](proofs-and-tests-checked.md). The verdicts come fr
 | `TestALongStreamDoesNotStayOnTrial`, and its twin | Acceptable. The trial must still end at 10 s. To demand that it pass was to demand the bug. |
 | "its actor is destroyed", in both hosts' tests of receipts | Acceptable. It has the tombstone that a gateway sends, and the old input is a case that must keep the receipt. |
 | The stand-in gateway passes a fence after a rejoin; the order of faults in `TestAWatermarkThatRoseAfterAFailoverDoesNotProveThatNothingWasSaved`; tldraw's share of the machine | Acceptable. No demand has changed. |
+| `TestNoHandlerStartsAfterAFreezeThatOutlastsItsLease` lost its mark | As strict. Its new expected failure freezes inside the handler, so no host could pass it: it only pictures the proof. |
+| The tests of rosters, pongs, slow commits, slow greetings, SQL on a full disk, varying encoders and reads behind a fence lost their marks | The same assertions, or more. All but the greeting have a new expected failure for what is left. |
+| The tests that a filled host ends though it serves an actor are gone | They went with their rule, which was undone. The known issue is back as it was. |
 | `namedAlready`, `expectHold`, `hasEmptiedActor`, the count of runs that end early, and no destroy of interrupted imports | Stricter. |
 
 ## Proofs
@@ -32,6 +35,7 @@ It follows [an earlier check](proofs-and-tests-checked.md). The verdicts come fr
 | [slow-killer-escapes-quarantine](bugs/slow-killer-escapes-quarantine.md) | It holds for the second host, while a death may cost only one harmless actor. **It does not show that four are needed:** to spread the suspects over the hosts that there are would tell some apart. |
 | [stream-kills-hosts-late](bugs/stream-kills-hosts-late.md) | It holds. Any count of hosts is a trade, and the known issues name both sides. |
 | [forgotten-destroy-runs-on](bugs/forgotten-destroy-runs-on.md), a majority; [unwitnessed-rollback](bugs/unwitnessed-rollback.md), a silent host; [restart-fails-whole-tasks](bugs/restart-fails-whole-tasks.md) | They hold. The last could be narrowed where there is a third datacenter. |
+| [superseded-handler-starts](bugs/superseded-handler-starts.md); [thawed-leader-passes-for-leader](bugs/thawed-leader-passes-for-leader.md), commits of 5 s | They hold. The second leaves commits of 3 to 5 s without a proof. |
 | [interrupted-restore-is-shut-out](bugs/interrupted-restore-is-shut-out.md), [recovery-waits-for-everyone](bugs/recovery-waits-for-everyone.md) | They give costs, and are no proofs. Both bugs are still listed. |
 
 ## Limits
@@ -49,4 +53,5 @@ These had lost their line in the README's known issues, or had none. Each test f
 | [Two nodes that miss a kind's hosts](bugs/dead-host-link-passes-for-well.md) | Calls go round a dead link | None |
 
 The lines of the quarantine and of imported alarms now also say that a harmless actor's wait grows, that a neighbour can be put off, and that an import is refused beside an old host.
+That of SQL on a full disk now names the rate, and that of a paused machine its alarms and steps.
 The line of [a flood of creates](bugs/flood-of-creates-caused-a-failover.md) says what is left, and has no test.
