@@ -51,6 +51,7 @@ These had lost their line in the README's known issues, or had none. Each test f
 | [A goroutine that is not known for its try's](bugs/retry-meets-running-inner-step.md) | A step is tried five times | `TestAnInnerStepRunsOnceThoughItsGoroutinesHaveLabelsOfTheirOwn` |
 | [A clock that stays ahead](bugs/fast-clock-delays-alarms.md) | No promise of 0.2.0, which allowed 7 s. But the bug was only narrowed. | `TestAnAlarmIsOnTimeWheneverItFallsDueOnANodeWhoseClockIsAhead` |
 | [Two nodes that miss a kind's hosts](bugs/dead-host-link-passes-for-well.md) | Calls go round a dead link | None |
+| [Links on a starved machine](bugs/redials-starve-handshakes.md). A slow greeting is fixed, but the runs that showed the bug were not repeated. | A node needs nothing but to run again | None |
 
 The lines of the quarantine and of imported alarms now also say that a harmless actor's wait grows, that a neighbour can be put off, and that an import is refused beside an old host.
 That of SQL on a full disk now names the rate, and that of a paused machine its alarms and steps.
