@@ -99,7 +99,7 @@ func orNoTimeout(timeout time.Duration) time.Duration {
 
 // await always decodes what was saved, so that the first run gets the same value as any later one.
 func await[T, S any](t *Task[S], step *host.Step) (value T, _ error) {
-	rank := -1 // a refusal of its name has none
+	var rank int
 	done := make(chan *wire.Reply, 1)
 	step.Rank, step.Done = &rank, func(value []byte, err *wire.Error) { done <- &wire.Reply{Body: value, Error: err} }
 	step.Abandoned = t.tries.includeCaller()
@@ -112,11 +112,9 @@ func await[T, S any](t *Task[S], step *host.Step) (value T, _ error) {
 		return value, t.Err()
 	case outcome := <-done:
 		if e := outcome.Error; e != nil {
-			if rank >= 0 {
-				t.failures.take(t, rank, func() {
-					t.shard.do(func(core *host.Shard, now time.Duration) { core.TookFailure(now, t.run, rank) })
-				})
-			}
+			t.failures.take(t, rank, func() {
+				t.shard.do(func(core *host.Shard, now time.Duration) { core.TookFailure(now, t.run, rank) })
+			})
 			return value, &StepError{step.Name, e.Code, e.Detail}
 		}
 		return decodeValue[T]("the result of the step "+step.Name, outcome.Body)

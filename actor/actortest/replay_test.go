@@ -91,7 +91,7 @@ func TestAnInnerStepRunsOnceThoughItsGoroutinesHaveLabelsOfTheirOwn(t *testing.T
 
 func reachAnInnerStepTwice(t *testing.T, prepare func()) {
 	for first := range 2 {
-		var ran atomic.Int32
+		var ran, misled atomic.Int32
 		turns, begun := [2]chan struct{}{make(chan struct{}), make(chan struct{})}, make(chan struct{})
 		h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
 			return actor.Step(t, "turn", func(s *actor.StepContext) (string, error) {
@@ -100,6 +100,9 @@ func reachAnInnerStepTwice(t *testing.T, prepare func()) {
 					prepare()
 					<-turns[try]
 					_, err := actor.Step(t, "tool", func(*actor.StepContext) (int32, error) { return ran.Add(1), nil })
+					if _, failed := errors.AsType[*actor.StepError](err); failed {
+						misled.Add(1)
+					}
 					if tool <- err; try == first {
 						close(turns[1-first])
 					} else {
@@ -117,6 +120,9 @@ func reachAnInnerStepTwice(t *testing.T, prepare func()) {
 		h.Advance(5 * time.Second)
 		if wantLog(t, a, `completed "done"`); ran.Load() != 1 {
 			t.Errorf("the tool ran %d times", ran.Load())
+		}
+		if misled.Load() != 0 {
+			t.Error("a try is told that the tool failed, and might undo it")
 		}
 	}
 }

@@ -7,7 +7,12 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-func TestASleeperIsWokenForItsReceiptsOnlyWhenRoomIsShort(t *testing.T) {
+func TestASleeperIsWokenForItsReceiptsOnlyWhenRoomIsShort(t *testing.T) { wakeForReceipts(t, 200<<20) }
+
+// From half of the room, hosts forget calls that change nothing, and sleepers' receipts would keep that so.
+func TestASleeperIsWokenBeforeItsReceiptsTakeHalfOfTheRoom(t *testing.T) { wakeForReceipts(t, 120<<20) }
+
+func wakeForReceipts(t *testing.T, used int64) {
 	s := newQuotaStage(t, wire.Quotas{Actors: 1, Keys: 1, StateBytes: 1 << 20, ActorBytes: 1 << 20})
 	sleepWith := func(receiptBytes int64) uint64 {
 		h, slot := s.call(0), receiptSlot(0, wire.BriefReceipts, "call")
@@ -31,7 +36,7 @@ func TestASleeperIsWokenForItsReceiptsOnlyWhenRoomIsShort(t *testing.T) {
 	if wokenAfter(last) {
 		t.Fatal("it was woken with room to spare")
 	}
-	if s.standing.Used.ReceiptBytes = 200 << 20; !wokenAfter(last) {
+	if s.standing.Used.ReceiptBytes = used; !wokenAfter(last) {
 		t.Fatal("it keeps its receipts for ever")
 	}
 	if wokenAfter(sleepWith(100)) {

@@ -6,8 +6,10 @@ Found by an outside test of upgrades. The fix of [another bug](repeat-charges-an
 
 **The cause.** The repeat of a call that wrote nothing may only read. An old host cannot promise that and runs nothing, so the repeat gets the first reply. That was not kept if it was over 1 KiB.
 
-**The fix.** The reply of a handler that has called others is kept at any length. To let such a repeat call freely would have brought the other bug back.
+**The fix.** The reply of a handler that has called others is kept up to 16 KiB. At first it had no bound, which [filled disks](long-reads-are-saved.md). To let such a repeat call freely would have brought the other bug back.
 
-**The tests.** `TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong` and `repeated-work.test.ts`.
+**The tests.** `TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReply` and `repeated-work.test.ts`.
 
-**The cost.** Such a read under its caller's key saves its whole reply. It does not once [a quarter of the room for receipts is taken](old-clients-reads-stop-writes.md), and until half is, its repeat beside an old host still gets that error.
+**The cost.** Such a read under its caller's key saves its reply. It does not once [a quarter of the room for receipts is taken](old-clients-reads-stop-writes.md), and until half is, its repeat beside an old host still gets that error.
+
+**Still open.** A longer reply is not kept. `TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong` shows that, and is expected to fail.

@@ -13,6 +13,9 @@ import (
 // maxKeptReply bounds a reply that is saved though its own call has no receipt there.
 const maxKeptReply = 1 << 10
 
+// maxCallersReply is that for a handler which has called others. If one is on an older host, even a read's repeat needs the reply.
+const maxCallersReply = 16 << 10
+
 // Reads must not use up the room of writes. So a mark has its reply, and is left at all, only while so many percent of that are free.
 const roomForReplies, roomForMarks = 75, 50
 
@@ -71,14 +74,13 @@ func (s *Shard) recallAnswer(c *Call) bool {
 }
 
 // markAnswer follows a success. Reads must go on while room is short, so those leave no mark.
-// The reply of one that has called others is kept at any length: if one of those is on an older host, even a read's repeat needs it.
 func (s *Shard) markAnswer(c *Call, reply []byte, called bool) {
 	a := c.actor
 	if c.effect || !c.hasCallersKey() || s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks || s.wasAnswered(c) {
 		return
 	}
 	mark, without := answerMarks(c.Request.IdempotencyKey)
-	if len(reply) > maxKeptReply && !called || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
+	if len(reply) > maxKeptReply && !called || len(reply) > maxCallersReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
 		mark, reply = without, nil
 	}
 	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestARepeatOfACallThatChangedNothingUndoesNoLaterWrite(t *testing.T) {
@@ -107,8 +108,33 @@ func TestReadsLeaveHalfOfTheRoomForReceiptsToWrites(t *testing.T) {
 	}
 }
 
+func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReply(t *testing.T) {
+	repeatBesideAnOlderHost(t, strings.Repeat("long", 500))
+}
+
 func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong(t *testing.T) {
-	s, page := awakeStory(t), strings.Repeat("long", 500)
+	knownbug.Expect(t, "retried-read-fails-beside-old-host", wire.CodeKeyReused)
+	repeatBesideAnOlderHost(t, strings.Repeat("long", 5000))
+}
+
+func TestAReadThatHasCalledOthersSavesNoLargeReply(t *testing.T) {
+	s := awakeStory(t)
+	m := s.request("page")
+	m.KeepReceipt = true
+	s.hear(nodeA, m)
+	s.shard.Call(s.now, s.running, "default/doc/a", "text", nil, nil, func(*wire.Reply) {})
+	s.hear(s.leader, &wire.Reply{Seq: s.inner.Seq})
+	s.finish(strings.Repeat("x", 900<<10))
+	s.ack()
+	for key, value := range s.disk {
+		if len(value) > 1<<10 {
+			t.Errorf("a read saves %d bytes under %q", len(value), key)
+		}
+	}
+}
+
+func repeatBesideAnOlderHost(t *testing.T, page string) {
+	s := awakeStory(t)
 	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
 	for _, err := range []*wire.Error{nil, wire.Errorf(wire.CodeUnknownMethod, "")} {
 		m := s.request("page")

@@ -39,7 +39,7 @@ type Step struct {
 	// Rank is optional. If the step has failed, it is set by then to how many of the task's failed before it, and is owed to Shard.TookFailure.
 	Rank *int
 	// Abandoned says that the code which asks for it seems to be left over from a try that has failed.
-	// A pool's worker may seem so too, so this only decides which of two claims to a name gives way.
+	// A pool's worker may seem so too, so this only decides which of two claims to a name counts.
 	Abandoned bool
 
 	run     *TaskRun
@@ -83,19 +83,11 @@ func (t *task) checkValue(what string, value []byte, earlier int) *wire.Error {
 // Step begins one of a run's steps, or gives it the outcome that an earlier run has saved.
 func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 	s.inRun(now, r, func() {
-		if st.Abandoned && r.names[st.Name] != 0 {
-			st.Done(nil, errTwoSteps(st.Name))
-			return
-		}
-		if err := r.admit(st); err != nil {
+		if err := r.claim(st); err != nil {
 			r.finish(nil, err)
 			return
 		}
-		if st.run, r.names[st.Name] = r, 0; !st.Abandoned {
-			r.begun++
-			r.names[st.Name] = r.begun
-		}
-		if r.takeOver(st) {
+		if r.join(st) {
 			return
 		}
 		saved, begun := r.task.values.get(wire.TaskStepPrefix + st.Name)
@@ -118,12 +110,27 @@ func (s *Shard) Step(now time.Duration, r *TaskRun, st *Step) {
 	})
 }
 
+// claim takes a step's name. Code that is left over from a failed try takes none, and shares a step whose name is taken.
+func (r *TaskRun) claim(st *Step) *wire.Error {
+	if st.run = r; st.Abandoned && r.names[st.Name] != 0 {
+		return nil
+	}
+	if err := r.admit(st); err != nil {
+		return err
+	}
+	if r.names[st.Name] = 0; !st.Abandoned {
+		r.begun++
+		r.names[st.Name] = r.begun
+	}
+	return nil
+}
+
 func (r *TaskRun) admit(st *Step) *wire.Error {
 	switch place, taken := r.names[st.Name]; {
 	case !wire.ValidStepName(st.Name):
 		return wire.Errorf(wire.CodeBadRequest, "a step's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName)
 	case place != 0:
-		return errTwoSteps(st.Name)
+		return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", st.Name)
 	case !taken && len(r.names) == MaxSteps:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps: have its last transaction start another", MaxSteps)
 	case len(r.steps) == MaxStepsAtOnce:
@@ -132,20 +139,23 @@ func (r *TaskRun) admit(st *Step) *wire.Error {
 	return nil
 }
 
-func errTwoSteps(name string) *wire.Error {
-	return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", name)
-}
-
-// takeOver gives a try the step that an earlier try began inside it, if that is still under way, and reports whether it is.
-// The earlier try's code gets an error, or both would go on to the next step.
-func (r *TaskRun) takeOver(st *Step) bool {
+// join gives a try the step that another try began inside it, if that is still under way, and reports whether it is.
+// Both get its outcome. One that got an error instead might undo a step that succeeds.
+func (r *TaskRun) join(st *Step) bool {
 	i := slices.IndexFunc(r.steps, func(other *Step) bool { return other.Name == st.Name })
 	if i < 0 {
 		return false
 	}
 	begun := r.steps[i]
-	begun.Done(nil, errTwoSteps(st.Name))
-	if begun.Done, begun.Rank = st.Done, st.Rank; begun.executes() && st.executes() {
+	earlier := begun.Done
+	begun.Done = func(value []byte, err *wire.Error) {
+		if begun.Rank != nil && st.Rank != nil {
+			*st.Rank = *begun.Rank
+		}
+		earlier(value, err)
+		st.Done(value, err)
+	}
+	if !st.Abandoned && begun.executes() && st.executes() {
 		begun.Run, begun.Handler = st.Run, st.Handler
 	}
 	return true

@@ -36,9 +36,9 @@ type sweptActor struct {
 	until time.Duration
 }
 
-// receiptsShort leaves a quarter of the room for the time that the sweep takes.
+// receiptsShort comes before half of the room is taken, from which hosts forget calls that change nothing.
 func receiptsShort(s wire.Standing) bool {
-	return s.Used.ReceiptBytes >= (s.Quotas.StateBytes+receiptAllowance)/4*3
+	return s.Used.ReceiptBytes >= (s.Quotas.StateBytes+receiptAllowance)/5*2
 }
 
 func (w *receiptSweep) open(h *Home) {

@@ -1,6 +1,6 @@
 // Work that Berth itself repeats takes effect once.
 
-import { deepEqual, equal } from "node:assert/strict";
+import { deepEqual, equal, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { actor, type Context } from "../src/index.js";
@@ -385,8 +385,9 @@ test("a replicated alarm that has failed for long may still make a new call", as
   equal(cluster.actor(wallet, "ann").state.total, 111);
 });
 
-test("the reply of a read that has called others is kept at any length", async () => {
-  const till = actor({ name: "till", methods: { text: () => "long".repeat(500) } });
+test("the reply of a read that has called others is kept up to 16 KiB", async () => {
+  let words = 500;
+  const till = actor({ name: "till", methods: { text: () => "long".repeat(words) } });
   const shop = actor({
     name: "shop",
     state: { stock: 0 },
@@ -397,8 +398,11 @@ test("the reply of a read that has called others is kept at any length", async (
   });
   const a = new TestCluster([till, shop], { log }).actor(shop, "a");
   const first = await a.call.buy(undefined, { idempotencyKey: "order" });
+  words = 5000;
+  await a.call.buy(undefined, { idempotencyKey: "long" });
   await a.call.restock();
   equal(await a.call.buy(undefined, { idempotencyKey: "order" }), first);
+  await rejects(a.call.buy(undefined, { idempotencyKey: "long" }), { code: "idempotency_key_reused" });
 });
 
 test("reads leave half of the room for receipts to writes", async () => {

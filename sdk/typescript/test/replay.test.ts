@@ -109,3 +109,17 @@ test("a step outlasts a cut, whatever its call is told", async () => {
     equal(task()?.result, code);
   }
 });
+
+test("a failed try's code gets the true outcome of an inner step", async () => {
+  const { cluster, a } = await started((t) =>
+    t.step("order", async ({ failures }) => {
+      const charge = t.sleep("charge", 60_000).then(
+        () => t.transact("ship", (c) => c.state.lines.push("paid")),
+        () => t.transact("cancel", (c) => c.state.lines.push("cancelled")),
+      );
+      await Promise.all([charge, failures > 0 || Promise.reject(new Error("the model is busy"))]);
+    }),
+  );
+  await cluster.advance(HOUR);
+  deepEqual(a.state.lines, ["paid"]);
+});

@@ -6,11 +6,13 @@ import type { Actor } from "./actor.js";
 import { LONGEST_KEPT_REPLY } from "./brief-reply.js";
 import { type Bytes, toArray } from "./bytes.js";
 import type { Call } from "./call.js";
-import { Failure, MAX_BODY } from "./host.js";
+import { Failure } from "./host.js";
 import { mayRecur } from "./renewal.js";
 
 /** Bounds a reply that is saved though its own call has no receipt there. */
 export const MAX_KEPT_REPLY = 1024;
+/** That for a handler which has called others. If one is on an older host, even a read's repeat needs the reply. */
+const MAX_CALLERS_REPLY = 16 << 10;
 
 /** Reads must not use up the room of writes. So a mark has its reply, and is left at all, only while so many percent of that are free. */
 const [ROOM_FOR_REPLIES, ROOM_FOR_MARKS] = [75, 50];
@@ -54,8 +56,7 @@ export function markAnswer(actor: Actor, call: Call, reply: Uint8Array): void {
   const room = Math.min(storage.receiptRoom, shard.quotas.receiptRoom(actor.key));
   if (room < ROOM_FOR_MARKS) return;
   const mark = markOf(call.idempotencyKey);
-  // If it has called an actor on an older host, even a read's repeat needs the first reply.
-  const longest = room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : call.called ? MAX_BODY : MAX_KEPT_REPLY;
+  const longest = room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : call.called ? MAX_CALLERS_REPLY : MAX_KEPT_REPLY;
   if (reply.length > longest) storage.addMark(call.request, toArray(markOf(mark)).toString());
   else storage.addMark(call.request, toArray(mark).toString(), reply);
 }

@@ -118,14 +118,16 @@ export class TaskRun implements Origin {
 
   /** Begins a step, or gives it the outcome that an earlier run has saved. */
   step(spec: StepSpec): void {
-    // A queue hands one job's async context to the next, so this only decides which of two claims to a name gives way.
+    // A queue hands one job's async context to the next, so this only decides which of two claims to a name counts.
     const abandoned = this.failedTries.has(currentOrigin() ?? this);
     this.deliver(() => {
-      if (abandoned && this.#names.get(spec.name)) return spec.done(twoSteps(spec.name), 0);
-      const refusal = this.#refuse(spec.name);
-      if (refusal) return this.task.finishRun(refusal);
-      this.#names.set(spec.name, abandoned ? 0 : ++this.begun);
-      for (const step of this.steps) if (step.spec.name === spec.name) return step.handTo(spec);
+      // Code that is left over from a failed try takes no name, and shares a step whose name is taken.
+      if (!abandoned || !this.#names.get(spec.name)) {
+        const refusal = this.#refuse(spec.name);
+        if (refusal) return this.task.finishRun(refusal);
+        this.#names.set(spec.name, abandoned ? 0 : ++this.begun);
+      }
+      for (const step of this.steps) if (step.spec.name === spec.name) return step.join(spec, abandoned);
       this.activate();
       new Step(this, spec).begin();
     });
@@ -305,12 +307,16 @@ export class Step {
   }
 
   /**
-   * Is for a step that is still under way when the next try of the step around it reaches it.
-   * The earlier try's code gets an error, or both would go on to the next step.
+   * Is for a step that is still under way when another try of the step around it reaches it.
+   * Both get its outcome. One that got an error instead might undo a step that succeeds.
    */
-  handTo(spec: StepSpec): void {
-    this.spec.done(twoSteps(spec.name), 0);
-    this.spec = this.#executes && (spec.run || spec.transaction) ? spec : { ...this.spec, done: spec.done };
+  join(spec: StepSpec, abandoned: boolean): void {
+    const earlier = this.spec;
+    const done: StepSpec["done"] = (outcome, order) => {
+      earlier.done(outcome, order);
+      spec.done(outcome, order);
+    };
+    this.spec = { ...(!abandoned && this.#executes && (spec.run || spec.transaction) ? spec : earlier), done };
   }
 
   whenRoom(write: () => void): void {
