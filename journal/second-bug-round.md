@@ -3,7 +3,7 @@
 <!-- topic: Knowing that it is right -->
 
 Outside tests showed 164 bugs in `75e64305`, although its audit had passed 21 of 21 runs. Most need no fault, and many need two features together.
-Of those, 149 are fixed, 10 are fixed in part and 5 are open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
+Of those, 150 are fixed, 9 are fixed in part and 5 are open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
 
 ## Outside tests
 
@@ -28,9 +28,9 @@ Each was made on real processes by a tester who wrote none of the code. The supp
 | Upgrades from both releases, and migrations | `b6934c96` | 25,408 operations, 41 restarts, 39 deploys. 3,355 charges each took effect once | 4 | 2 | Parts of 3 |
 | The unexplained failures, and the audit | `b6934c96` | 17 audits: 908,801 requests, 466 faults. No untold loss or wrong answer | 2 | 0 | 2 |
 | A fourth record | `b6934c96` | 18,575 requests, 818 sockets, 4,183 long retries, 452 faults. Not security, values, overload, full disks or mixed releases | 2 | 1 | 0 |
-| Fixes of dead links, trials and slow readers | `b210cfba` | About 20,800 requests and messages, 29 faults | 3 | 1 | @FIXES@ |
-| Fixes of marks, steps and clogged hosts | `946354c3` | 18,697 requests, 49 kills and stops | 5 | 4 | @ONCE@ |
-| Fixes of rejoins, recoveries and placement | `946354c3` | About 9,000 requests, 44 faults and evacuations | 3 | 2 | @STATE@ |
+| Fixes of dead links, trials and slow readers | `b210cfba` | About 20,800 requests and messages, 29 faults | 3 | 1 | What one fix cost |
+| Fixes of marks, steps and clogged hosts | `946354c3` | 18,697 requests, 49 kills and stops | 5 | 4 | 0 |
+| Fixes of rejoins, recoveries and placement | `946354c3` | About 9,000 requests, 44 faults and evacuations | 3 | 2 | 1 |
 | A fix that erased copies | Later | About 245,000 requests, over 120 faults | 2 | 2 | 0, since it was undone |
 
 Three readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md), [third](proofs-and-limits-checked.md).
@@ -38,7 +38,7 @@ Three readers who wrote none of the changes checked the changed tests, the proof
 ## Lessons
 
 - **The later the fix, the likelier it was to breed.** Of the 13 bugs that the last four outside tests found, 9 came from the fixes that they were given. What is left are the bugs that have no simple rule.
-- **A fix that erases needs a proof, and tests are none.** One spared operators a week's wait by erasing copies that seemed needless. It passed its tests, the simulator and the audit, and lost answered writes in two ways. It was undone.
+- **A fix that erases needs a proof, and tests are none.** One spared operators a week's wait by erasing copies that seemed needless. It passed its tests, the simulator and the audit, and lost answered writes in two ways. It was undone, as were two others that bred worse bugs.
 - **A new rule can mask an old one.** Eleven mutants survived or died of another cause once every emptied actor was held. Each rule was still needed, and its test had stopped reaching it.
 - **The mutants fill a disk.** One whole run leaves about 28 GB in Go's build cache, nearly all of it theirs. A run once failed for lack of room.
 - **Fixes breed bugs where they add traffic.** Three came from pings that were added to spare slow listeners, and one from a second copy of a slow request. Each passed its own test and script. The pings were taken out again, since the old bug was milder.
@@ -73,13 +73,16 @@ The other figures are single runs on a busy machine.
 
 ## Doubts, and what to do next
 
-1. **Wrong answers with a fix left to try:** old-disks-export-older-state, the loop of inner-retry-is-guessed, a paused machine's reads, and forgotten-destroy-runs-on with three datacenters. [The second reading](proofs-and-tests-checked.md) has the designs.
-2. **Delayed Saves bred a bug.** Of writes of 400 kB that outran the copy, 19 to 30% timed out in doubt, where none had. A later change refuses more of them, and has had no outside test. One slow listener can still take the reserve for large messages, since `findRoom` asks only the first reader.
-3. **Lasting receipts** have had no load, cut, full disk or migration, and the simulator has no direction for them. Sleepers may keep the receipts of finished work against the quota. A wallet wakes all who charged it, 10 minutes later. A caller that is yet to be imported answers `not_found`, which frees its receipts.
+1. **Wrong answers with a fix left to try:** inner-retry-is-guessed where the run's host dies ([the third reading](proofs-and-limits-checked.md) has the design), old-clients-reads-stop-writes, retried-read-fails-beside-old-host, and restart-fails-whole-tasks with a third datacenter. The page of interrupted-restore-is-shut-out gives costs, and is no proof.
+2. **A suspected loss:** `standby/release.go` trusts `intactSinceArrival` much as [the undone fix](bugs/returned-standby-erases-only-copy.md) did. Nobody has tried to make it erase an only copy.
+3. **Fixes that have had no outside test:** a host's wait for a fresh lease, removed nodes' certificates, overlapping canvasses, slow greetings, unasked pongs, merged rosters, reads that pass fences, SQL deletes on a full disk, TypeScript's SQL functions, the second ranking of trials, the first fence's quick pass, shared outcomes of inner steps, and both bounds on reads' marks.
+   `TestEveryKindOfFaultUnderLoad` broke P5 six times in one run at a load average of over 150 on 32 cores, with local reads of 368 ms at p50. Starvation is the likely cause, and is not proven. The first three of those fixes were in that run.
 4. Leads, each seen once: a node with 686 MB of log and a budget of 512 MiB peaked at 1.2 GiB, despite the paced replay. Two readers got one event under two IDs during `berth upgrade finish`. A salvage wrote two files of copies for one actor, and restoring both left the older state. Two healthy datacenters showed 26 s of lag after a third lost its disks. A failing hook for a destroy did not run again within 18 s of its host's return. With two old datacenters, 77 actors were told of a loss that they had not had.
-5. **Looser checks:** P5's `unnamed`; the simulator's `expectHold` and `hasEmptiedActor`; and TypeScript's test of a failed try, which now lets that try give the result. The simulator's new checks of backups have had no second reader.
-6. Not yet run: 20,000 fresh seeds, the audit, the soak, `TestAnHoursCut`, and failover's ten seconds at size. The seed that failed with an incomplete backup [has been traced](bugs/backup-misses-a-fresh-lease.md).
-7. All 169 scripts were run once on the merged code, on a busy machine, and 161 passed. Two are wrong, as below. Six showed their bugs: ephemeral-closes-slow-socket, frozen-reader-keeps-stream, language-change-locks-a-table, cut-off-home-stops, overload-starves-the-copy (7.4 s), and socket-starves-behind-calls, which passed a second run.
+   Go's `quote(base64(x))` gave stray bytes. A deploy did not end an alarm's quarantine. A slow reader of large broadcasts was closed with 1012. The command of 0.2.0 can still migrate into a new cluster, without the fixes of imports. A new leader may take an import before it knows of an old host. An evacuated datacenter that is switched off still keeps a restarted home's replicated kinds waiting.
+5. **Checks:** the audit now releases actors that a loss has emptied, which hides lag-hides-orphans. The simulator lets a home that has just rejoined omit an actor from a backup. The third reader's own tightening, and the tests that changed after it, have had no second reader: a transcript of inner steps is among them. Assumption A7 was narrowed on an argument that was only read.
+   Go tells a failed try's goroutines by their profiler's labels, through `go:linkname`. A create whose home is chosen now takes two round trips, which trades one promise for another.
+6. Not yet run: the audit's whole plan, the soak, `TestAnHoursCut`, and failover's ten seconds at size. Of 20,000 fresh seeds, 4,404 have run, on earlier code, and none failed. The record was last checked against the promises at `b6934c96`.
+7. All 169 scripts were run once, before `b6934c96`, on a busy machine, and 161 passed. Two are wrong, as below. Six showed their bugs: ephemeral-closes-slow-socket, frozen-reader-keeps-stream, language-change-locks-a-table, cut-off-home-stops, overload-starves-the-copy (7.4 s), and socket-starves-behind-calls, which has since been fixed.
 
 ## Scripts that are themselves wrong
 
@@ -168,7 +171,7 @@ Nobody else has checked those two copies.
 | [pragma-saves-broken-foreign-key](bugs/pragma-saves-broken-foreign-key.md) | PROMISE | Fixed |
 | [ended-stream-keeps-its-pages](bugs/ended-stream-keeps-its-pages.md) | PROMISE | Fixed |
 | [broken-stream-keeps-its-pages](bugs/broken-stream-keeps-its-pages.md) | PROMISE | Fixed |
-| [language-change-locks-a-table](bugs/language-change-locks-a-table.md) | PROMISE | Open: a refusal was tried and undone |
+| [language-change-locks-a-table](bugs/language-change-locks-a-table.md) | PROMISE | Open, with its test |
 | [test-cluster-skips-limits](bugs/test-cluster-skips-limits.md) | PROMISE | Fixed |
 | [preflight-shuts-the-proxy](bugs/preflight-shuts-the-proxy.md) | SECURITY | Fixed |
 | [output-readers-fill-a-node](bugs/output-readers-fill-a-node.md) | SECURITY | Fixed |
@@ -211,7 +214,7 @@ Nobody else has checked those two copies.
 | [list-is-met-with-orphans-outside](bugs/list-is-met-with-orphans-outside.md) | PROMISE | Fixed |
 | [second-arrival-fails-replicated-calls](bugs/second-arrival-fails-replicated-calls.md) | PROMISE | Fixed |
 | [remote-call-never-hears-no-host](bugs/remote-call-never-hears-no-host.md) | PROMISE | Fixed |
-| [cut-off-home-stops](bugs/cut-off-home-stops.md) | PROMISE | Open: shown to be unavoidable, and the proof checked |
+| [cut-off-home-stops](bugs/cut-off-home-stops.md) | PROMISE | Open, with its test |
 | [damaged-log-end-loses-writes](bugs/damaged-log-end-loses-writes.md) | LOSS | Fixed |
 | [cancel-says-done-and-retirement-goes-on](bugs/cancel-says-done-and-retirement-goes-on.md) | WRONG | Fixed |
 | [evacuate-says-done-from-stale-record](bugs/evacuate-says-done-from-stale-record.md) | WRONG | Fixed |
@@ -236,10 +239,10 @@ Nobody else has checked those two copies.
 | [polled-task-never-ends](bugs/polled-task-never-ends.md) | HANG | Fixed |
 | [summer-time-ends-a-schedule](bugs/summer-time-ends-a-schedule.md) | HANG | Fixed |
 | [alarms-collide-in-step](bugs/alarms-collide-in-step.md) | HANG | Fixed |
-| [socket-starves-behind-calls](bugs/socket-starves-behind-calls.md) | HANG | Fixed in part |
+| [socket-starves-behind-calls](bugs/socket-starves-behind-calls.md) | HANG | Fixed |
 | [six-readers-block-a-page](bugs/six-readers-block-a-page.md) | HANG | Fixed |
 | [test-cluster-hangs-on-a-slow-hook](bugs/test-cluster-hangs-on-a-slow-hook.md) | HANG | Fixed |
-| [frozen-reader-keeps-stream](bugs/frozen-reader-keeps-stream.md) | HANG | Open: no fix tried |
+| [frozen-reader-keeps-stream](bugs/frozen-reader-keeps-stream.md) | HANG | Open, with its test |
 | [large-message-hides-dead-node](bugs/large-message-hides-dead-node.md) | HANG | Fixed |
 | [task-keeps-schedule-from-starting](bugs/task-keeps-schedule-from-starting.md) | PROMISE | Fixed |
 | [seventeenth-waiter-is-not-told](bugs/seventeenth-waiter-is-not-told.md) | PROMISE | Fixed |
@@ -247,11 +250,11 @@ Nobody else has checked those two copies.
 | [task-limits-count-other-tasks](bugs/task-limits-count-other-tasks.md) | PROMISE | Fixed |
 | [wake-hook-uses-up-task-tries](bugs/wake-hook-uses-up-task-tries.md) | PROMISE | Fixed |
 | [suspension-fails-tasks](bugs/suspension-fails-tasks.md) | PROMISE | Fixed |
-| [ephemeral-closes-slow-socket](bugs/ephemeral-closes-slow-socket.md) | PROMISE | Open: its fix bred worse bugs, and was undone |
+| [ephemeral-closes-slow-socket](bugs/ephemeral-closes-slow-socket.md) | PROMISE | Open, with its test |
 | [backlog-fails-the-ping](bugs/backlog-fails-the-ping.md) | PROMISE | Fixed |
 | [refresh-waits-behind-messages](bugs/refresh-waits-behind-messages.md) | PROMISE | Fixed in part |
 | [dead-sockets-close-one-by-one](bugs/dead-sockets-close-one-by-one.md) | PROMISE | Fixed |
-| [socket-starves-behind-moves](bugs/socket-starves-behind-moves.md) | PROMISE | Open: no fix tried |
+| [socket-starves-behind-moves](bugs/socket-starves-behind-moves.md) | PROMISE | Open, with its test |
 | [event-source-gives-up](bugs/event-source-gives-up.md) | PROMISE | Fixed |
 | [commonjs-bundle-has-no-reader](bugs/commonjs-bundle-has-no-reader.md) | PROMISE | Fixed |
 | [commonjs-bundle-refuses-sql](bugs/commonjs-bundle-refuses-sql.md) | PROMISE | Fixed |
@@ -274,20 +277,20 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [two-dead-nodes](bugs/two-dead-nodes.md) | HANG | Open, with its test |
 | [forgotten-removal-splits-rosters](bugs/forgotten-removal-splits-rosters.md) | HANG | Open, with its test |
 | [restart-misses-lease](bugs/restart-misses-lease.md) | PROMISE | Open, with its test |
-| [slow-link-looks-like-overload](bugs/slow-link-looks-like-overload.md) | PROMISE | Open, with its test |
+| [slow-link-looks-like-overload](bugs/slow-link-looks-like-overload.md) | PROMISE | Fixed |
 | [full-disk-leaves-doubt](bugs/full-disk-leaves-doubt.md) | PROMISE | Open, with its test |
 | [wake-hook-needs-room](bugs/wake-hook-needs-room.md) | PROMISE | Open, with its test |
 | [handshake-flood-shuts-out-newcomers](bugs/handshake-flood-shuts-out-newcomers.md) | SECURITY | Open, with its test |
 | [two-kills-cost-a-quarantine](bugs/two-kills-cost-a-quarantine.md) | PROMISE | Open, with its test |
 | [moves-put-off-close-hook](bugs/moves-put-off-close-hook.md) | PROMISE | Fixed |
-| [abandoned-move-keeps-its-pages](bugs/abandoned-move-keeps-its-pages.md) | PROMISE | Open, with its test |
+| [abandoned-move-keeps-its-pages](bugs/abandoned-move-keeps-its-pages.md) | PROMISE | Fixed |
 | [half-a-state-pins-its-copy](bugs/half-a-state-pins-its-copy.md) | HANG | Fixed |
 | [corrupt-store-blocks-refill](bugs/corrupt-store-blocks-refill.md) | HANG | Open, with its test |
 | [ping-waits-behind-messages](bugs/ping-waits-behind-messages.md) | HANG | Open, with its test |
 | [varying-encoding-fails-reads](bugs/varying-encoding-fails-reads.md) | PROMISE | Open, with its test |
 | [old-host-misses-shared-list](bugs/old-host-misses-shared-list.md) | PROMISE | Open, with its test |
 | [founder-goes-back-to-being-alone](bugs/founder-goes-back-to-being-alone.md) | WRONG | Open, with its test |
-| failover-misses-ten-seconds | PROMISE | Open, with no test |
+| failover-misses-ten-seconds | PROMISE | Open, with its test |
 | [late-write-is-silent](bugs/late-write-is-silent.md) | LOSS | Open, with its test |
 | [late-send-leaves-gap](bugs/late-send-leaves-gap.md) | WRONG | Open, with its test |
 | [late-change-is-saved](bugs/late-change-is-saved.md) | WRONG | Open, with its test |
@@ -295,24 +298,24 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [failed-over-actor-is-not-held](bugs/failed-over-actor-is-not-held.md) | LOSS | Fixed |
 | [home-destroyed](bugs/home-destroyed.md) | LOSS | Open, with its test |
 | [standby-never-catches-up](bugs/standby-never-catches-up.md) | LOSS | Fixed |
-| lost-standby-fails-replicated-calls | PROMISE | Open, with no test |
-| lists-shrink-the-window | PROMISE | Open, with no test |
+| lost-standby-fails-replicated-calls | PROMISE | Open, with its test |
+| lists-shrink-the-window | PROMISE | Open, with its test |
 | [recovery-waits-for-receipts](bugs/recovery-waits-for-receipts.md) | HANG | Open, with its test |
-| slow-disks-refuse-tenants | PROMISE | Open, with no test |
-| [replay-ignores-memory-budget](bugs/replay-ignores-memory-budget.md) | CRASH | Open, with its test |
+| slow-disks-refuse-tenants | PROMISE | Open, with its test |
+| [replay-ignores-memory-budget](bugs/replay-ignores-memory-budget.md) | CRASH | Fixed |
 | [recovery-waits-for-everyone](bugs/recovery-waits-for-everyone.md) | HANG | Open, with its test |
 | [forgotten-destroy-runs-on](bugs/forgotten-destroy-runs-on.md) | WRONG | Open, with its test |
-| [superseded-handler-starts](bugs/superseded-handler-starts.md) | PROMISE | Open, with no test |
+| [superseded-handler-starts](bugs/superseded-handler-starts.md) | PROMISE | Open, with its test |
 | outside-the-assumptions | WRONG | Open, with its test |
-| recovery-needs-room-for-two | HANG | Open, with no test |
+| recovery-needs-room-for-two | HANG | Open, with its test |
 | [restart-fails-whole-tasks](bugs/restart-fails-whole-tasks.md) | WRONG | Open, with its test |
 | [task-kills-its-neighbours](bugs/task-kills-its-neighbours.md) | CRASH | Open, with its test |
 | [import-loses-a-race](bugs/import-loses-a-race.md) | PROMISE | Open, with its test |
-| first-call-picks-a-cut-home | PROMISE | Open, with no test |
+| first-call-picks-a-cut-home | PROMISE | Open, with its test |
 | [dead-hosts-never-fail-over](bugs/dead-hosts-never-fail-over.md) | HANG | Open, with its test |
-| nodes-trust-each-other | SECURITY | Open, with no test |
-| moved-state-stays-in-files | PROMISE | Open, with no test |
-| fast-clock-delays-alarms | PROMISE | Open, with no test |
+| nodes-trust-each-other | SECURITY | Open, with its test |
+| moved-state-stays-in-files | PROMISE | Open, with its test |
+| fast-clock-delays-alarms | PROMISE | Open, with its test |
 | [flood-of-creates-caused-a-failover](bugs/flood-of-creates-caused-a-failover.md) | PROMISE | Open, with no test |
 | [second-failover-hid-a-loss](bugs/second-failover-hid-a-loss.md) | LOSS | Fixed |
 | [interrupted-restore-is-shut-out](bugs/interrupted-restore-is-shut-out.md) | LOSS | Open, with its test |
@@ -323,21 +326,21 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [answered-call-runs-after-loss](bugs/answered-call-runs-after-loss.md) | WRONG | Open, with its test |
 | [lone-datacenter-repeats-generations](bugs/lone-datacenter-repeats-generations.md) | WRONG | Open, with its test |
 | [redials-starve-handshakes](bugs/redials-starve-handshakes.md) | HANG | Open, with no test |
-| [calls-repeated-for-nobody](bugs/calls-repeated-for-nobody.md) | HANG | Open, with no test |
+| [calls-repeated-for-nobody](bugs/calls-repeated-for-nobody.md) | HANG | Open, with its test |
 | [declaration-stalls-survivors](bugs/declaration-stalls-survivors.md) | PROMISE | Open, with no test |
 | [damaged-file-crash-loop](bugs/damaged-file-crash-loop.md) | HANG | Fixed |
-| [many-receipts-never-wake](bugs/many-receipts-never-wake.md) | PROMISE | Open, with no test |
-| [many-shards-multiply-hosts-work](bugs/many-shards-multiply-hosts-work.md) | HANG | Open, with no test |
+| [many-receipts-never-wake](bugs/many-receipts-never-wake.md) | PROMISE | Open, with its test |
+| [many-shards-multiply-hosts-work](bugs/many-shards-multiply-hosts-work.md) | HANG | Open, with its test |
 | [large-messages-on-slow-links](bugs/large-messages-on-slow-links.md) | SECURITY | Open, with its test |
-| hot-key-moves-fail | PROMISE | Open, with no test |
-| shard-waits-for-a-node-that-left | HANG | Open, with no test |
-| [power-cut-holds-a-blank-mover](bugs/power-cut-holds-a-blank-mover.md) | HANG | Open, with no test |
-| [lag-hides-orphans](bugs/lag-hides-orphans.md) | HANG | Open, with no test |
+| hot-key-moves-fail | PROMISE | Open, with its test |
+| shard-waits-for-a-node-that-left | HANG | Open, with its test |
+| [power-cut-holds-a-blank-mover](bugs/power-cut-holds-a-blank-mover.md) | HANG | Not reproduced, in four orders |
+| [lag-hides-orphans](bugs/lag-hides-orphans.md) | HANG | Open, with its test |
 | [large-sql-scan-fails-in-node](bugs/large-sql-scan-fails-in-node.md) | PROMISE | Open, with its test |
 | [named-call-beside-an-old-host](bugs/named-call-beside-an-old-host.md) | WRONG | Open, with its test |
-| dropped-option-stays-replicated | PROMISE | Open, with no test |
-| [moving-in-stops-actors](bugs/moving-in-stops-actors.md) | PROMISE | Open, with no test |
-| [inlined-entry-hides-a-large-one](bugs/inlined-entry-hides-a-large-one.md) | PROMISE | Open, with its test |
+| dropped-option-stays-replicated | PROMISE | Open, with its test |
+| [moving-in-stops-actors](bugs/moving-in-stops-actors.md) | PROMISE | Fixed |
+| [inlined-entry-hides-a-large-one](bugs/inlined-entry-hides-a-large-one.md) | PROMISE | Fixed |
 | [typed-files-are-misread](bugs/typed-files-are-misread.md) | WRONG | Fixed |
 | [cert-issue-race](bugs/cert-issue-race.md) | WRONG | Fixed |
 | unread-violations | WRONG? | Not reproduced, at a hundredth of the load |
