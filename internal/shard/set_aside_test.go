@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
@@ -70,7 +71,6 @@ func TestOffErasesACopyThatIsSetAsideOnlyOnceAListHasFailedForIt(t *testing.T) {
 }
 
 func TestAWriteAfterACleanRestartSetsNothingAside(t *testing.T) {
-	knownbug.Expect(t, "restart-under-load-blocks-list", "1 copies are set aside")
 	s := newCopiedStage(t, 1)
 	s.wantNothingAsideAfterARestart()
 	s.destroyDatacenter(dcA, receiptsExpire)
@@ -79,7 +79,6 @@ func TestAWriteAfterACleanRestartSetsNothingAside(t *testing.T) {
 }
 
 func TestAWriteAfterACleanRestartSetsNothingAsideThoughADatacenterIsAway(t *testing.T) {
-	knownbug.Expect(t, "restart-under-load-blocks-list", "1 copies are set aside")
 	s := newCopiedStage(t, 1)
 	s.cut[s.anyBut(s.standbyOf(dcA))] = true
 	s.wantNothingAsideAfterARestart()
@@ -107,6 +106,57 @@ func TestAWriteOnOldDisksSetsTheNewerCopyAside(t *testing.T) {
 	s.cut[standby] = false
 	if s.run(receiptsExpire + 6*prologue); s.setAside() == 0 {
 		t.Fatal("the only copy of the lost write is gone")
+	}
+}
+
+// The home finds no loss, since the only datacenter that knew of the write answers its rejoin from old disks too.
+func TestAHolderThatGetsItsDisksBackKeepsTheOnlyCopyOfAWrite(t *testing.T) {
+	for name, off := range map[string]bool{"it is sent the state": false, "it is told to release its copy": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newLocalStage(t)
+			standby := s.standbyOf(dcA)
+			pair := quorum.Of(dcA, standby)
+			s.drops = func(f wire.Frame) bool { return pair.Has(f.From.DC()) != pair.Has(f.To.DC()) }
+			s.run(time.Second)
+			oldHome, oldStandby := s.copyDisk(dcA), s.copyDisk(standby)
+			s.put("two")
+			s.run(copyTime)
+			right := s.copyDisk(standby)
+			s.restartHosts()
+			s.leadOn(t, dcA, oldHome.data, true)
+			s.leadOn(t, standby, oldStandby.data, true)
+			s.drops, s.onRing = nil, func(*host, *wire.Ring) {}
+			s.run(3 * prologue)
+			if s.write(s.call(dcA), 3, 1); s.reportedLoss(dcA) {
+				t.Fatal("the loss has had a witness")
+			}
+			if s.cut[standby] = true; off {
+				s.setStandby(false)
+			}
+			s.leadOn(t, standby, right.data, true)
+			s.cut[standby] = false
+			s.run(receiptsExpire + 6*prologue)
+			var r wire.CopyRecord
+			s.leaders[standby].t.Stored(lead.Copies, savedKey, &r)
+			if len(r.SetAside) != 1 {
+				t.Fatalf("the only copy of the lost write is gone: %v", &r)
+			}
+		})
+	}
+}
+
+func TestACopyFromBeforeSeveralCleanRestartsIsReleasedWithNothingSetAside(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.dropDeltas()
+	for value := range byte(3) {
+		s.write(s.call(dcA), 2+value, 1)
+		s.restart(dcA)
+		s.run(2 * prologue)
+	}
+	s.write(s.call(dcA), 5, 1)
+	s.setStandby(false)
+	if s.run(4 * prologue); s.setAside() != 0 || len(s.holders()) != 0 {
+		t.Fatalf("%d copies are set aside, and %v hold one", s.setAside(), s.holders())
 	}
 }
 

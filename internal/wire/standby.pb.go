@@ -283,6 +283,8 @@ type Delta struct {
 	More bool `protobuf:"varint,11,opt,name=more,proto3" json:"more,omitempty"`
 	// With a whole state: the revision of the copy that it was recovered from, if it was. That copy need not be set aside.
 	RecoveredFrom *Revision `protobuf:"bytes,20,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
+	// With a whole state: revisions from which Saves have led to it across a rejoin. Nor need a copy that leads to one of these.
+	Ancestors []*Revision `protobuf:"bytes,21,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// Some receipts whose keys Berth chose have been left out. In a transfer the last page says so for all.
 	OmitsReceipts bool `protobuf:"varint,12,opt,name=omits_receipts,json=omitsReceipts,proto3" json:"omits_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -399,6 +401,13 @@ func (x *Delta) GetMore() bool {
 func (x *Delta) GetRecoveredFrom() *Revision {
 	if x != nil {
 		return x.RecoveredFrom
+	}
+	return nil
+}
+
+func (x *Delta) GetAncestors() []*Revision {
+	if x != nil {
+		return x.Ancestors
 	}
 	return nil
 }
@@ -2167,7 +2176,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd4\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x86\x04\n" +
 	"\x05Delta\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -2181,7 +2190,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\rR\x04page\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
-	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x12%\n" +
+	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x120\n" +
+	"\tancestors\x18\x15 \x03(\v2\x12.berth.v1.RevisionR\tancestors\x12%\n" +
 	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"\xce\x01\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
@@ -2402,45 +2412,46 @@ var file_berth_v1_standby_proto_depIdxs = []int32{
 	27, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
 	25, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
-	28, // 9: berth.v1.CopyTraits.note:type_name -> berth.v1.Restoration
-	25, // 10: berth.v1.CopyTraits.written:type_name -> berth.v1.Revision
-	6,  // 11: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
-	0,  // 12: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	25, // 13: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	25, // 14: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
-	4,  // 15: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
-	12, // 16: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
-	8,  // 17: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	25, // 18: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
-	4,  // 19: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
-	11, // 20: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 21: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
-	10, // 22: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
-	11, // 23: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
-	24, // 24: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
-	14, // 25: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	27, // 26: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	25, // 27: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	16, // 28: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 29: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	26, // 30: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	11, // 31: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
-	11, // 32: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
-	10, // 33: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
-	11, // 34: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 35: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
-	10, // 36: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
-	25, // 37: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	26, // 38: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	22, // 39: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 40: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	25, // 41: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	25, // 42: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	25, // 9: berth.v1.Delta.ancestors:type_name -> berth.v1.Revision
+	28, // 10: berth.v1.CopyTraits.note:type_name -> berth.v1.Restoration
+	25, // 11: berth.v1.CopyTraits.written:type_name -> berth.v1.Revision
+	6,  // 12: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
+	0,  // 13: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
+	25, // 14: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	25, // 15: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	4,  // 16: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
+	12, // 17: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
+	8,  // 18: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
+	25, // 19: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	4,  // 20: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
+	11, // 21: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 22: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
+	10, // 23: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
+	11, // 24: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
+	24, // 25: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	14, // 26: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	27, // 27: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	25, // 28: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	16, // 29: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 30: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	26, // 31: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	11, // 32: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
+	11, // 33: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
+	10, // 34: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
+	11, // 35: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 36: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
+	10, // 37: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
+	25, // 38: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	26, // 39: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	22, // 40: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 41: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	25, // 42: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	25, // 43: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }

@@ -9,6 +9,8 @@ Found by an outside test of lists of datacenters.
 **What was tried, and undone.** With each whole state, a home named the stays of which that had every answered write, and the holder erased a copy from one of those. It named the present stay if every datacenter had answered its rejoin and none had shown a loss, as it already does when it releases a spare copy.
 The argument was that a holder of a later write would have been a witness. But a holder may have answered from other disks, so that [erased an only copy](returned-standby-erases-only-copy.md). A list that waits is the milder bug.
 
-**Left to try.** The same, but a holder disregards it for a copy from before its own last loss. Or the state records the revision from which each jump of its generation began, which rests on no witness.
+**Fix.** A home now [records the state that each jump began from](release-erases-only-copy.md), which rests on no witness, and names those with each whole state (`Delta.ancestors`). That page has the proof and the cost.
+A holder of an earlier release ignores them, and sets its copy aside as before.
 
-**Tests.** `TestAWriteAfterACleanRestartSetsNothingAside` and `TestAWriteAfterACleanRestartSetsNothingAsideThoughADatacenterIsAway` are expected to fail. `TestAWriteOnOldDisksSetsTheNewerCopyAside` holds the other direction.
+**Tests.** `TestAWriteAfterACleanRestartSetsNothingAside` and `TestAWriteAfterACleanRestartSetsNothingAsideThoughADatacenterIsAway`.
+`TestAWriteOnOldDisksSetsTheNewerCopyAside` and `TestAHolderThatGetsItsDisksBackKeepsTheOnlyCopyOfAWrite` hold the other direction.

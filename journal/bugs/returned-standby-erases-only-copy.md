@@ -8,6 +8,6 @@ Found by an outside test of a fix. No release had it.
 
 **Fix.** That change was undone.
 
-**Left to check.** The release of a spare copy goes by the same word of the home's, and did before that change (`shard/standby/release.go: intactSinceArrival`).
+**The same mistake elsewhere.** [The release of a spare copy](release-erases-only-copy.md) went by the same word of the home's, and did before that change.
 
-**Test.** None was added.
+**Test.** `TestAHolderThatGetsItsDisksBackKeepsTheOnlyCopyOfAWrite`.

@@ -55,7 +55,7 @@ func (h *Holder) takePage(o offer, r *wire.CopyRecord) wire.DeltaRefusal_Reason 
 		transfer.HeardAt, r.Setting = h.records.age(), max(r.Setting, o.setting)
 		h.records.put(o.Key, r)
 	case o.Base == nil:
-		h.records.retire(r, o.Revision, o.RecoveredFrom)
+		h.records.retire(r, o.Revision, o.RecoveredFrom, o.Ancestors...)
 		r.Copy, r.Transfer = transfer.Copy, nil
 		h.advance(o, r, transfer.Due)
 	default:

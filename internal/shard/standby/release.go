@@ -65,15 +65,10 @@ func (r *Releaser) needsNoCopy(b *wire.Binding) bool {
 		!r.local.states.Note(states.Of(b)).Partial
 }
 
-// intactSinceArrival reports whether an actor's state is sure to have every write that it has made in this home, whatever restarts there were.
-func (r *Releaser) intactSinceArrival(b *wire.Binding) bool {
-	_, unsurveyed := r.dir.Unsurveyed()
-	return !unsurveyed && b.HomeLife >= r.t.Progress.IntactSince
-}
-
 func (r *Releaser) release(holder wire.DC, spare *wire.CopyVersion, b *wire.Binding, n states.SaveNumber, beat uint64, offSince *uint64) {
+	// That no witness has shown a loss proves nothing: the holder may have answered the rejoin from other disks than it has now.
 	ancestor := spare.Revision
-	if !r.intactSinceArrival(b) || ancestor.GetArrival() != b.Generation {
+	if ancestor == nil || !leadsToAny(&wire.CopyRecord{Revision: ancestor}, r.local.states.Ancestors(b, n)...) {
 		ancestor = recoveredFrom(r.local.states, b, n)
 	}
 	r.confirmed[holder] = append(r.confirmed[holder], &wire.CopyVersion{
