@@ -16,4 +16,15 @@ A write just before the restore began has the same effect. In both cases the rep
 
 So it would guard against one mistake of an operator's, and leave the bug. For an actor that the restore has not reached, a run with the restore and one without look the same, and in the second it must write.
 
+**Why no design ends it.** To end it, the repeat of any interrupted restore would have to leave the actor with the backup's state. Take an actor that has lost writes, and that may run: its loss has been released, or it was recovered from its standby.
+
+1. In one run nobody ever restores. A call that writes must be answered, since that is what a release and a recovery promise.
+2. In another the operator starts a restore, which is interrupted before any of its messages has reached the actor's datacenter. Whatever a restore does first, it can be stopped before that arrives, or be cut off from there. The datacenter sees just what it saw in the first run, so it answers the same call.
+3. The restore is repeated. The actor has an answered write that the backup lacks, and the backup has writes that the actor lacks. Their entries are the application's, and nothing says how to merge them.
+
+If the repeat takes effect, it discards an answered write, and touches an actor that has written since its loss. Otherwise the backup is shut out. So some promise fails in every design, and Berth fails the one that destroys nothing: both states still exist, the repeat names the actor and fails, and `--overwrite` makes the other choice.
+
+**What a design could still narrow** is the case of an actor that the restore has reached, as in the test. Its home could refuse its writes until the restore ends. But the home cannot tell a restore that will be repeated from one that never will, so again it must act alike in both:
+it either answers at last, and is back at step 3, or stops for good an actor that a release has let go, and that an interrupted restore is promised to leave as it was. A time limit or a second release only moves the moment. This was reasoned, and nothing was built.
+
 **Test.** `TestAnInterruptedRestoreCanBeRepeatedAfterARelease` shows it, and is expected to fail.

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/shard/home"
@@ -23,6 +26,9 @@ type Salvaged struct {
 	Contents
 	// LostWrites has the keys of the actors that were written by entries which the shard went on without. It is nil if that is not known.
 	LostWrites []string `json:"lost_writes"`
+	// Copies is only for a file of copies that were set aside. It has, by key, the time up to which each is complete.
+	// An actor may be in several such files, whose own times are all the same.
+	Copies map[string]time.Time `json:"copies,omitempty"`
 }
 
 func (s Salvaged) describe() string {
@@ -35,6 +41,9 @@ func (s Salvaged) describe() string {
 	}
 	for _, key := range s.LostWrites {
 		text += fmt.Sprintf("  The shard went on without a write to %q\n", key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.Copies)) {
+		text += fmt.Sprintf("  Its copy of %q is as of %s\n", key, s.Copies[key].Format(time.RFC3339))
 	}
 	return text
 }
@@ -92,13 +101,29 @@ func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to str
 	}
 	keep(s.salvageFile(ctx, stem, header, own, written))
 	for _, each := range source.SetAside() {
-		keep(s.salvageFile(ctx, stem+"-copies", header, each, nil))
+		dates := map[string]time.Time{}
+		file, err := s.salvageFile(ctx, stem+"-copies", header, noteDates(each, dates), nil)
+		file.Copies = dates
+		keep(file, err)
 	}
 	return files, errors.Join(errs...)
 }
 
 // bundles gives add each of some Bundles in turn.
 type bundles func(add func(*wire.Bundle) error) error
+
+func noteDates(each bundles, dates map[string]time.Time) bundles {
+	return func(add func(*wire.Bundle) error) error {
+		return each(func(b *wire.Bundle) error {
+			for _, a := range b.Actors {
+				if a.Part == 0 {
+					dates[a.Key] = time.UnixMilli(int64(a.WrittenUntil)).UTC()
+				}
+			}
+			return add(b)
+		})
+	}
+}
 
 // salvageFile is given the IDs of the actors that have lost writes, or nil if those are not known.
 func (s *Session) salvageFile(ctx context.Context, stem string, header *wire.BackupHeader, each bundles, written map[string]bool) (Salvaged, error) {
@@ -123,7 +148,7 @@ func (s *Session) salvageFile(ctx context.Context, stem string, header *wire.Bac
 	if err == nil && tally.Failed > 0 {
 		err = fmt.Errorf("some actors could not be salvaged, and %q has all the others", path)
 	}
-	return Salvaged{path, contentsOf(header, tally), lost}, err
+	return Salvaged{File: path, Contents: contentsOf(header, tally), LostWrites: lost}, err
 }
 
 // writeSalvage puts small actors together, since a restore asks one question for each Bundle.

@@ -40,7 +40,7 @@ func (twoSetAside) Scan(from, _ []byte, visit func(key, value []byte) bool) {
 	if states.ActorOfKey(from) == id {
 		visit(append(from[:1+states.PrefixLength:1+states.PrefixLength], "ucount"...), []byte("1"))
 	} else if lead.Table(from[0]) == lead.Copies {
-		visit([]byte(string(from)+"default/counter/k"), wire.Marshal(&wire.CopyRecord{Id: id, SetAside: []*wire.CopySetAside{{Copy: 1}, {Copy: 2}}}))
+		visit([]byte(string(from)+"default/counter/k"), wire.Marshal(&wire.CopyRecord{Id: id, SetAside: []*wire.CopySetAside{{Copy: 1, CompleteUntil: 60_000}, {Copy: 2, CompleteUntil: 120_000}}}))
 	}
 }
 
@@ -49,6 +49,20 @@ func TestSalvageWritesEachCopyThatWasSetAsideToAnotherFile(t *testing.T) {
 	files, err := s.salvageShard(t.Context(), store.Salvaged{Data: twoSetAside{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
 	if err != nil || len(files) != 3 || files[1].Actors != 1 || files[2].Actors != 1 || files[1].File == files[2].File {
 		t.Fatalf("salvage writes %+v, with the error %v", files, err)
+	}
+}
+
+// An overwrite takes the file that it is given, so the operator must be able to tell which is from before the loss.
+func TestSalvageDatesEachCopyOfAnActor(t *testing.T) {
+	s, _ := sessionAt(t, nil)
+	files, err := s.salvageShard(t.Context(), store.Salvaged{Data: twoSetAside{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, at := range []string{"00:02:00", "00:01:00"} {
+		if text := files[1+i].describe(); !strings.Contains(text, `"default/counter/k" is as of 1970-01-01T`+at) {
+			t.Errorf("the copy from %s is described as %q", at, text)
+		}
 	}
 }
 
