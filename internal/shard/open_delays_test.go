@@ -36,3 +36,12 @@ func TestTheCopyOfSlowedWritersIsAtMostFiveSecondsBehind(t *testing.T) {
 		t.Fatalf("the lag reached %v", s.longestLag)
 	}
 }
+
+// The writers save 8 MB before the sender's first tick, and its window carries 300 KB a second.
+func TestABurstLeavesTheCopyAtMostTenSecondsBehind(t *testing.T) {
+	knownbug.Expect(t, "overload-starves-the-copy", "the lag reached")
+	s := newFloodStage(t)
+	if s.keepWriting(s.savers[:200], 12*time.Second); s.longestLag > 10*time.Second {
+		t.Fatalf("the lag reached %v", s.longestLag)
+	}
+}

@@ -34,9 +34,29 @@ It costs writers about half of the copy's rate while they are slowed, and a meth
 
 The tests are `slowing_test.go`, in `internal/shard` and `internal/sdkcore/host`, and `slowing.test.ts`.
 
-**Still open.** With that line, one rerun of the first case lost a write that was 7.4 s old. That is within the target of 10 s, but the case allows 5 s. It was not traced.
-
-**Expected to fail,** for what is left: `TestTheCopyOfSlowedWritersIsAtMostFiveSecondsBehind`. A small window stands in for the starved processor, so its cause may differ.
+With that line, one rerun of the first case lost a write that was 7.4 s old. That is within the target of 10 s, but the case allows 5 s. It was not traced.
 
 [A later trace](first-tries-pass-for-repeats.md#slowed-large-writes-timed-out) of large writes showed one cause of such lags: once the queue has dropped Saves, states are sent whole, which is far slower. Writers are now slowed before that, and the lag there fell from 7 s to 1 s.
-That does not help if the queue overflows within 0.75 s, or while a large state is being sent, so the expected failure stays. The first case needs eight cores, and has not been run again.
+
+## A queue that overflows at once
+
+That left a queue which overflows before a Save is overdue. In a test whose small window stands in for the starved processor, all of the lag came from the first 0.75 s, in which nobody was slowed.
+
+Each of these was built, and **all were taken out.**
+
+| Change | Eight busy writers | 1,500 at 400 writes a second | What went wrong |
+|---|---|---|---|
+| None | 8.8 s | 7.7 s | |
+| Writes count as outrunning the copy from the first Save that is dropped | 6.0 s | 1.8 s | By reading: a cut overflows the queue too, and must slow nobody. |
+| The same, but only once the standby has acknowledged something since | 6.0 s | 3.4 s | Too little. |
+| And they then get the copy's rate, not twice that | 3.8 s | 3.4 s | It slowed a single burst that the copy carried in 2 s, which a test of backlogs showed. |
+| Only if the copy needs over 3 s for what it lacks, and they then get a quarter of its rate | 4.8 s | 8.0 s | The simulator's seed 5477011707827699311 broke P5: among short cuts, a call was refused as `overloaded`. |
+
+So the 0.75 s are what tells load from a cut. **Left to try:** begin sooner, but only delay Saves until then, and refuse no call.
+
+**Still open.** What is written before the slowing begins still has to be sent. 200 writers saved 8 MB before the sender's first tick, which a window of 32 KiB takes 30 s to carry. None of the changes helped there.
+Only a wait as soon as the queue is full would, and that would stop `local` writes at the start of every cut.
+
+The first case needs eight cores. On five, its lag stayed under 2 s in one run, and the oldest lost write was 0.1 s old. So nothing shows that its 7.4 s had this cause.
+
+**Expected to fail:** `TestTheCopyOfSlowedWritersIsAtMostFiveSecondsBehind` and `TestABurstLeavesTheCopyAtMostTenSecondsBehind`.
