@@ -33,6 +33,8 @@ The wait that is left runs from the last copied write, and not from the declarat
 Losing a standby never causes it: only a recovery from a copy waits.
 So it is a stated limit, in the guarantees and in [the reference](../docs/reference/durability.md#the-standby-copy).
 
+Receipts have [since been copied](bugs/recovery-waits-for-receipts.md) up to a bound, so few copies still wait.
+
 ## How it is checked
 
 The simulator notes when each receipt was first committed, and fails any recovery whose state lacks one of the last 30 s. That check reads the homes' disks, and not the holder's note. `recovery_wait_test.go` in `internal/shard` has stories of copies that must wait, and of copies that must not.

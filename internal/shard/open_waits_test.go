@@ -33,11 +33,12 @@ func (s *backupStage) wantServedWithin(limit time.Duration) {
 	}
 }
 
-func TestABusyActorServesSoonAfterAShortRollback(t *testing.T) {
+func TestAnActorWithLargeRepliesServesSoonAfterAShortRollback(t *testing.T) {
 	knownbug.Expect(t, "recovery-waits-for-receipts", `served only after [12]\ds`)
-	s := newCopiedStage(t, 1)
+	s := newCopyingReceiptsStage(t, 1)
 	old := s.copyDisk(dcA)
-	s.write(s.call(dcA), 2, 1)
+	s.create(savedKey, []*wire.Entry{receiptSlot(1, wire.BriefReceipts, string(make([]byte, 64<<10)))})
+	s.run(copyTime)
 	s.putBack(old)
 	s.wantServedWithin(10 * time.Second)
 }

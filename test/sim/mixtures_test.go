@@ -26,7 +26,7 @@ func TestEachFeatureHasItsOwnBit(t *testing.T) {
 	taken := uint64(SocketSeeds) // a feature with one of its bits would take the sockets out of those seeds
 	for _, bit := range []uint64{
 		afreshSeeds, agentSeeds, alarmSeeds, boundSeeds, conditionSeeds, deletionSeeds, deploySeeds, evacuationSeeds, failoverSeeds, growthSeeds,
-		handoverSeeds, importSeeds, lazySeeds, linkSeeds, longSeeds, memorySeeds, nodeMemorySeeds, replicatedKindSeeds, residencySeeds, restoreSeeds,
+		handoverSeeds, importSeeds, lazySeeds, linkSeeds, longSeeds, memorySeeds, nodeMemorySeeds, receiptSeeds, replicatedKindSeeds, residencySeeds, restoreSeeds,
 		retirementSeeds, scheduleSeeds, shapeSeeds, spaceSeeds, sqlSeeds, standbySeeds, storeSeeds, surgeSeeds, switchSeeds, taskSeeds, turnoverSeeds, unevenSeeds, unsavedSeeds, wakeSeeds,
 	} {
 		if taken&bit != 0 {

@@ -4,8 +4,15 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
 )
+
+// receiptSeeds is the bit of a seed whose homes copy brief receipts, as nodes do. In others every recovery of a busy actor waits.
+const receiptSeeds = 1 << 63
+
+// planReceipts has some runs leave out a part of them.
+func (w *world) planReceipts() { w.copiedReceiptBytes = pick(w, 128, standby.CopiedReceiptBytes) }
 
 func (e entry) brief() bool {
 	return e.key[0] == wire.ReceiptPrefix && len(e.value) > 0 && e.value[0] == wire.BriefReceipts

@@ -20,6 +20,10 @@ var aboutStandby = regexp.MustCompile(`replicated|a recovery|standby`).MatchStri
 
 func TestStandbyWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(6), mixed(standbySeeds), nil) }
 
+func TestCopiedReceipts(t *testing.T) {
+	cover(t, seedsToRun(6), mixed(standbySeeds|receiptSeeds), nil)
+}
+
 func TestTurningTheStandbyOffAndOn(t *testing.T) {
 	cover(t, seedsToRun(10), inTurn(standbySeeds|switchSeeds, allFailOver&^standbySeeds, longSeeds, allFailOver&^standbySeeds|longSeeds, restoreSeeds), nil)
 }

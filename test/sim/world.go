@@ -62,6 +62,8 @@ type world struct {
 	uneven         uneven
 	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds | replicatedKindSeeds | residencySeeds
 
+	copiedReceiptBytes int // 0 unless the seed has receiptSeeds
+
 	shortOfMemory   bool // the seed has memorySeeds
 	nodesShort      bool // the seed has nodeMemorySeeds
 	deposesAtWakes  bool // it has wakeSeeds
@@ -108,7 +110,7 @@ type datacenter struct {
 const features = turnoverSeeds | lazySeeds | sqlSeeds | taskSeeds | scheduleSeeds | unsavedSeeds | boundSeeds |
 	alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds | evacuationSeeds |
 	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds | replicatedKindSeeds |
-	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds
+	failoverSeeds | shapeSeeds | growthSeeds | retirementSeeds | receiptSeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
@@ -203,6 +205,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		}
 	}
 	w.evacuation.used = seed&evacuationSeeds != 0 && w.plan.datacenters > 1
+	if seed&receiptSeeds != 0 {
+		w.planReceipts()
+	}
 	number := seed &^ features
 	if w.plan.standby.used { // in any other seed that bit is part of the number
 		number &^= switchSeeds

@@ -153,7 +153,7 @@ func (c *changes) readValues(o *outbound, u *upload) bool {
 	wanted := func() bool { return len(c.keys) > 0 && size < o.pageBytes() && (size == 0 || o.s.credit > 0) }
 	take := func(value []byte, found bool) {
 		e := &wire.Entry{Key: []byte(c.keys[0])}
-		if e.Deleted = !found || o.brief(u.actor, e.Key, value); !e.Deleted {
+		if e.Deleted = !found || o.leavesOut(u.actor, e.Key, value, &u.briefBytes); !e.Deleted {
 			e.Value = bytes.Clone(value)
 		}
 		u.omits = u.omits || found && e.Deleted
