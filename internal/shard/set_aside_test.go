@@ -70,6 +70,30 @@ func TestOffErasesACopyThatIsSetAsideOnlyOnceAListHasFailedForIt(t *testing.T) {
 	}
 }
 
+func TestAQuickOffAndOnErasesACopyThatAListHasFailedFor(t *testing.T) {
+	knownbug.Expect(t, "off-and-on-leaves-list-blocked", "1 copies are set aside")
+	s := newLocalStage(t)
+	standby := s.goBackUnwitnessed(func() { s.put("two") })
+	if err := s.backupStage.moveTo(s.anyBut()); err != nil {
+		t.Fatal(err)
+	}
+	s.cut[standby] = false
+	s.run(6 * prologue)
+	for range 2 { // the first sets the list, and the second has had an "off" before it
+		settings := wire.NewStandbySettings(&wire.Namespace{
+			Name: "default", Standby: wire.ChooseStandby(true), StandbyVersion: s.standbyVersion, Datacenters: uint32(1<<len(fiveNames)-1) &^ (1 << standby),
+		})
+		for dc := range s.standby {
+			s.standby[dc] = settings
+		}
+		s.run(2 * prologue)
+		s.standbyVersion += 2
+	}
+	if s.setAside() != 0 {
+		t.Fatalf("%d copies are set aside", s.setAside())
+	}
+}
+
 func TestAWriteAfterACleanRestartSetsNothingAside(t *testing.T) {
 	s := newCopiedStage(t, 1)
 	s.wantNothingAsideAfterARestart()

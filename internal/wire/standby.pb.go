@@ -884,7 +884,9 @@ type CopySetAside struct {
 	// The holder's age in milliseconds at which to erase it.
 	Expires uint64 `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	// It has kept its namespace's list of datacenters from being met while the standby was on, so the operator has been told of it.
-	BlocksList    bool `protobuf:"varint,6,opt,name=blocks_list,json=blocksList,proto3" json:"blocks_list,omitempty"`
+	BlocksList bool `protobuf:"varint,6,opt,name=blocks_list,json=blocksList,proto3" json:"blocks_list,omitempty"`
+	// It is the home's own state, and not all of it has been copied here. The home still has the whole.
+	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +959,13 @@ func (x *CopySetAside) GetExpires() uint64 {
 func (x *CopySetAside) GetBlocksList() bool {
 	if x != nil {
 		return x.BlocksList
+	}
+	return false
+}
+
+func (x *CopySetAside) GetPartial() bool {
+	if x != nil {
+		return x.Partial
 	}
 	return false
 }
@@ -2244,7 +2253,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
 	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1a\n" +
 	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\x12\"\n" +
-	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\xe2\x01\n" +
+	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\xfc\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
@@ -2252,7 +2261,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
 	"\aexpires\x18\x05 \x01(\x04R\aexpires\x12\x1f\n" +
 	"\vblocks_list\x18\x06 \x01(\bR\n" +
-	"blocksList\"\xd0\x01\n" +
+	"blocksList\x12\x18\n" +
+	"\apartial\x18\a \x01(\bR\apartial\"\xd0\x01\n" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +

@@ -249,6 +249,7 @@ func (m *CopySetAside) CloneVT() *CopySetAside {
 	r.Traits = m.Traits.CloneVT()
 	r.Expires = m.Expires
 	r.BlocksList = m.BlocksList
+	r.Partial = m.Partial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1415,6 +1416,16 @@ func (m *CopySetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.BlocksList {
 		i--
@@ -2883,6 +2894,9 @@ func (m *CopySetAside) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expires))
 	}
 	if m.BlocksList {
+		n += 2
+	}
+	if m.Partial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5372,6 +5386,26 @@ func (m *CopySetAside) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BlocksList = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

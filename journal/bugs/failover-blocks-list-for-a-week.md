@@ -8,6 +8,9 @@ Found by an outside test of lists of datacenters. 0.2.0 has it too.
 
 **What was tried, and undone.** A recovery that was complete noted which stay it had ended, and holders then [erased copies from that stay](restart-under-load-blocks-list.md). But "complete" speaks only of the writes since the stay's last loss, so that [erased an only copy](failover-erases-copy-from-before-a-loss.md).
 
-**Left to try.** Note the stay only if the former home said, with the copy, that it had had no loss.
+[The record of jumps](release-erases-only-copy.md) does not help: this copy really has a Save that its actor lacks, and no disk says whether that was answered.
+
+**Left to try.** The former home's word that it had had no loss is not enough, since it may [give that from other disks](returned-standby-erases-only-copy.md).
+It could erase its own state, and no other copy, if the recovery was complete, took a revision from the same life, and the adoption ended that very life. This was only reasoned about. A mistake in it erases an only copy, and a list that waits is the milder bug.
 
 **Test.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` shows it, and is expected to fail.

@@ -25,3 +25,4 @@ They are now passed on at once to a datacenter that comes into reach (`TestAData
 The adopter could ask them for it before each claim on an orphan of which it has none. That is one more round trip in every such recovery, and was not built.
 
 [Two rollbacks in turn](hold-comes-too-late.md) also hold an actor that never saved, though its standby has lost nothing. `TestAnActorThatSavedNothingStartsEmptyThoughTwoDatacentersGoBackInTurn` is expected to fail.
+That needs the home's watermark to stand still between the two, which it did for 30 s while a recovery waited for receipts. [Few recoveries wait now](recovery-waits-for-receipts.md), so by reading it takes a very busy actor, or rollbacks that are seconds apart. No test shows that gain.

@@ -20,3 +20,14 @@ That takes [an unwitnessed rollback](unwitnessed-rollback.md) of one datacenter 
 **Why no rule keeps both promises.** In one run the standby loses power, and the home is destroyed before it has copied to it again. In the other the standby first takes one more Save, with a finished step that the home then lets out, and comes back on disks from before that Save.
 Only the home and the standby ever knew of that Save, so all that is left is the same in both runs. If the task goes on, the second runs a finished step again, and if it fails, the first fails a task whose copy was whole.
 A third witness of each Save would tell the two apart, and would make every replicated write need three datacenters, which a cluster of two does not have. The doubt ends once the home has copied its state again, so it takes a loss within seconds of the restart, or before it.
+
+**A third datacenter does not help,** while a replicated kind goes on with only its home and one holder in reach, as it must when one of three is down. This was reasoned, and nothing was built.
+Cut those two off from all others, however many, before the two runs above. The others then see the same in both, and what they heard earlier says nothing of the last Save. A lease from a third changes nothing: either the pair stops when it ends, or goes on unwitnessed.
+Nor can a datacenter that restarts be cleared for never having been the standby. It may have stood in for a silent one during such a cut, and only its own disks would say so.
+
+**What could still be narrowed,** and why it was not:
+
+| Case | Why it stays |
+|---|---|
+| Four or more datacenters, and a restart of one that was never a holder | A home would have to name each holder to a majority before a step is let out, as it does for failovers. A replicated kind's change of standby would then need a majority, which it does not today. |
+| A restart after the holder has saved the home's declaration | Its disks then have all that the home sent. But if it and the adopter both went back to before the adoption, a finished step would run again where the task now fails. That is the trade that was undone, for the seconds until the actor is recovered. |

@@ -192,8 +192,9 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 	}
 	for _, old := range r.SetAside {
 		c := states.Copy{ID: r.Id, Number: old.Copy}
-		named[c] = true
-		g.inspectExact(r.Id, old.Revision, g.data.contents(c))
+		if named[c] = true; !old.Partial { // no salvage reads that, and its home still has the whole
+			g.inspectExact(r.Id, old.Revision, g.data.contents(c))
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ func (s *Salvage) readOwn(b *wire.Binding, add func(*wire.Bundle) error) error {
 	return s.read(b, s.revision(b), nil, add)
 }
 
-// SetAside returns a function like Each for the copies of other homes' actors that the datacenter had set aside: the first for
+// SetAside returns a function like Each for the copies of actors that the datacenter had set aside: the first for
 // each actor's latest, the second for the one before, and so on. So no actor is in one file twice.
 func (s *Salvage) SetAside() (each []func(add func(*wire.Bundle) error) error) {
 	most := 0
@@ -75,7 +75,7 @@ func (s *Salvage) SetAside() (each []func(add func(*wire.Bundle) error) error) {
 	for back := range most {
 		each = append(each, func(add func(*wire.Bundle) error) (err error) {
 			s.scanCopies(func(key string, r *wire.CopyRecord) bool {
-				if back < len(r.SetAside) {
+				if back < len(r.SetAside) && !r.SetAside[len(r.SetAside)-1-back].Partial {
 					err = s.readSetAside(key, r.Id, r.SetAside[len(r.SetAside)-1-back], add)
 				}
 				return err == nil

@@ -241,8 +241,10 @@ func (r *Recoverer) choose(j *job) {
 			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted,
 		}}
 		best := s.best
-		j.search = search{}
-		if best.Inline && !r.noRoom() {
+		if j.search = (search{}); own != nil {
+			j.fetch.displaced = r.Holder.Displace(b, best.Record)
+		}
+		if best.Inline && !r.noRoom() && j.fetch.displaced == nil {
 			r.write(j, best.Entries, true)
 			break
 		}

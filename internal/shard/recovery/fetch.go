@@ -24,6 +24,8 @@ type fetch struct {
 	expected int    // bytes of the pages that have been asked for, and have not come
 	write    Writer // nil before the first page
 	beside   bool   // the actor has a state of its own, which it keeps meanwhile
+
+	displaced *standby.Displaced // that state, until it has been set aside, or nil if it need not be
 }
 
 func (f *fetch) abandon() {
@@ -55,7 +57,7 @@ func (r *Recoverer) askForPages(j *job) {
 		r.progress(j)
 	}
 	r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
-	if r.needRoom(f) != nil {
+	if r.needRoom(f) != nil || !r.setAside(j) {
 		return
 	}
 	pages := min(standby.MaxFetchPages, max(1, fetchWindow/r.fetching.active))
@@ -68,6 +70,27 @@ func (r *Recoverer) askForPages(j *job) {
 	} else {
 		r.t.SendNow(wire.LeaderAddr(f.holder), m)
 	}
+}
+
+// setAside reports whether the actor's own state may be replaced. Until then it takes a step with each commit. It may end the batch.
+func (r *Recoverer) setAside(j *job) bool {
+	f := &j.fetch
+	if f.displaced == nil {
+		return true
+	}
+	if !r.mayReplace(j.binding) { // the job is nudged
+		return false
+	}
+	if r.progress(j); f.displaced.Step() {
+		f.displaced = nil
+	}
+	r.t.Then(func() {
+		if r.jobs[j.binding.Key] == j && j.stage == fetching && j.started {
+			r.askForPages(j)
+		}
+	})
+	r.t.FlushIfFull()
+	return false
 }
 
 // onPage takes only the page that comes next. Any that have overtaken it are asked for again.

@@ -30,14 +30,14 @@ const (
 func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneration, hostVersion uint64) bool {
 	setting := h.t.StandbyOf(wire.NamespaceOf(old.Key))
 	mayBeOn := setting.On || !setting.Known && len(h.t.Progress.Streams) > 0
-	// An adoption takes no state along, whatever the setting. Its new home is yet to ask for this.
-	mayBeWanted := old.FailoverLease != 0 || next.StateLost && next.Version > old.Version+1 && h.t.ClusterVersion() >= wire.Version2
+	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
+	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration && directory.Adoption(next) == nil
+	// An adoption takes no state along, whatever the setting, and its new home is yet to ask for this. Nor did a move from other disks take this state.
+	mayBeWanted := old.FailoverLease != 0 || !sawMove && (next.StateLost || next.Version == old.Version+1) && h.t.ClusterVersion() >= wire.Version2
 	if !mayBeOn && !mayBeWanted || !next.Live() || next.Id != old.Id {
 		return false
 	}
 	own, last := state.Copy, state.Number
-	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
-	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration && directory.Adoption(next) == nil
 	// An empty copy, with the lowest revision of all, shows that an actor had saved nothing. Otherwise it would be held for a restore.
 	neverSaved := sawMove && old.Generation == 0 && !next.StateLost
 	note := h.states.Note(own)
