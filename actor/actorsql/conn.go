@@ -93,7 +93,8 @@ func (c *conn) open() (err error) {
 	_, err = c.sqlite.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	// The schema is trusted before anything reads it, or a check that calls base64 would be taken for damage.
 	_, trustErr := c.sqlite.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)
-	return cmp.Or(err, trustErr, c.memory.find(c.sqlite), fts5.Register(c.sqlite), c.sqlite.SetAuthorizer(c.authorize), c.sqlite.Exec(setup))
+	base64Err := c.sqlite.CreateFunction("base64", 1, sqlite3.DETERMINISTIC, sqlBase64)
+	return cmp.Or(err, trustErr, base64Err, c.memory.find(c.sqlite), fts5.Register(c.sqlite), c.sqlite.SetAuthorizer(c.authorize), c.sqlite.Exec(setup))
 }
 
 func (c *conn) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {

@@ -14,6 +14,6 @@ Another answer would make an index miss rows, so they fail for what was not comp
 
 **What is left.** `ieee754*`, `regexpi`, the other `decimal` functions, the collations, the arguments above, and all that only TypeScript has.
 
-**Found on the way.** In Go, `quote(base64(x'faa96467'))` had stray bytes after the text, on a bare connection of the library. `hex` showed none, so the text seems to lack its terminator. That has not been followed up.
+**Found on the way.** In Go, [SQL read past the end of `base64`'s text](base64-reads-past-its-text.md).
 
 **Tests.** The last lines of `statements.txt`, which both SDKs run, failed in TypeScript before. `TestATableCannotNeedAFunctionThatTypeScriptLacks` now uses `ieee754`, and is expected to fail.
