@@ -33,6 +33,7 @@ func (c *Context) Instance() *Instance {
 		panic("actor: Instance in a kind that has no BoundSockets")
 	}
 	core.UsedBy(c.call)
+	c.gotLocal.Store(true)
 	if core.Driver == nil {
 		i := &Instance{c.shard, core, make(chan struct{})}
 		core.Driver, core.OnEnd = i, func() { close(i.done) }

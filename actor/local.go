@@ -24,6 +24,7 @@ func NewLocal[T any](build func(ctx *Context) (T, error)) *Local[T] { return &Lo
 
 // Get returns this actor's value, making it if there is none. Do not keep it beyond the call.
 func (l *Local[T]) Get(ctx *Context) (T, error) {
+	ctx.gotLocal.Store(true)
 	sh := ctx.shard
 	sh.mu.Lock()
 	kept, ok := sh.core.Local(ctx.call, l)
