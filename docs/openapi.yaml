@@ -246,7 +246,7 @@ paths:
 
         | Event | Data |
         |---|---|
-        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. So does what follows a `/` in the `id`, percent-encoded, once `berth upgrade finish` has run. |
+        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. So does what follows a `/` in the `id`, percent-encoded, for a reader that connects after `berth upgrade finish`. What comes before the `/` names the event for every reader. |
         | `retry` | `{"step", "discard"}`: that step runs again, and its last `discard` events are void. |
         | `reset` | All events so far are void, because the actor has lost state or was imported. The output starts again. |
         | `result`, or `result-base64` | What the task returned. It is the last. |

@@ -131,6 +131,7 @@ func (a *Actor) Sleep() {
 
 // Crash drops the actor from memory, as the death of its host does. No hook runs, and connections stay open.
 func (a *Actor) Crash() {
+	a.h.host.Do(func(core *host.Shard, _ time.Duration) { core.ForgetAnswers() })
 	if a.awake {
 		a.h.settle(a.evict)
 	}

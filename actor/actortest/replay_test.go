@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -139,5 +140,38 @@ func TestAStepOutlastsACutWhateverItsCallIsTold(t *testing.T) {
 		})
 		h.Advance(3 * time.Minute)
 		wantLog(t, a, fmt.Sprintf("completed %q", code))
+	}
+}
+
+func TestALoopThatRepeatsANameFailsThoughASiblingWasTriedAgain(t *testing.T) {
+	repeatANameBesideARetry(t, false)
+}
+
+func TestALoopThatRepeatsANameFailsThoughASiblingIsBeingTriedAgain(t *testing.T) {
+	knownbug.Expect(t, "retry-frees-siblings-names", `completed "1 1"`)
+	repeatANameBesideARetry(t, true)
+}
+
+func repeatANameBesideARetry(t *testing.T, lasts bool) {
+	h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
+		begun := make(chan struct{})
+		go actor.Step(t, "mail", func(s *actor.StepContext) (string, error) { //nolint:errcheck // only its retry matters
+			if s.Failures() == 0 {
+				close(begun)
+			}
+			if s.Failures() == 0 || lasts {
+				return "", errors.New("busy")
+			}
+			return "sent", nil
+		})
+		<-begun
+		first, _ := actor.Step(t, "page", func(*actor.StepContext) (int, error) { return 1, nil })
+		_ = t.Sleep("pause", 2*time.Second)
+		second, err := actor.Step(t, "page", func(*actor.StepContext) (int, error) { return 2, nil })
+		return fmt.Sprint(first, second), err
+	})
+	h.Advance(time.Minute)
+	if lines := actortest.State[logbook](a).Lines; len(lines) != 1 || !strings.HasPrefix(lines[0], "failed") {
+		t.Errorf("the task has %s", lines)
 	}
 }

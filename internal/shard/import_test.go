@@ -100,7 +100,6 @@ func TestAnImportGivesAnOlderHostNoAlarmWhoseCallsItWouldRepeat(t *testing.T) {
 }
 
 func TestAnOlderHostThatStartsAfterAnImportGetsNoAlarmBetweenTries(t *testing.T) {
-	knownbug.Expect(t, "import-charges-again-on-old-hosts", "runs on an older host")
 	s := newBackupStage(t)
 	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1", Failures: 1})})
 	s.header, s.bundle = s.backUp(0, func() {})
@@ -112,6 +111,55 @@ func TestAnOlderHostThatStartsAfterAnImportGetsNoAlarmBetweenTries(t *testing.T)
 	s.run(time.Second)
 	if answer := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey}).(*wire.Answer); answer.Host != 0 {
 		t.Error("it runs on an older host")
+	}
+	for _, h := range s.hosts {
+		h.rekeysAlarms = false
+	}
+	s.run(time.Second)
+	if s.call(0) == nil {
+		t.Error("it does not run once the hosts are upgraded")
+	}
+}
+
+// Its first try may have made calls, and been cut off before it could save a failure.
+func TestAnAlarmThatWasDueKeepsItsKeysOrIsRefusedBesideAnOlderHost(t *testing.T) {
+	knownbug.Expect(t, "import-charges-again-on-old-hosts", "gets new keys")
+	s := newBackupStage(t)
+	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1, Token: "1.1"})})
+	s.header, s.bundle = s.backUp(0, func() {})
+	for _, h := range s.hosts {
+		h.rekeysAlarms = true
+	}
+	s.change(wire.Op_DESTROY)
+	s.wantImport(false, wire.Verdict_RESTORED)
+	for _, e := range s.stored(savedKey) {
+		if alarm := new(wire.Alarm); string(e.Key) == "lpay" && alarm.UnmarshalVT(e.Value) == nil && !strings.Contains(alarm.Token, "/") {
+			t.Error("it gets new keys")
+		}
+	}
+}
+
+func TestANewLeaderTakesNoAlarmBeforeItKnowsItsHosts(t *testing.T) {
+	s := newBackupStage(t)
+	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1", Failures: 1})})
+	s.header, s.bundle = s.backUp(0, func() {})
+	for _, h := range s.hosts {
+		h.rekeysAlarms = true
+	}
+	s.claim()
+	for _, h := range s.hosts {
+		h.frozen = true
+		s.after(1500*time.Millisecond, func() { h.frozen = false })
+	}
+	s.changeLeader(dcA)
+	var got *wire.Verdict
+	offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { got = v })
+	offer.Import = true
+	for m, left := offer.Next(), 1000; m != nil && left > 0; m, left = offer.Next(), left-1 {
+		offer.Take(s.ask(dcA, m).(*wire.Restored).Verdicts)
+	}
+	if got.GetError().GetCode() != wire.CodeNotUpgraded {
+		t.Errorf("wrong verdict: {%v}", got)
 	}
 }
 

@@ -985,7 +985,9 @@ type Restore struct {
 	// Instead of all that, only have the node say which cluster this is.
 	Identify bool `protobuf:"varint,212,opt,name=identify,proto3" json:"identify,omitempty"`
 	// With import: only make the actors, which are held until they get their state. A piece has no entries, but for one that shows any tasks.
-	Claim         bool `protobuf:"varint,213,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim bool `protobuf:"varint,213,opt,name=claim,proto3" json:"claim,omitempty"`
+	// With import: the entries have been fitted to a new actor. The command of release 0.2.0 does not do that.
+	Inherits      bool `protobuf:"varint,214,opt,name=inherits,proto3" json:"inherits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1095,13 @@ func (x *Restore) GetIdentify() bool {
 func (x *Restore) GetClaim() bool {
 	if x != nil {
 		return x.Claim
+	}
+	return false
+}
+
+func (x *Restore) GetInherits() bool {
+	if x != nil {
+		return x.Inherits
 	}
 	return false
 }
@@ -1906,7 +1915,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\askipped\x18\f \x03(\v2\x16.berth.v1.SkippedBeatsR\askipped\x12\x12\n" +
 	"\x04beat\x18\r \x01(\x04R\x04beat\x12!\n" +
 	"\fconfirmed_at\x18\x0e \x01(\x04R\vconfirmedAtJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xc2\x02\n" +
+	"\"\xdf\x02\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1920,7 +1929,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06import\x18\xd2\x01 \x01(\bR\x06import\x12\x15\n" +
 	"\x05again\x18\xd3\x01 \x01(\bR\x05again\x12\x1b\n" +
 	"\bidentify\x18\xd4\x01 \x01(\bR\bidentify\x12\x15\n" +
-	"\x05claim\x18\xd5\x01 \x01(\bR\x05claim\"\xd9\x02\n" +
+	"\x05claim\x18\xd5\x01 \x01(\bR\x05claim\x12\x1b\n" +
+	"\binherits\x18\xd6\x01 \x01(\bR\binherits\"\xd9\x02\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +

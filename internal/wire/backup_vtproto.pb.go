@@ -314,6 +314,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Again = m.Again
 	r.Identify = m.Identify
 	r.Claim = m.Claim
+	r.Inherits = m.Inherits
 	if rhs := m.Pieces; rhs != nil {
 		tmpContainer := make([]*Piece, len(rhs))
 		for k, v := range rhs {
@@ -1346,6 +1347,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Inherits {
+		i--
+		if m.Inherits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Claim {
 		i--
@@ -2588,6 +2601,9 @@ func (m *Restore) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Claim {
+		n += 3
+	}
+	if m.Inherits {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5278,6 +5294,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Claim = bool(v != 0)
+		case 214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inherits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

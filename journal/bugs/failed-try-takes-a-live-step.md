@@ -8,4 +8,4 @@ Found by an outside test of the SDKs.
 
 **The fix and the tests** are those of [failed-try-is-told-a-step-failed](failed-try-is-told-a-step-failed.md): no claim displaces another.
 
-**A lead.** Siblings' names are still freed. So a loop that repeats a name, beside a sibling's retry, may get one result twice and no error. That has not been tried.
+Siblings' names are still freed, which is [a bug of its own](retry-frees-siblings-names.md).

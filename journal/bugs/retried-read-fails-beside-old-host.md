@@ -12,4 +12,6 @@ Found by an outside test of upgrades. The fix of [another bug](repeat-charges-an
 
 **The cost.** Such a read under its caller's key saves its reply. It does not once [a quarter of the room for receipts is taken](old-clients-reads-stop-writes.md), and until half is, its repeat beside an old host still gets that error.
 
-**Still open.** A longer reply is not kept. `TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong` shows that, and is expected to fail.
+**Longer replies.** A reply that is not saved now stays [in its host's memory](old-clients-reads-stop-writes.md), where a retry after a broken connection finds it. `TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong` failed before.
+
+**Still open.** The repeat still gets that error on another host, or after 4 MiB of other such replies. It writes nothing. `TestARepeatedLongReadThatCallsAnOlderHostGetsItsFirstReplyOnAnotherHost` is expected to fail.

@@ -50,6 +50,9 @@ func (a *Admin) restorePieces(ctx context.Context, m *wire.Restore, pieces []*wi
 
 // importPieces passes on those whose namespaces exist, and refuses the others.
 func (a *Admin) importPieces(ctx context.Context, m *wire.Restore) (*wire.Restored, *wire.Error) {
+	if !m.Inherits && a.cfg.Versions().Active >= wire.Version3 {
+		return nil, wire.Errorf(wire.CodeBadRequest, "an import by this `berth` command could lose state and repeat calls: use the command of the cluster's release")
+	}
 	if !a.cfg.Namespaces.Complete() {
 		return nil, wire.Errorf(wire.CodeUnavailable, "the node has yet to hear which namespaces there are")
 	}

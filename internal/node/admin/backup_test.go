@@ -107,3 +107,11 @@ func TestAPartOfARestoreWhoseRepeatMeetsAFullDiskMayHaveTakenEffect(t *testing.T
 		t.Errorf("it is said to have had no effect: %v", err)
 	}
 }
+
+func TestAnUpgradedClusterRefusesAnImportByAnEarlierCommand(t *testing.T) {
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 1)}}}
+	a := New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Versions: func() *wire.Versions { return &wire.Versions{Active: wire.Version3} }})
+	if _, err := a.Restore(t.Context(), &wire.Restore{Import: true}); err.GetCode() != wire.CodeBadRequest {
+		t.Errorf("it gets %v", err)
+	}
+}

@@ -88,7 +88,7 @@ func (o *Offer) Next() *wire.Restore {
 	home, size := o.waiting[0].home, 0
 	m := &wire.Restore{
 		Datacenter: cmp.Or(home, o.Home), Shard: o.shard, Backup: o.header, Token: o.token, Overwrite: o.Overwrite, Import: o.Import, Again: o.Again,
-		Claim: o.Claim,
+		Claim: o.Claim, Inherits: o.Import,
 	}
 	// A first page waits for its actor to stop. Later pages go without any, or one actor that does not stop would delay each.
 	first := o.waiting[0].page == 0

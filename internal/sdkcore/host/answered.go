@@ -48,7 +48,8 @@ func (s *Shard) wasAnswered(c *Call) bool {
 	withReply, without := answerMarks(c.Request.IdempotencyKey)
 	_, short := c.actor.receipts.find(withReply, s.now)
 	_, long := c.actor.receipts.find(without, s.now)
-	return short || long
+	_, _, unsaved := s.cfg.Answers.find(c, s.now)
+	return short || long || unsaved
 }
 
 // onlyReads reports whether a handler's writes would be refused. So must those of its calls be, or half of its work would be done.
@@ -69,19 +70,28 @@ func (s *Shard) recallAnswer(c *Call) bool {
 		c.writes = writes{}
 		c.actor.work.recalling.push(c)
 		s.recall(c)
+		return true
 	}
-	return c.recallsAnswer
+	reply, remembered, _ := s.cfg.Answers.find(c, s.now)
+	if remembered {
+		s.hold(c, reply, nil)
+	}
+	return remembered
 }
 
 // markAnswer follows a success. Reads must go on while room is short, so those leave no mark.
+// What is not saved goes to RecentAnswers.
 func (s *Shard) markAnswer(c *Call, reply []byte, called bool) {
 	a := c.actor
-	if c.effect || !c.hasCallersKey() || s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks || s.wasAnswered(c) {
+	if c.effect || !c.hasCallersKey() || s.wasAnswered(c) {
+		return
+	}
+	if c.answerUnsaved = s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks; c.answerUnsaved {
 		return
 	}
 	mark, without := answerMarks(c.Request.IdempotencyKey)
 	if len(reply) > maxKeptReply && !called || len(reply) > maxCallersReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
-		mark, reply = without, nil
+		mark, reply, c.answerUnsaved = without, nil, true
 	}
 	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)
 }

@@ -8,6 +8,12 @@ import (
 	"berth.dev/berth/test/knownbug"
 )
 
+// restartElsewhere leaves the actor's next generation only what was saved.
+func (s *story) restartElsewhere() {
+	s.shard.ForgetAnswers()
+	s.restart()
+}
+
 func TestARepeatOfACallThatChangedNothingUndoesNoLaterWrite(t *testing.T) {
 	for first, want := range map[string]string{"draft": "#3 draft", strings.Repeat("long", 300): "#3 idempotency_key_reused"} {
 		s := awakeStory(t)
@@ -20,7 +26,7 @@ func TestARepeatOfACallThatChangedNothingUndoesNoLaterWrite(t *testing.T) {
 		if s.finish(first); s.save != nil {
 			s.ack()
 		}
-		s.restart()
+		s.restartElsewhere()
 		call()
 		s.finish("a fresh read")
 		call()
@@ -109,12 +115,16 @@ func TestReadsLeaveHalfOfTheRoomForReceiptsToWrites(t *testing.T) {
 }
 
 func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReply(t *testing.T) {
-	repeatBesideAnOlderHost(t, strings.Repeat("long", 500))
+	repeatBesideAnOlderHost(t, strings.Repeat("long", 500), true)
 }
 
 func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong(t *testing.T) {
+	repeatBesideAnOlderHost(t, strings.Repeat("long", wire.MaxBody/4), false)
+}
+
+func TestARepeatedLongReadThatCallsAnOlderHostGetsItsFirstReplyOnAnotherHost(t *testing.T) {
 	knownbug.Expect(t, "retried-read-fails-beside-old-host", wire.CodeKeyReused)
-	repeatBesideAnOlderHost(t, strings.Repeat("long", 5000))
+	repeatBesideAnOlderHost(t, strings.Repeat("long", 5000), true)
 }
 
 func TestAReadThatHasCalledOthersSavesNoLargeReply(t *testing.T) {
@@ -133,7 +143,7 @@ func TestAReadThatHasCalledOthersSavesNoLargeReply(t *testing.T) {
 	}
 }
 
-func repeatBesideAnOlderHost(t *testing.T, page string) {
+func repeatBesideAnOlderHost(t *testing.T, page string, forgets bool) {
 	s := awakeStory(t)
 	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
 	for _, err := range []*wire.Error{nil, wire.Errorf(wire.CodeUnknownMethod, "")} {
@@ -144,6 +154,9 @@ func repeatBesideAnOlderHost(t *testing.T, page string) {
 		s.hear(s.leader, &wire.Reply{Seq: s.inner.Seq, Error: err})
 		if s.finish(page); err == nil {
 			s.ack()
+		}
+		if forgets {
+			s.shard.ForgetAnswers()
 		}
 	}
 	if s.renew(); string(s.reply.Body) != page {

@@ -35,26 +35,7 @@ func TestWorkThatHasMetAnOldNodeFindsItsReceiptAfterAnHour(t *testing.T) {
 	}
 }
 
-func TestARepeatOfACallThatChangedNothingWritesNothingThoughRoomIsShort(t *testing.T) {
+func TestARepeatOfACallThatChangedNothingWritesNothingOnAnotherHostThoughRoomIsShort(t *testing.T) {
 	knownbug.Expect(t, "old-clients-reads-stop-writes", `the repeat gets "bought"`)
-	s := awakeStory(t)
-	s.shard.learnQuotas(&wire.Quota{Namespace: "default", ActorBytes: 1 << 20, Room: 1 << 20, ReceiptRoom: 49})
-	buy := func() {
-		m := s.request("order")
-		m.KeepReceipt = true
-		s.hear(nodeA, m)
-	}
-	buy()
-	if s.finish("sold out"); s.save != nil {
-		s.ack()
-	}
-	buy()
-	s.save = nil
-	s.finish("bought", "stock=0")
-	if s.renew(); s.save != nil {
-		s.ack()
-	}
-	if string(s.reply.Body) != "sold out" {
-		t.Errorf("the repeat gets %q", s.reply.Body)
-	}
+	wantSoldOutTwice(t, (*story).restartElsewhere)
 }

@@ -17,6 +17,9 @@ const (
 	MaxStepsAtOnce = 256
 )
 
+// freed is the place, among a run's names, of a step that another's retry may begin again.
+const freed = -1
+
 // NoTimeout is the Wait of a step that waits for as long as it takes.
 const NoTimeout = never
 
@@ -45,7 +48,8 @@ type Step struct {
 	run     *TaskRun
 	saved   wire.StepRecord
 	try     *Try
-	triedAt int // how many steps the run had begun at its last try, or 0
+	triedAt int  // how many steps the run had begun at its last try, or 0
+	retried bool // it has freed names in this run
 	waiting bool
 	wakeAt  uint64 // while it waits
 	asking  *outcalls
@@ -129,7 +133,8 @@ func (r *TaskRun) admit(st *Step) *wire.Error {
 	switch place, taken := r.names[st.Name]; {
 	case !wire.ValidStepName(st.Name):
 		return wire.Errorf(wire.CodeBadRequest, "a step's name is 1 to %d bytes of UTF-8, on one line", wire.MaxStepName)
-	case place != 0:
+	// A retry frees its siblings' names too. Once it is over, a loop that repeats one would get the first result again.
+	case place > 0, place == freed && !slices.ContainsFunc(r.steps, func(other *Step) bool { return other.retried }):
 		return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", st.Name)
 	case !taken && len(r.names) == MaxSteps:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps: have its last transaction start another", MaxSteps)
@@ -216,10 +221,10 @@ func (st *Step) execute() {
 // Its code may have begun some after it had failed.
 func (st *Step) freeNames() {
 	r := st.run
-	if st.triedAt != 0 {
+	if st.retried = st.triedAt != 0; st.retried {
 		for name, place := range r.names {
 			if place > st.triedAt {
-				r.names[name] = 0
+				r.names[name] = freed
 			}
 		}
 	}

@@ -281,7 +281,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err := h.Replicated.mayWake(b); err != nil {
 			return Route{}, err
 		}
-		s, err := h.place(b, last, avoid)
+		s, err := h.OldHosts.place(b, last, avoid)
 		if err != nil {
 			return Route{}, err
 		}

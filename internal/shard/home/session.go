@@ -39,8 +39,8 @@ type session struct {
 	unasked   loadLine
 	witness   witness
 
-	knowsTasks   bool
-	rekeysAlarms bool // see importedalarms.go
+	knowsTasks bool
+	alarmKeys  alarmKeys
 
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
@@ -166,7 +166,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	}
 	s.load, s.placed = m.Load, 0
 	s.full = m.Full
-	s.rekeysAlarms = !m.KeepsAlarmKeys
+	s.alarmKeys = alarmKeysOf(m)
 	if m.KnowsTasks && !s.knowsTasks { // a leader of release 0.1.0 has not stored it
 		h.OldHosts.count(s, -1)
 		s.knowsTasks = true

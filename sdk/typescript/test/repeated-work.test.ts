@@ -385,7 +385,7 @@ test("a replicated alarm that has failed for long may still make a new call", as
   equal(cluster.actor(wallet, "ann").state.total, 111);
 });
 
-test("the reply of a read that has called others is kept up to 16 KiB", async () => {
+test("the reply of a read that has called others is saved up to 16 KiB, and a longer one stays on its host", async () => {
   let words = 500;
   const till = actor({ name: "till", methods: { text: () => "long".repeat(words) } });
   const shop = actor({
@@ -399,8 +399,10 @@ test("the reply of a read that has called others is kept up to 16 KiB", async ()
   const a = new TestCluster([till, shop], { log }).actor(shop, "a");
   const first = await a.call.buy(undefined, { idempotencyKey: "order" });
   words = 5000;
-  await a.call.buy(undefined, { idempotencyKey: "long" });
+  const long = await a.call.buy(undefined, { idempotencyKey: "long" });
   await a.call.restock();
+  equal(await a.call.buy(undefined, { idempotencyKey: "long" }), long);
+  a.crash();
   equal(await a.call.buy(undefined, { idempotencyKey: "order" }), first);
   await rejects(a.call.buy(undefined, { idempotencyKey: "long" }), { code: "idempotency_key_reused" });
 });
@@ -417,4 +419,23 @@ test("reads leave half of the room for receipts to writes", async () => {
     saved.push(bytes > 900n ? "a reply" : bytes > 0n ? "a mark" : "nothing");
   }
   deepEqual(saved, ["a reply", "a mark", "a mark", "nothing"]);
+});
+
+test("a repeat of a call that changed nothing writes nothing, though room is short", async () => {
+  let inStock = false;
+  const s = new Story(
+    actor({ name: "job", state: { sold: 0 }, methods: { buy: (c) => (inStock ? ++c.state.sold : "sold out") } }),
+  );
+  await s.lease();
+  await s.state([]);
+  const quota = { namespace: "default", receiptRoom: 49, actorBytes: 1n << 20n, room: 1n << 20n };
+  s.shard.quotas.learn(create(wire.QuotaSchema, quota), s.time);
+  await s.call("buy", { keepReceipt: true, idempotencyKey: "order" });
+  inStock = true;
+  await s.call("buy", { keepReceipt: true, idempotencyKey: "order" });
+  deepEqual(s.saves, []);
+  deepEqual(
+    s.replies.map(({ body }) => Buffer.from(body).toString()),
+    ['"sold out"', '"sold out"'],
+  );
 });

@@ -123,3 +123,16 @@ test("a failed try's code gets the true outcome of an inner step", async () => {
   await cluster.advance(HOUR);
   deepEqual(a.state.lines, ["paid"]);
 });
+
+test("a loop that repeats a name fails, though a sibling has been tried again", async () => {
+  const { cluster, task } = await started((t) => {
+    const pages = async () => {
+      const first = await t.step("page", () => 1);
+      await t.sleep("pause", 5000);
+      return [first, await t.step("page", () => 2)];
+    };
+    return Promise.all([t.step("mail", ({ failures }) => failures || Promise.reject(new Error("busy"))), pages()]);
+  });
+  await cluster.advance(HOUR);
+  deepEqual([task()?.status, task()?.result], ["failed", undefined]);
+});

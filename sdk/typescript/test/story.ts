@@ -5,6 +5,7 @@ import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { type Host, TICK_EVERY } from "../src/core/host.js";
 import { Pacer } from "../src/core/pacer.js";
 import { Pauses } from "../src/core/pauses.js";
+import { RecentAnswers } from "../src/core/recent.js";
 import { Shard } from "../src/core/shard.js";
 import { Trials } from "../src/core/trials.js";
 import type { ActorDefinition } from "../src/definition.js";
@@ -55,6 +56,7 @@ export class Story {
       pacer: new Pacer(now),
       pauses: this.#pauses,
       trials: new Trials(now),
+      answers: new RecentAnswers(),
       receipts: { left: 1000 },
       now,
       wall: now,

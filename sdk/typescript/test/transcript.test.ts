@@ -12,6 +12,7 @@ import type { Instance } from "../src/core/instance.js";
 import { MAX_MESSAGE, pieceOf } from "../src/core/large.js";
 import { Pacer } from "../src/core/pacer.js";
 import { growthOf } from "../src/core/quota.js";
+import { RecentAnswers } from "../src/core/recent.js";
 import { Shard } from "../src/core/shard.js";
 import * as sockets from "../src/core/sockets.js";
 import { Trials } from "../src/core/trials.js";
@@ -40,6 +41,7 @@ class Player implements Host {
   readonly kinds = compile([doc], { info() {}, warn() {}, error() {} });
   readonly pacer = new Pacer(() => 0);
   readonly receipts = { left: 1000 };
+  readonly answers = new RecentAnswers();
   readonly trials = new Trials(() => this.#time);
   readonly said: string[] = [];
 

@@ -28,11 +28,12 @@ const markOf = (idempotencyKey: Bytes): Bytes => `?${idempotencyKey.replaceAll("
 const hasCallersKey = ({ request }: Call): boolean =>
   request.keepReceipt && !request.briefReply && request.idempotencyKey !== "" && !mayRecur(request) && !request.stream;
 
-function wasAnswered({ storage, shard }: Actor, call: Call): boolean {
+function wasAnswered(actor: Actor, call: Call): boolean {
+  const { storage, shard } = actor;
   if (!hasCallersKey(call)) return false;
   if (call.called && !shard.passesOnlyReads) return false; // an older node drops onlyReads, so its calls may write
   const mark = markOf(call.idempotencyKey);
-  return storage.remembers(mark) || storage.remembers(markOf(mark));
+  return storage.remembers(mark) || storage.remembers(markOf(mark)) || !!shard.host.answers.find(actor, call);
 }
 
 /** Whether a handler's writes would be refused. So must those of its calls be, or half of its work would be done. */
@@ -42,21 +43,32 @@ export const onlyReads = (actor: Actor, call: Call): boolean => call.request.onl
 export const refusesWrite = (code: string): boolean => code === ANSWERED.code || code === "unknown_method";
 
 /** Has the first reply read for a call that has failed with ANSWERED, and reports whether that was kept. */
-export function recallAnswer({ storage, calls, shard }: Actor, call: Call): boolean {
+export function recallAnswer(actor: Actor, call: Call): boolean {
+  const { storage, calls, shard } = actor;
   call.receiptKey = markOf(call.idempotencyKey);
   call.receipt = storage.receipts?.find(call.receiptKey, shard.host.now());
-  if (call.receipt) calls.recall(call);
-  return call.receipt !== undefined;
+  if (call.receipt) {
+    calls.recall(call);
+    return true;
+  }
+  const reply = shard.host.answers.find(actor, call)?.reply;
+  if (reply) calls.hold(call, reply);
+  return reply !== undefined;
 }
 
-/** Follows a success that wrote nothing. Reads must go on while room is short, so those leave no mark. */
+/**
+ * Follows a success that wrote nothing. Reads must go on while room is short, so those leave no mark.
+ * What is not saved goes to RecentAnswers.
+ */
 export function markAnswer(actor: Actor, call: Call, reply: Uint8Array): void {
   const { storage, shard } = actor;
-  if (!hasCallersKey(call) || shard.quotas.shortOfRoom(actor.key) || wasAnswered(actor, call)) return;
+  if (!hasCallersKey(call) || wasAnswered(actor, call)) return;
   const room = Math.min(storage.receiptRoom, shard.quotas.receiptRoom(actor.key));
-  if (room < ROOM_FOR_MARKS) return;
+  call.answerUnsaved = room < ROOM_FOR_MARKS || shard.quotas.shortOfRoom(actor.key);
+  if (call.answerUnsaved) return;
   const mark = markOf(call.idempotencyKey);
   const longest = room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : call.called ? MAX_CALLERS_REPLY : MAX_KEPT_REPLY;
-  if (reply.length > longest) storage.addMark(call.request, toArray(markOf(mark)).toString());
+  call.answerUnsaved = reply.length > longest;
+  if (call.answerUnsaved) storage.addMark(call.request, toArray(markOf(mark)).toString());
   else storage.addMark(call.request, toArray(mark).toString(), reply);
 }

@@ -31,6 +31,8 @@ export class Call {
   receipt: Slot | undefined;
   /** And under which key. */
   receiptKey: Bytes;
+  /** It has changed nothing, and no mark has its reply. */
+  answerUnsaved = false;
 
   outcome: Outcome = NO_REPLY;
   /** It wrote, now or in an earlier attempt. */

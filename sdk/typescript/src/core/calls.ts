@@ -198,6 +198,7 @@ export class Calls {
         continue;
       }
       const now = this.#now();
+      if (call.answerUnsaved && call.attempts.length > 0) shard.host.answers.add(this.#actor, call, now);
       if (!call.stream?.end(call.outcome)) {
         for (const attempt of call.attempts)
           this.#answer(attempt, call.outcome, call.outcome instanceof MayBeDone, call, now);

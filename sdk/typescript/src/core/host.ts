@@ -15,6 +15,7 @@ import type { CacheBudget } from "./cache.js";
 import type { Pacer } from "./pacer.js";
 import type { Pauses } from "./pauses.js";
 import type { Allowance } from "./receipts.js";
+import type { RecentAnswers } from "./recent.js";
 import type { StepWindow } from "./step-window.js";
 import type { TaskView } from "./task.js";
 import type { TaskRun } from "./task-step.js";
@@ -29,6 +30,7 @@ export interface Host {
   readonly kinds: ReadonlyMap<string, Kind>;
   readonly pacer: Pacer;
   readonly receipts: Allowance;
+  readonly answers: RecentAnswers;
   readonly stepWindow?: StepWindow;
   /** Without it, lazy actors keep no key for longer than they must. */
   readonly cache?: CacheBudget;

@@ -171,6 +171,7 @@ export class Shard {
     for (const actor of this.busy.list()) actor.expire();
     this.runaways.dropState();
     this.pages.budget.trim(this.host.now());
+    this.host.answers.expire(this.host.now());
     this.#drain?.stopDue();
     // Without a lease, an outage would leave every actor asking to sleep, over and over.
     if (this.leased) this.timers.run(this.host.now());

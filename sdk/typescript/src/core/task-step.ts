@@ -37,6 +37,8 @@ import type { Job, Turn } from "./turn.js";
 const MAX_STEPS = 10_000;
 const MAX_STEPS_AT_ONCE = 256;
 const MAX_NAME = 128;
+/** The place of a step that another's retry may begin again. */
+const FREED = -1;
 /**
  * How long a run must have only waited. Until then its code may be on its way from one step to the next,
  * and a crash would leave that step undone until the wait had ended.
@@ -90,7 +92,7 @@ export class TaskRun implements Origin {
   readonly failedTries = new WeakSet<Origin>();
   /** So many steps. */
   begun = 0;
-  /** Of the steps that it has begun: the place of each in that order, or 0 if it may be begun again. */
+  /** Of the steps that it has begun: the place of each in that order, or FREED, or 0 if only a failed try has. */
   readonly #names = new Map<string, number>();
   #voided = false;
 
@@ -135,7 +137,7 @@ export class TaskRun implements Origin {
 
   /** Comes before a step's try. The last may have had steps inside it, which this one will reach again. */
   freeNames(after: number): void {
-    for (const [name, place] of this.#names) if (place > after) this.#names.set(name, 0);
+    for (const [name, place] of this.#names) if (place > after) this.#names.set(name, FREED);
   }
 
   /** Voids the output of the steps that earlier runs left unfinished, before this one emits or ends. After a deploy it may never reach them. */
@@ -191,7 +193,8 @@ export class TaskRun implements Origin {
   #refuse(name: string): Failure | undefined {
     if (!isStepName(name)) return new Failure("bad_request", `a step's ${NAME_RULE}`);
     const place = this.#names.get(name);
-    if (place) return twoSteps(name);
+    // A retry frees its siblings' names too. Once it is over, a loop that repeats one would get the first result again.
+    if (place === FREED ? ![...this.steps].some((step) => step.retried) : place) return twoSteps(name);
     if (place === undefined && this.#names.size === MAX_STEPS)
       return new Failure("too_large", `a task has at most ${MAX_STEPS} steps: have its last transaction start another`);
     return tooLarge("a task's steps under way", this.steps.size + 1, MAX_STEPS_AT_ONCE);
@@ -268,6 +271,8 @@ export class Step {
   /** Set while it waits. */
   wakeAt: bigint | undefined;
   calls: TaskCalls | undefined;
+  /** It has freed names in this run. */
+  retried = false;
 
   readonly #task: ActorTask;
   readonly #tasks: Tasks;
@@ -409,7 +414,8 @@ export class Step {
     const key = this.#task.keyOf(spec.name);
     const work = TASK_VALUE + this.#task.id + this.#entry;
     if (!spec.transaction) {
-      if (this.#triedAt) run.freeNames(this.#triedAt);
+      this.retried = this.#triedAt > 0;
+      if (this.retried) run.freeNames(this.#triedAt);
       this.#triedAt = run.begun;
       this.calls = new TaskCalls(this.#tasks, key, work);
       spec.run?.(new Try(this, this.calls, this.#saved.failures));

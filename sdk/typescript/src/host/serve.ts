@@ -7,6 +7,7 @@ import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
 import { Pauses } from "../core/pauses.js";
+import { RecentAnswers } from "../core/recent.js";
 import { sleepLeastRecentlyUsed } from "../core/relief.js";
 import { Shard } from "../core/shard.js";
 import { StepWindow } from "../core/step-window.js";
@@ -59,6 +60,7 @@ class Server implements Host {
   readonly stepWindow = new StepWindow(() => this.now());
   readonly receipts: { left: number; readonly most: number };
   readonly cache: CacheBudget;
+  readonly answers = new RecentAnswers();
   readonly trials = new Trials(now);
   readonly pauses = new Pauses(now, cpuTime, pausedTime);
   readonly now = now;

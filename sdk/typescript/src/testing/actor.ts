@@ -6,6 +6,7 @@ import { listAlarms } from "../core/alarms.js";
 import { type Bytes, fromArray, toArray, toText, view } from "../core/bytes.js";
 import { MAX_BODY } from "../core/host.js";
 import { MAX_MESSAGE, PARTY_LENGTH, pieceOf, pieces } from "../core/large.js";
+import { RecentAnswers } from "../core/recent.js";
 import { CONNECTION, SOCKET_METHOD } from "../core/sockets.js";
 import { OLDER, USER } from "../core/storage.js";
 import { Table } from "../core/table.js";
@@ -139,6 +140,7 @@ export class TestActor<D extends ActorDefinition> {
 
   /** Ends its generation as the death of its host does: no hook runs, and what is unsaved is gone. */
   crash(): void {
+    this.#home.answers = new RecentAnswers();
     if (this.#record?.awake) this.#home.evict(this.#record);
   }
 

@@ -6,6 +6,7 @@ import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { type Bytes, fromArray, toArray } from "../core/bytes.js";
 import { type Host, type Kind, MAX_BODY } from "../core/host.js";
 import { Pacer } from "../core/pacer.js";
+import { RecentAnswers } from "../core/recent.js";
 import { Shard } from "../core/shard.js";
 import { SOCKET_METHOD } from "../core/sockets.js";
 import { StepWindow } from "../core/step-window.js";
@@ -45,6 +46,7 @@ export class Home implements Host {
   /** It counts steps. If it went by real time, the load on the machine would decide what has run by a test's next line. */
   readonly pacer = new Pacer(() => this.#steps++ * STEP);
   readonly stepWindow = new StepWindow(() => this.now());
+  answers = new RecentAnswers();
   readonly receipts = { left: Number.POSITIVE_INFINITY };
   readonly shard: Shard;
   /** The live actors, by key. */
