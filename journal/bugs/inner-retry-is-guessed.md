@@ -70,4 +70,11 @@ In the next run, each makes the same first call, and there is a seat. Every mess
 To refuse the call loudly ends neither alarm. Only an ID says which is meant. `TestACallThatWasRefusedIsMadeAnewThoughALaterOneWrote` holds the second alarm to its promise, and `TestALoopWithNoIDTakesOneSeat` is expected to fail.
 
 **That leaves out a run whose host dies.** Only the run after it could be given the first answers again. The loop would then take one seat, and the two guests would fail once more and be right in the run after.
-That costs a commit for each call that wrote nothing, and a record of which runs have failed. It has not been built.
+That costs a commit for each call that wrote nothing, and a record of which runs have failed.
+
+**It was built in Go, for refusals, and taken out.** Before the same call followed a refusal, the caller saved a mark of that, under the call's key and its alarm's count of failures. A run that found the mark got the refusal again and sent nothing.
+After a host's death that gives the loop its first answer, and then the second call's receipt. But the two guests make the same calls up to that death, so the first guest was refused though there was a seat.
+An alarm has a run after that one. A client's request has none, and ends with that refusal. The documents of 0.2.0 promise that such a call is made anew, and say of the loop that it needs an ID, so this takes from a program that follows them.
+Every "get, create, get" also waited for one more commit. `TestARefusedCallIsMadeAnewAfterItsHostHasDied` failed with that design, and now holds the promise.
+
+Only reasoned about: the later call could carry the earlier answers to its target, which would save them with its write. That spares the commit, and replays only if a write followed. It refuses the same guest.
