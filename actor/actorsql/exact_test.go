@@ -118,6 +118,6 @@ func TestAnIndexIsRebuiltIfAnotherBuildMayHaveRoundedIt(t *testing.T) {
 }
 
 func TestATableCannotNeedAFunctionThatTypeScriptLacks(t *testing.T) {
-	knownbug.Expect(t, "language-change-locks-a-table", "want !ieee754")
-	newSubject(t).expect(New(), "create table t(v check (ieee754(v) is not null))", "!ieee754")
+	knownbug.Expect(t, "language-change-locks-a-table", "want !regexpi")
+	newSubject(t).expect(New(), "create table t(v check (regexpi('a', v)))", "!regexpi")
 }

@@ -10,10 +10,11 @@
 To spare migrations would spare the usual way of making a table.
 
 **Fix, for the functions that were met.** TypeScript now has `base64`, `decimal`, `decimal_add`, `decimal_sub`, `decimal_mul` and `decimal_cmp` (`sqlite/extensions.ts`). They agreed with Go's build on 101,202 generated calls.
-Another answer would make an index miss rows, so they fail for what was not compared: a `REAL`, text that is no plain number, and loose base64. Our first `base64` broke its lines, and Go's does not. Each new connection registers six functions.
+Another answer would make an index miss rows, so they fail for what was not compared: a `REAL`, text that is no plain number, and loose base64. Our first `base64` broke its lines, and Go's does not.
+It also has `ieee754` of one number, `ieee754_mantissa` and `ieee754_exponent`, which agreed on 98,236 generated floats, and fail for text, blobs and -0.0. Each new connection registers nine functions.
 
-**What is left.** `ieee754*`, `regexpi`, the other `decimal` functions, the collations, the arguments above, and all that only TypeScript has.
+**What is left.** `regexpi`, the other `ieee754` and `decimal` functions, the collations, the arguments above, and all that only TypeScript has.
 
 **Found on the way.** In Go, [SQL read past the end of `base64`'s text](base64-reads-past-its-text.md).
 
-**Tests.** The last lines of `statements.txt`, which both SDKs run, failed in TypeScript before. `TestATableCannotNeedAFunctionThatTypeScriptLacks` now uses `ieee754`, and is expected to fail.
+**Tests.** The last lines of `statements.txt`, which both SDKs run, failed in TypeScript before. `TestATableCannotNeedAFunctionThatTypeScriptLacks` now uses `regexpi`, and is expected to fail.

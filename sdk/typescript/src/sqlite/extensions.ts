@@ -5,7 +5,7 @@ import { capi, check, heap, loaded, native, type Pointer, wasm } from "./library
 import { overflowed } from "./overflow.js";
 
 type Argument = string | Buffer | null;
-type Result = Argument | number;
+type Result = Argument | bigint;
 
 /** Is `digits` divided by ten to the power of `scale`. */
 interface Decimal {
@@ -51,18 +51,37 @@ function base64(value: Argument): Result {
   throw new Error("it takes only padded base64");
 }
 
+/** Takes the bytes of a float, or null for 0. */
+function binary(float: Argument): [mantissa: bigint, exponent: bigint] {
+  const bits = Buffer.isBuffer(float) ? float.readBigUInt64BE() : 0n;
+  if (bits === 1n << 63n) throw new Error("it takes no -0.0");
+  const [stored, fraction] = [BigInt.asUintN(11, bits >> 52n), BigInt.asUintN(52, bits)];
+  let [mantissa, exponent] = [stored ? fraction + (1n << 52n) : 2n * fraction, stored - 1075n];
+  for (; exponent < 0n && mantissa && mantissa % 2n === 0n; exponent++) mantissa /= 2n;
+  return [bits >> 63n ? -mantissa : mantissa, exponent];
+}
+
 const FUNCTIONS: [name: string, compute: (...args: Argument[]) => Result][] = [
   ["base64", base64],
   ["decimal", (a) => (a === null ? null : format(parse(a)))],
   ["decimal_add", ofTwo((a, b) => format(add(a, b)))],
   ["decimal_sub", ofTwo((a, b) => format(add(a, b, -1n)))],
   ["decimal_mul", ofTwo((a, b) => format(multiply(a, b)))],
-  ["decimal_cmp", ofTwo((a, b) => Math.sign(Number(add(a, b, -1n).digits)))],
+  ["decimal_cmp", ofTwo((a, b) => BigInt(Math.sign(Number(add(a, b, -1n).digits))))],
+  ["ieee754", (a) => `ieee754(${binary(a).join(",")})`],
+  ["ieee754_mantissa", (a) => binary(a)[0]],
+  ["ieee754_exponent", (a) => binary(a)[1]],
 ];
 
 function argument(value: Pointer, name: string): Argument {
   const type = native.sqlite3_value_type(value);
   if (type === capi.SQLITE_NULL) return null;
+  if (name.startsWith("ieee754")) {
+    if (type !== capi.SQLITE_FLOAT && type !== capi.SQLITE_INTEGER) throw new Error("it takes only a number");
+    const float = Buffer.alloc(8);
+    float.writeDoubleBE(native.sqlite3_value_double(value));
+    return float;
+  }
   if (type === capi.SQLITE_FLOAT || (type === capi.SQLITE_INTEGER && name === "base64"))
     throw new Error("it takes no such number: cast it to text");
   const bytes = heap(native.sqlite3_value_blob(value), native.sqlite3_value_bytes(value));
@@ -71,8 +90,8 @@ function argument(value: Pointer, name: string): Argument {
 
 function give(context: Pointer, result: Result): void {
   if (result === null) return;
-  if (typeof result === "number") {
-    native.sqlite3_result_int(context, result);
+  if (typeof result === "bigint") {
+    native.sqlite3_result_int64(context, result);
     return;
   }
   const at = wasm.alloc(result.length + 1);

@@ -79,7 +79,8 @@ interface Functions extends Polling {
   sqlite3_value_type(value: Pointer): number;
   sqlite3_value_blob(value: Pointer): Pointer;
   sqlite3_value_bytes(value: Pointer): number;
-  sqlite3_result_int(context: Pointer, value: number): void;
+  sqlite3_value_double(value: Pointer): number;
+  sqlite3_result_int64(context: Pointer, value: bigint): void;
   sqlite3_result_text(context: Pointer, value: Pointer, bytes: number, free: Pointer): void;
   sqlite3_result_blob(context: Pointer, value: Pointer, bytes: number, free: Pointer): void;
   sqlite3_close_v2(db: Pointer): number;
