@@ -3,8 +3,9 @@ package store
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"berth.dev/berth/test/knownbug"
+	"berth.dev/berth/internal/wire"
 )
 
 // The datacenter is cut off. c has been down for 10 s, and then a's machine reboots, which takes 4 s. b runs throughout.
@@ -68,8 +69,26 @@ func TestASecondRestartOfUnderTwoAndAHalfSecondsServesInACut(t *testing.T) {
 	restartAtEveryPhase(t, 24)
 }
 
-// The other voter's lease runs from its last question that was answered, which may be half a second before the crash.
+// The other voter's lease runs from its last question that was answered, which is some time before the crash.
 func TestASecondRestartOfUnderThreeSecondsServesInACut(t *testing.T) {
-	knownbug.Expect(t, "restart-misses-lease", "gave up waiting until there is a leader")
+	t.Parallel()
 	restartAtEveryPhase(t, 29)
+}
+
+func TestASecondRestartOfJustThreeSecondsServesInACut(t *testing.T) {
+	t.Parallel()
+	restartAtEveryPhase(t, 30)
+}
+
+// A peer may still run a release that takes the shard over once 3 s have passed.
+func TestALeaseIsNoLongerThanAnEarlierReleaseWaits(t *testing.T) {
+	s, _ := cutOff(t)
+	n := s.machines[a].node
+	n.ActiveVersion = func() uint32 { return wire.Version2 }
+	s.run(2 * pollTicks)
+	for range 2 * pollTicks * stepsPerTick {
+		if s.step(); n.replicas[0].leaseUntil > n.Now()+3*time.Second {
+			t.Fatalf("the lease has %v left", n.replicas[0].leaseUntil-n.Now())
+		}
+	}
 }

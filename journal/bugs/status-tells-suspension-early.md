@@ -7,7 +7,7 @@ The run kept no logs. Two causes give that very failure, and both were reproduce
 A clean stop syncs about 14 times, and the next start some more. The old test failed with 150 ms added to each sync, and once with nothing added, when a busy disk made the stop take 3.1 s.
 The shards then [rightly wait](rejecting-firewall.md) for the heal. Of 26 restarts of random lengths, all 22 that took up to 2.7 s served in the cut, and the four that took over 2.8 s waited.
 
-The lease is 3 s, and is renewed twice a second. So only a restart of 2.5 s is sure to be in time, in the store's simulator too. The guarantees say 3 s, so that is a [known issue](restart-misses-lease.md).
+The lease is 3 s, and is renewed twice a second. So only a restart of 2.5 s is sure to be in time, in the store's simulator too. The guarantees say 3 s, so that was [another bug](restart-misses-lease.md).
 
 **The other cause was Berth's.** A voter is suspended in two steps, normally 100 ms apart: it becomes the learner, and is then dropped. Until the second, a voter that restarts must hear from it.
 But `berth status` said that the shard "runs on two voters" after the first, and the documents say that either may then restart. With the steps put 4.5 s apart, the old test failed after a restart of 1.3 s.
