@@ -62,9 +62,14 @@ func (n *node) stateVersions(hello *wire.Hello, to wire.Addr, wasOutdated bool) 
 // versionsFor keeps the floor from an outdated node of a lost datacenter, which would hang up before it had heard the declaration.
 func (n *node) versionsFor(other wire.Addr, outdated bool) *wire.Versions {
 	if outdated && n.knowsLost(other.DC()) {
-		return &wire.Versions{Newest: wire.NewestVersion, Floor: wire.Version1, Active: wire.Version1}
+		return versionsForAny()
 	}
 	return n.versions.get()
+}
+
+// versionsForAny are those that every release accepts, and that raise no disk's label.
+func versionsForAny() *wire.Versions {
+	return &wire.Versions{Newest: wire.NewestVersion, Floor: wire.Version1, Active: wire.Version1}
 }
 
 // refuseOutdated returns an error if a node that greets this one is to get no connection.

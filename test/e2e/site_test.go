@@ -25,6 +25,7 @@ import (
 type opsSite struct {
 	*world
 	dir      string
+	program  string // the command, and what nodes run from their next start on
 	nextPort int
 	nodes    map[string]*opsNode
 	hosts    map[string]func()
@@ -49,7 +50,11 @@ func newUncopiedOpsSite(t *testing.T, shards int, sizes ...int) *opsSite {
 }
 
 func foundOpsSite(t *testing.T, plan provision.Plan, sizes []int) *opsSite {
-	s := &opsSite{world: &world{T: t, ctx: t.Context()}, nextPort: runInParallel(t), dir: t.TempDir(), keys: 12}
+	return foundOpsSiteWith(t, binary, plan, sizes)
+}
+
+func foundOpsSiteWith(t *testing.T, program string, plan provision.Plan, sizes []int) *opsSite {
+	s := &opsSite{world: &world{T: t, ctx: t.Context()}, program: program, nextPort: runInParallel(t), dir: t.TempDir(), keys: 12}
 	s.nodes, s.hosts, s.options.Dir = map[string]*opsNode{}, map[string]func(){}, s.dir
 	t.Cleanup(func() {
 		for name := range s.nodes {
@@ -104,7 +109,7 @@ func (s *opsSite) in(dc string) (names []string) {
 
 // attempt runs the command line, and returns all that it printed.
 func (s *opsSite) attempt(line string) (string, error) {
-	command := exec.CommandContext(s.ctx, binary, strings.Fields(line)...)
+	command := exec.CommandContext(s.ctx, s.program, strings.Fields(line)...)
 	command.Dir = s.dir
 	out, err := command.CombinedOutput()
 	return strings.TrimSpace(string(out)), err
@@ -134,7 +139,7 @@ func (s *opsSite) spawn(name string, args ...string) *exec.Cmd {
 	log, err := os.OpenFile(filepath.Join(s.dir, "logs", name), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	s.must(err)
 	defer log.Close()
-	command := exec.Command(binary, args...)
+	command := exec.Command(s.program, args...)
 	command.Dir, command.Stderr = s.dir, log
 	command.Env = append(os.Environ(), "GOMAXPROCS=2", "BERTH_NODE_MEMORY=1GiB")
 	s.must(command.Start())
