@@ -523,3 +523,33 @@ func TestALongStreamThatKeepsKillingIsPutOffForLonger(t *testing.T) {
 		t.Error("18 s after its sixth host, it may kill another")
 	}
 }
+
+// A death is noticed seconds late, and a supervisor may start the fix in that time.
+func TestAVersionThatStartsBeforeADeathIsNoticedEndsItsQuarantine(t *testing.T) {
+	t.Parallel()
+	for _, afterDeath := range []bool{true, false} {
+		s := newPoisonStage(t)
+		s.hang(poison)
+		s.kill()
+		suspect, fixed := s.hang(poison), s.hosts[wire.HostAddr(1)]
+		start := func() {
+			fixed.frozen = false
+			s.deploy(fixed, 2)
+			s.run(600 * time.Millisecond)
+		}
+		if !afterDeath {
+			start()
+		}
+		s.try(suspect, "add")
+		s.host.frozen = true
+		if afterDeath {
+			start()
+		}
+		s.run(3300 * time.Millisecond)
+		if afterDeath {
+			s.wantCode(poison, "")
+		} else {
+			s.wantCode(poison, wire.CodeUnavailable)
+		}
+	}
+}

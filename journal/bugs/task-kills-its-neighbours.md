@@ -25,3 +25,9 @@ On real processes, in one run, a TypeScript task that exits after 3 s ran beside
 **Tests.** `TestATaskThatKillsItsHostsFailsNoOther` has twenty tasks, of which each in turn kills at once, after 3 s and after 40 s. Two stories in `test/transcripts/tasks.txt` hold both SDKs to the same times.
 
 `TestATaskThatHasKilledTwoHostsIsPutOff` shows what is left, and is expected to fail. To put a task off sooner would break the promise that it resumes at once after two crashes.
+
+**A quarantine from the second loss** was built in the Go host, and taken out. That test then passed. But in each of the 60 cases of the first test the culprit still killed five hosts, only later, and the transcripts failed where a task must resume at once.
+A wait spaces the deaths, and only fewer tries would lessen them. Until the third death the culprit and its neighbours have the same history, so failing it at the second would fail them all. A kind that prefers that can set `taskTries` to 2.
+
+Two parts were only reasoned about. An alarm is never given up, so it can only be put off, and waits that grow faster would lock a harmless actor out for longer ([two-kills-cost-a-quarantine](two-kills-cost-a-quarantine.md)).
+A timer's actor owes no answer, so nothing that a node hears names it. The next thing to try is a host that names, as it dies, the actor whose code was running. That cannot cover a kill for memory.

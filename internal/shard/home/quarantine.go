@@ -67,6 +67,7 @@ type trial struct {
 	method  string
 	heardAt time.Duration
 	ended   bool
+	newest  uint64 // the highest version of host that the actor's kind had then
 
 	longStream bool
 }
@@ -141,6 +142,7 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 		case !m.Ended:
 			// A slice of the name would keep all of it in memory, and a host can make it as long as a frame.
 			s.trial.actor, s.trial.method = a, strings.Clone(methodOf(m))
+			s.trial.newest = h.newest(wire.KindOf(record.Key))
 		case m.Passed:
 			// A stream is not repeated first, as a call is. So its actor's harmless calls would hide how many hosts it has lost.
 			if method, ok := h.suspects.streaming[record.Key]; !ok || method == methodOf(m) {
@@ -232,8 +234,8 @@ func (h *Home) quarantine(a *actor, t trial) {
 		return
 	}
 	h.t.Note("quarantined an actor")
-	// A version that is already running is no news of a fix, and must not end the quarantine at once.
-	record.HostVersion = max(a.session.version, h.newest(wire.KindOf(record.Key)))
+	// A version that ran during the trial is no news of a fix, and must not end the quarantine at once. One that has started since is.
+	record.HostVersion = max(a.session.version, t.newest)
 	// A long stream never passes its trial, so kills from outside would otherwise lock a harmless one out for ever longer.
 	if t.longStream && record.Method != alarmMethod {
 		h.forgetLostHosts(record, len(record.LostHosts))
