@@ -20,3 +20,4 @@ Found by an outside check of clients' records under faults. One host lost its li
 
 **Tests.** `TestACallGoesRoundADeadLinkToItsHost`, `TestANodeThatDoesNotHearAHostIsAProblem`, and `internal/cluster/health/hostlinks_test.go`.
 On real nodes, with a host patched to shun one of three, no call through any node failed. Without the fix, calls through all three did.
+`TestEachNodeThatHearsNoHostHandsOverItsShards` shows what is left, and is expected to fail. To let a second node hand over would give tenants the power that the table rejects, so the next thing to try is the relay.

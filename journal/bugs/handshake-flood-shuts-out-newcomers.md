@@ -21,4 +21,14 @@ If one address asks for more than that, some of its connections must fail, and t
 None serves everyone. Oldest first fails the Go client, whose handshake and greeting have 4 s. A wait of 9 s would admit requests with no time left, and so bring back [timeouts under overload](overload-not-refused.md).
 Nothing was built that would tell callers apart. A ticket from an earlier TLS session would help only those who return, and addresses from a load balancer only until the flood has many.
 
+Two ways to serve more were built later, and taken out. Each was run three times against the test, of which 40 to 43 failed without them.
+
+| Change | Failed, of 50 | Why it is out |
+|---|---|---|
+| A newcomer pays only for its handshake, and gets its first credit free | 20 to 29 | The credit is work that nobody pays for, so strangers pass their quarter. |
+| Strangers get four times their budget while no goroutines wait | 2 | A flood then takes every idle core. That breaks the promise of a quarter, and `TestABudgetHoldsAFloodToItsRateAndServesOthersMeanwhile`. |
+
+**No order can pass the test within that quarter.** Its 6,000 connections each ask for 0.6 ms within every 5 s, which is 3.6 s of the 2.5 s that there are. So at least 30% of attempts are not served in time.
+An honest one shows nothing that the others do not, so it can be any of those. The next thing to try is to prefer the session tickets of connections that have shown a token, which helps only those who return.
+
 **Test.** `TestNewcomersGetThroughAFloodOfHandshakesFromTheirOwnAddress`, in `internal/net/limit`, is expected to fail.

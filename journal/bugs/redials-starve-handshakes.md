@@ -33,3 +33,6 @@ with all four parts, some links come up there and are lost again. So the fix mov
 **A slow greeting.** Part 3 left a node that took over 1.5 s to answer with no link for ever. After a slow attempt the greeting now gets 4 s, which is all that any frame gets: a node that is slower could keep no link.
 The clocks are then put right (`transport/dial.go: correctClocks`). The dialler pings before any other frame, and takes the welcome to have come after 1.5 s.
 So for up to 8 s it may read the peer's deadlines up to 2.5 s early, and never later than before. `TestKeepWaitsLongerForANodeThatIsSlowToGreet` shows it. The runs above were not repeated.
+
+**What is left.** A link whose reader gets no turn for 4 s is closed, and costs another handshake. `TestANewLinkStaysUpWhileItsNodeIsBusyWithOtherHandshakes` shows that step of the collapse, and is expected to fail.
+Nothing was built for it. A link might drop its stale frames and keep its TLS session. A dialler also forgets its patience as soon as one link has come up, and so wastes a handshake after each loss.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 var (
@@ -106,6 +107,21 @@ func TestANodeThatMissesAHostSaysSoThroughANeighboursRestart(t *testing.T) {
 		}
 		if h.run(time.Second, one, one, one); h.nodes[0].For(nil).Missed != 0 {
 			t.Error("a mended link still counts")
+		}
+	}
+}
+
+// A host has sessions only with the leaders that it reaches, so no actor wakes in the shards of a node that hears no host.
+func TestEachNodeThatHearsNoHostHandsOverItsShards(t *testing.T) {
+	knownbug.Expect(t, "dead-host-link-passes-for-well", "hears no host, and keeps its shards")
+	h, one := new(hearing), []HeardHost{acmeHost}
+	h.run(10*time.Second, nil, one, one)
+	h.run(time.Minute, nil, nil, one)
+	nodes := []wire.Addr{wire.NodeAddr(0, 0), wire.NodeAddr(0, 1), wire.NodeAddr(0, 2)}
+	handsOver := WorstLinked(nodes, func(node wire.Addr) *wire.HeardHosts { return h.nodes[node.Index()].For(nil) })
+	for _, node := range nodes[:2] {
+		if node != handsOver {
+			t.Errorf("node %d hears no host, and keeps its shards", node.Index())
 		}
 	}
 }

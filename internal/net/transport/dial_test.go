@@ -10,6 +10,7 @@ import (
 
 	"berth.dev/berth/internal/net/pki/pkitest"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestKeepWaitsLongerForANodeThatIsShortOfCPU(t *testing.T) {
@@ -61,5 +62,19 @@ func TestKeepWaitsLongerForANodeThatIsSlowToGreet(t *testing.T) {
 	connected := false
 	if Keep(ctx, l.Addr().String(), ca.Client(), &wire.Hello{}, func(*Conn, *wire.Welcome) { connected = true; cancel() }); !connected {
 		t.Error("the dialler gave up on the greeting twice")
+	}
+}
+
+// Each link that is lost costs another handshake, which takes more of the time that the other links lack.
+func TestANewLinkStaysUpWhileItsNodeIsBusyWithOtherHandshakes(t *testing.T) {
+	knownbug.Expect(t, "redials-starve-handshakes", "the link did not stay up")
+	dialled := listen(t, func(c *Conn, _ *wire.Hello) {
+		sleep(t.Context(), wire.MaxFrameAge+greetTimeout) // its reader gets no turn
+		c.Send(request(1, 0))
+		_ = c.Run(ignore) // the dialler sees how it ends
+	}).dial(t)
+	heard := false
+	if err := dialled.Run(func(wire.Frame) { heard = true; dialled.Close() }); !heard {
+		t.Errorf("the link did not stay up: %v", err)
 	}
 }
