@@ -102,8 +102,10 @@ func await[T, S any](t *Task[S], step *host.Step) (value T, _ error) {
 	var rank int
 	done := make(chan *wire.Reply, 1)
 	step.Rank, step.Done = &rank, func(value []byte, err *wire.Error) { done <- &wire.Reply{Body: value, Error: err} }
-	step.Abandoned = t.tries.includeCaller()
-	t.shard.do(func(core *host.Shard, now time.Duration) { core.Step(now, t.run, step) })
+	t.shard.do(func(core *host.Shard, now time.Duration) {
+		step.Abandoned = t.tries.includeCaller() // under the lock, or its try could end in between
+		core.Step(now, t.run, step)
+	})
 	if len(done) > 0 {
 		t.failures.replayed.Add(1)
 	}

@@ -144,28 +144,39 @@ func TestAStepOutlastsACutWhateverItsCallIsTold(t *testing.T) {
 }
 
 func TestALoopThatRepeatsANameFailsThoughASiblingWasTriedAgain(t *testing.T) {
-	repeatANameBesideARetry(t, false)
+	synctest.Test(t, func(t *testing.T) { repeatANameBesideARetry(t, true, false) })
+}
+
+func TestALoopThatRepeatsANameFailsThoughItBeganBetweenASiblingsTries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { repeatANameBesideARetry(t, false, true) })
 }
 
 func TestALoopThatRepeatsANameFailsThoughASiblingIsBeingTriedAgain(t *testing.T) {
 	knownbug.Expect(t, "retry-frees-siblings-names", `completed "1 1"`)
-	repeatANameBesideARetry(t, true)
+	synctest.Test(t, func(t *testing.T) { repeatANameBesideARetry(t, true, true) })
 }
 
-func repeatANameBesideARetry(t *testing.T, lasts bool) {
+// The name is first taken during the sibling's first try, or else after that. The sibling fails once, or else keeps failing.
+func repeatANameBesideARetry(t *testing.T, duringTry, keepsFailing bool) {
 	h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
-		begun := make(chan struct{})
-		go actor.Step(t, "mail", func(s *actor.StepContext) (string, error) { //nolint:errcheck // only its retry matters
-			if s.Failures() == 0 {
-				close(begun)
-			}
-			if s.Failures() == 0 || lasts {
+		begun, taken := make(chan struct{}), make(chan struct{})
+		go func() {
+			_, _ = actor.Step(t, "mail", func(s *actor.StepContext) (string, error) {
+				if s.Failures() == 0 {
+					if close(begun); duringTry {
+						<-taken
+					}
+				} else if !keepsFailing {
+					return "sent", nil
+				}
 				return "", errors.New("busy")
-			}
-			return "sent", nil
-		})
-		<-begun
+			})
+		}()
+		if <-begun; !duringTry {
+			_ = t.Sleep("think", 300*time.Millisecond)
+		}
 		first, _ := actor.Step(t, "page", func(*actor.StepContext) (int, error) { return 1, nil })
+		close(taken)
 		_ = t.Sleep("pause", 2*time.Second)
 		second, err := actor.Step(t, "page", func(*actor.StepContext) (int, error) { return 2, nil })
 		return fmt.Sprint(first, second), err
@@ -174,4 +185,53 @@ func repeatANameBesideARetry(t *testing.T, lasts bool) {
 	if lines := actortest.State[logbook](a).Lines; len(lines) != 1 || !strings.HasPrefix(lines[0], "failed") {
 		t.Errorf("the task has %s", lines)
 	}
+}
+
+func TestATaskSleepsThoughTwoTriesGotOneFailure(t *testing.T) {
+	synctest.Test(t, giveTwoTriesOneFailure)
+}
+
+func giveTwoTriesOneFailure(t *testing.T) {
+	h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
+		_, _ = actor.WaitForEvent[int](t, "coupon", "never", time.Second)
+		_, _ = actor.Step(t, "order", func(s *actor.StepContext) (int, error) {
+			gift := func() { _, _ = actor.WaitForEvent[int](t, "gift", "never", 3*time.Second) }
+			if s.Failures() == 0 {
+				go gift()
+				return 0, errors.New("busy")
+			}
+			gift()
+			return 0, nil
+		})
+		return actor.WaitForEvent[string](t, "approval", "go", 0)
+	})
+	for range 10 {
+		h.Advance(time.Second)
+	}
+	if h.Advance(time.Hour); a.Awake() {
+		t.Error("the task only waits, and keeps its actor awake")
+	}
+}
+
+func TestARetryJoinsAsManyInnerStepsAsMayBeUnderWay(t *testing.T) {
+	synctest.Test(t, joinManyInnerSteps)
+}
+
+func joinManyInnerSteps(t *testing.T) {
+	h, a, _ := workerWith(t, func(t *job, _ string) (string, error) {
+		return actor.Step(t, "order", func(s *actor.StepContext) (string, error) {
+			var items errgroup.Group
+			for i := range 255 {
+				items.Go(func() error { return t.Sleep(fmt.Sprint("item ", i), 3*time.Second) })
+			}
+			if s.Failures() == 0 {
+				return "", errors.New("busy")
+			}
+			return "done", items.Wait()
+		})
+	})
+	for range 10 { // one would not wait again for a step that has blocked
+		h.Advance(time.Second)
+	}
+	wantLog(t, a, `completed "done"`)
 }

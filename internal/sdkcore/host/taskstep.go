@@ -48,8 +48,8 @@ type Step struct {
 	run     *TaskRun
 	saved   wire.StepRecord
 	try     *Try
-	triedAt int  // how many steps the run had begun at its last try, or 0
-	retried bool // it has freed names in this run
+	within  struct{ after, last int } // the places of the steps that were begun during its last try
+	retried bool                      // it has freed names in this run
 	waiting bool
 	wakeAt  uint64 // while it waits
 	asking  *outcalls
@@ -138,16 +138,21 @@ func (r *TaskRun) admit(st *Step) *wire.Error {
 		return wire.Errorf(wire.CodeBadRequest, "two steps are named %q: in a loop, put a number in the name", st.Name)
 	case !taken && len(r.names) == MaxSteps:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps: have its last transaction start another", MaxSteps)
-	case len(r.steps) == MaxStepsAtOnce:
+	case len(r.steps) == MaxStepsAtOnce && r.underWay(st.Name) < 0:
 		return wire.Errorf(wire.CodeTooLarge, "a task has at most %d steps under way", MaxStepsAtOnce)
 	}
 	return nil
 }
 
+// underWay returns where a step is in the run's steps, or -1.
+func (r *TaskRun) underWay(name string) int {
+	return slices.IndexFunc(r.steps, func(st *Step) bool { return st.Name == name })
+}
+
 // join gives a try the step that another try began inside it, if that is still under way, and reports whether it is.
 // Both get its outcome. One that got an error instead might undo a step that succeeds.
 func (r *TaskRun) join(st *Step) bool {
-	i := slices.IndexFunc(r.steps, func(other *Step) bool { return other.Name == st.Name })
+	i := r.underWay(st.Name)
 	if i < 0 {
 		return false
 	}
@@ -155,7 +160,9 @@ func (r *TaskRun) join(st *Step) bool {
 	earlier := begun.Done
 	begun.Done = func(value []byte, err *wire.Error) {
 		if begun.Rank != nil && st.Rank != nil {
-			*st.Rank = *begun.Rank
+			if *st.Rank = *begun.Rank; *st.Rank > 0 { // each claim owes its own TookFailure
+				r.heldFailures++
+			}
 		}
 		earlier(value, err)
 		st.Done(value, err)
@@ -218,17 +225,17 @@ func (st *Step) execute() {
 }
 
 // freeNames comes before a try. The last may have had steps inside it, which this one will reach again.
-// Its code may have begun some after it had failed.
 func (st *Step) freeNames() {
 	r := st.run
-	if st.retried = st.triedAt != 0; st.retried {
+	if st.within.last > st.within.after {
+		st.retried = true
 		for name, place := range r.names {
-			if place > st.triedAt {
+			if st.within.after < place && place <= st.within.last {
 				r.names[name] = freed
 			}
 		}
 	}
-	st.triedAt = r.begun
+	st.within.after = r.begun
 }
 
 // recordInTurn makes a transaction's result one of its own writes, so that both are saved or neither is.
@@ -272,7 +279,7 @@ func (st *Step) keep(value []byte) {
 
 func (st *Step) endTry() {
 	if try := st.try; try != nil {
-		st.try = nil
+		st.try, st.within.last = nil, st.run.begun
 		st.run.k.s.dropOutcalls(&try.calls)
 	}
 }

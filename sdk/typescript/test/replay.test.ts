@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { BerthError } from "../src/errors.js";
 import { actor, type TaskContext, TerminalError, taskEvent } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
+import { knownBug } from "./known-bug.js";
 
 const HOUR = 3_600_000;
 type Job = TaskContext<{ lines: string[] }>;
@@ -135,4 +136,75 @@ test("a loop that repeats a name fails, though a sibling has been tried again", 
   });
   await cluster.advance(HOUR);
   deepEqual([task()?.status, task()?.result], ["failed", undefined]);
+});
+
+test("a loop that repeats a name fails, though it began between a sibling's tries", async () => {
+  const { cluster, task } = await started((t) => {
+    const pages = async () => {
+      await t.sleep("think", 300);
+      const first = await t.step("page", () => 1);
+      await t.sleep("pause", 2000);
+      return [first, await t.step("page", () => 2)];
+    };
+    return Promise.all([t.step("mail", ({ failures }) => failures > 2 || Promise.reject(new Error("busy"))), pages()]);
+  });
+  await cluster.advance(HOUR);
+  deepEqual([task()?.status, task()?.result], ["failed", undefined]);
+});
+
+const depot = actor({ name: "worker", methods: { list: () => [] } });
+type Depot = typeof depot;
+
+/** An inner step calls through the context of a try that has failed, until the next try reaches it. */
+async function shipThroughAFailedTry(nextTryTakes: number) {
+  const { cluster, task } = await started((t) =>
+    t.step("order", async (s) => {
+      if (s.failures > 0) await t.sleep("think", nextTryTakes);
+      const ship = t
+        .sleep("charge", 500)
+        .then(() => t.step("ship", () => s.actor<Depot>("worker", "depot").call.list()));
+      await Promise.all([ship, s.failures > 0 || Promise.reject(new Error("busy"))]);
+    }),
+  );
+  await cluster.advance(HOUR);
+  equal(task()?.status, "completed");
+}
+
+test("an inner step outlasts the context of a try that has failed", () => shipThroughAFailedTry(60_000));
+
+knownBug("dead-try-fails-an-inner-step", /failed/, "an inner step outlasts that context for any time", () =>
+  shipThroughAFailedTry(600_000),
+);
+
+/** In its second try, a step takes the inner step "store" twice. */
+async function storeTwice(first: (t: Job, leftOver: () => Promise<number>) => Promise<number>) {
+  let leftOver = () => Promise.resolve(0);
+  const { cluster, task } = await started((t) =>
+    t.step("order", async ({ failures }) => {
+      if (failures > 0) return [await first(t, leftOver), await t.step("store", () => 2)];
+      leftOver = () => t.step("store", () => 2);
+      throw new Error("busy");
+    }),
+  );
+  await cluster.advance(HOUR);
+  return task()?.status;
+}
+
+test("a loop that repeats a name fails, though only a later try reaches it", async () => {
+  equal(await storeTwice((t) => t.step("store", () => 1)), "failed");
+});
+
+knownBug("queue-fails-a-retried-step", /failed/, "a queue may start a failed try's step during the next", async () => {
+  equal(await storeTwice((_, leftOver) => leftOver()), "completed");
+});
+
+test("a retry joins as many inner steps as may be under way", async () => {
+  const { cluster, task } = await started((t) =>
+    t.step("order", async ({ failures }) => {
+      const items = Array.from({ length: 255 }, (_, i) => t.sleep(`item ${i}`, 3000));
+      await Promise.all([...items, failures > 0 || Promise.reject(new Error("busy"))]);
+    }),
+  );
+  await cluster.advance(60_000);
+  equal(task()?.status, "completed");
 });

@@ -136,8 +136,8 @@ export class TaskRun implements Origin {
   }
 
   /** Comes before a step's try. The last may have had steps inside it, which this one will reach again. */
-  freeNames(after: number): void {
-    for (const [name, place] of this.#names) if (place > after) this.#names.set(name, FREED);
+  freeNames({ after, last }: Step["within"]): void {
+    for (const [name, place] of this.#names) if (after < place && place <= last) this.#names.set(name, FREED);
   }
 
   /** Voids the output of the steps that earlier runs left unfinished, before this one emits or ends. After a deploy it may never reach them. */
@@ -197,6 +197,7 @@ export class TaskRun implements Origin {
     if (place === FREED ? ![...this.steps].some((step) => step.retried) : place) return twoSteps(name);
     if (place === undefined && this.#names.size === MAX_STEPS)
       return new Failure("too_large", `a task has at most ${MAX_STEPS} steps: have its last transaction start another`);
+    if (place !== undefined && [...this.steps].some(({ spec }) => spec.name === name)) return undefined; // it only joins
     return tooLarge("a task's steps under way", this.steps.size + 1, MAX_STEPS_AT_ONCE);
   }
 }
@@ -230,6 +231,7 @@ export class Try {
     const { task } = step.run;
     step.run.deliver(() => {
       this.calls.end();
+      step.within.last = step.run.begun;
       if (outcome instanceof Failure) step.run.failedTries.add(this.calls);
       step.whenRoom(() => {
         const value = this.#refusal ?? outcome; // its output would have a gap
@@ -273,6 +275,8 @@ export class Step {
   calls: TaskCalls | undefined;
   /** It has freed names in this run. */
   retried = false;
+  /** The places of the steps that were begun during its last try. */
+  readonly within = { after: 0, last: 0 };
 
   readonly #task: ActorTask;
   readonly #tasks: Tasks;
@@ -280,8 +284,6 @@ export class Step {
   #saved = create(wire.StepRecordSchema);
   /** While it was asking after its task. */
   #nudged = false;
-  /** How many steps the run had begun at its last try, or 0. */
-  #triedAt = 0;
 
   constructor(
     readonly run: TaskRun,
@@ -414,9 +416,11 @@ export class Step {
     const key = this.#task.keyOf(spec.name);
     const work = TASK_VALUE + this.#task.id + this.#entry;
     if (!spec.transaction) {
-      this.retried = this.#triedAt > 0;
-      if (this.retried) run.freeNames(this.#triedAt);
-      this.#triedAt = run.begun;
+      if (this.within.last > this.within.after) {
+        this.retried = true;
+        run.freeNames(this.within);
+      }
+      this.within.after = run.begun;
       this.calls = new TaskCalls(this.#tasks, key, work);
       spec.run?.(new Try(this, this.calls, this.#saved.failures));
       return;

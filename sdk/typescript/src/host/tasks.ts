@@ -66,8 +66,9 @@ function launch(
     } catch (error) {
       if (!origin.over) log.error(`berth: ${origin.actor.key}: ${what} failed: ${inspect(error)}`);
       const failure = failureOf(error);
-      // A step is excused at first if what it called was out of reach.
-      return error instanceof BerthError && error.retryable ? new Failure("unavailable", failure.detail) : failure;
+      // A step is excused at first if what it called was out of reach, or it called through a try that is over.
+      const passes = error instanceof BerthError && (error.retryable || error.code === "aborted");
+      return passes ? new Failure("unavailable", failure.detail) : failure;
     }
   };
   const start = () =>
