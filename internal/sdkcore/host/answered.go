@@ -16,6 +16,9 @@ const maxKeptReply = 1 << 10
 // maxCallersReply is that for a handler which has called others. If one is on an older host, even a read's repeat needs the reply.
 const maxCallersReply = 16 << 10
 
+// maxCallersReplies is how many bytes of receipts an actor may have and still save such a reply. A wake loads them all.
+const maxCallersReplies = 32 << 20
+
 // Reads must not use up the room of writes. So a mark has its reply, and is left at all, only while so many percent of that are free.
 const roomForReplies, roomForMarks = 75, 50
 
@@ -90,7 +93,8 @@ func (s *Shard) markAnswer(c *Call, reply []byte, called bool) {
 		return
 	}
 	mark, without := answerMarks(c.Request.IdempotencyKey)
-	if len(reply) > maxKeptReply && !called || len(reply) > maxCallersReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
+	savesLong := called && a.size.Receipts < maxCallersReplies
+	if len(reply) > maxKeptReply && !savesLong || len(reply) > maxCallersReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
 		mark, reply, c.answerUnsaved = without, nil, true
 	}
 	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -140,6 +141,22 @@ func TestAReadThatHasCalledOthersSavesNoLargeReply(t *testing.T) {
 		if len(value) > 1<<10 {
 			t.Errorf("a read saves %d bytes under %q", len(value), key)
 		}
+	}
+}
+
+func TestReadsThatCallOthersDoNotFillTheirActor(t *testing.T) {
+	s, page := awakeStory(t), strings.Repeat("x", maxCallersReply)
+	for i := range 3 * maxCallersReplies / maxCallersReply / 2 {
+		m := s.request(strconv.Itoa(i))
+		m.KeepReceipt = true
+		s.hear(nodeA, m)
+		s.callWallet()
+		s.finish(page)
+		s.ack()
+		s.skip()
+	}
+	if s.save.ReceiptBytes > maxCallersReplies+1<<20 {
+		t.Errorf("a wake would load %d bytes", s.save.ReceiptBytes)
 	}
 }
 

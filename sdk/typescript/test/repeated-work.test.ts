@@ -439,3 +439,25 @@ test("a repeat of a call that changed nothing writes nothing, though room is sho
     ['"sold out"', '"sold out"'],
   );
 });
+
+test("reads that call others do not fill their actor", async () => {
+  const s = await Story.awake(
+    actor({
+      name: "job",
+      methods: {
+        page(c) {
+          c.actor<Wallet>("wallet", "a")
+            .call.charge(0)
+            .catch(() => {});
+          return "x".repeat(16_000);
+        },
+      },
+    }),
+  );
+  s.shard.host.receipts.left = 1e6;
+  for (let i = 1; i <= 2500; i++) {
+    await s.call("page", { keepReceipt: true, idempotencyKey: `k${i}` });
+    await s.saved(i);
+  }
+  equal(Number(s.saves.at(-1)?.receiptBytes) >> 20, 32);
+});

@@ -13,6 +13,8 @@ import { mayRecur } from "./renewal.js";
 export const MAX_KEPT_REPLY = 1024;
 /** That for a handler which has called others. If one is on an older host, even a read's repeat needs the reply. */
 const MAX_CALLERS_REPLY = 16 << 10;
+/** How many bytes of receipts an actor may have and still save such a reply. A wake loads them all. */
+const MAX_CALLERS_REPLIES = 32 << 20;
 
 /** Reads must not use up the room of writes. So a mark has its reply, and is left at all, only while so many percent of that are free. */
 const [ROOM_FOR_REPLIES, ROOM_FOR_MARKS] = [75, 50];
@@ -67,7 +69,8 @@ export function markAnswer(actor: Actor, call: Call, reply: Uint8Array): void {
   call.answerUnsaved = room < ROOM_FOR_MARKS || shard.quotas.shortOfRoom(actor.key);
   if (call.answerUnsaved) return;
   const mark = markOf(call.idempotencyKey);
-  const longest = room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : call.called ? MAX_CALLERS_REPLY : MAX_KEPT_REPLY;
+  const savesLong = call.called && (storage.receipts?.bytes ?? 0) < MAX_CALLERS_REPLIES;
+  const longest = room < ROOM_FOR_REPLIES ? LONGEST_KEPT_REPLY : savesLong ? MAX_CALLERS_REPLY : MAX_KEPT_REPLY;
   call.answerUnsaved = reply.length > longest;
   if (call.answerUnsaved) storage.addMark(call.request, toArray(markOf(mark)).toString());
   else storage.addMark(call.request, toArray(mark).toString(), reply);
