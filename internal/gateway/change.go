@@ -25,6 +25,7 @@ func (g *Gateway) change(r *request, b *wire.Binding) {
 	ask := &wire.Ask{
 		Seq: g.next(r), Op: r.Op, Key: r.Key, Id: b.Id, Home: r.home,
 		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.keepsToken(b), Deadline: int64(r.deadline),
+		LeftMs: uint32(max(0, (r.deadline - g.now).Milliseconds())),
 	}
 	r.acts, r.id, r.version = true, b.Id, b.Version
 	g.send(r, wire.LeaderAddr(b.Home), ask, ChangeTimeout)

@@ -19,11 +19,15 @@ type ask struct {
 	l       *Leader
 	from    wire.Addr
 	expires time.Duration
-	handed  bool // to the home, as a change
+	due     time.Duration // see home.Change
+	handed  bool          // to the home, as a change
 }
 
 func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	a := &ask{Ask: m, l: l, from: from, expires: l.t.Now + askLife}
+	if m.LeftMs != 0 {
+		a.due = l.t.Now + time.Duration(m.LeftMs)*time.Millisecond
+	}
 	if m.Deadline != 0 {
 		// The directory drops a query that has expired. So a request whose caller has given up creates, wakes and changes
 		// nothing, whether it waited on its way here or waits behind another change.
@@ -124,6 +128,9 @@ func (a *ask) route(r directory.Result) {
 		}
 		var route home.Route
 		route, r.Err = a.l.home.Wake(r.Binding, a.from)
+		if r.Err == nil && a.Starved {
+			a.l.home.GiveTurn(a.Key)
+		}
 		if r.Err != nil && a.Deadline != 0 {
 			r.Err = cmp.Or(a.l.home.Recovery.Outlasts(r.Binding, time.Duration(a.Deadline)), r.Err)
 		}
@@ -155,7 +162,7 @@ func (a *ask) change(r directory.Result) {
 			Done: func(generation uint64) {
 				a.l.t.Send(a.from, &wire.Answer{Seq: a.Seq, Binding: r.Binding, Generation: generation, Done: true})
 			},
-			Retry: a.resolve, Expires: a.expires,
+			Retry: a.resolve, Expires: a.expires, Due: a.due,
 		})
 	}
 }

@@ -176,6 +176,8 @@ type Request struct {
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
 	Throttled bool `protobuf:"varint,56,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	// Gateway to gateway: as in Ask.
+	Starved bool `protobuf:"varint,57,opt,name=starved,proto3" json:"starved,omitempty"`
 	// Of a call: the `sub` of the token that let it in. The node that checked the token sets it, whatever the caller said.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The token that let it in may not create actors. The node that checked the token sets it.
@@ -413,6 +415,13 @@ func (x *Request) GetResumed() bool {
 func (x *Request) GetThrottled() bool {
 	if x != nil {
 		return x.Throttled
+	}
+	return false
+}
+
+func (x *Request) GetStarved() bool {
+	if x != nil {
+		return x.Starved
 	}
 	return false
 }
@@ -1062,7 +1071,11 @@ type Ask struct {
 	// Of a create: the caller chose home. Otherwise it is only the gateway's own datacenter.
 	NamedHome bool `protobuf:"varint,170,opt,name=named_home,json=namedHome,proto3" json:"named_home,omitempty"`
 	// Of a call: it, or one that led to it, has an ID. See Family.
-	NamedCall     bool `protobuf:"varint,171,opt,name=named_call,json=namedCall,proto3" json:"named_call,omitempty"`
+	NamedCall bool `protobuf:"varint,171,opt,name=named_call,json=namedCall,proto3" json:"named_call,omitempty"`
+	// Of a call: it has missed its actor several times, so the next change should let it run first.
+	Starved bool `protobuf:"varint,57,opt,name=starved,proto3" json:"starved,omitempty"`
+	// Of a destroy, move or reschedule: how long its caller will still wait. Of those that meet, the one with least goes first.
+	LeftMs        uint32 `protobuf:"varint,58,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,6 +1271,20 @@ func (x *Ask) GetNamedCall() bool {
 	return false
 }
 
+func (x *Ask) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
+func (x *Ask) GetLeftMs() uint32 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if nobody is waiting for it. Then routes are out of date: those to the host, which has been declared dead, or else that to the binding's key.
@@ -1429,7 +1456,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x81\b\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x9b\b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1469,6 +1496,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"only_reads\x18- \x01(\bR\tonlyReads\x12\x18\n" +
 	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
 	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
+	"\astarved\x189 \x01(\bR\astarved\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
@@ -1531,7 +1559,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"datacenter\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\x06R\x06issuer\x12\x1b\n" +
 	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x06R\x06number\"\xa6\x05\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\"\xd9\x05\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1560,7 +1588,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"named_home\x18\xaa\x01 \x01(\bR\tnamedHome\x12\x1e\n" +
 	"\n" +
-	"named_call\x18\xab\x01 \x01(\bR\tnamedCall\"\xed\x03\n" +
+	"named_call\x18\xab\x01 \x01(\bR\tnamedCall\x12\x18\n" +
+	"\astarved\x189 \x01(\bR\astarved\x12\x17\n" +
+	"\aleft_ms\x18: \x01(\rR\x06leftMs\"\xed\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

@@ -49,6 +49,7 @@ func (m *Request) CloneVT() *Request {
 	r.OnlyReads = m.OnlyReads
 	r.Resumed = m.Resumed
 	r.Throttled = m.Throttled
+	r.Starved = m.Starved
 	r.Subject = m.Subject
 	r.CreateForbidden = m.CreateForbidden
 	r.Trace = m.Trace.CloneVT()
@@ -255,6 +256,8 @@ func (m *Ask) CloneVT() *Ask {
 	r.Ticket = m.Ticket.CloneVT()
 	r.NamedHome = m.NamedHome
 	r.NamedCall = m.NamedCall
+	r.Starved = m.Starved
+	r.LeftMs = m.LeftMs
 	if rhs := m.LastSave; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -414,6 +417,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Starved {
+		i--
+		if m.Starved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Throttled {
 		i--
@@ -1261,6 +1276,25 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.LeftMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Starved {
+		i--
+		if m.Starved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.LastSave) > 0 {
 		i -= len(m.LastSave)
 		copy(dAtA[i:], m.LastSave)
@@ -1624,6 +1658,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Throttled {
 		n += 3
 	}
+	if m.Starved {
+		n += 3
+	}
 	l = len(m.Subject)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1893,6 +1930,12 @@ func (m *Ask) SizeVT() (n int) {
 	l = len(m.LastSave)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Starved {
+		n += 3
+	}
+	if m.LeftMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftMs))
 	}
 	if m.Unreachable != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unreachable))
@@ -2663,6 +2706,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Throttled = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Starved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Starved = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
@@ -4453,6 +4516,45 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				m.LastSave = []byte{}
 			}
 			iNdEx = postIndex
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Starved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Starved = bool(v != 0)
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftMs", wireType)
+			}
+			m.LeftMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)

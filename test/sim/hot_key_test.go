@@ -6,11 +6,9 @@ import (
 
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestNothingFailsThoughOneKeyIsMovedManyTimesASecond(t *testing.T) {
-	knownbug.Expect(t, "hot-key-moves-fail", "with no fault, a .* failed")
 	for seed := range uint64(12) {
 		w := newWorld(growthSeeds+seed, nil)
 		p := &w.plan

@@ -27,6 +27,8 @@ type stage int
 
 const (
 	marking    stage = iota
+	probing          // see oncePathIsOpen
+	yielding         // see turn.go
 	precopying       // see precopy.go
 	stopping
 	copying
@@ -52,6 +54,8 @@ type Change struct {
 	Retry  func()
 	// Expires is when Retry is no longer worth calling, if the request waits behind another change.
 	Expires time.Duration
+	// Due is about when its caller gives up, or 0 if that is not known.
+	Due time.Duration
 }
 
 type change struct {
@@ -106,7 +110,8 @@ func (c *change) fail(err *wire.Error) {
 // Change starts a change to an actor whose next version is not in flight.
 func (h *Home) Change(request Change) {
 	key := request.Binding.Key
-	if c := h.changes[key]; c != nil {
+	c := h.changes[key]
+	if c != nil && !c.givesWayTo(request, h.t.Now) {
 		switch copies := c.stage == precopying; {
 		case copies && request.Op == wire.Op_DESTROY:
 			c.hold(request.Retry, request.Expires)
@@ -142,19 +147,24 @@ func (h *Home) Change(request Change) {
 		request.Failed(err)
 		return
 	}
-	c := &change{Change: request, within: h.t.StandbyOf(wire.NamespaceOf(key)).Within}
+	if c != nil {
+		c.giveWay(h, request)
+		return
+	}
+	c = &change{Change: request, within: h.t.StandbyOf(wire.NamespaceOf(key)).Within}
 	h.begin(c)
 	if c.Op == wire.Op_RESCHEDULE {
-		h.stop(c)
+		c.stopAfterTurn(h)
 		return
 	}
 	h.enter(c, marking)
 	h.dir.Mark(key, func() {
 		// A mark outlives a change that is rolled back while another version, such as a failover, is in flight.
 		if h.changes[key] == c {
+			c.stage = probing
 			c.oncePathIsOpen(h, func() {
 				if !beginPrecopy(h, c) {
-					h.stop(c)
+					c.stopAfterTurn(h)
 				}
 			})
 		}
@@ -288,8 +298,8 @@ func (h *Home) nudge(c *change) {
 	// No gateway counts these any more, so callers with short timeouts could fill the node for as long as the change lasts.
 	c.held = slices.DeleteFunc(c.held, func(r heldRequest) bool { return h.t.Now > r.expires })
 	switch c.stage {
-	case marking, committing, filling:
-	case stopping:
+	case marking, probing, committing, filling:
+	case yielding, stopping:
 		h.stop(c)
 	case precopying, copying:
 		h.resendPages(c)

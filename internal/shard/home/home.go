@@ -123,6 +123,7 @@ type actor struct {
 
 	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
 	creditFullAt time.Duration // when it will have all of fenceBurst again
+	turnEndsAt   time.Duration // see turn.go
 }
 
 // gatewaySet is some of this datacenter's nodes. Nodes share bits if there are many, so it may include others too.
