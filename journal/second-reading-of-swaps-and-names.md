@@ -71,5 +71,4 @@ With 120 shards in 4 GiB, three lists leave each 60 KiB. With 23, each has the t
 
 Of 83 fresh seeds with lazy actors and a tiny queue, all passed, and 81 timed a failover. One took 10.25 s, with a queue of 64 bytes, and the next slowest 9.25 s, with 4 KiB. With 64 KiB the slowest took 5.25 s.
 So an actor of 24 KiB can miss the 10 s at a window that a real cluster can have. That is inferred: no cluster with so many lists was run. The guarantees and the reference now state the limit.
-`TestASmallActorFailsOverInTimeWithTheSmallestWindow` is expected to fail. Its round trips are short, so its actor has 512 KiB.
-A floor for each sender might remove it, and has not been tried. The comments in `test/sim/tiny_queue.go` and on `leastRealQueue` still say that no sender has less.
+[Each sender has since been given a floor](bugs/lists-shrink-the-window.md).

@@ -9,6 +9,7 @@ import (
 
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster/quorum"
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 // number, so that a cut takes no more of a node's memory with 120 of them than with 12. A sender may take as much again for
 // its list of actors, and again for the states that it is reading from the store.
 func (n *node) standbyQueueBytes() int {
-	return min(max(int(n.memory.Standby)/3/n.mostShardsLed(), 64<<10), 16<<20)
+	return min(max(int(n.memory.Standby)/3/n.mostShardsLed(), standby.LeastQueueBytes), 16<<20)
 }
 
 // lagBounds are in seconds. They are closest below the one second within which a write should be copied.

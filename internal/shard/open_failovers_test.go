@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
 )
@@ -47,7 +48,6 @@ func (s *failoverStage) wantCopiedWithin(limit time.Duration) {
 
 // The window is that of 120 shards in 4 GiB.
 func TestALargeActorsReplicatedCallsOutlastItsStandby(t *testing.T) {
-	knownbug.Expect(t, "lost-standby-fails-replicated-calls", "it could answer only after")
 	s := newFailoverStage(t)
 	s.grow(32<<20, 180<<10)
 	s.cut[s.standbyOf(dcA)] = true
@@ -55,11 +55,30 @@ func TestALargeActorsReplicatedCallsOutlastItsStandby(t *testing.T) {
 	s.wantCopiedWithin(10 * time.Second)
 }
 
-// The window is that of a sender which shares a small queue with those of other lists.
-func TestASmallActorFailsOverInTimeWithTheSmallestWindow(t *testing.T) {
-	knownbug.Expect(t, "lists-shrink-the-window", "it could answer only after")
+// The window is the least that a node gives a shard.
+func TestALargeActorsReplicatedCallsOutlastItsStandbyWithLittleMemory(t *testing.T) {
+	knownbug.Expect(t, "lost-standby-fails-replicated-calls", "it could answer only after")
 	s := newFailoverStage(t)
-	s.grow(512<<10, 4<<10)
+	s.grow(48<<20, standby.LeastQueueBytes/2)
+	s.cut[s.standbyOf(dcA)] = true
+	s.put("two")
+	s.wantCopiedWithin(10 * time.Second)
+}
+
+// If four lists shared half of the least queue, each would have a window of 4 KiB.
+func TestASmallActorFailsOverInTimeBesideOtherLists(t *testing.T) {
+	s := newFailoverStage(t)
+	var records []*wire.Namespace
+	for name, within := range map[string]uint32{"default": 0b11111, "a": 0b01111, "b": 0b10111, "c": 0b11011} {
+		records = append(records, &wire.Namespace{
+			Name: name, Standby: wire.StandbyOn, StandbyVersion: s.standbyVersion, Datacenters: within, DatacentersVersion: 5,
+		})
+	}
+	for dc := range s.leaders {
+		s.standby[dc] = wire.NewStandbySettings(records...)
+	}
+	s.run(5 * time.Second)
+	s.grow(512<<10, standby.LeastQueueBytes/2)
 	s.cut[dcA] = true
 	s.wantCopiedWithin(10 * time.Second)
 }

@@ -15,7 +15,7 @@ const standbySeeds = 1 << 58
 // switchSeeds is the bit of a seed with standbySeeds whose standby is turned off and on, even if its kinds are replicated or fail over.
 const switchSeeds = 1 << 30
 
-// leastRealQueue is the smallest queue that a node gives a shard. Its senders, one for each list of datacenters, share that.
+// leastRealQueue is the smallest queue that a node gives a shard, or any of its senders.
 const leastRealQueue = 64 << 10
 
 // standbyPlan is the part of a plan that only those seeds have.
