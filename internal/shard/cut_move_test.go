@@ -36,6 +36,29 @@ func TestAnActorServesInACutThatComesBeforeItsMoveIsProposed(t *testing.T) {
 	cutAMove(t, func(_ *backupStage, m wire.Message) bool { _, copied := m.(*wire.Copied); return copied })
 }
 
+// The home and the target are cut off together, so the copy goes through.
+func TestAnActorServesInACutThatComesWhileItIsSlowToStop(t *testing.T) {
+	for _, op := range []wire.Op{wire.Op_DESTROY, wire.Op_MOVE} {
+		s := newStageWithoutFailover(t)
+		h := s.call(dcA)
+		s.write(h, 1, 1)
+		s.run(5 * time.Second)
+		h.deaf = true
+		s.askAtA(&wire.Ask{Op: op, Key: savedKey, Version: 1, Home: dcB, Token: 7})
+		s.run(500 * time.Millisecond)
+		s.drops = func(f wire.Frame) bool { return (f.From.DC() <= dcB) != (f.To.DC() <= dcB) }
+		s.run(1500 * time.Millisecond)
+		h.deaf = false
+		s.run(5 * time.Second)
+		answered := false
+		s.onAnswer = func(m wire.Message) { answered = answered || m.(*wire.Answer).Host != 0 }
+		s.askAtA(&wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey})
+		if s.run(time.Second); !answered {
+			t.Errorf("after a %v, the actor does not answer at its home", op)
+		}
+	}
+}
+
 func TestAnActorServesInACutThatComesAsItsMoveIsProposed(t *testing.T) {
 	knownbug.Expect(t, "cut-off-home-stops", "answers on neither side")
 	cutAMove(t, func(s *backupStage, _ wire.Message) bool { return s.leaders[dcA].dir.InFlight(savedKey) })

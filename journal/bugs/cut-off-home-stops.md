@@ -1,6 +1,6 @@
 # A cut during a move leaves its actor stopped until the heal
 
-**Open.**
+**Fixed in part.** What is left of moves and destroys cannot be avoided.
 
 ## How it showed
 
@@ -10,14 +10,27 @@ An outside check of clients' records found it, and it was a known issue. Twelve 
 
 A home proposes the move of a stopped actor, and may not run it again until it knows the decision.
 
-## Why it stays open
+It also proposed without looking whether it still heard a majority. The mark shows one, but then comes a stop that may wait seconds for a handler or a hook, or a copy that takes minutes.
+A cut in all that time left a destroyed actor stopped, and a moved one too if its target was on the same side.
 
-Before the proposal the home gives the move up, and serves the actor again. Once the claim has left, two runs look the same to the home. In one the cut took the claim.
-In the other it took only the answers, and a majority has decided the move, whose new home is answering writes. A home that resumed in the first would resume in the second, and there would be two copies.
-The majority cannot help in the first run, since it has not heard that the actor is stopped for good.
+## The fix
 
-That leaves the two commits between the proposal and the claim's leaving. But the home has just heard from the target, so it cannot know of a cut by then. Another round trip before the claim would only move the moment at which a cut does this.
+A home gives a change up, and serves the actor again, unless it has heard from a majority in the last 1.25 s. They renew twice a second. Nothing has been proposed then, so this is an ordinary rollback.
 
-## The test
+It costs a retry if a majority is silent for that long without a cut. A destroy's hook may then run twice, as after any rollback.
 
-`TestAnActorServesInACutThatComesAsItsMoveIsProposed`, in `internal/shard`, is expected to fail. `TestAnActorServesInACutThatComesBeforeItsMoveIsProposed` passes.
+## Why the rest stays
+
+Take any design in which a move ends with the new home serving, and neither side ever serves beside the other. Number the messages that cross the line of the cut during one move, in their order of delivery, and let run *k* be the one whose lasting cut comes after *k* of them.
+In run 0 only the old home can serve, and in the last run only the other side. Runs *k* and *k* + 1 differ by one delivery, so the side that sent it sees the same in both, for ever, and does the same.
+If exactly one side served in every run, the receiver would do the same in both too, and the last run would be like the first. So in some run neither serves. A destroy is alike, with the key's next actor on the other side.
+
+Here that message is the claim: a lost claim and a lost answer look the same to the home. Another round trip before it would pass the test below, and only make another moment the bad one.
+Nor may a later leader drop a saved intent: `ProposeMove` says why.
+
+A cut in the last 1.25 s before the proposal still stops the actor, as does one in which the home hears and is not heard. Marking again after a slow stop would shorten that to a trip.
+It was not built, since the claim would wait that round trip after its target's life and lease had been checked.
+
+## The tests
+
+In `internal/shard`, `TestAnActorServesInACutThatComesBeforeItsMoveIsProposed` and `TestAnActorServesInACutThatComesWhileItIsSlowToStop` pass. `TestAnActorServesInACutThatComesAsItsMoveIsProposed` is expected to fail.

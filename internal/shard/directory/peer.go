@@ -87,6 +87,12 @@ func (d *Directory) HeardEveryone() bool {
 	return d.peersThat(func(p *peer) bool { return !d.lost(p) && (p.heardAt == 0 || d.t.Now-p.heardAt >= silence/2) }) == 0
 }
 
+// HeardMajorityLately is stricter than NeedMajority: it is false once a majority has missed two renewals.
+func (d *Directory) HeardMajorityLately() bool {
+	lately := func(p *peer) bool { return d.hears(p) && d.t.Now-p.heardAt < silence/2 }
+	return d.consensus.Voters.Quorum(d.peersThat(lately).With(d.t.DC()))
+}
+
 // silent returns the datacenters that are not lost, and have not been heard to serve of late. Unlike Hears, it assumes nothing.
 func (d *Directory) silent() quorum.Set {
 	return d.peersThat(func(p *peer) bool { return !d.lost(p) && d.t.Now-p.heardAt >= silence })

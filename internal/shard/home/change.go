@@ -426,6 +426,12 @@ func (h *Home) propose(c *change, successor *wire.Binding) {
 		h.finish(c, nil)
 		return
 	}
+	// A cut may have come since the mark, while the actor stopped or was copied. A proposal would keep it stopped until the heal.
+	if !h.dir.HeardMajorityLately() {
+		h.t.Note("gave up a change that a cut had caught")
+		c.giveUpMove(h, wire.Errorf(wire.CodeUnavailable, "the actor's home has stopped hearing from a majority of the datacenters"))
+		return
+	}
 	successor.Token = c.Token
 	if successor.Home != c.Binding.Home {
 		h.dir.ProposeMove(successor)
