@@ -12,7 +12,7 @@ import (
 // maxScrub bounds what a scrub that cannot end costs the node's callers. The next question begins another.
 const maxScrub = time.Hour
 
-// scrubber rids the node's files of deleted namespaces. Several share one scrub if they are asked for before it begins.
+// scrubber rids the node's files of namespaces that are deleted, or have left its datacenter. Several share one scrub if they are asked for before it begins.
 // It forgets them when the node stops, which costs only another scrub.
 type scrubber struct {
 	asked chan struct{}

@@ -17,6 +17,8 @@ A change waits for only one such turn, so calls cannot starve it. A call that is
 | Keep an actor for the longest round trip after each change | It would work, but slows every evacuation and failover that follows a change. |
 | Never close the socket | Its messages would wait all the same, and the client would not know. |
 
+With the first test's load, on a busy machine, no socket closed in four runs without the fix or three with it. Of about 2,400 calls, 200 and 84 failed in the two that were counted without it, and 35 and 30 with it. That load changes some keys faster than they can be.
+
 **Cost.** Two optional fields, and up to 500 ms for a change that follows a starved call. A replicated actor that takes longer than that to be copied after a move can still miss a turn.
 
 **Tests.** `TestAStarvedCallRunsBeforeTheNextChangeAndDelaysThatOnlyOnce`, in `internal/shard`, and `starved_test.go` in `internal/gateway`.

@@ -183,7 +183,6 @@ func TestAListOfDatacentersFailsUntilItIsMet(t *testing.T) {
 
 func TestStateLeavesTheFilesOutsideAList(t *testing.T) {
 	soak(t)
-	knownBug(t, "moved-state-stays-in-files", "still in the files of us-east")
 	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, Standby: new(true)})
 	for _, dc := range []string{usEast, euWest, apNortheast} {
 		w.host(dc, dossier)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -38,6 +39,14 @@ func (t *Term) loadResidencies() {
 
 // Residency returns the list that the shard has saved for a namespace, or nil. The caller must not change it.
 func (t *Term) Residency(namespace string) *wire.Residency { return t.settings.saved[namespace] }
+
+// StoredResidency is Residency for any replica. The result is empty if that has none.
+func StoredResidency(replica kv.Reader, namespace string) *wire.Residency {
+	value, _ := replica.Get(append([]byte{byte(Progress)}, residencyPrefix+namespace...))
+	r := new(wire.Residency)
+	Decode(value, r)
+	return r
+}
 
 // Residencies lists the namespaces that have a Residency.
 func (t *Term) Residencies() []string { return slices.Sorted(maps.Keys(t.settings.saved)) }
