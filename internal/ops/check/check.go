@@ -50,6 +50,7 @@ func check(h *History, timeout time.Duration) Result {
 	for _, v := range world.sharedIDs(uses) {
 		result.addViolation(v)
 	}
+	slices.SortFunc(result.All, compareViolations)
 	slices.Sort(result.Inconclusive)
 	return result
 }
@@ -158,7 +159,8 @@ func (w *world) sharedIDs(uses []use) []Violation {
 	var found []Violation
 	for same := range runs(uses, func(a, b use) bool { return a.id == b.id }) {
 		for _, u := range same[1:] {
-			v := Violation{Promise: P1, Key: u.key, Summary: fmt.Sprintf("actor %v belongs to two keys", u.id), at: u.at}
+			const kind = "actor %v belongs to two keys"
+			v := Violation{Promise: P1, Key: u.key, Kind: verbs.Replace(kind), Summary: fmt.Sprintf(kind, u.id), at: u.at}
 			for _, u := range []use{same[0], u} {
 				v.Story = append(v.Story, fmt.Sprintf("%s  first answered for key %d", interval(u.at, u.at), u.key))
 			}

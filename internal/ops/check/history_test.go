@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"reflect"
 	"sync"
 	"testing"
@@ -88,7 +89,19 @@ func TestReportKeepsTheEarliestExamples(t *testing.T) {
 		s = s.and(do(float64(20-k), GetOrCreate, 0).key(k))
 	}
 	r := Check(s.history())
-	if r.Violations != 20 || len(r.Examples) != examplesPerPromise || r.Examples[0].Key != 19 || r.Examples[2].Key != 17 {
+	if r.Violations != 20 || len(r.Examples) != examplesPerKind || r.Examples[0].Key != 19 || r.Examples[2].Key != 17 {
+		t.Error(r)
+	}
+}
+
+func TestReportListsEveryViolationAndTellsEachKind(t *testing.T) {
+	s := script{do(30, GetOrCreate, a).with(Created).key(20), do(31, GetOrCreate, a).with(Created).key(21)}
+	for k := range Key(20) {
+		s = s.and(do(float64(20-k), GetOrCreate, 0).key(k))
+	}
+	r := Check(s.history())
+	want := map[string]int{"P1: a _ succeeded without naming an actor": 20, "P1: actor _ belongs to two keys": 1}
+	if !maps.Equal(r.ByKind, want) || len(r.All) != 21 || r.All[0].Key != 19 || len(r.Examples) != examplesPerKind+1 {
 		t.Error(r)
 	}
 }

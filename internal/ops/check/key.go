@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 )
 
 // key is all that the record says of one key, and what the checkers have found wrong with it.
@@ -43,6 +44,7 @@ func (g generation) last() *Op { return g.ops[len(g.ops)-1] }
 // finding is a violation before it is told.
 type finding struct {
 	promise  Promise
+	kind     string // the summary, without its particulars
 	summary  string
 	evidence []*Op
 }
@@ -97,8 +99,14 @@ func generationsOf(ops []*Op) []generation {
 
 // violate notes a broken promise. One proof for a key is enough.
 func (k *key) violate(p Promise, evidence []*Op, format string, args ...any) {
-	if !slices.ContainsFunc(k.findings, func(f finding) bool { return f.promise == p }) {
-		k.findings = append(k.findings, finding{p, fmt.Sprintf(format, args...), evidence})
+	k.find(finding{p, verbs.Replace(format), fmt.Sprintf(format, args...), evidence})
+}
+
+var verbs = strings.NewReplacer("%v", "_", "%s", "_", "%d", "_")
+
+func (k *key) find(next finding) {
+	if !slices.ContainsFunc(k.findings, func(f finding) bool { return f.promise == next.promise }) {
+		k.findings = append(k.findings, next)
 	}
 }
 

@@ -1,5 +1,7 @@
 package check
 
+import "fmt"
+
 // Saved means that later answers agree with earlier ones, which is what the other checkers look at, up to
 // and including the final sweep. So P2 and P7 are broken when one of their proofs has such a fault in its midst.
 
@@ -18,7 +20,8 @@ func (k *key) blame(p Promise, covers func(*Fault) bool) {
 		from, to := found.span()
 		for i := range k.faults {
 			if f := &k.faults[i]; covers(f) && f.during(from, to, healing) && found.promise != P2 {
-				k.violate(p, found.evidence, "across a %s: %s", f.Kind, found.summary)
+				across := fmt.Sprintf("across a %s: ", f.Kind)
+				k.find(finding{p, across + found.kind, across + found.summary, found.evidence})
 			}
 		}
 	}

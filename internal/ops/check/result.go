@@ -48,7 +48,11 @@ type Result struct {
 	// Violations counts a promise once for each key that broke it.
 	Violations int             `json:"violations"`
 	ByPromise  map[Promise]int `json:"by_promise"`
-	// Examples tells the earliest few violations of each promise.
+	// ByKind counts them by promise and Violation.Kind.
+	ByKind map[string]int `json:"by_kind,omitempty"`
+	// All has every violation, in the order of Examples, with no story.
+	All []Violation `json:"all,omitempty"`
+	// Examples tells the earliest few violations of each kind.
 	Examples []Violation `json:"examples,omitempty"`
 	// Inconclusive lists the keys on which the search for a linearization ran out of time.
 	Inconclusive []Key    `json:"inconclusive,omitempty"`
@@ -71,8 +75,9 @@ func (f Failures) Unverified() int { return f.Reasons[string(inSweep)] }
 type Violation struct {
 	Promise Promise  `json:"promise"`
 	Key     Key      `json:"key"`
+	Kind    string   `json:"kind"` // the summary, without its particulars
 	Summary string   `json:"summary"`
-	Story   []string `json:"story"` // the operations and faults involved, one a line, in order of time
+	Story   []string `json:"story,omitempty"` // the operations and faults involved, one a line, in order of time
 
 	at time.Duration // when it came to light
 }
@@ -99,6 +104,9 @@ func (r Result) String() string {
 		}
 		lines = append(lines, fmt.Sprintf("  %s %-40s %s", p, p.Title(), verdict))
 	}
+	for _, kind := range slices.Sorted(maps.Keys(r.ByKind)) {
+		lines = append(lines, fmt.Sprintf("  %9d %s", r.ByKind[kind], kind))
+	}
 	f := r.Failures
 	lines = append(lines, fmt.Sprintf("failures: %d excused, %d unexcused, %d forbidden", f.Excused, f.Unexcused, f.Forbidden))
 	for _, reason := range slices.Sorted(maps.Keys(f.Reasons)) {
@@ -110,37 +118,48 @@ func (r Result) String() string {
 	return strings.Join(lines, "\n") + "\n"
 }
 
-// examplesPerPromise keeps the report readable when one bug breaks a million keys.
-const examplesPerPromise = 3
+// examplesPerKind keeps the report readable when one bug breaks a million keys.
+const examplesPerKind = 3
 
 func newResult() Result {
-	return Result{ByPromise: map[Promise]int{}, Failures: Failures{Reasons: map[string]int{}}}
+	return Result{ByPromise: map[Promise]int{}, ByKind: map[string]int{}, Failures: Failures{Reasons: map[string]int{}}}
 }
 
 func (r *Result) addViolation(v Violation) {
+	r.addExample(v)
+	r.count(v)
+}
+
+func (r *Result) count(v Violation) {
 	r.Violations++
 	r.ByPromise[v.Promise]++
-	r.addExample(v)
+	r.ByKind[fmt.Sprint(v.Promise, ": ", v.Kind)]++
+	v.Story = nil
+	r.All = append(r.All, v)
+}
+
+func compareViolations(a, b Violation) int {
+	return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.at, b.at), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Summary, b.Summary))
 }
 
 func (r *Result) addExample(v Violation) {
 	r.Examples = append(r.Examples, v)
-	slices.SortFunc(r.Examples, func(a, b Violation) int {
-		return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.at, b.at),
-			cmp.Compare(a.Key, b.Key), cmp.Compare(a.Summary, b.Summary))
+	slices.SortFunc(r.Examples, compareViolations)
+	alike := 0
+	r.Examples = slices.DeleteFunc(r.Examples, func(e Violation) bool {
+		if e.Promise != v.Promise || e.Kind != v.Kind {
+			return false
+		}
+		alike++
+		return alike > examplesPerKind
 	})
-	extra := examplesPerPromise + slices.IndexFunc(r.Examples, func(e Violation) bool { return e.Promise == v.Promise })
-	if extra < len(r.Examples) && r.Examples[extra].Promise == v.Promise {
-		r.Examples = slices.Delete(r.Examples, extra, extra+1)
-	}
 }
 
 func (r *Result) merge(o Result) {
 	r.Ops += o.Ops
 	r.Keys += o.Keys
-	r.Violations += o.Violations
-	for p, n := range o.ByPromise {
-		r.ByPromise[p] += n
+	for _, v := range o.All {
+		r.count(v)
 	}
 	for _, v := range o.Examples {
 		r.addExample(v)

@@ -44,7 +44,7 @@ func (k *key) tell(f finding) Violation {
 	}
 	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.from, b.from) })
 
-	v := Violation{Promise: f.promise, Key: k.key, Summary: f.summary, at: to}
+	v := Violation{Promise: f.promise, Key: k.key, Kind: f.kind, Summary: f.summary, at: to}
 	for _, l := range lines {
 		v.Story = append(v.Story, interval(l.from, l.to)+"  "+l.text)
 	}
