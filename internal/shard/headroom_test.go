@@ -66,6 +66,29 @@ func TestALeaderThatIsShortOfCoresBeginsWithFewAdoptions(t *testing.T) {
 	}
 }
 
+func TestOtherOrphansDoNotKeepOneThatFailsOverWaiting(t *testing.T) {
+	s := newFailoverStage(t)
+	caller := s.anyBut(dcA, s.standbyOf(dcA))
+	s.destroyDatacenter(dcA, prologue)
+	s.run(receiptsExpire)
+	l := s.leaders[caller]
+	for i := range 2000 {
+		l.home.Recovery.MayAdopt(fmt.Sprint("default/local/", i))
+	}
+	admitted := 0
+	for i := range 2000 {
+		if l.home.Recovery.MayAdopt(fmt.Sprint(kind, "a", i)) {
+			admitted++
+		}
+	}
+	if admitted < 32 || admitted > 200 {
+		t.Errorf("%d actors that fail over were adopted beside a flood of others", admitted)
+	}
+	if l.home.Recovery.MayAdopt("default/local/late") {
+		t.Error("the others have gained places too")
+	}
+}
+
 func TestTheSweepWaitsWhileWritesQueue(t *testing.T) {
 	const orphans = 40
 	s := newCopiedStage(t, 0)

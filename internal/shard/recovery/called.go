@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"maps"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -14,16 +13,17 @@ const calledWindow, calledQueueing = 128, 200 * time.Millisecond
 
 // MayAdopt implements directory.AdoptionLimit.
 func (r *Recoverer) MayAdopt(key string) bool {
-	limit := int(r.headroom.limit)
-	if r.dir.Failover.Home.FailsOver(wire.KindOf(key)) {
-		limit += failoverPlaces
+	limit, ahead := int(r.headroom.limit), len(r.called.begun)
+	failsOver := r.dir.Failover.Home.FailsOver(wire.KindOf(key))
+	if failsOver { // it has been promised a time, and would otherwise wait for as long as a declaration's orphans are called
+		limit, ahead = limit+failoverPlaces, r.called.failingOver
 	}
 	// Half is always for callers. The sweep keeps its places while it fetches, which may take minutes.
-	crowded := r.underWay() >= limit && len(r.called.begun) >= limit/2
-	if _, begun := r.called.begun[key]; !begun && (r.called.full() || crowded) {
+	crowded := ahead+len(r.sweep.begun) >= limit && ahead >= limit/2
+	if _, begun := r.called.begun[key]; !begun && (ahead >= r.called.size || crowded) {
 		return false
 	}
-	r.called.begun[key] = work{r.t.Now, true}
+	r.called.begin(key, work{since: r.t.Now, orphan: true, failsOver: failsOver})
 	return true
 }
 
@@ -45,7 +45,11 @@ func (r *Recoverer) watchLoad() {
 
 // expireCalled frees the places of adoptions that have hung, and of recoveries that wait for a datacenter.
 func (r *Recoverer) expireCalled() {
-	maps.DeleteFunc(r.called.begun, func(_ string, w work) bool { return r.t.Now-w.since > adoptionTimeout })
+	for key, w := range r.called.begun {
+		if r.t.Now-w.since > adoptionTimeout {
+			r.called.ended(key)
+		}
+	}
 }
 
 // ended makes room in the window that began the work on an actor, if one did.

@@ -378,13 +378,13 @@ func (s *sweep) take(key string) {
 	case !takesBack && r.dir.Orphan(b) && !setting.On && (!r.dir.Holds().Orphan(b) || !r.Holder.HasCopy(key)): // it waits for its home, or for a restore
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
-		s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{r.t.Now, true}, r.t.Now, r.t.Now
+		s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{since: r.t.Now, orphan: true}, r.t.Now, r.t.Now
 		r.dir.Resolve(&directory.Query{
 			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,
 			Done: func(directory.Result) { s.failAdoption(b.Key) }, // OnBinding has come first if it succeeded
 		})
 	case r.dir.Owns(b) && r.Awaits(b):
-		s.begun[b.Key], s.tookAt = work{r.t.Now, false}, r.t.Now
+		s.begun[b.Key], s.tookAt = work{since: r.t.Now}, r.t.Now
 		r.begin(b)
 	case r.dir.Owns(b) && r.home.Changing(b.Key) && r.unrecovered(b):
 		s.missed() // the change may fail
