@@ -21,3 +21,5 @@ With commits of 0.4 s it lost its lease within 3 s. It now takes them as it does
 In the same setup a leader of us-west took over 3 s to begin serving after a handover, and its hosts' leases lapsed. That was not looked into, and a silence so long can cause a failover too.
 
 **Tests.** `TestAFloodOfClaimsCostsNoLease`, with the mutant `leases_wait_behind_claims`, `TestAHomeWhoseStoreIsFarBehindKeepsItsLease`, and `TestAFailoverIsLoggedOnceWithItsReason`.
+
+`TestSlowCommitsAloneCauseNoFailover`, in which each of a home's commits takes 3 s, is expected to fail. No fix was built. The others could wait longer for a home that is heard, but its actors stop meanwhile, and a home whose disks have stalled for good would then miss the ten seconds.
