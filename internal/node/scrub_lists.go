@@ -32,6 +32,9 @@ func (n *node) scrubOutsideLists(ctx context.Context, dir string) {
 			return
 		case <-tick:
 		}
+		if space := n.store.OwnSpace(); space.RefusesGrowth() { // the reserve is for the compactions that free room
+			continue
+		}
 		changed := false
 		for _, record := range n.namespaces.Live() {
 			name, version := record.Name, record.DatacentersVersion

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // leaveRoom says how much a datacenter's disks have free above their reserve.
@@ -287,5 +288,74 @@ func TestABusyShardsCopiesDoNotGatherUntilTheTick(t *testing.T) {
 		if len(m.Deltas) > 8 {
 			t.Fatalf("%d of 20 Saves went in one frame", len(m.Deltas))
 		}
+	}
+}
+
+// leaveCopiesRoom leaves every datacenter but the first so much room above its reserve, in halves of that.
+func (s *senderStage) leaveCopiesRoom(halves int64) {
+	for _, l := range s.leaders[1:] {
+		space := &wire.Space{Node: "n", Reserve: 400 << 20, GrowRoom: halves * 200 << 20, WriteRoom: (halves + 1) * 200 << 20}
+		l.t.Space = func() *wire.Space { return space }
+	}
+}
+
+func TestAnAwaitedWriteIsCopiedThoughEveryDatacenterIsShortOfRoom(t *testing.T) {
+	s := newSenderStage(t)
+	small, large, unawaited := s.newSaver("small"), s.newSaver("large"), s.newSaver("unawaited")
+	s.leaveCopiesRoom(5)
+	s.run(time.Second)
+	s.put(small, entry("u", "1"))
+	s.fill(large, 8)
+	s.fill(unawaited, 8)
+	for _, w := range []*saver{small, large} {
+		if _, _, ok := s.await(w); !ok {
+			t.Fatal("a wait has failed")
+		}
+	}
+	if s.run(5 * time.Second); s.leaders[0].sender.Report().Queued == 0 {
+		t.Error("a write that nobody waits for has taken room too")
+	}
+}
+
+func TestAWriteThatNoDatacenterHasRoomForFailsSoonAndBlocksNoDestroy(t *testing.T) {
+	s := newSenderStage(t)
+	w := s.newSaver("a")
+	s.put(w, entry("u", "1"))
+	s.run(time.Second)
+	s.leaveCopiesRoom(1)
+	s.run(time.Second)
+	s.put(w, entry("u", "2"))
+	if _, _, ok := s.await(w); !ok {
+		t.Fatal("an overwrite was not copied")
+	}
+	w.size += 5
+	s.put(w, entry("u", "longer"))
+	began := s.now
+	if _, _, ok := s.await(w); ok || s.now-began > 3*time.Second || !s.leaders[0].sender.LacksRoom(w.state.Key) {
+		t.Fatalf("after %v, a write that grows its actor is copied: %v", s.now-began, ok)
+	}
+	s.leaders[0].dir.Mark(w.state.Key, func() {})
+	s.run(time.Second)
+	if _, _, ok := s.await(w); !ok {
+		t.Error("its hook for a destroy could never run")
+	}
+}
+
+func TestAReplicatedActorIsReadAfterAWriteThatNoDatacenterHadRoomFor(t *testing.T) {
+	knownbug.Expect(t, "full-standbys-wedge-replicated-actors", "no other datacenter has disk space")
+	s := newSenderStage(t)
+	for _, h := range s.hosts {
+		s.deploy(h, 0)
+		h.replicated = true
+	}
+	s.run(2 * time.Second)
+	w := s.newSaver("a")
+	s.leaveCopiesRoom(1)
+	s.run(time.Second)
+	s.fill(w, 1)
+	s.await(w)
+	s.stop(w)
+	if err := s.tryCall(0, w.state.Key).Error; err != nil {
+		t.Error(err)
 	}
 }

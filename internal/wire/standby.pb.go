@@ -107,6 +107,8 @@ type Deltas struct {
 	FirstLife uint32 `protobuf:"varint,7,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// A caller waits for the answer.
 	Awaited bool `protobuf:"varint,8,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Callers wait for all of its deltas that write, the holder has said that it has no room, and no other datacenter takes them.
+	LastResort bool `protobuf:"varint,57,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// The datacenters of all its namespaces, as in Namespace. No other may relay it.
 	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -195,6 +197,13 @@ func (x *Deltas) GetFirstLife() uint32 {
 func (x *Deltas) GetAwaited() bool {
 	if x != nil {
 		return x.Awaited
+	}
+	return false
+}
+
+func (x *Deltas) GetLastResort() bool {
+	if x != nil {
+		return x.LastResort
 	}
 	return false
 }
@@ -2160,7 +2169,7 @@ var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xca\x02\n" +
+	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xeb\x02\n" +
 	"\x06Deltas\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12%\n" +
@@ -2172,7 +2181,9 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"watermarks\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\a \x01(\rR\tfirstLife\x12\x18\n" +
-	"\aawaited\x18\b \x01(\bR\aawaited\x12 \n" +
+	"\aawaited\x18\b \x01(\bR\aawaited\x12\x1f\n" +
+	"\vlast_resort\x189 \x01(\bR\n" +
+	"lastResort\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +

@@ -30,6 +30,7 @@ func (m *Deltas) CloneVT() *Deltas {
 	r.CompleteUntil = m.CompleteUntil
 	r.FirstLife = m.FirstLife
 	r.Awaited = m.Awaited
+	r.LastResort = m.LastResort
 	r.Datacenters = m.Datacenters
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]*SettingVersion, len(rhs))
@@ -708,6 +709,18 @@ func (m *Deltas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastResort {
+		i--
+		if m.LastResort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Datacenters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenters))
@@ -2614,6 +2627,9 @@ func (m *Deltas) SizeVT() (n int) {
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
+	if m.LastResort {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3576,6 +3592,26 @@ func (m *Deltas) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastResort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastResort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

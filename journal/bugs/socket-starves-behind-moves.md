@@ -22,4 +22,5 @@ With the first test's load, on a busy machine, no socket closed in four runs wit
 **Cost.** Two optional fields, and up to 500 ms for a change that follows a starved call. A replicated actor that takes longer than that to be copied after a move can still miss a turn.
 
 **Tests.** `TestAStarvedCallRunsBeforeTheNextChangeAndDelaysThatOnlyOnce`, in `internal/shard`, and `starved_test.go` in `internal/gateway`.
-They replace an expected failure which refused a socket's every call for 40 s. No home can mend that, and the reference says that such a socket closes.
+There `TestASocketOutlastsAnActorThatIsAlwaysOneMoveAhead` keeps a socket open for 40 s, through a whole gateway, and also requires that its message is handled.
+It replaces an expected failure of that name in `sockets`, which refused every call whatever the gateway said. Only a socket that never closes could pass that, and the reference says that one closes after 20 s.

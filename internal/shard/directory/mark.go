@@ -106,6 +106,12 @@ func (d *Directory) saveMarks(from *peer, m *wire.Grant) {
 	}
 }
 
+// MarkedBy reports whether another home has lately said that it is about to change a key's binding.
+func (d *Directory) MarkedBy(home wire.DC, key string) bool {
+	p := d.peer(home)
+	return p != nil && slices.Contains(d.savedMarks(p).Marks, key)
+}
+
 func isNewer(a, b *wire.Grant) bool { return a.Term > b.Term || a.Term == b.Term && a.Seq > b.Seq }
 
 func (d *Directory) savedMarks(of *peer) *wire.Grant {

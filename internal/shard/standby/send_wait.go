@@ -47,6 +47,8 @@ type waits struct {
 	answers []func()
 	// failed has a bit for each datacenter that has been tried as a detour in this silence, and has been silent too.
 	failed uint32
+	// lastResortUntil follows the failure of them all. See room.go.
+	lastResortUntil time.Duration
 }
 
 func (s *sender) await(b *wire.Binding, done func(Copied, bool)) {
@@ -144,12 +146,18 @@ func (s *sender) divert(w *waiter) {
 		return
 	}
 	if len(s.detours) == 0 {
+		if s.main.noRoom && s.main.open() && s.t.Now < s.waits.lastResortUntil-lastResortFor/2 {
+			return
+		}
 		tried := func(dc wire.DC) bool { return s.main.addressed && dc == s.main.to || s.waits.failed&(1<<dc) != 0 }
 		to, found := s.nearest(tried)
 		if !found {
 			to, found = s.nearestPermitted(tried)
 		}
 		if !found {
+			if s.main.noRoom {
+				s.waits.lastResortUntil = s.t.Now + lastResortFor
+			}
 			s.waits.failed = 0
 			return
 		}
