@@ -13,7 +13,7 @@ import (
 // superseded, but an earlier release takes that only from a neighbour, and this one not from a minority of datacenters.
 //
 // So a superseded process that dials again after a refusal is let listen for a while, as an outdated one is: it is sent a copy of each
-// Renew for its datacenter, which carries the declaration, and nothing of its own is read. Any frame may arrive twice, so that does no
+// Renew for its datacenter, which carries the declaration, and nothing of its own is read. A leader may be given a Renew twice, so that does no
 // harm if the process is sound after all. See journal/bugs/replaced-datacenter-never-stops.md.
 
 // hearing is the part of a link that serves the other node's superseded processes.

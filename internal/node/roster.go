@@ -17,10 +17,10 @@ import (
 var (
 	// errLeft ends a node that was asked to leave, once it holds nothing.
 	errLeft    = errors.New("this node has left the cluster")
-	errRemoved = finalError("this node has been removed from the cluster, and holds nothing that the cluster needs: " +
-		"delete its folder; to use the machine again, `berth node add` it under a new name")
-	errRetired = finalError("this node has been removed from the cluster, since its datacenter is retired. If that went on serving after it was " +
-		"declared lost, `berth backup salvage` reads those writes from its folder. Then delete the folder")
+	errRemoved = finalError("this node has been removed from the cluster. If its shards went on without it, its folder may have the only copy of some " +
+		"writes: keep that if a loss was reported, and read it with `berth backup salvage`. To use the machine again, `berth node add` it under a new name")
+	errRetired = finalError("this node has been removed from the cluster, since its datacenter is retired. If that was declared lost, or " +
+		"this node had set anything aside, its folder may have the only copy of some writes: `berth backup salvage` reads them")
 )
 
 func whyRemoved(c *cluster.Cluster, node wire.Addr) error {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"regexp"
+	"strings"
 	"testing"
 
 	"berth.dev/berth/internal/cluster"
@@ -18,6 +20,16 @@ func TestTwoRemovalsAtOnceAreTakenOnlyAfterTheUpgrade(t *testing.T) {
 		n := &node{versions: newVersions(version)}
 		if _, err := n.merge(later, forgotten.Roster()); (err == nil) != want {
 			t.Errorf("at version %d it gives %v", version, err)
+		}
+	}
+}
+
+// A node that was left out cannot know what the others lack.
+func TestNoNodeIsToldToEraseWhatMayBeAnOnlyCopy(t *testing.T) {
+	erases := regexp.MustCompile(`delete|empty|erase`)
+	for _, err := range []error{errRemoved, errRetired, errReplaced} {
+		if erases.MatchString(err.Error()) || !strings.Contains(err.Error(), "berth backup salvage") {
+			t.Errorf("a node says: %v", err)
 		}
 	}
 }

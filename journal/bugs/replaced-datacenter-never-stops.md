@@ -17,7 +17,7 @@ That left old machines of an earlier release, which ignore the refusal, and thos
 **Fix.** Every release stops its actors when a `Renew` tells it of the declaration. So a superseded process of another datacenter that dials again after a refusal is let listen for 6 s (`node/hearing.go`).
 It is sent a copy of each `Renew` for its datacenter, and nothing of its own is read. It is then refused again, so that one which heeds refusals still exits.
 The first attempt failed once the upgrade was finished: the old process is then refused for its release, before anyone finds it superseded. So one of those is let listen too, if another process has its node's link.
-The copies are unchanged, and any frame may arrive twice, so they cannot harm a sound process that a stale name has made look superseded. The welcome names the first version, so the old disk's label is not raised.
+The copies are unchanged, and a leader may be given a `Renew` twice, so they cannot harm a sound process that a stale name has made look superseded. The welcome names the first version, so the old disk's label is not raised.
 
 **Tests.** `TestASupersededProcessThatDialsOnHearsTheDeclaration`. In a soak, `TestAReplacedDatacenterOfAnEarlierReleaseStops` runs both earlier releases beside an upgraded cluster.
 

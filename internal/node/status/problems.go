@@ -178,7 +178,7 @@ func (a *assembly) diagnoseVouched(dc wire.DC) {
 // waitingAdvice is for a shard that has a leader, which says why it does not serve.
 func (a *assembly) waitingAdvice(dc wire.DC, why string) string {
 	if strings.Contains(why, "was declared lost") {
-		return "This does not pass. Its actors' state can come back only from a backup."
+		return "This does not pass. What it had not copied can come back only from a backup, or from a salvage of these disks."
 	}
 	if strings.Contains(why, "served as the whole cluster") {
 		return "This does not pass. On empty disks it learns every binding from the others, and takes its actors back from their copies."

@@ -11,7 +11,8 @@ import (
 // Earlier lives are ignored, and stop once they learn of it. Actors that came to an earlier life are orphans, and get a new
 // home when they are next needed.
 
-var errDeclaredLost = errors.New("has data from before its datacenter was declared lost: stop all of that datacenter's old nodes, or empty their disks")
+var errDeclaredLost = errors.New("has data from before its datacenter was declared lost: stop all of that datacenter's old nodes, " +
+	"and keep their disks, from which `berth backup salvage` reads the writes that were never copied")
 
 func (d *Directory) loadLosses() {
 	for len(d.t.Progress.FirstLives) < len(d.t.Cluster.Datacenters) {
