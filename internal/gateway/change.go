@@ -26,6 +26,7 @@ func (g *Gateway) change(r *request, b *wire.Binding) {
 		Seq: g.next(r), Op: r.Op, Key: r.Key, Id: b.Id, Home: r.home,
 		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.keepsToken(b), Deadline: int64(r.deadline),
 	}
+	ask.Repeat = r.Op == wire.Op_MOVE && (r.maybe || r.Repeat && r.FailsOver) // a client that fails over names the version
 	r.acts, r.id, r.version = true, b.Id, b.Version
 	g.send(r, wire.LeaderAddr(b.Home), ask, ChangeTimeout)
 }

@@ -27,3 +27,16 @@ func TestAMoveThatMayComeLateIsRememberedThroughAFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveSaysWhenAnEarlierAttemptMayBeOnItsWay(t *testing.T) {
+	s := newStage(t)
+	s.submit(&wire.Request{Op: wire.Op_MOVE, Key: key, Home: "there", IdempotencyKey: "7"})
+	s.leaderAnswers(runs(x, host1, 1))
+	first := takeSent[*wire.Ask](s, leader)
+	s.wait(ChangeTimeout)
+	s.leaderAnswers(runs(x, host1, 1))
+	if second := s.leaderAnswers(&wire.Answer{Error: diskFull(true)}); first.Repeat || !second.Repeat {
+		t.Errorf("asked %v, and then %v", first, second)
+	}
+	s.callerGets(outcome{code: wire.CodeDiskFull})
+}

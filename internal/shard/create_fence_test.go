@@ -219,12 +219,43 @@ func TestAfterARejoinOnlyWhoeverWaitsCreates(t *testing.T) {
 }
 
 func TestARepeatedMoveThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
-	knownbug.Expect(t, "full-disk-leaves-doubt", "so the caller is told maybe")
 	s := newSpaceStage(t)
 	s.call(0)
 	s.setSpace(1, 0, 0)
 	b := s.leaders[0].dir.Binding(savedKey)
 	answer := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 6, Repeat: true})
+	if s.wantDiskFull(answer); !answer.(*wire.Answer).Error.EndsDoubt {
+		t.Error("the refusal does not rule out an earlier attempt, so the caller is told maybe")
+	}
+}
+
+func TestNoAttemptMovesAfterARepeatHasFoundTheDiskFull(t *testing.T) {
+	s := newSpaceStage(t)
+	s.call(0)
+	s.setSpace(1, 0, 0)
+	move := func(b *wire.Binding, token uint64, repeat bool) *wire.Answer {
+		return s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: token, Repeat: repeat}).(*wire.Answer)
+	}
+	before := s.leaders[0].dir.Binding(savedKey)
+	if s.wantDiskFull(move(before, 6, false)); s.leaders[0].dir.Binding(savedKey).Version != before.Version {
+		t.Fatal("a first attempt cost a version")
+	}
+	s.wantDiskFull(move(before, 6, true))
+	s.setSpace(1, 1<<30, 1<<30)
+	late := move(before, 6, false)
+	if late.Binding.GetHome() != 0 || len(late.Binding.Moves) != len(before.Moves) {
+		t.Fatalf("a late attempt got {%v}", late)
+	}
+	if next := move(late.Binding, 8, false); next.Binding.GetHome() != 1 {
+		t.Errorf("another move got {%v}", next)
+	}
+}
+
+func TestARepeatedCallThatWouldCreateOnAFullDiskIsNotLeftInDoubt(t *testing.T) {
+	knownbug.Expect(t, "full-disk-leaves-doubt", "so the caller is told maybe")
+	s := newSpaceStage(t)
+	s.setSpace(0, 0, 0)
+	answer := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Create: true})
 	if s.wantDiskFull(answer); !answer.(*wire.Answer).Error.EndsDoubt {
 		t.Error("the refusal does not rule out an earlier attempt, so the caller is told maybe")
 	}

@@ -72,7 +72,25 @@ func TestAShardThatHasLostItsDisksDoesNotWaitForANodeThatLeft(t *testing.T) {
 	}
 }
 
-// The same wait ends on the operator's word that both are off, and that costs nothing.
+// To the empty disks this looks the same. But the shard had moved to d, which alone has its commits.
+func TestEmptyDisksWaitForANodeThatMayHaveTheOnlyCopy(t *testing.T) {
+	s, l := withSpares(t, 4)
+	s.reach = always
+	l.swap(c, d)
+	l.write(5)
+	s.run(20)
+	s.powerOff(d)
+	for _, i := range []int{a, b, c} {
+		s.replaceDisk(i, nil)
+	}
+	l.mayLose = true // until d is back, so that the failure is the next line's
+	s.startAll(a, b, c)
+	s.wantNoLeader(l, a, b, c)
+	l.mayLose = false
+	s.converge()
+}
+
+// The wait for two dead nodes ends on the operator's word that both are off, and that costs nothing.
 func TestTwoDeadNodesAreLeftOutOnlyByName(t *testing.T) {
 	s, l := withSpares(t, 6)
 	s.powerOff(d, e, f)

@@ -184,7 +184,7 @@ type Request struct {
 	Trace *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
 	// Of a call: an earlier attempt may have gone unanswered. That one may yet arrive, so this one succeeds only once
 	// a receipt or a fence is saved. It may also be what killed a host: see Trial.
-	// A get-or-create says so too, for the sake of Error.ends_doubt.
+	// A get-or-create or a move says so too, for the sake of Error.ends_doubt.
 	Repeat bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Of a call or a get-or-create: the fence that it may pass, from Error.fence.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -1051,7 +1051,7 @@ type Ask struct {
 	WantsCandidates bool `protobuf:"varint,90,opt,name=wants_candidates,json=wantsCandidates,proto3" json:"wants_candidates,omitempty"`
 	// As in Request.
 	FirstLife uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
-	// Of a get-or-create: an earlier attempt at it may be on its way.
+	// Of a get-or-create or a move: an earlier attempt at it may be on its way.
 	Repeat bool `protobuf:"varint,160,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Of a get-or-create: as in Request.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`

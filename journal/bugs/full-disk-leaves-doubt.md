@@ -10,21 +10,22 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 - **A call.** The host has found no receipt, so no attempt has been saved. It puts up the fence of [a repeated read](answered-call-writes-later.md), which no attempt so far can pass.
 - **A get-or-create.** A majority has shown that the key has no actor, the shard has no claim in flight, and no actor of the key has ended lately. The leader then lets no get-or-create make one for 23 s (`shard/directory/createfence.go`).
   It commits a small record for [that key alone](create-fence-outlasts-full-disk.md). A fence is never renewed while there is room.
+- **A move.** Each attempt names the version that it moves. So the home gives the actor its next version where it is, and refuses once that is decided (`shard/refusedmove.go`). That costs a stop of the actor and a wide-area round trip.
+  The fence of a create was the first idea, and lost: disks that go back forget it, a failover leaves it behind, and it would stop the key's other moves for 23 s.
 
 **Still open.** These requests stay in doubt. They fail as `unavailable` with `"maybe"` and the same detail. That is true, but it is only another name for the same doubt, and R11 does not hold for them.
 
 - A client has lost an attempt at a call to a key that has no actor. A datacenter with room may create the actor at any moment, and the lost attempt may reach it, perhaps as an early copy. No fence in the full datacenter stops that.
 - The actor has once lost its state, perhaps with the receipt. Or the key's last actor ended in the last 23 s, and may have been this request's work.
-- A stream, a WebSocket's message, a move, and a get-or-create that the TypeScript client repeats over HTTP. No fence was built for those.
+- A stream and a WebSocket's message. No fence was built for those.
+- A get-or-create or a move that the TypeScript client repeats over HTTP, or a move from a client of 0.2.0. Over HTTP a lost attempt has not said which datacenter it reached, and names no version.
 - A get-or-create that has been tried in two datacenters, or whose shard already has 1,024 fences.
-
-A move could be given the fence of a create, but that alone would be worse than the doubt. Disks that go back lose a fence, and the one that follows a rejoin does not stop moves, so a "no" could turn out false. This has been read, and not built.
 
 A fenced key also cannot be created for about 23 s after there is room, where the audit allows writes 11 s to resume. The fence must outlast every attempt, and cannot tell a new request from an old one.
 
-`TestARepeatedMoveThatFindsTheDiskFullIsNotLeftInDoubt` is expected to fail. The audit counts a `"maybe"` with a full disk's detail against R11 under any code, so it can report that promise as broken.
+`TestARepeatedCallThatWouldCreateOnAFullDiskIsNotLeftInDoubt` is expected to fail. The audit counts a `"maybe"` with a full disk's detail against R11 under any code, so it can report that promise as broken.
 
-**Tests.** `TestNoAttemptWritesAfterARepeatHasFoundTheDiskFull` and its neighbours in `internal/sdkcore/host`, `create_fence_test.go` in `internal/shard`, `fence_test.go` in `internal/gateway`, `full-disk.test.ts`, and two directions of `TestRareBranches`. There are mutants.
+**Tests.** `TestNoAttemptWritesAfterARepeatHasFoundTheDiskFull` and its neighbours in `internal/sdkcore/host`, `create_fence_test.go` in `internal/shard`, `fence_test.go` in `internal/gateway`, `full-disk.test.ts`, and three directions of `TestRareBranches`. There are mutants. A "no" for a move with no new version breaks P3 in the tenth seed of its direction.
 `TestARepeatThatFindsTheDiskFullIsNotLeftInDoubt` asked a gateway for "no" after a refusal with no fence, which would be untrue. It now has both cases. The tests in `test/e2e/space_test.go` allowed a "maybe" for each write that a kill cut off, and now allow none as `disk_full`.
 
 **The cost.** Such a refusal waits for a commit, unless its fence can stay in memory. Once there is room, get-or-creates of a fenced key may resume about 23 s later.

@@ -21,6 +21,7 @@ var rareBranches = map[string]direction{
 	"sim: store: a missing disk returned with more":            {storeSeeds, onlyDrill("a missing disk returns with more")},
 	"sim: store: an operator vouched for a datacenter's disks": {storeSeeds, onlyDrill("every node restarts in a cut")},
 	"learned of a late loss":                                   {storeSeeds, onlyDrill("a missing disk returns with more")},
+	"ended the doubt of a refused move":                        {0, moveOnceAmidFullDisks},
 	"withdrew an earlier leader's reservation": {wakeSeeds, func(w *world) {
 		onlyFaults(w, 500*time.Millisecond, "depose", "drain", "pause")
 		w.plan.keys, w.plan.hosts, w.plan.sleepAfter, w.plan.ops = 30, 3, 50*time.Millisecond, []wire.Op{wire.Op_CALL}
@@ -260,4 +261,21 @@ func TestACreateThatIsRefusedForAFullDiskCreatesNothingLater(t *testing.T) {
 	if t.Logf("%d keys were fenced", fenced); fenced == 0 {
 		t.Error("no key was fenced")
 	}
+}
+
+// moveOnceAmidFullDisks gives each key one move and then only a lookup, so no other request can be blamed for a move that follows a "no".
+func moveOnceAmidFullDisks(w *world) {
+	onlyFaults(w, 500*time.Millisecond, "pause", "pause", "depose", "noise")
+	p := &w.plan
+	p.datacenters, p.keys, p.length, p.opGap, p.impatient = 3, 1, 24*time.Second, time.Hour, true
+	p.ops, p.bigState, p.bigSurvey = []wire.Op{wire.Op_LOOKUP}, false, false
+	fillAndFreeDisks(w)
+	w.every(100*time.Millisecond, func() {
+		if w.turmoil && w.now < warmUp+p.length/2 {
+			k := w.newKey()
+			for i, op := range []wire.Op{wire.Op_CALL, wire.Op_MOVE, wire.Op_LOOKUP_AUTHORITATIVE} {
+				w.after(time.Duration(i*i)*p.length/8, func() { w.offer(pick(w, w.datacenters...), k, op) })
+			}
+		}
+	})
 }

@@ -149,6 +149,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 	req.Version, req.Stream, req.PassesFences = p.version, in.Stream, p.op == wire.Op_GET_OR_CREATE
 	req.Replicated = in.Replicated
 	req.Repeat, req.Fence = (p.op == wire.Op_CALL || p.op == wire.Op_GET_OR_CREATE) && (p.maybe || in.Repeat), p.fence
+	req.Repeat = req.Repeat || p.op == wire.Op_MOVE && p.maybe
 }
 
 // Answered takes the gateway's reply to the last attempt. If the gateway is

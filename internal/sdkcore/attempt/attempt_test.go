@@ -447,3 +447,14 @@ func TestACallPassesItsFirstFenceAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveSaysWhenAnEarlierAttemptMayBeOnItsWay(t *testing.T) {
+	var req wire.Request
+	p := New(Intent{Op: wire.Op_MOVE, Pin: "A"}, 0, time.Hour, rand.Uint64)
+	p.Next(&req, 0)
+	first := req.Repeat
+	conclude(&p, "lost", trip)
+	if p.Next(&req, trip); first || !req.Repeat {
+		t.Errorf("that they are repeats is %v and %v", first, req.Repeat)
+	}
+}

@@ -42,6 +42,8 @@ type Change struct {
 	Token   uint64  // the same in every attempt
 	// KeepToken puts the token in the binding. For a move that takes a new version even if the actor is in Target already.
 	KeepToken bool
+	// NewVersion has a move take one too, but keeps no token.
+	NewVersion bool
 	// Fresh says that the token has just been drawn, which spares looking for it in the history.
 	Fresh bool
 	// Failed or Done ends the request, and what Done says may leave only once all writes are durable.

@@ -45,7 +45,7 @@ func (h *Home) needless(c Change) bool {
 	switch {
 	case slices.Contains(c.Binding.Moves, c.Token), !c.Fresh && slices.Contains(h.history(c.Binding).Tokens, c.Token):
 		h.t.Note("recognised a repeated change")
-	case c.Op == wire.Op_MOVE && c.Target == h.t.DC() && !c.KeepToken:
+	case c.Op == wire.Op_MOVE && c.Target == h.t.DC() && !c.KeepToken && !c.NewVersion:
 		h.remember(c) // its commit also shows that no later leader has moved the actor
 	default:
 		return false
