@@ -21,6 +21,8 @@ The first thing to read all of a peer's data is the refill, which needs the room
 Nor is the second far-fetched: a bug or shared storage that has damaged one replica is likely to have damaged others.
 
 Peers could read all their data first, which needs a new exchange between nodes. That would still not help if the damage is in the log, since nothing then says which writes the store had.
+That exchange was designed and not built: two voters read all their data while they vouch for a history that has the end of the corrupt store's log, and only then is the folder deleted. It is what to try next, with an outside test before it ships.
+Two ways that delete nothing were only reasoned about. A peer could take the folder, but peers are usually as full. The replicas could be rebuilt on a fourth node, as `berth node remove` has them be, but a datacenter of three has none.
 Waiting costs a replica until an operator moves a folder, and a wrong deletion costs data.
 
 **Tests.** `TestACorruptStoreIsRefilledThoughItsDiskHasRoomForOnlyOne`, which is expected to fail, and `TestARefillGoesOnOnceTheCorruptStoreHasBeenTakenAway`.
