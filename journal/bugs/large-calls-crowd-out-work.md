@@ -1,6 +1,6 @@
 # On a starved machine, a crowd of large calls gets little done and times out
 
-**This bug is fixed as far as a node can read the calls. It is open for so many Go or Node.js clients that it cannot.**
+**This bug is partly fixed. It is open over HTTP, and for some of the calls of a thousand clients.**
 
 **How it showed.** CI found it: `TestNodesKeepToTheirMemoryBudget` sometimes had fewer than 100 of its writes of 512 KiB answered in 90 s.
 It did so again under the race detector, with its three nodes, its host and its client held to one core once they had started. Nearly all calls timed out, in doubt.
@@ -118,10 +118,30 @@ A call that follows its actor stays counted against the host whose room it took,
 On a cluster, 1,823 large calls and streams with 2.2 to 5 s each were checked against their actors' state under moves, host kills and a cut. None was lost or doubled, and each "no" was true.
 Of 288 more in bursts before and afterwards, none was refused. One timed out, with 1.9 s for a handler of 1 s, and was not traced.
 
-**What is open.** A node must read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
-The call is then in doubt, so its client sends the body again, and keeps the node as busy. Under the race detector the shards also lost their leaders. `TestALargeCallThatANodeHasNoRoomToReadIsRefused`, in `internal/net/transport`, is expected to fail.
-We did not lengthen that age, since it keeps a late frame from acting. A fix needs a client to ask for room before it sends a large body, which is a new version of the protocol. A gateway also still repeats a large call to a home abroad every 2.5 s.
+## Calls that a node cannot afford to read
+
+A node had to read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
+The call was then in doubt, so its client sent the body again, and kept the node as busy. Under the race detector the shards also lost their leaders.
+We did not lengthen that age, since it keeps a late frame from acting. We thought that a client would have to ask for room first, but a refusal needs only a frame's first 30 bytes.
+
+**Fix.** Once a client's connection is 2 s behind, a large call that waits for its account is refused as `overloaded`, and its bytes are passed over (`transport/shedding.go`). It was never decoded, so its "no" is true. The protocol is unchanged.
+
+In each run, 1,000 Go clients wrote 512 KiB for 15 s, to one node and one host on one core of a busy machine. The builds took turns. Every actor's count agreed with its caller's answers.
+
+| | Written | Refused, not executed | In doubt |
+|---|---|---|---|
+| Before | 450, 374, 306 | 244, 90, 299 | 1,478, 1,716, 1,518 |
+| After | 195, 320, 382, 301 | 2,715, 1,575, 2,713, 2,188 | 58, 575, 0, 307 |
+
+**Cost.** About a fifth fewer were written. A call that would have found room after 2 to 4 s is sent again, and a client gives up after half of its time. To pass over a call is not charged, as small calls are not.
+
+**Tests.** `TestALargeCallThatANodeHasNoRoomToReadIsRefused` was expected to fail, and now passes. `TestOnlyTheLargeCallsAreRefusedHoweverTheyAreCut` checks the frames around it.
+
+**What is open.** The calls that were still in doubt were not traced. A gateway also still repeats a large call to a home abroad every 2.5 s.
 
 **It is open over HTTP too,** for a larger crowd. Of 2,000 writers of 512 KiB to a node and host on one core, about 2,000 calls in 12 s timed out or had no answer in 11 s. A body waits up to 10 s for memory to be read into (`node/httpapi/meter.go: readPayload`).
 We tried refusing it after 4 s, which left 0 to 19 such calls in four runs. But a refusal with its body unread closes the connection, and the callers' new ones then crowd each other out.
 With 1,500 calls of 200 KB a second, 3,848 and 4,800 lost their connections with no answer, against none, and a third fewer were served. So we undid it. `TestABodyThatFindsNoRoomIsRefusedInTime`, in `internal/node/httpapi`, is expected to fail.
+
+A second attempt refused after 4 s too, but first read the body and dropped it, so that the connection stayed open. That test passed. But 2,000 writers then had 551 and 625 calls served, against 1,411 and 760 without it, since the refused came back sooner.
+Neither build left a call unanswered in those runs, so it had no gain to show, and was taken out. The next thing to try is to refuse before the body is sent, with `Expect: 100-continue`.

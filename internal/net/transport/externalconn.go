@@ -24,6 +24,7 @@ func (g *externalConn) meet(role wire.Hello_Role, dialled bool) {
 		return
 	}
 	g.meter = meter{account: limit.AccountOf(limit.Party{}), maxFrame: wire.MaxFrame, maxDecoded: maxHostDecoded, paidAt: clock.Now()}
+	g.meter.shedding.allowed = role != wire.Hello_HOST
 	if role == wire.Hello_CLIENT {
 		g.meter.maxFrame, g.meter.maxDecoded = maxClientFrame, maxClientDecoded
 	}

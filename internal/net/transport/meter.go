@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -38,6 +39,7 @@ type meter struct {
 	reserved  int
 	footprint wire.Footprint // once it has been measured
 	decoded   *decoded       // if settle has done that
+	shedding  shedding
 }
 
 type decoded struct {
@@ -57,11 +59,15 @@ func (m *meter) next(d *decoder) (f wire.Frame, ok bool, err error) {
 		m.decoded = nil
 		return done.frame, done.err == nil, done.err
 	}
+	m.shedding.skip(d)
 	length, frame, err := d.peek(m.maxFrame)
 	if err != nil {
 		return f, false, err
 	}
 	if length > limit.Small && m.wanted == 0 {
+		if m.shedding.lacksHead(d) {
+			return f, false, nil
+		}
 		m.wanted = length + maxTransfer // the second part is for what has been read ahead, should it have to wait
 		m.debt += time.Duration(length) * limit.BulkBytePrice
 		if !m.account.TryReserve(m.wanted) {
@@ -152,20 +158,33 @@ func (c *Conn) readSize() int {
 	return maxTransfer
 }
 
-// settle waits until the account has room and time for the next frame, or the connection closes.
-func (c *Conn) settle() error {
-	m := &c.externalConn.meter
+// await waits until the account has room and time for the next frame.
+func (m *meter) await(ctx context.Context) error {
 	if m.reserved == 0 {
 		m.wanted = max(m.wanted, maxTransfer)
-		if err := m.account.Reserve(c.alive, m.wanted); err != nil {
+		if err := m.account.Reserve(ctx, m.wanted); err != nil {
 			return err
 		}
 		m.reserved = m.wanted
 	}
-	if err := m.account.Pay(c.alive, m.debt); err != nil {
+	if err := m.account.Pay(ctx, m.debt); err != nil {
 		return err
 	}
 	m.debt, m.paidAt = 0, clock.Now()
+	return nil
+}
+
+// settle waits until the next frame has been paid for or refused, or the connection closes.
+func (c *Conn) settle() error {
+	m := &c.externalConn.meter
+	if m.shedding.allowed && m.footprint.Bytes == 0 { // a large frame has yet to be read
+		if shard, seq, ok := wire.PeekRequest(c.in.buf[c.in.start:]); ok {
+			return c.admitOrShed(shard, seq)
+		}
+	}
+	if err := m.await(c.alive); err != nil {
+		return err
+	}
 	// A frame that has had to wait is decoded here. On the loop, a costly one would keep every other
 	// socket from being read: 60 ms for a Save of 460,000 entries.
 	if m.footprint.Bytes > 0 {

@@ -11,7 +11,6 @@ import (
 
 	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 func TestAStrangersGreetingIsTiny(t *testing.T) {
@@ -97,7 +96,6 @@ func TestALargeFrameWaitsForRoomInItsAccount(t *testing.T) {
 
 // Its client's pings wait behind it, so the connection goes stale. The call is then in doubt, and its body is sent again.
 func TestALargeCallThatANodeHasNoRoomToReadIsRefused(t *testing.T) {
-	knownbug.Expect(t, "large-calls-crowd-out-work", "the call was not refused")
 	const room = 4 << 20
 	account := limit.NewAccount(limit.NewPool(room), limit.NewBudget(1))
 	account.TryReserve(room) // for other clients' calls
