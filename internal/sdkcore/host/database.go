@@ -35,10 +35,10 @@ func (c *Call) unpaid(growth int64, reply []byte) need {
 	return need{written: int32(max(0, int64(c.written()+len(reply))+wire.ShrinkCredit*min(growth, 0)))}
 }
 
-// excused reports whether a call may grow past a quota for its deletes and migrations. That is bounded by the actor's size,
-// since a trigger could make every delete add something, and the home's own bound starts again in each generation.
+// excused reports whether a call may grow past a quota for its deletes and migrations, or because it closes a socket. That is bounded
+// by the actor's size, since every delete or close could add something, and the home's own bound starts again in each generation.
 func (c *Call) excused(growth int64, q *quota) bool {
 	limit := q.limitOf(c.actor)
-	return c.sql.wrote && (growth <= c.sql.excused || c.relievesDatabase()) && (!c.sql.adds || !q.receiptsFull) &&
-		(growth == 0 || c.actor.size.State+growth-limit <= max(limit, MaxWrittenValues))
+	tidies := c.sql.wrote && (growth <= c.sql.excused || c.relievesDatabase()) && (!c.sql.adds || !q.receiptsFull)
+	return (tidies || c.closes()) && (growth == 0 || c.actor.size.State+growth-limit <= max(limit, MaxWrittenValues))
 }

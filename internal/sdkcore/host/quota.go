@@ -56,6 +56,15 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 
 // chargeGrowth adds the writes of a handler that has succeeded to its actor's size, or returns the quota that refuses them.
 func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
+	err := s.takeRoom(c, reply)
+	// Nobody would hear that a close hook had failed, or run it again. So it waits for room, as it does on a full disk.
+	if err.GetCode() == wire.CodeQuotaExceeded && c.closes() {
+		return &wire.Error{Code: wire.CodeDiskFull, Detail: err.Detail}
+	}
+	return err
+}
+
+func (s *Shard) takeRoom(c *Call, reply []byte) *wire.Error {
 	a, waking := c.actor, c.Hook && c.Request.Method == HookWake
 	growth := c.growth()
 	if waking && s.hooksNeedRoom(a) {

@@ -45,6 +45,9 @@ func (p *player) playTask(w []string) bool {
 		p.hear(&wire.Lease{Term: 1, Session: 1, AskedAt: int64(p.now), Duration: 1, ClusterVersion: wire.Version2})
 	case "quota":
 		p.hear(&wire.Lease{Term: 1, Session: 1, Quotas: []*wire.Quota{{Namespace: "default", ActorBytes: int64(number(w[1])), Room: 1 << 30}}})
+	case "hook-room":
+		quota := &wire.Quota{Namespace: "default", ActorBytes: 1 << 30, LimitsHooks: true, HookRoom: int64(number(w[1]))}
+		p.hear(&wire.Lease{Term: 1, Session: 1, Quotas: []*wire.Quota{quota}})
 	case "receipts-short":
 		quota := &wire.Quota{Namespace: "default", ActorBytes: 1 << 30, Room: 1 << 30, FreesReceipts: true}
 		p.hear(&wire.Lease{Term: 1, Session: 1, Quotas: []*wire.Quota{quota}})

@@ -59,6 +59,10 @@ export class TaskPlayer {
         const quotas = [{ namespace: "default", actorBytes: BigInt(a), room: 1n << 30n }];
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));
       }
+      case "hook-room": {
+        const quotas = [{ namespace: "default", actorBytes: 1n << 30n, limitsHooks: true, hookRoom: BigInt(a) }];
+        return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));
+      }
       case "receipts-short": {
         const quotas = [{ namespace: "default", actorBytes: 1n << 30n, room: 1n << 30n, freesReceipts: true }];
         return hear(create(wire.LeaseSchema, { term: 1n, session: 1n, quotas }));

@@ -75,13 +75,15 @@ function relievesDatabase({ statements, posts, draft, tasks }: Turn): boolean {
 }
 
 /**
- * Whether a turn may grow past a quota for its deletes and migrations. That is bounded by the actor's size, since a trigger
- * could make every delete add something, and the home's own bound starts again in each generation.
+ * Whether a turn may grow past a quota for its deletes and migrations, or because it closes a socket. That is bounded by the
+ * actor's size, since every delete or close could add something, and the home's own bound starts again in each generation.
  */
 function excused(turn: Turn, growth: number, quota: Quota): boolean {
   const { statements, actor } = turn;
-  if (!statements || (statements.adds && quota.receiptsFull)) return false;
-  if (growth > statements.excused && !relievesDatabase(turn)) return false;
+  if (!closesSocket(turn)) {
+    if (!statements || (statements.adds && quota.receiptsFull)) return false;
+    if (growth > statements.excused && !relievesDatabase(turn)) return false;
+  }
   const limit = Number(limitOf(quota, actor));
   return growth === 0 || actor.storage.stateBytes + growth - limit <= Math.max(limit, MAX_WRITTEN_VALUES);
 }
@@ -196,6 +198,14 @@ export class Quotas {
 
   /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
   charge(turn: Turn, replyBytes: number, now: number): Failure | undefined {
+    const refusal = this.#takeRoom(turn, replyBytes, now);
+    // Nobody would hear that a close hook had failed, or run it again. So it waits for room, as it does on a full disk.
+    return refusal?.code === "quota_exceeded" && closesSocket(turn)
+      ? new Failure("disk_full", refusal.detail)
+      : refusal;
+  }
+
+  #takeRoom(turn: Turn, replyBytes: number, now: number): Failure | undefined {
     const { key, storage } = turn.actor;
     // A node of release 0.1.0 could give the actor to a host that ignores journals.
     if (turn.needsJournal && !turn.actor.shard.tasks.allowed) return NOT_UPGRADED;
