@@ -94,7 +94,7 @@ func TestAValueFillsAFieldExactlyOrIsRefused(t *testing.T) {
 }
 
 func TestAnIndexIsRebuiltIfAnotherBuildMayHaveRoundedIt(t *testing.T) {
-	for expression, rebuilt := range map[string]bool{"pow(v, 2)": true, "v * v": false} {
+	for expression, rebuilt := range map[string]bool{"pow(v, 2)": true, "v * v": false, "2.25 * (v like '1%')": true, "2.25 * (v glob '1*')": true} {
 		keys, run := newFailingKeys(t)
 		if err := run(100, "alter table t add g as ("+expression+`); create index "i""" on t(g); insert into t values (1.5)`); err != nil {
 			t.Fatal(err)

@@ -497,6 +497,8 @@ test("an index is rebuilt if another build may have rounded it", async () => {
   for (const [expression, found] of [
     ["pow(v, 2)", "[[1]]"],
     ["v * v", "[[0]]"],
+    ["2.25 * (v like '1%')", "[[1]]"],
+    ["2.25 * (v glob '1*')", "[[1]]"],
   ] as const) {
     for (const expect of ["expect", "expectAwaited"] as const) {
       const s = subject();
@@ -510,4 +512,29 @@ test("an index is rebuilt if another build may have rounded it", async () => {
       await s[expect](table, "select count(*) from t indexed by i where g = 2.25", found);
     }
   }
+});
+
+test("an index that only Go's build can fill locks no other table, and can be dropped", async () => {
+  for (const [made, stored, error] of [
+    ["name collate rtrim", "name collate  uint", "!no such collation"],
+    ["unicode(name)", "soundex(name)", "!unknown function"],
+  ] as const) {
+    const s = subject();
+    await s.handle((c) => {
+      table.exec(c, `create table files(name); create index i on files(${made}); insert into t values (1)`);
+      const turn = ActorContext.turnOf(c);
+      for (const [key, value] of turn.draft.writes ?? []) {
+        turn.write(key, (key === DATABASE ? `bldx${value?.slice(4)}` : value?.replace(made, stored)) as Bytes);
+      }
+    });
+    await s.expect(table, "insert into files values ('a')", error);
+    await s.expect(table, "select * from t", "[[1]]");
+    await s.expect(table, "drop index i; insert into files values ('a') returning name", '[["a"]]');
+  }
+});
+
+test("an argument that an added function refuses is named as the cause", async () => {
+  const s = subject();
+  await s.expect(table, "select decimal(1.5)", "!decimal() in TypeScript");
+  await s.expect(table, "select base64('abc')", "!base64() in TypeScript");
 });

@@ -94,8 +94,10 @@ export class Connection {
       this.#wrote = false;
       if (!this.#db) {
         this.#open(work.file);
-        if (work.file.state.otherBuild)
-          naming(REBUILDING, () => rebuildIndexes((sql) => this.#transact({ ...work, sql, args: [] })));
+        if (work.file.state.otherBuild) {
+          const read = (sql: string) => this.#runGuarded({ ...work, sql, args: [] });
+          naming(REBUILDING, () => rebuildIndexes(read, (sql) => this.#transact({ ...work, sql, args: [] })));
+        }
       }
       if (work.file.state.migrations < work.migrations.length) this.#migrate(work);
       Object.assign(work.file.state, { migratedPages: work.file.state.pages, adds: false });

@@ -2,7 +2,7 @@
 // Each fails for an argument that it does not know Go's answer to, since another answer would make an index miss rows.
 
 import { capi, check, heap, loaded, native, type Pointer, wasm } from "./library.js";
-import { overflowed } from "./overflow.js";
+import { damaged } from "./overflow.js";
 
 type Argument = string | Buffer | null;
 type Result = Argument | bigint;
@@ -109,7 +109,7 @@ void loaded.then(() => {
       give(context, compute(...Array.from({ length: count }, (_, i) => argument(wasm.peek32(values + 4 * i), name))));
     } catch (error) {
       // An overflow of the stack has damaged the heap, and must reach whoever resets that.
-      if (error instanceof RangeError || overflowed()) throw error;
+      if (error instanceof RangeError || damaged()) throw error;
       capi.sqlite3_result_error(context, `${name}() in TypeScript: ${(error as Error).message}`, -1);
     }
   });

@@ -23,9 +23,11 @@ export function abandon(why: Error): never {
   throw why;
 }
 
+/** Is `overflowed` for a function that SQLite has called, where the stack is rightly in use. */
+export const damaged = (): boolean => abandoned || !untouched.equals(heap(canary, untouched.length));
+
 /** If so, no function of SQLite's may be called until the heap has been reset. */
-export const overflowed = (): boolean =>
-  abandoned || native.emscripten_stack_get_current() !== stackTop || !untouched.equals(heap(canary, untouched.length));
+export const overflowed = (): boolean => damaged() || native.emscripten_stack_get_current() !== stackTop;
 
 /** Returns a way to put the heap back as it is now, since to load SQLite again could not be done synchronously. */
 export function snapshot(): () => void {
