@@ -16,6 +16,9 @@ const maxKeptReply = 1 << 10
 // maxCallersReply is that for a handler which has called others. If one is on an older host, even a read's repeat needs the reply.
 const maxCallersReply = 16 << 10
 
+// maxCallersReplies is how many bytes of receipts an actor may have and still save such a reply. A wake loads them all.
+const maxCallersReplies = 32 << 20
+
 // Reads must not use up the room of writes. So a mark has its reply, and is left at all, only while so many percent of that are free.
 const roomForReplies, roomForMarks = 75, 50
 
@@ -48,7 +51,8 @@ func (s *Shard) wasAnswered(c *Call) bool {
 	withReply, without := answerMarks(c.Request.IdempotencyKey)
 	_, short := c.actor.receipts.find(withReply, s.now)
 	_, long := c.actor.receipts.find(without, s.now)
-	return short || long
+	_, _, unsaved := s.cfg.Answers.find(c, s.now)
+	return short || long || unsaved
 }
 
 // onlyReads reports whether a handler's writes would be refused. So must those of its calls be, or half of its work would be done.
@@ -69,19 +73,29 @@ func (s *Shard) recallAnswer(c *Call) bool {
 		c.writes = writes{}
 		c.actor.work.recalling.push(c)
 		s.recall(c)
+		return true
 	}
-	return c.recallsAnswer
+	reply, remembered, _ := s.cfg.Answers.find(c, s.now)
+	if remembered {
+		s.hold(c, reply, nil)
+	}
+	return remembered
 }
 
 // markAnswer follows a success. Reads must go on while room is short, so those leave no mark.
+// What is not saved goes to RecentAnswers.
 func (s *Shard) markAnswer(c *Call, reply []byte, called bool) {
 	a := c.actor
-	if c.effect || !c.hasCallersKey() || s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks || s.wasAnswered(c) {
+	if c.effect || !c.hasCallersKey() || s.wasAnswered(c) {
+		return
+	}
+	if c.answerUnsaved = s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks; c.answerUnsaved {
 		return
 	}
 	mark, without := answerMarks(c.Request.IdempotencyKey)
-	if len(reply) > maxKeptReply && !called || len(reply) > maxCallersReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
-		mark, reply = without, nil
+	savesLong := called && a.size.Receipts < maxCallersReplies
+	if len(reply) > maxKeptReply && !savesLong || len(reply) > maxCallersReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
+		mark, reply, c.answerUnsaved = without, nil, true
 	}
 	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)
 }

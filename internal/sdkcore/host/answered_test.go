@@ -1,12 +1,19 @@
 package host
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
 )
+
+// restartElsewhere leaves the actor's next generation only what was saved.
+func (s *story) restartElsewhere() {
+	s.shard.ForgetAnswers()
+	s.restart()
+}
 
 func TestARepeatOfACallThatChangedNothingUndoesNoLaterWrite(t *testing.T) {
 	for first, want := range map[string]string{"draft": "#3 draft", strings.Repeat("long", 300): "#3 idempotency_key_reused"} {
@@ -20,7 +27,7 @@ func TestARepeatOfACallThatChangedNothingUndoesNoLaterWrite(t *testing.T) {
 		if s.finish(first); s.save != nil {
 			s.ack()
 		}
-		s.restart()
+		s.restartElsewhere()
 		call()
 		s.finish("a fresh read")
 		call()
@@ -109,12 +116,16 @@ func TestReadsLeaveHalfOfTheRoomForReceiptsToWrites(t *testing.T) {
 }
 
 func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReply(t *testing.T) {
-	repeatBesideAnOlderHost(t, strings.Repeat("long", 500))
+	repeatBesideAnOlderHost(t, strings.Repeat("long", 500), true)
 }
 
 func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong(t *testing.T) {
+	repeatBesideAnOlderHost(t, strings.Repeat("long", wire.MaxBody/4), false)
+}
+
+func TestARepeatedLongReadThatCallsAnOlderHostGetsItsFirstReplyOnAnotherHost(t *testing.T) {
 	knownbug.Expect(t, "retried-read-fails-beside-old-host", wire.CodeKeyReused)
-	repeatBesideAnOlderHost(t, strings.Repeat("long", 5000))
+	repeatBesideAnOlderHost(t, strings.Repeat("long", 5000), true)
 }
 
 func TestAReadThatHasCalledOthersSavesNoLargeReply(t *testing.T) {
@@ -133,7 +144,23 @@ func TestAReadThatHasCalledOthersSavesNoLargeReply(t *testing.T) {
 	}
 }
 
-func repeatBesideAnOlderHost(t *testing.T, page string) {
+func TestReadsThatCallOthersDoNotFillTheirActor(t *testing.T) {
+	s, page := awakeStory(t), strings.Repeat("x", maxCallersReply)
+	for i := range 3 * maxCallersReplies / maxCallersReply / 2 {
+		m := s.request(strconv.Itoa(i))
+		m.KeepReceipt = true
+		s.hear(nodeA, m)
+		s.callWallet()
+		s.finish(page)
+		s.ack()
+		s.skip()
+	}
+	if s.save.ReceiptBytes > maxCallersReplies+1<<20 {
+		t.Errorf("a wake would load %d bytes", s.save.ReceiptBytes)
+	}
+}
+
+func repeatBesideAnOlderHost(t *testing.T, page string, forgets bool) {
 	s := awakeStory(t)
 	s.hear(s.leader, &wire.Lease{Term: s.term, Session: s.session, Duration: 1, ClusterVersion: wire.Version3})
 	for _, err := range []*wire.Error{nil, wire.Errorf(wire.CodeUnknownMethod, "")} {
@@ -144,6 +171,9 @@ func repeatBesideAnOlderHost(t *testing.T, page string) {
 		s.hear(s.leader, &wire.Reply{Seq: s.inner.Seq, Error: err})
 		if s.finish(page); err == nil {
 			s.ack()
+		}
+		if forgets {
+			s.shard.ForgetAnswers()
 		}
 	}
 	if s.renew(); string(s.reply.Body) != page {
