@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ const (
 )
 
 var (
-	replay = flag.Int64("seed", -1, "the seed that TestReplay traces")
+	replay = flag.Uint64("seed", math.MaxUint64, "the seed that TestReplay traces")
 	first  = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
 	count  = flag.Uint64("seeds", 0, "how many seeds TestSeeds runs, instead of its default")
 
@@ -327,11 +328,11 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestReplay(t *testing.T) {
-	if *replay < 0 {
+	if *replay == math.MaxUint64 {
 		t.Skip("name a seed with -seed")
 	}
 	trace := bufio.NewWriter(os.Stdout)
-	outcome := Run(uint64(*replay), trace)
+	outcome := Run(*replay, trace)
 	if err := cmp.Or(trace.Flush(), outcome.Err); err != nil {
 		t.Fatal(err)
 	}
