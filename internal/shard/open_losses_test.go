@@ -133,3 +133,27 @@ func TestTwoFormerVotersOnImagesGiveNoKeyASecondActor(t *testing.T) {
 		t.Fatalf("one key has the actors %s and %s", a.Id, c.Id)
 	}
 }
+
+func TestARestartAfterAReleaseKeepsNoFileOfAnActorThatThenMoves(t *testing.T) {
+	knownbug.Expect(t, "released-loss-still-fails-backups", `with a restart \(true\), a file is kept`)
+	for _, restart := range []bool{false, true} {
+		s := newCopiedStage(t, 1)
+		s.onRing = func(*host, *wire.Ring) {}
+		file := s.fileOfA()
+		s.wipe()
+		s.run(receiptsExpire)
+		h := s.call(dcA)
+		s.tell(h)
+		s.write(h, 2, 1)
+		if s.hold(false); restart {
+			s.restart(dcA)
+			s.run(2 * prologue)
+		}
+		if err := s.moveTo(dcB); err != nil {
+			t.Fatal(err)
+		}
+		if s.keeps(file, time.Hour) {
+			t.Fatalf("with a restart (%v), a file is kept after the release", restart)
+		}
+	}
+}
