@@ -137,7 +137,11 @@ func TestTwoFormerVotersOnImagesGiveNoKeyASecondActor(t *testing.T) {
 func TestARestartAfterAReleaseKeepsNoFileOfAnActorThatThenMoves(t *testing.T) {
 	knownbug.Expect(t, "released-loss-still-fails-backups", `with a restart \(true\), a file is kept`)
 	for _, restart := range []bool{false, true} {
-		s := newCopiedStage(t, 1)
+		s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+		s.setStandby(true)
+		s.run(prologue)
+		s.write(s.call(dcA), 1, 1)
+		s.run(copyTime)
 		s.onRing = func(*host, *wire.Ring) {}
 		file := s.fileOfA()
 		s.wipe()
