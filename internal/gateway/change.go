@@ -27,6 +27,7 @@ func (g *Gateway) change(r *request, b *wire.Binding) {
 		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.keepsToken(b), Deadline: int64(r.deadline),
 		LeftMs: uint32(max(0, (r.deadline - g.now).Milliseconds())),
 	}
+	ask.Repeat = r.Op == wire.Op_MOVE && (r.maybe || r.Repeat && r.FailsOver) // a client that fails over names the version
 	r.acts, r.id, r.version = true, b.Id, b.Version
 	g.send(r, wire.LeaderAddr(b.Home), ask, ChangeTimeout)
 }
