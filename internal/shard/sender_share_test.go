@@ -83,3 +83,20 @@ func TestALargeActorWhoseSavesAreAllDroppedIsCopied(t *testing.T) {
 		t.Fatalf("the copy is %v behind", s.lag())
 	}
 }
+
+// Asking reads the store, and the holder of a lost datacenter's copies has often lost its own standby too.
+func TestTicksDoNotAskWhetherEachQueuedActorAwaitsRecovery(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(500)
+	s.cut[1] = true
+	s.writeAtOnce(savers)
+	s.run(5 * time.Second)
+	asked := 0
+	s.leaders[0].sender.Withheld = func(*wire.Binding) bool {
+		asked++
+		return false
+	}
+	if s.run(5 * time.Second); asked > len(savers) {
+		t.Fatalf("it asked %d times about %d actors", asked, len(savers))
+	}
+}

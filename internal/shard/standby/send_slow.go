@@ -130,7 +130,9 @@ func (s *sender) reviewSlowing() {
 // a holder that refuses it, or the whole of a large state whose Saves have all found room.
 func (s *sender) heldBack(a *queued) bool {
 	refused := a.notBefore > a.oldest.at
-	return refused || a.upload != nil && a.upload.changes == nil && a.dropped == 0 || s.dir.InFlight(a.binding.Key) || s.Withheld(a.binding)
+	// Asking reads the store. After a loss a queue may be full of recovered actors, and to ask about each would stop the leader.
+	a.withheld = a.withheld && s.Withheld(a.binding)
+	return refused || a.upload != nil && a.upload.changes == nil && a.dropped == 0 || s.dir.InFlight(a.binding.Key) || a.withheld
 }
 
 // advancing returns for how much longer the stream counts as advancing, if nothing more is acknowledged.
