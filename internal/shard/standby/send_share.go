@@ -55,9 +55,10 @@ func (s *sender) pay() {
 func (s *sender) mayRead() bool { return s.credit > 0 && (s.behind || !s.t.Congested()) }
 
 // hasOverdueSave counts only this term's Saves. A seeding, or a search after an election, makes nothing overdue by itself.
+// Nor do the Saves that a seeding's last standby missed: it may last for hours, beside the recovery of that datacenter's actors.
 func (s *sender) hasOverdueSave() bool {
 	for _, ns := range s.ordered {
-		if ns.missedSaves > 0 || ns.scan != nil && ns.scan.saves > 0 {
+		if ns.missedSaves > 0 || ns.scan != nil && ns.scan.saves > 0 && ns.scan.since.beat != 0 {
 			return true
 		}
 	}
