@@ -100,3 +100,22 @@ func TestTicksDoNotAskWhetherEachQueuedActorAwaitsRecovery(t *testing.T) {
 		t.Fatalf("it asked %d times about %d actors", asked, len(savers))
 	}
 }
+
+func TestSavesThatALostStandbyMissedDoNotHurryTheNextOnesSeeding(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(2100)
+	s.leaders[0].t.StandbyQueueBytes = 1 << 20 // for 2,048 actors
+	s.cut[1] = true
+	s.run(prologue)
+	s.writeAtOnce(savers)
+	s.run(time.Second)
+	s.declareLost(0, 1)
+	for s.records(2, lead.Copies) == 0 {
+		s.run(10 * tick)
+	}
+	if s.run(500 * time.Millisecond); s.records(2, lead.Copies) > 1200 {
+		t.Errorf("%d were copied in half a second, which takes more than the usual share of time", s.records(2, lead.Copies))
+	}
+	s.run(2 * time.Second)
+	s.wantCopied(2, savers...)
+}
