@@ -83,3 +83,39 @@ func TestALargeActorWhoseSavesAreAllDroppedIsCopied(t *testing.T) {
 		t.Fatalf("the copy is %v behind", s.lag())
 	}
 }
+
+// Asking reads the store, and the holder of a lost datacenter's copies has often lost its own standby too.
+func TestTicksDoNotAskWhetherEachQueuedActorAwaitsRecovery(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(500)
+	s.cut[1] = true
+	s.writeAtOnce(savers)
+	s.run(5 * time.Second)
+	asked := 0
+	s.leaders[0].sender.Withheld = func(*wire.Binding) bool {
+		asked++
+		return false
+	}
+	if s.run(5 * time.Second); asked > len(savers) {
+		t.Fatalf("it asked %d times about %d actors", asked, len(savers))
+	}
+}
+
+func TestSavesThatALostStandbyMissedDoNotHurryTheNextOnesSeeding(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(2100)
+	s.leaders[0].t.StandbyQueueBytes = 1 << 20 // for 2,048 actors
+	s.cut[1] = true
+	s.run(prologue)
+	s.writeAtOnce(savers)
+	s.run(time.Second)
+	s.declareLost(0, 1)
+	for s.records(2, lead.Copies) == 0 {
+		s.run(10 * tick)
+	}
+	if s.run(500 * time.Millisecond); s.records(2, lead.Copies) > 1200 {
+		t.Errorf("%d were copied in half a second, which takes more than the usual share of time", s.records(2, lead.Copies))
+	}
+	s.run(2 * time.Second)
+	s.wantCopied(2, savers...)
+}
