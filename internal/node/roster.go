@@ -19,8 +19,8 @@ var (
 	errLeft    = errors.New("this node has left the cluster")
 	errRemoved = finalError("this node has been removed from the cluster. If its shards went on without it, its folder may have the only copy of some " +
 		"writes: keep that if a loss was reported, and read it with `berth backup salvage`. To use the machine again, `berth node add` it under a new name")
-	errRetired = finalError("this node has been removed from the cluster, since its datacenter is retired. If that was declared lost, or " +
-		"this node had set anything aside, its folder may have the only copy of some writes: `berth backup salvage` reads them")
+	errRetired = finalError("this node has been removed from the cluster, since its datacenter is retired. " +
+		"Its folder may have the only copy of some writes: `berth backup salvage` reads them")
 )
 
 func whyRemoved(c *cluster.Cluster, node wire.Addr) error {

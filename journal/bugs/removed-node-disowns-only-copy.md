@@ -10,7 +10,7 @@ When their machines booted, each said that it "holds nothing that the cluster ne
 - A node whose disk is from before a replacement said to empty its folder, and a shard of a lost datacenter to empty the disks. Those have the writes that were never copied.
 - The status said that such a shard's state could come back only from a backup.
 - A node that had left said that its folder could go, though that may hold what it had set aside.
-- A retired node, and `berth dc retire`, passed over what was set aside, and a lost datacenter's last writes.
+- A retired node, and `berth dc retire`, passed over what was set aside, and a lost datacenter's last writes. A repeat of that command cannot count the copies any more, so it always says to salvage first.
 
 **Test.** `TestNoNodeIsToldToEraseWhatMayBeAnOnlyCopy`.
 

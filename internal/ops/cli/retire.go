@@ -48,7 +48,7 @@ func (s *Session) Retire(ctx context.Context, dc string) error {
 		return err
 	}
 	fmt.Fprintf(s.Notes, "%s is retired. Its nodes stop by themselves. Stop its hosts, and erase its disks and their snapshots.\n", dc)
-	fmt.Fprintln(s.Notes, "First run `berth backup salvage` on those disks if it was declared lost, and on any folder that its nodes have set aside.")
+	fmt.Fprintln(s.Notes, "First run `berth backup salvage` on those disks, and on any folder set aside in them: they may have the only copy of some writes.")
 	fmt.Fprintln(s.Notes, "Back up the other datacenters now, and keep its last backup until then: their earlier ones lack its actors.")
 	if setAside > 0 {
 		fmt.Fprintf(s.Notes, "Those disks have %d copies that were set aside, which `berth backup salvage` reads.\n", setAside)
