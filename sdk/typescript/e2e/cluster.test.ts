@@ -173,29 +173,23 @@ test("a browser's call by key reaches the next actor after a destroy", async () 
   }
 });
 
-for (const [way, options] of [
-  ["in frames", {}],
-  ["over HTTP", { fetch }],
-] as const) {
-  test(`a stream ${way}, and its cancellation`, async () => {
-    const client = new Client({ url: nodesOf("us-east").map(({ url }) => url as string), ...options });
-    const handle = client.actor<typeof notes>("notes", `stream ${way}`, { home: "us-west" });
-    const words = handle.stream.words("one two\nthree");
-    const parts = [];
-    for await (const word of words) parts.push(word);
-    deepEqual([parts, words.result], [["one", "two\nthree"], 1]);
+test("a stream, and its cancellation", async () => {
+  const handle = east.actor<typeof notes>("notes", "stream", { home: "us-west" });
+  const words = handle.stream.words("one two\nthree");
+  const parts = [];
+  for await (const word of words) parts.push(word);
+  deepEqual([parts, words.result], [["one", "two\nthree"], 1]);
 
-    const [reader, cancelled] = [new AbortController(), once(handlers, "cancelled")];
-    const read = async () => {
-      for await (const _ of handle.stream.endless(undefined, { signal: reader.signal })) reader.abort();
-    };
-    await rejects(read, { code: "aborted" });
-    await cancelled;
-    equal(await handle.call.add(), 2);
-  });
-}
+  const [reader, cancelled] = [new AbortController(), once(handlers, "cancelled")];
+  const read = async () => {
+    for await (const _ of handle.stream.endless(undefined, { signal: reader.signal })) reader.abort();
+  };
+  await rejects(read, { code: "aborted" });
+  await cancelled;
+  equal(await handle.call.add(), 2);
+});
 
-knownBug("frozen-reader-keeps-stream", /still runs/, "a frozen reader over HTTP loses its stream", async (t) => {
+knownBug("frozen-reader-keeps-stream", /still runs/, "a stream whose reader is frozen is cancelled", async (t) => {
   const program = `
     import { Client } from ${JSON.stringify(new URL("../src/client/index.js", import.meta.url))};
     for await (const _ of new Client({ url: process.argv[1] }).actor("notes", "frozen").stream.endless()) console.log("read");`;
@@ -318,13 +312,13 @@ test("calls count once while their node dies, and a socket says that it may have
   equal(await next(), 4410);
 });
 
-test("a stream over HTTP whose node dies before the first part is not run again", async (t) => {
+test("a stream whose node dies before the first part is not run again", async (t) => {
   const [first, ...others] = nodesOf("eu-central");
   t.after(() => fault("start", first?.name as string));
   // After the last test's kill, its creation could be refused once, and the stream then go to another node.
   await clientIn("eu-central").actor<typeof notes>("notes", "thinker", { home: "us-east" }).call.add();
   t.mock.method(Math, "random", () => 0, { times: 1 }); // so that the client starts at the first node
-  const client = new Client({ url: [first, ...others].map((node) => node?.url as string), fetch });
+  const client = new Client({ url: [first, ...others].map((node) => node?.url as string) });
   const handle = client.actor<typeof notes>("notes", "thinker", { home: "us-east" });
   let runs = 0;
   handlers.on("thinking", () => runs++);

@@ -10,7 +10,7 @@ import { create } from "@bufbuild/protobuf";
 import { WebSocketServer } from "ws";
 import { Client } from "../src/framed/index.js";
 import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
-import { Part_Kind, PartSchema, PingSchema, ReplySchema, WelcomeSchema } from "../src/wire/messages.js";
+import { PingSchema, ReplySchema, WelcomeSchema } from "../src/wire/messages.js";
 
 /** Two nodes that name each other, and answer every call, stream and socket. */
 async function twoNodes(t: TestContext) {
@@ -36,10 +36,7 @@ async function twoNodes(t: TestContext) {
           } else if (message.$typeName === "berth.v1.Ping") {
             send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
           } else if (message.$typeName === "berth.v1.Request") {
-            send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n, opened: message.stream }));
-          } else if (message.$typeName === "berth.v1.Flow") {
-            send(create(PartSchema, { seq: message.seq, body: Buffer.from("1") }));
-            send(create(PartSchema, { seq: message.seq, kind: Part_Kind.END, index: 1n, body: Buffer.from("2") }));
+            send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }));
           }
         }
       });

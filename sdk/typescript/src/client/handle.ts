@@ -21,7 +21,7 @@ import type { Attempt, Nodes } from "./nodes.js";
 import { followOutput, type OutputEvent, type OutputOptions } from "./output.js";
 import { type RawConstructor, Socket, type SocketOptions } from "./socket.js";
 import { type Locator, locate, segment } from "./target.js";
-import type { Durability, Operation, Outcome, Parts, Transport } from "./transport.js";
+import type { Durability, Operation, Outcome, Transport } from "./transport.js";
 
 const MAX_TIMEOUT = 10_000;
 
@@ -75,7 +75,7 @@ export interface ReplyInfo extends ActorInfo {
 /** What the handles of one client share. */
 export interface Connections {
   readonly nodes: Nodes;
-  /** Where there is one, it takes all but sockets and tasks' output. */
+  /** Where there is one, it takes all but streams and sockets. */
   readonly transport: Transport | undefined;
   readonly webSocket: RawConstructor | undefined;
   readonly pursuer: Pursuer;
@@ -84,7 +84,7 @@ export interface Connections {
   readonly nextKey: () => string;
 }
 
-type Details = Pick<Operation, "home" | "method" | "body" | "bytesInput" | "replicated" | "stream">;
+type Details = Pick<Operation, "home" | "method" | "body" | "bytesInput" | "replicated">;
 type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams" | "calls" | "onSend">;
 
 /** An actor, by key. Every request is retried for as long as that is safe, and fails with a BerthError. */
@@ -224,7 +224,7 @@ export class ActorHandle<D> {
   /** Uses the transport if there is one and it can connect, and otherwise HTTP, with what is left of the time. */
   async #do<T>(
     op: Operation["op"],
-    { home, method, body, bytesInput = false, replicated = false, stream = false }: Details,
+    { home, method, body, bytesInput = false, replicated = false }: Details,
     options: ChangeOptions,
     overHttp: (options: ChangeOptions) => Promise<T>,
   ): Promise<T | Outcome> {
@@ -244,7 +244,6 @@ export class ActorHandle<D> {
       body,
       bytesInput,
       replicated,
-      stream,
       noCreate: op === "call" && !this.#creates,
       idempotencyKey: changes ? (ownKey ?? nextKey()) : undefined,
       keepReceipt: ownKey !== undefined,
@@ -282,15 +281,7 @@ export class ActorHandle<D> {
   async *#stream(sent: Invocation, options: CallOptions = {}): AsyncGenerator<Uint8Array, Uint8Array> {
     if (asksForReplicated(options)) throw new BerthError("bad_request", "a stream cannot ask to be replicated");
     const request = { ...callRequest(sent, { Accept: "text/event-stream" }), streams: true };
-    const { method, body, bytesInput } = sent;
-    const details = { home: this.#options.home, method, body, bytesInput, stream: true };
-    const opened = await this.#do("call", details, options, (rest) =>
-      this.#change(request, this.#creates, rest, async (response) => response),
-    );
-    return yield* "headers" in opened ? this.#readOverHttp(opened, options) : readFramed(opened, options);
-  }
-
-  async *#readOverHttp(response: Answer, options: CallOptions): AsyncGenerator<Uint8Array, Uint8Array> {
+    const response = await this.#change(request, this.#creates, options, async (response) => response);
     const from = replyInfo(response);
     options.onReply?.(from);
     try {
@@ -413,17 +404,6 @@ export class ActorHandle<D> {
       ...(await readInfo(response)),
       created: response.status === 201,
     }));
-  }
-}
-
-async function* readFramed(opened: Outcome, options: CallOptions): AsyncGenerator<Uint8Array, Uint8Array> {
-  const { id, home, host, generation, durability } = opened;
-  const parts = opened.parts as Parts;
-  try {
-    options.onReply?.({ id, home, host, generation, durability });
-    return yield* parts.read(options.signal);
-  } finally {
-    parts.close();
   }
 }
 

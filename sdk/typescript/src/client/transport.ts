@@ -19,7 +19,6 @@ export interface Operation {
   readonly bytesInput?: boolean;
   readonly noCreate?: boolean;
   readonly replicated?: boolean;
-  readonly stream?: boolean;
   readonly idempotencyKey?: string | undefined;
   /** The caller chose the idempotency key, and may repeat it much later. */
   readonly keepReceipt?: boolean;
@@ -36,15 +35,6 @@ export interface Outcome {
   readonly durability: Durability;
   readonly created: boolean;
   readonly body: Uint8Array;
-  /** Of a stream, which has opened. The caller must close them. */
-  readonly parts?: Parts | undefined;
-}
-
-export interface Parts {
-  /** Starts the handler, yields its parts, and returns its result. */
-  read(signal: AbortSignal | undefined): AsyncGenerator<Uint8Array, Uint8Array>;
-  /** Cancels the handler, unless the stream has ended. */
-  close(): void;
 }
 
 export interface Transport {

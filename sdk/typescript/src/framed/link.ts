@@ -4,17 +4,8 @@ import type { Socket } from "node:net";
 import { create } from "@bufbuild/protobuf";
 import { now } from "../host/clock.js";
 import { keyScope } from "../token.js";
-import {
-  Decoder,
-  Encoder,
-  type Frame,
-  MAX_FRAME,
-  type Message,
-  OLDEST_PROTOCOL,
-  PROTOCOL,
-  toNanoseconds,
-} from "../wire/frame.js";
-import { Hello_Role, HelloSchema, type Part, type Reply, type Status, type Welcome } from "../wire/messages.js";
+import { Decoder, Encoder, MAX_FRAME, type Message, OLDEST_PROTOCOL, PROTOCOL, toNanoseconds } from "../wire/frame.js";
+import { Hello_Role, HelloSchema, type Reply, type Status, type Welcome } from "../wire/messages.js";
 import { Pings } from "../wire/pings.js";
 import { WebSocket } from "./ws.js";
 
@@ -29,7 +20,7 @@ export interface LinkListener {
   /** For the first welcome, and each later one that brings news of the nodes. */
   welcomed(link: Link, welcome: Welcome): void;
   statusChanged(): void;
-  replied(answer: Reply | Part, link: Link, shard: number): void;
+  replied(reply: Reply): void;
 }
 
 export class Link {
@@ -147,25 +138,24 @@ export class Link {
     const time = now();
     this.#heard = time;
     this.silent = false;
-    let frames: Frame[];
+    let frames: { message: Message }[];
     try {
       frames = [...this.#decoder.frames(chunk)];
     } catch {
       this.close(); // the node makes no sense, and the cure is another connection
       return;
     }
-    for (const frame of frames) {
+    for (const { message } of frames) {
       if (this.#pings.stale(time)) this.close();
       if (this.closed) return;
-      this.#deliver(frame, time);
+      this.#deliver(message, time);
     }
   }
 
-  #deliver({ message, shard }: Frame, time: number): void {
+  #deliver(message: Message, time: number): void {
     switch (message.$typeName) {
       case "berth.v1.Reply":
-      case "berth.v1.Part":
-        this.#listener.replied(message, this, shard);
+        this.#listener.replied(message);
         break;
       case "berth.v1.Ping":
         this.#pings.received(message, time);

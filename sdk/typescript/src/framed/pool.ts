@@ -8,8 +8,8 @@ import { now } from "../host/clock.js";
 import { backoff } from "../retry/wait.js";
 import type { Tokens } from "../token.js";
 import type { Message } from "../wire/frame.js";
-import { RefreshSchema, type Welcome } from "../wire/messages.js";
-import { Link, type LinkListener } from "./link.js";
+import { RefreshSchema, type Reply, type Welcome } from "../wire/messages.js";
+import { Link } from "./link.js";
 
 const MIN_REDIAL = 20;
 const MAX_REDIAL = 500;
@@ -20,7 +20,7 @@ const MAX_PER_URL = 8;
 const LEARN_TIMEOUT = 2000;
 
 export interface PoolListener {
-  replied: LinkListener["replied"];
+  replied(reply: Reply): void;
   /** A connection has opened or ended, or could not be made. */
   changed(): void;
 }
@@ -184,7 +184,7 @@ export class Pool {
       const token = await tokens?.getForDial();
       if (!this.#dialers.has(dialer)) return false;
       const link = new Link(dialer.url, token, {
-        replied: this.#listener.replied,
+        replied: (reply) => this.#listener.replied(reply),
         statusChanged: () => this.#setLinks(this.#links),
         welcomed: (link, welcome) => {
           if (!this.#links.includes(link)) {
