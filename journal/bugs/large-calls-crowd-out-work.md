@@ -137,6 +137,9 @@ In each run, 1,000 Go clients wrote 512 KiB for 15 s, to one node and one host o
 
 **Tests.** `TestALargeCallThatANodeHasNoRoomToReadIsRefused` was expected to fail, and now passes. `TestOnlyTheLargeCallsAreRefusedHoweverTheyAreCut` checks the frames around it.
 
+**It bred a crash,** which an outside test of the core found. A frame with no footprint yet was taken to be a large one, but an empty frame has none either. If its connection owed time, the node read past its end, and panicked.
+Now the frame's length decides, and `wire.PeekRequest` checks what it is given. `FuzzAFrameThatHasToWait` has that frame among its seeds.
+
 **What is open.** The calls that were still in doubt were not traced. A gateway also still repeats a large call to a home abroad every 2.5 s.
 
 **It is open over HTTP too,** for a larger crowd. Of 2,000 writers of 512 KiB to a node and host on one core, about 2,000 calls in 12 s timed out or had no answer in 11 s. A body waits up to 10 s for memory to be read into (`node/httpapi/meter.go: readPayload`).

@@ -177,9 +177,10 @@ func (m *meter) await(ctx context.Context) error {
 // settle waits until the next frame has been paid for or refused, or the connection closes.
 func (c *Conn) settle() error {
 	m := &c.externalConn.meter
-	if m.shedding.allowed && m.footprint.Bytes == 0 { // a large frame has yet to be read
+	length, _, _ := c.in.peek(m.maxFrame)                                     // which has been checked
+	if m.shedding.allowed && length > limit.Small && m.footprint.Bytes == 0 { // a large frame has yet to be read
 		if shard, seq, ok := wire.PeekRequest(c.in.buf[c.in.start:]); ok {
-			return c.admitOrShed(shard, seq)
+			return c.admitOrShed(shard, seq, length)
 		}
 	}
 	if err := m.await(c.alive); err != nil {

@@ -36,7 +36,7 @@ func (s *shedding) lacksHead(d *decoder) bool {
 }
 
 // admitOrShed is settle for a large request.
-func (c *Conn) admitOrShed(shard wire.Shard, seq uint64) error {
+func (c *Conn) admitOrShed(shard wire.Shard, seq uint64, length int) error {
 	m := &c.externalConn.meter
 	wait := time.Duration(c.echoed.Load()) + shedAt - clock.Now()
 	if !m.shedding.begun {
@@ -49,7 +49,6 @@ func (c *Conn) admitOrShed(shard wire.Shard, seq uint64) error {
 		return err
 	}
 	// It costs no more to pass over than as many bytes of small calls, which are free too.
-	length, _, _ := c.in.peek(m.maxFrame) // its length has been checked
 	m.debt -= time.Duration(length) * limit.BulkBytePrice
 	m.shedding.left = wire.LengthSize + length
 	m.finishFrame(&c.in)

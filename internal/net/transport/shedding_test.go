@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -76,4 +77,44 @@ func TestOnlyTheLargeCallsAreRefusedHoweverTheyAreCut(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A connection that owes time waits at its next frame, however short or odd that is.
+func FuzzAFrameThatHasToWait(f *testing.F) {
+	call := request(1, 10).Append(nil)
+	for _, frames := range [][]byte{{0, 0, 0, 0}, {0, 0, 0, 1, 0}, call, slices.Concat([]byte{0, 0, 0, 0}, call[wire.LengthSize:])} {
+		f.Add(frames, uint16(0), uint16(1000))
+	}
+	f.Add(request(1, 40<<10).Append(nil)[:wire.RequestHead], uint16(41<<10), uint16(2))
+	f.Fuzz(func(t *testing.T, frames []byte, zeros, piece uint16) {
+		budget := limit.NewBudget(1e-6)
+		_ = budget.Pay(t.Context(), "another", time.Millisecond) // which leaves it in debt for a quarter of an hour
+		_, far := net.Pipe()
+		c := newBareConn(far)
+		c.tls, c.socket.driven, c.driver, c.receive = noCipher{c.socket}, true, mute{}, ignore
+		c.externalConn.meet(wire.Hello_CLIENT, false)
+		c.ChargeTo(limit.NewAccount(limit.NewPool(4<<20), budget))
+		m := &c.externalConn.meter
+		m.debt, m.shedding.begun = 2*maxDebt, true
+		var err error
+		for some := range slices.Chunk(slices.Concat(frames, make([]byte, zeros)), int(piece)+1) {
+			c.echoed.Store(int64(clock.Now() + time.Hour))
+			for _, err = c.open(some); errors.Is(err, errUnpaid); {
+				length, _, _ := c.in.peek(m.maxFrame)
+				alive, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond) // only a refusal ends the wait sooner
+				c.alive = alive
+				c.echoed.Store(int64(clock.Now() - shedAt))
+				err = c.settle()
+				if cancel(); err == nil && length <= limit.Small {
+					t.Fatalf("a frame of %d bytes was refused as a large call", length)
+				} else if err == nil {
+					c.echoed.Store(int64(clock.Now() + time.Hour))
+					_, err = c.resume()
+				}
+			}
+			if err != nil {
+				return
+			}
+		}
+	})
 }
