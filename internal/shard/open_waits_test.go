@@ -47,6 +47,15 @@ func TestARecoveryDoesNotWaitForAnEvacuatedDatacenter(t *testing.T) {
 	s := newCopiedStage(t, 1)
 	s.cut[s.evacuateStandby()] = true
 	s.destroyDatacenter(dcA, receiptsExpire)
+	s.wantServedWithin(10 * time.Second)
+	s.wantPages(1, 1)
+}
+
+func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
+	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
+	s := newCopiedStage(t, 1)
+	s.cut[s.anyBut(s.standbyOf(dcA))] = true
+	s.destroyDatacenter(dcA, receiptsExpire)
 	s.wantServedWithin(time.Minute)
 }
 

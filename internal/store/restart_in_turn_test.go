@@ -48,10 +48,11 @@ func TestRestartsInTurnNeedNoOtherDatacenter(t *testing.T) {
 }
 
 // restartAtEveryPhase restarts one of two voters in a cut, at each tick between two of the other's questions.
-func restartAtEveryPhase(t *testing.T, downTicks int) {
+func restartAtEveryPhase(t *testing.T, downTicks int, version uint32) {
 	for phase := range pollTicks {
 		t.Run(fmt.Sprint("phase=", phase), func(t *testing.T) {
 			s, l := cutOff(t)
+			s.version = version
 			s.crash(c)
 			s.run(100)
 			l.write(5)
@@ -64,20 +65,21 @@ func restartAtEveryPhase(t *testing.T, downTicks int) {
 	}
 }
 
+// That is the limit until an upgrade is finished.
 func TestASecondRestartOfUnderTwoAndAHalfSecondsServesInACut(t *testing.T) {
 	t.Parallel()
-	restartAtEveryPhase(t, 24)
+	restartAtEveryPhase(t, 24, wire.Version2)
 }
 
 // The other voter's lease runs from its last question that was answered, which is some time before the crash.
 func TestASecondRestartOfUnderThreeSecondsServesInACut(t *testing.T) {
 	t.Parallel()
-	restartAtEveryPhase(t, 29)
+	restartAtEveryPhase(t, 29, wire.Version3)
 }
 
 func TestASecondRestartOfJustThreeSecondsServesInACut(t *testing.T) {
 	t.Parallel()
-	restartAtEveryPhase(t, 30)
+	restartAtEveryPhase(t, 30, wire.Version3)
 }
 
 // A peer may still run a release that takes the shard over once 3 s have passed.
