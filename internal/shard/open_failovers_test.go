@@ -65,7 +65,14 @@ func TestALargeActorsReplicatedCallsOutlastItsStandbyWithLittleMemory(t *testing
 	s.wantCopiedWithin(10 * time.Second)
 }
 
-// If four lists shared half of the least queue, each would have a window of 4 KiB.
+func TestASmallActorFailsOverInTimeWithTheSmallestWindow(t *testing.T) {
+	s := newFailoverStage(t)
+	s.grow(512<<10, 4<<10)
+	s.cut[dcA] = true
+	s.wantCopiedWithin(10 * time.Second)
+}
+
+// If four lists shared half of the least queue, each would have that window, and this would take 5.4 s.
 func TestASmallActorFailsOverInTimeBesideOtherLists(t *testing.T) {
 	s := newFailoverStage(t)
 	var records []*wire.Namespace
@@ -80,7 +87,7 @@ func TestASmallActorFailsOverInTimeBesideOtherLists(t *testing.T) {
 	s.run(5 * time.Second)
 	s.grow(512<<10, standby.LeastQueueBytes/2)
 	s.cut[dcA] = true
-	s.wantCopiedWithin(10 * time.Second)
+	s.wantCopiedWithin(5 * time.Second)
 }
 
 func TestEveryActorFailsOverInTimeThoughTheSurvivorsAreBusy(t *testing.T) {
