@@ -277,7 +277,7 @@ func (g *group) requireFailoverLease(h *host, id string, generation uint64) {
 
 // requireFailover comes once faults have stopped, and all state is copied.
 func (w *world) requireFailover(alive []*datacenter, limit time.Duration) {
-	if !w.failovers.used || w.failovers.switched || w.residency.used {
+	if !w.failovers.used || w.failovers.switched || !w.listAllowsFailover(alive) {
 		return
 	}
 	k := w.newKey()
@@ -300,6 +300,12 @@ func (w *world) requireFailover(alive []*datacenter, limit time.Duration) {
 	w.requireAnswerElsewhere(k, b, others, limit)
 	w.awaitRecoveries(alive)
 	w.awaitCopies(alive)
+}
+
+// listAllowsFailover reports whether the namespace's list leaves an actor another home, and a standby for that.
+func (w *world) listAllowsFailover(alive []*datacenter) bool {
+	listed := slices.DeleteFunc(slices.Clone(alive), func(dc *datacenter) bool { return !w.residency.within.Allows(dc.index) })
+	return !w.residency.used || len(listed) >= 3
 }
 
 func (g *group) isQuorum(some []*datacenter) bool {

@@ -23,6 +23,11 @@ func TestBackupsOfActorsThatFailOver(t *testing.T) {
 
 func TestFailoverWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(15), mixed(allFailOver), nil) }
 
+// A failover is timed in those whose list has three datacenters or more.
+func TestFailoverWithAListOfDatacenters(t *testing.T) {
+	cover(t, seedsToRun(40), inTurn(allFailOver|residencySeeds), []string{"sim: a failover was in time"})
+}
+
 // Their states are larger, and so take many round trips to copy through a small queue.
 func TestFailoverOfLazyActors(t *testing.T) {
 	cover(t, seedsToRun(30), inTurn(allFailOver|lazySeeds, 0, linkSeeds, longSeeds, alarmSeeds, shapeSeeds), nil)
