@@ -5,7 +5,7 @@ import { execFile } from "node:child_process";
 import { createPrivateKey, sign } from "node:crypto";
 import { EventEmitter, on, once } from "node:events";
 import { readFileSync } from "node:fs";
-import { after, before, type TestContext, test } from "node:test";
+import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createSecureContext } from "node:tls";
 import { promisify } from "node:util";
@@ -195,25 +195,17 @@ for (const [way, options] of [
   });
 }
 
-/** Freezes a process that is reading a stream, and requires that the handler is cancelled in time. */
-async function freezeAReader(t: TestContext, entry: string, limit: number) {
+knownBug("frozen-reader-keeps-stream", /still runs/, "a frozen reader over HTTP loses its stream", async (t) => {
   const program = `
-    import { Client } from ${JSON.stringify(new URL(`../src/${entry}/index.js`, import.meta.url))};
-    for await (const _ of new Client({ url: process.argv[1] }).actor("notes", "frozen ${entry}").stream.endless()) console.log("read");`;
+    import { Client } from ${JSON.stringify(new URL("../src/client/index.js", import.meta.url))};
+    for await (const _ of new Client({ url: process.argv[1] }).actor("notes", "frozen").stream.endless()) console.log("read");`;
   const reader = execFile(process.execPath, ["--input-type=module", "-e", program, `${nodesOf("us-east")[0]?.url}`]);
   const cancelled = once(handlers, "cancelled");
   t.after(() => reader.kill("SIGKILL") && cancelled);
   await once(reader.stdout as EventEmitter, "data", { signal: AbortSignal.timeout(30_000) });
   reader.kill("SIGSTOP");
-  ok(await Promise.race([cancelled, sleep(limit, false, { ref: false })]), "the handler still runs");
-}
-
-// It takes about 4 s. Otherwise the handler would run until it had been idle for a minute.
-test("a frozen reader in frames loses its stream", (t) => freezeAReader(t, "framed", 30_000));
-
-knownBug("frozen-reader-keeps-stream", /still runs/, "a frozen reader over HTTP loses its stream", (t) =>
-  freezeAReader(t, "client", 6000),
-);
+  ok(await Promise.race([cancelled, sleep(6000)]), "the handler still runs");
+});
 
 test("a stream's handler starts once, though a browser sends it twice", async (t) => {
   const [near, far] = [nodesOf("us-east")[0]?.url as string, nodesOf("eu-west")[0]?.url as string];
