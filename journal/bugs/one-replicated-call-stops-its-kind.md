@@ -19,5 +19,7 @@ All that it and they know is what they would know had it only been switched off 
 **Still open.** The list is sent whole, so it has at most 512 keys, and further names stand for kinds. `TestAnActorWithNoReplicatedCallServesThoughManyOfItsKindHaveHadOne` shows that, and is expected to fail.
 A flag in the binding would have no limit, but costs each actor a round of consensus, during which it is stopped. A kind that was once replicated still waits for every datacenter.
 
-Two more designs were worked through, and neither was built. A filter for each kind in place of its name only moves the limit: with 1 KiB, half of the kind waits after about 5,700 names.
-A mark in each peer's record of the key, with no consensus, has no limit. But a peer that loses its disks must be given every mark again before it counts, where today one message does that, and a mark that is missed drops a replicated write.
+**Built, and taken out.** Past 512 keys, a kind's name stood only for the keys whose bits were set in a filter of 1 KiB. The test above then passed, and still failed at 30,000 names: half of a kind waits after about 6,200.
+But `TestOldDisksWaitForAHolderThoughThereAreTooManyActorsToName` failed. Each further actor's first replicated answer needed a majority, so a home and its standby that were cut off refused calls that they answer today. That trades one wait for another, and only moves the limit.
+
+One more design was worked through, and not built. A mark in each peer's record of the key, with no consensus, has no limit. But a peer that loses its disks must be given every mark again before it counts, where today one message does that, and a mark that is missed drops a replicated write.
