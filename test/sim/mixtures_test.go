@@ -8,6 +8,11 @@ import (
 // The tests of each feature mix it with the older ones. These seeds mix the newer ones with each other too.
 func TestEveryFeatureMixed(t *testing.T) { cover(t, seedsToRun(30), everyFeature, nil) }
 
+// Nodes copy brief receipts, and most seeds do not. That matters only with a standby.
+func TestEveryFeatureMixedWithCopiedReceipts(t *testing.T) {
+	cover(t, seedsToRun(30), func(n uint64) []uint64 { return []uint64{everyFeature(n)[0] | standbySeeds | receiptSeeds} }, nil)
+}
+
 func everyFeature(n uint64) []uint64 {
 	random := rand.New(rand.NewPCG(n, 1))
 	oneOf := func(kinds ...uint64) uint64 { return kinds[random.IntN(len(kinds))] }
