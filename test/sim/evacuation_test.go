@@ -18,12 +18,21 @@ func aboutEvacuation(note string) bool {
 	return strings.Contains(note, "evacuat") || strings.Contains(note, "move stopped it")
 }
 
-// Drills and surges are left out, as for a list of datacenters.
+// The real store and surges have their own tests, below.
 func TestEvacuationWithMixedFeatures(t *testing.T) {
 	all := mixed(standbySeeds | evacuationSeeds)
 	cover(t, seedsToRun(24), func(n uint64) []uint64 {
 		return []uint64{all(n)[0]&^(storeSeeds|surgeSeeds) | n%3/2*(replicatedKindSeeds|failoverSeeds)}
 	}, nil)
+}
+
+func TestEvacuationAndRetirementOnTheRealStore(t *testing.T) {
+	const retires = growthSeeds | retirementSeeds
+	cover(t, seedsToRun(50), inTurn(storeSeeds, evacuationSeeds, evacuationSeeds|standbySeeds, retires, retires|standbySeeds), nil)
+}
+
+func TestEvacuationAndRetirementAfterASurge(t *testing.T) {
+	cover(t, seedsToRun(150), inTurn(surgeSeeds, evacuationSeeds, growthSeeds|retirementSeeds), nil)
 }
 
 // Only these seeds copy an actor while it writes through a journal.

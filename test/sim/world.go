@@ -204,6 +204,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 			p.queueBytes = leastRealQueue // a smaller one carries 4 KiB in a round trip, so a new standby would take longer than a call may
 		}
 	}
+	if seed&(evacuationSeeds|retirementSeeds) != 0 {
+		w.plan.drill = nil // its limits on time are for an actor that stays in its home
+	}
 	w.evacuation.used = seed&evacuationSeeds != 0 && w.plan.datacenters > 1
 	if seed&receiptSeeds != 0 {
 		w.planReceipts()
