@@ -2,7 +2,6 @@ package actor
 
 import (
 	"reflect"
-	"slices"
 	"sync"
 	"unsafe"
 )
@@ -12,59 +11,47 @@ import (
 
 var syncMapType = reflect.TypeFor[sync.Map]()
 
-// encodesAny reports whether a type has one with its own encoding that holds a value of one of some kinds.
-func encodesAny(t reflect.Type, inside bool, seen map[privateType]bool, kinds ...reflect.Kind) bool {
+// encodesMemory reports whether a type has one with its own encoding that refers to other memory.
+func encodesMemory(t reflect.Type, inside bool, seen map[privateType]bool) bool {
 	inside = inside || encodesItself(t)
 	if seen[privateType{t, inside}] || isInstant(t) {
 		return false
 	}
 	seen[privateType{t, inside}] = true
-	if inside && slices.Contains(kinds, t.Kind()) {
-		return true
-	}
 	switch t.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Array:
-		return encodesAny(t.Elem(), inside, seen, kinds...)
+	case reflect.Pointer, reflect.Slice, reflect.Map:
+		return inside || encodesMemory(t.Elem(), false, seen)
+	case reflect.Array:
+		return encodesMemory(t.Elem(), inside, seen)
 	case reflect.Struct:
 		for field := range t.Fields() {
-			if !isLeftOut(field) && encodesAny(field.Type, inside, seen, kinds...) {
+			if !isLeftOut(field) && encodesMemory(field.Type, inside, seen) {
 				return true
 			}
 		}
 	}
-	return false
-}
-
-// decodeAgain is for bytes that have just been decoded.
-func decodeAgain[S any](saved []byte) *S {
-	found := new(S)
-	_ = decodeState(saved, found)
-	return found
+	return inside && (t.Kind() == reflect.Interface || t.Kind() == reflect.UnsafePointer)
 }
 
 // addOwned adds to a footprint the state's own memory inside such types.
 func addOwned[S any](f *footprint, state *S, saved []byte) {
-	ownedLister{footprint: f}.walkOwned(reflect.ValueOf(state), func() reflect.Value { return reflect.ValueOf(decodeAgain[S](saved)) })
+	decode := func() reflect.Value {
+		found := new(S)
+		_ = decodeState(saved, found) // it has just been decoded
+		return reflect.ValueOf(found)
+	}
+	found := decode()
+	shared := sync.OnceValue(func() map[extent]bool { return sharedBy(found, decode()) })
+	ownedLister{f, map[extent]bool{}, shared}.walk(reflect.ValueOf(state), found, false)
 }
 
 type ownedLister struct {
 	*footprint
-	onFunction func(left, found reflect.Value) // optional
-
 	seen   map[extent]bool
 	shared func() map[extent]bool // what every decoding refers to, though perhaps from another place each time
 }
 
-func (o ownedLister) walkOwned(state reflect.Value, decode func() reflect.Value) {
-	found := decode()
-	o.seen, o.shared = map[extent]bool{}, sync.OnceValue(func() map[extent]bool { return sharedBy(found, decode()) })
-	o.walk(state, found, false)
-}
-
 func (o ownedLister) walk(left, found reflect.Value, inside bool) {
-	if o.onFunction != nil && left.Kind() == reflect.Func && found.Kind() == reflect.Func {
-		o.onFunction(left, found)
-	}
 	if !left.IsValid() || !found.IsValid() || left.Type() != found.Type() || !hasParts(left.Type()) || isInstant(left.Type()) {
 		return
 	}

@@ -20,7 +20,7 @@ import (
 // generation ends. The late writer may be running then, so the comparison follows no pointer and ranges over no map: that
 // could read past the end of a slice, or end the whole host. It reads only the memory that was listed when the handler returned.
 //
-// That misses a change that only a type's own encoding can see, unless a tapped closure makes it. So under actortest and `berth dev`, where a program's bug had better end
+// That misses a change that only a type's own encoding can see, as one inside a closure. So under actortest and `berth dev`, where a program's bug had better end
 // its host than go unseen, the whole state is also compared with what was saved.
 type stateWatch[S any] struct {
 	state     S
@@ -31,7 +31,6 @@ type stateWatch[S any] struct {
 	bytes     int            // about what it keeps in memory
 	retired   *retiredStates // or nil
 	lent      bool           // its handler got a local or the instance, through which later ones may rightly change what it refers to
-	sealed    atomic.Bool    // a call of one of its closures is late, and would be the first
 	thorough  bool
 	saved     []byte // if thorough
 	log       *slog.Logger
@@ -48,18 +47,6 @@ func watchState[S any](ctx *Context, layout *layout) *stateWatch[S] {
 	w.thorough, w.retired = ctx.shard.server.checksState, &ctx.shard.retired
 	ctx.withCall(func(call *host.Call) { call.SetWatch(w) })
 	return w
-}
-
-// decoded is called before the handler gets the state.
-func (w *stateWatch[S]) decoded(saved []byte) {
-	if !w.layout.encodesFunction || w.thorough {
-		return
-	}
-	tapClosures(&w.state, saved, func() {
-		if w.sealed.CompareAndSwap(true, false) {
-			w.log.Error("a function in the state was called after its handler had returned, and any change that it made was lost", "key", w.key, "method", w.method)
-		}
-	})
 }
 
 // trace lists the memory that the state refers to.
@@ -80,7 +67,6 @@ func (w *stateWatch[S]) start(saved []byte) {
 	}
 	const decodedPerByte = 16 // with the footprint
 	w.ownSum, w.bytes = w.ownChecksum(), int(unsafe.Sizeof(*w))+decodedPerByte*len(saved)
-	w.sealed.Store(true)
 	w.sum.Store(w.checksum())
 }
 
@@ -89,9 +75,6 @@ func (w *stateWatch[S]) Check() {
 	sum := w.sum.Load()
 	if sum == 0 {
 		return
-	}
-	if w.lent {
-		w.sealed.Store(false)
 	}
 	if sum != w.checksum() || w.thorough && w.differsFromSaved() {
 		w.report()
@@ -244,11 +227,10 @@ type layout struct {
 	elem     *layout       // of a pointer, slice, array or map
 	fields   []fieldLayout // of a struct: those that are indirect
 
-	encodesMemory, encodesFunction bool // see encodesAny; only layoutOf sets them
-
-	ownEncoding bool         // see hasOwnEncoding
-	foreign     bool         // the type is another module's and has its own encoding, so nothing in it has a place
-	places      []placeField // of a struct
+	encodesMemory bool         // see that function; only layoutOf sets it
+	ownEncoding   bool         // see hasOwnEncoding
+	foreign       bool         // the type is another module's and has its own encoding, so nothing in it has a place
+	places        []placeField // of a struct
 }
 
 type fieldLayout struct {
@@ -264,8 +246,7 @@ func layoutOf(t reflect.Type) *layout {
 	known, ok := layouts.Load(t)
 	if !ok {
 		l := newLayout(t, map[reflect.Type]*layout{})
-		l.encodesMemory = encodesAny(t, false, map[privateType]bool{}, reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface, reflect.UnsafePointer)
-		l.encodesFunction = encodesAny(t, false, map[privateType]bool{}, reflect.Func)
+		l.encodesMemory = encodesMemory(t, false, map[privateType]bool{})
 		known, _ = layouts.LoadOrStore(t, l)
 	}
 	return known.(*layout)

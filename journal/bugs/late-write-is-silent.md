@@ -27,19 +27,18 @@ A call decodes such a state once more, or twice if that memory has a map or furt
 At first that left out what they refer to, which a later handler may rightly change through a local. So it missed the commonest case, a goroutine that writes to a map.
 It now does so only if the state's handler got a local or the instance. `TestAChangeToAMapIsReportedAfterTheNextHandlerUnlessALocalMayHoldIt` failed before.
 
-**Closures.** Their memory cannot be listed, but their calls can be seen. Before a handler gets the state, each closure that the decoder has made is wrapped (`actor/closures.go`), and the first call after the handler has returned is logged at once.
-That reads nothing of the program's, so it cannot end a host, and it is on everywhere. It cannot tell a read from a change, and its message says only that any change was lost.
-An encoder that saves a function's name would see the wrapper. So that is first tried on a spare decoding, and left out if the encoding differs (`TestAWatchDoesNotAlterAnEncodingThatNamesAClosure`).
-A state whose type has a function inside its own encoding costs up to six more decodings and two encodings a call. No other state pays. `TestEveryHostReportsALateChangeInsideAClosure` failed before. It now decodes its state as a host does.
+**Closures: built, and taken out.** Their memory cannot be listed, but their calls can be seen. So each closure that the decoder had made was wrapped before a handler got the state, and the first late call was logged.
+A wrapper is another function, though, and a program may compare its functions or save their names. A trial on a spare decoding was meant to catch that, but it saw only the state as it was before the handler.
+So [confirmed changes were lost](wrapped-closure-loses-a-write.md), for the sake of a line in a log. The watch must only read the state.
 
 | Option, not built | Why not |
 |---|---|
 | Hash what a closure refers to | Go keeps no type for it. The runtime's `findObject` gives sizes, but ends the process for a number that only looks like an address. |
-| Wrap closures as the handler returns | That would reach those that the handler made. But it may have put the program's own memory in the state, where each call would add a wrapper, behind the program's locks. |
+| Wrap closures as the handler returns | The state has been encoded by then. But the handler may have put the program's own memory in the state, where each call would add a wrapper, behind the program's locks. |
 | A last check in a finalizer | Every call's state would outlive one more collection, and count as live against the host's budget. |
 
-**What remains.** A production host misses a change that only the type's own encoding can see, as one inside a closure that the same handler made, or that is itself a value of a map or an interface. It may miss one that replaces a map's key with another of the same value.
+**What remains.** A production host misses a change that only the type's own encoding can see, as one inside a closure. It may miss one that replaces a map's key with another of the same value.
 To run that encoding beside a late writer could end the host, with all its other actors.
 A change that comes after the last check is missed everywhere. Such a change is never saved, and no caller was told of it, since [a transaction ends at one instant](late-change-is-saved.md).
 
-**Still open.** In Go, a change to the state after its handler has returned is lost. Nothing is logged if it is inside such a closure, or comes after the host's last check. `TestEveryHostReportsALateChangeInsideAClosureThatItsHandlerMade` shows it, and is expected to fail.
+**Still open.** In Go, a change to the state after its handler has returned is lost. Nothing is logged if it is inside a closure, or comes after the host's last check. `TestEveryHostReportsALateChangeInsideAClosure` shows it, and is expected to fail.
