@@ -1068,10 +1068,6 @@ components:
           description: |
             Whether its actors' state is copied to a second datacenter. Turning it off erases the copies. A PUT that leaves it out keeps it as it is.
             A namespace that predates `berth upgrade finish` has none until an operator chooses, and is not copied.
-        off_again:
-          type: boolean
-          writeOnly: true
-          description: With `"standby":"off"`, erases the copies that were set aside and keep the list of datacenters from being met, though the standby is off already.
         datacenters:
           type: array
           items: {type: string}

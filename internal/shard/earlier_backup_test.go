@@ -258,7 +258,7 @@ func (s *backupStage) forgetPastLosses() {
 	for _, l := range s.leaders {
 		var record wire.Record
 		l.t.Stored(lead.Bindings, savedKey, &record)
-		record.Binding.PastLosses, record.Binding.PastLossesCoverStays = nil, false
+		record.Binding.PastLosses = nil
 		l.t.Reader.(memory)[string(lead.Bindings)+savedKey] = wire.Marshal(&record)
 	}
 }

@@ -135,6 +135,7 @@ func TestTwoFormerVotersOnImagesGiveNoKeyASecondActor(t *testing.T) {
 }
 
 func TestARestartAfterAReleaseKeepsNoFileOfAnActorThatThenMoves(t *testing.T) {
+	knownbug.Expect(t, "released-loss-still-fails-backups", `with a restart \(true\), a file is kept`)
 	for _, restart := range []bool{false, true} {
 		s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
 		s.setStandby(true)

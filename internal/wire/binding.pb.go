@@ -66,8 +66,6 @@ type Binding struct {
 	// By datacenter: the life in which it found the actor's last loss there, of those that were known at the actor's last move.
 	// An adoption keeps it. It holds no actor, and only keeps backups until those losses are released. See internal/shard/home/earlier.go.
 	PastLosses []uint32 `protobuf:"varint,117,rep,packed,name=past_losses,json=pastLosses,proto3" json:"past_losses,omitempty"`
-	// Every move that wrote one of the stays also added to past_losses. It is set from the cluster's version 3.
-	PastLossesCoverStays bool `protobuf:"varint,119,opt,name=past_losses_cover_stays,json=pastLossesCoverStays,proto3" json:"past_losses_cover_stays,omitempty"`
 	// The failover that lost some of the actor's state, if the actor moved on before it was told. It holds no actor and keeps no backup,
 	// and only says which release starts the actor afresh. See internal/shard/home/afresh.go.
 	UntoldFailover *Adoption `protobuf:"bytes,118,opt,name=untold_failover,json=untoldFailover,proto3" json:"untold_failover,omitempty"`
@@ -253,13 +251,6 @@ func (x *Binding) GetPastLosses() []uint32 {
 		return x.PastLosses
 	}
 	return nil
-}
-
-func (x *Binding) GetPastLossesCoverStays() bool {
-	if x != nil {
-		return x.PastLossesCoverStays
-	}
-	return false
 }
 
 func (x *Binding) GetUntoldFailover() *Adoption {
@@ -929,7 +920,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xf3\b\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xbc\b\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -954,8 +945,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"lost_lives\x18q \x03(\rR\tlostLives\x12\x1a\n" +
 	"\bleftover\x18t \x01(\bR\bleftover\x12\x1f\n" +
 	"\vpast_losses\x18u \x03(\rR\n" +
-	"pastLosses\x125\n" +
-	"\x17past_losses_cover_stays\x18w \x01(\bR\x14pastLossesCoverStays\x12;\n" +
+	"pastLosses\x12;\n" +
 	"\x0funtold_failover\x18v \x01(\v2\x12.berth.v1.AdoptionR\x0euntoldFailover\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +

@@ -37,7 +37,6 @@ func (m *Binding) CloneVT() *Binding {
 	r.Holds = m.Holds
 	r.AfreshIn = m.AfreshIn
 	r.Leftover = m.Leftover
-	r.PastLossesCoverStays = m.PastLossesCoverStays
 	r.UntoldFailover = m.UntoldFailover.CloneVT()
 	r.Namespace = m.Namespace.CloneVT()
 	r.HostVersion = m.HostVersion
@@ -411,18 +410,6 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x9a
 		}
-	}
-	if m.PastLossesCoverStays {
-		i--
-		if m.PastLossesCoverStays {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xb8
 	}
 	if m.UntoldFailover != nil {
 		size, err := m.UntoldFailover.MarshalToSizedBufferVT(dAtA[:i])
@@ -1239,9 +1226,6 @@ func (m *Binding) SizeVT() (n int) {
 	if m.UntoldFailover != nil {
 		l = m.UntoldFailover.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.PastLossesCoverStays {
-		n += 3
 	}
 	if len(m.Destroys) > 0 {
 		for _, e := range m.Destroys {
@@ -2310,26 +2294,6 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 119:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PastLossesCoverStays", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PastLossesCoverStays = bool(v != 0)
 		case 147:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Destroys", wireType)

@@ -90,8 +90,6 @@ type Namespace struct {
 	Standby StandbyChoice `protobuf:"varint,5,opt,name=standby,proto3,enum=berth.v1.StandbyChoice" json:"standby,omitempty"`
 	// The version at which standby last changed between on and off, or 0. Copies made before then say nothing of the state since.
 	StandbyVersion uint64 `protobuf:"varint,6,opt,name=standby_version,json=standbyVersion,proto3" json:"standby_version,omitempty"`
-	// The version at which an operator last turned the standby off, even if it was off already, or 0. It is set from the cluster's version 3.
-	OffVersion uint64 `protobuf:"varint,9,opt,name=off_version,json=offVersion,proto3" json:"off_version,omitempty"`
 	// A bit for each datacenter that may hold its actors' state, or 0 if any may. It too needs the cluster's version 2.
 	Datacenters uint32 `protobuf:"varint,7,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	// The version at which datacenters last changed.
@@ -184,13 +182,6 @@ func (x *Namespace) GetStandby() StandbyChoice {
 func (x *Namespace) GetStandbyVersion() uint64 {
 	if x != nil {
 		return x.StandbyVersion
-	}
-	return 0
-}
-
-func (x *Namespace) GetOffVersion() uint64 {
-	if x != nil {
-		return x.OffVersion
 	}
 	return 0
 }
@@ -334,7 +325,7 @@ var File_berth_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\xb1\x03\n" +
+	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\x90\x03\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
@@ -343,9 +334,7 @@ const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\tsuspended\x18P \x01(\bR\tsuspended\x12)\n" +
 	"\x10revoked_subjects\x18Q \x03(\tR\x0frevokedSubjects\x121\n" +
 	"\astandby\x18\x05 \x01(\x0e2\x17.berth.v1.StandbyChoiceR\astandby\x12'\n" +
-	"\x0fstandby_version\x18\x06 \x01(\x04R\x0estandbyVersion\x12\x1f\n" +
-	"\voff_version\x18\t \x01(\x04R\n" +
-	"offVersion\x12 \n" +
+	"\x0fstandby_version\x18\x06 \x01(\x04R\x0estandbyVersion\x12 \n" +
 	"\vdatacenters\x18\a \x01(\rR\vdatacenters\x12/\n" +
 	"\x13datacenters_version\x18\b \x01(\x04R\x12datacentersVersion\x12\x19\n" +
 	"\adeleted\x18\xd2\x01 \x01(\bR\adeleted\"\xf7\x02\n" +

@@ -30,7 +30,6 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Suspended = m.Suspended
 	r.Standby = m.Standby
 	r.StandbyVersion = m.StandbyVersion
-	r.OffVersion = m.OffVersion
 	r.Datacenters = m.Datacenters
 	r.DatacentersVersion = m.DatacentersVersion
 	r.Deleted = m.Deleted
@@ -144,11 +143,6 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.OffVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffVersion))
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.DatacentersVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatacentersVersion))
@@ -330,9 +324,6 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if m.DatacentersVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DatacentersVersion))
-	}
-	if m.OffVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OffVersion))
 	}
 	if m.Suspended {
 		n += 3
@@ -607,25 +598,6 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DatacentersVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OffVersion", wireType)
-			}
-			m.OffVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OffVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

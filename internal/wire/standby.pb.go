@@ -892,8 +892,8 @@ type CopySetAside struct {
 	Traits        *CopyTraits `protobuf:"bytes,4,opt,name=traits,proto3" json:"traits,omitempty"`
 	// The holder's age in milliseconds at which to erase it.
 	Expires uint64 `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
-	// If it is not 0, the copy was in the way of a list of datacenters before this version of its namespace, so the operator has been told of it.
-	BlockedListBefore uint64 `protobuf:"varint,8,opt,name=blocked_list_before,json=blockedListBefore,proto3" json:"blocked_list_before,omitempty"`
+	// It has kept its namespace's list of datacenters from being met while the standby was on, so the operator has been told of it.
+	BlocksList bool `protobuf:"varint,6,opt,name=blocks_list,json=blocksList,proto3" json:"blocks_list,omitempty"`
 	// It is the home's own state, and not all of it has been copied here. The home still has the whole.
 	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -965,11 +965,11 @@ func (x *CopySetAside) GetExpires() uint64 {
 	return 0
 }
 
-func (x *CopySetAside) GetBlockedListBefore() uint64 {
+func (x *CopySetAside) GetBlocksList() bool {
 	if x != nil {
-		return x.BlockedListBefore
+		return x.BlocksList
 	}
-	return 0
+	return false
 }
 
 func (x *CopySetAside) GetPartial() bool {
@@ -2264,15 +2264,16 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
 	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1a\n" +
 	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\x12\"\n" +
-	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\x91\x02\n" +
+	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\xfc\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
 	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\x12,\n" +
 	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x04R\aexpires\x12.\n" +
-	"\x13blocked_list_before\x18\b \x01(\x04R\x11blockedListBefore\x12\x18\n" +
-	"\apartial\x18\a \x01(\bR\apartialJ\x04\b\x06\x10\a\"\xd0\x01\n" +
+	"\aexpires\x18\x05 \x01(\x04R\aexpires\x12\x1f\n" +
+	"\vblocks_list\x18\x06 \x01(\bR\n" +
+	"blocksList\x12\x18\n" +
+	"\apartial\x18\a \x01(\bR\apartial\"\xd0\x01\n" +
 	"\bCoverage\x127\n" +
 	"\n" +
 	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +

@@ -29,8 +29,6 @@ type StandbySetting struct {
 	On    bool
 	// Version is that of the namespace's record in which the setting last changed.
 	Version uint64
-	// OffVersion is that of the last "off", which may have changed nothing, or 0. A later "on" hides none from the cluster's version 3.
-	OffVersion uint64
 	// Within is the datacenters that may hold its state, and WithinVersion that of the record in which they last changed.
 	Within        Within
 	WithinVersion uint64
@@ -67,12 +65,8 @@ var NoStandby = &StandbySettings{others: StandbySetting{Known: true}}
 func NewStandbySettings(records ...*Namespace) *StandbySettings {
 	s := &StandbySettings{byName: make(map[string]StandbySetting, len(records))}
 	for _, r := range records {
-		off := r.OffVersion
-		if r.Standby == StandbyOff {
-			off = max(off, r.StandbyVersion)
-		}
 		s.byName[r.Name] = StandbySetting{
-			Known: true, On: r.Standby == StandbyOn, Version: r.StandbyVersion, OffVersion: off, Within: Within(r.Datacenters), WithinVersion: r.DatacentersVersion,
+			Known: true, On: r.Standby == StandbyOn, Version: r.StandbyVersion, Within: Within(r.Datacenters), WithinVersion: r.DatacentersVersion,
 		}
 		if r.Deleted { // its list still holds, but nothing need be moved to meet it
 			s.deleted = append(s.deleted, r.Name)

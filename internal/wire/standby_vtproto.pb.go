@@ -249,7 +249,7 @@ func (m *CopySetAside) CloneVT() *CopySetAside {
 	r.CompleteUntil = m.CompleteUntil
 	r.Traits = m.Traits.CloneVT()
 	r.Expires = m.Expires
-	r.BlockedListBefore = m.BlockedListBefore
+	r.BlocksList = m.BlocksList
 	r.Partial = m.Partial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1430,11 +1430,6 @@ func (m *CopySetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BlockedListBefore != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedListBefore))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Partial {
 		i--
 		if m.Partial {
@@ -1444,6 +1439,16 @@ func (m *CopySetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x38
+	}
+	if m.BlocksList {
+		i--
+		if m.BlocksList {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Expires != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expires))
@@ -2904,11 +2909,11 @@ func (m *CopySetAside) SizeVT() (n int) {
 	if m.Expires != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expires))
 	}
-	if m.Partial {
+	if m.BlocksList {
 		n += 2
 	}
-	if m.BlockedListBefore != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockedListBefore))
+	if m.Partial {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5397,6 +5402,26 @@ func (m *CopySetAside) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BlocksList = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
@@ -5417,25 +5442,6 @@ func (m *CopySetAside) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BlockedListBefore", wireType)
-			}
-			m.BlockedListBefore = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BlockedListBefore |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,18 +1,14 @@
 # Turning the standby off and on did not free a list of datacenters
 
-Found by an outside test of the operator's tools. 0.2.0 does not have it, since its "off" erased every copy.
+**This bug is open.** Found by an outside test of the operator's tools. 0.2.0 does not have it, since its "off" erased every copy.
 
 **How it showed.** A list failed for copies that were set aside. The standby was turned off and on, as the error advises, and the list failed again.
 
-**Cause.** An "off" erased only the copies that a list had failed for while the standby was on (`shard/standby/hold_sweep.go`). So it missed a list that came together with an "off". And the sweep saw only the present setting, so an "on" that followed at once hid the "off".
+**Cause.** An "off" erases only the copies that a list has failed for while the standby was on (`shard/standby/hold_sweep.go`). So it misses a list that came together with an "off". And the sweep sees only the present setting, so an "on" that follows at once hides the "off".
 
-**Fix.** A namespace's record keeps the version of its last "off", and a copy keeps the version at which it was found in the way of the present list. It is erased once the first is the later.
-`--standby off` counts though the standby is off already, unless the same command gives a list: that may be a repeat, which is only to wait again. A client that merely sends the record back erases nothing, since the command says so in a field of its own, `off_again`.
+**Built, tested and taken out.** The namespace's record kept the version of its last "off", each copy kept the version at which it was first in a list's way, and it was erased once the first was the later. `--standby off` counted though the standby was off already, by a new field of the admin API.
+The test below passed, and so did both forms on a cluster. But a repeated `--standby off`, as any script would give, then erased what may be an only copy. That is too much to pay for a list that waits.
 
-**Why that erases nothing else.** The mark is above every version in the record that the holder had, and it takes one only from settings that a majority has confirmed in its term. So the "off" came after that list, and not in the same command. A change of the list voids the mark, which it did not do before.
+**Left to try.** A command that does nothing but discard those copies, and names them. Meanwhile the manual gives the order of steps that works.
 
-**Rejected.** To erase at any later change of the setting needs no field in the record. But a plain "on" would then erase what may be an only copy.
-
-**Cost.** A field in the namespace's record, which is set only after `berth upgrade finish`. Until then only an "off" that changes the setting, and lasts a few seconds, counts. A node of 0.2.0 refuses `off_again`, where the command would have changed nothing.
-
-**Tests.** `TestAnOffErasesACopyThatAListHasFailedForThoughTheSettingEndsAsItWas` and `TestARecordKeepsTheVersionOfTheLastOff`.
+**Test.** `TestAQuickOffAndOnErasesACopyThatAListHasFailedFor` shows the second form, and is expected to fail.

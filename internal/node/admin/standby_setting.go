@@ -31,10 +31,6 @@ func (a *Admin) completeStandby(ctx context.Context, record *wire.Namespace) *wi
 	if last == nil && record.Standby == wire.StandbyUnchosen && tooEarly == nil {
 		record.Standby = wire.ChooseStandby(namespace.StandbyByDefault)
 	}
-	turnsOff := record.Standby == wire.StandbyOff && (last.GetStandby() == wire.StandbyOn || record.OffVersion != 0)
-	if record.OffVersion = last.GetOffVersion(); turnsOff && a.NeedVersion(wire.Version3, "") == nil {
-		record.OffVersion = record.Version
-	}
 	if record.Standby == wire.StandbyUnchosen || record.Standby == last.GetStandby() {
 		record.Standby, record.StandbyVersion = last.GetStandby(), last.GetStandbyVersion()
 		return nil

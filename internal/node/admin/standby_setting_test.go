@@ -59,28 +59,6 @@ func TestARecordCarriesItsStandbyOn(t *testing.T) {
 	}
 }
 
-func TestARecordKeepsTheVersionOfTheLastOff(t *testing.T) {
-	const on, off = wire.StandbyOn, wire.StandbyOff
-	for name, c := range map[string]struct {
-		cluster     uint32
-		was, asked  wire.StandbyChoice
-		again, want uint64
-	}{
-		"it is turned off":          {wire.Version3, on, off, 0, 5},
-		"it is turned on":           {wire.Version3, off, on, 0, 2},
-		"a client sends it back":    {wire.Version3, off, off, 0, 2},
-		"it is turned off again":    {wire.Version3, off, off, 5, 5},
-		"that counts only with off": {wire.Version3, off, on, 5, 2},
-		"before the upgrade":        {wire.Version2, on, off, 5, 2},
-	} {
-		last := &wire.Namespace{Name: "acme", Version: 4, Standby: c.was, StandbyVersion: 3, OffVersion: 2}
-		got := &wire.Namespace{Name: "acme", Version: 5, Standby: c.asked, OffVersion: c.again}
-		if err := knowing(c.cluster, []*wire.Namespace{last}, nil).completeStandby(t.Context(), got); err != nil || got.OffVersion != c.want {
-			t.Errorf("%s: got %v and %v", name, got, err)
-		}
-	}
-}
-
 func TestANamespaceThatPredatesTheStandbyIsNamedOnceAnOperatorCanChoose(t *testing.T) {
 	records := []*wire.Namespace{{Name: "chosen", Version: 1, Standby: wire.StandbyOff}, {Name: "old", Version: 1}}
 	if got := knowing(1, records, nil).unchosenStandby(); got != nil {

@@ -19,8 +19,6 @@ type Namespace struct {
 	Origins []string     `json:"origins,omitempty"`
 	// Standby is "on" or "off", or empty if the namespace predates the choice. In a PUT, empty leaves it as it is.
 	Standby string `json:"standby,omitempty"`
-	// OffAgain is only in a PUT. With it, "off" erases the copies that a list has failed for though the standby is off already.
-	OffAgain bool `json:"off_again,omitempty"`
 	// Datacenters are the only ones that may hold its state. In a PUT, nil leaves them as they are, and an empty list allows any.
 	Datacenters []string `json:"datacenters,omitzero"`
 	// An operator stops a whole namespace with Suspended, and some of its callers with RevokedSubjects.
@@ -105,9 +103,7 @@ func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t targ
 	}
 	record := &wire.Namespace{Name: t.namespace, Version: want.Version + 1, Limits: want.Limits, Origins: want.Origins}
 	record.Suspended, record.RevokedSubjects = want.Suspended, slices.Compact(slices.Sorted(slices.Values(want.RevokedSubjects)))
-	if record.Standby = wire.StandbyChoice(standby); want.OffAgain {
-		record.OffVersion = record.Version
-	}
+	record.Standby = wire.StandbyChoice(standby)
 	if err := h.listDatacenters(record, want.Datacenters); err != nil {
 		refuse(w, err)
 		return

@@ -56,8 +56,6 @@ func (s *Session) putNamespace(ctx context.Context, n namespace, c NamespaceChan
 		n.Origins = slices.DeleteFunc(c.Origin, func(origin string) bool { return origin == "none" })
 	}
 	if c.Standby != nil {
-		// A command that gives a list may be a repeat, which is only to wait again.
-		n.OffAgain = *c.Standby == "off" && n.Standby == "off" && len(n.Datacenters) > 0 && c.Datacenters == nil
 		n.Standby = *c.Standby
 	}
 	if n.Datacenters = nil; c.Datacenters != nil {

@@ -54,9 +54,7 @@ func (r *bundleReader) check(b *wire.Binding, copied *wire.Location) {
 	lives = wire.MergeLives(lives, note.LostLives)
 	lostAgain := note.Token == 0 && slices.ContainsFunc(sinceCopy(note.LostLives, copied), func(life uint32) bool { return life > 0 })
 	if blank || lostAgain || note.Afresh && (unchanged(note) || note.ChangedAt > earlier.Taken) {
-		if !b.PastLossesCoverStays { // they also name restarts that lost nothing, which no release may have covered
-			lives = wire.MergeLives(lives, livesOfStays(b))
-		}
+		lives = wire.MergeLives(lives, livesOfStays(b))
 		lives = wire.MergeLives(lives, r.holds.ReportedBehind(b))
 	}
 	if note.Replacing || !r.holds.Decided.Releases(sinceCopy(lives, copied)) {

@@ -225,7 +225,6 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved.Stays, moved.LostLives = out.stays, lossesToCarry(h, c.Binding)
 	moved.SecondCopies, moved.Leftover = out.secondCopies, h.dir.Holds().Leftover(c.Binding)
 	moved.PastLosses = wire.MergeLives(moved.PastLosses, livesOfLosses(h.losses, c.Binding))
-	moved.PastLossesCoverStays = len(out.stays) > 0 && h.t.ClusterVersion() >= wire.Version3 && (len(c.Binding.Stays) == 0 || c.Binding.PastLossesCoverStays)
 	moved.UntoldFailover = untoldFailover(h, c.Binding)
 	moved.Adoption, moved.FailoverLease = nil, h.dir.Failover.LeaseAfter(c.Binding, c.Target)
 	if r := h.states.Last(moved.Id).Revision(c.Binding); moved.Generation > r.Generation+states.LargestContinuation { // or holders would set their copies aside

@@ -149,7 +149,7 @@ func (s *search) wants(table lead.Table, value []byte) bool {
 		lead.Decode(value, &r)
 		if len(r.SetAside) > 0 {
 			s.obstruct("a copy is set aside for up to 7 days, because it may have writes that its actor lacks. " +
-				"`berth backup salvage` reads it, and turning the standby off erases it, even if that is off already")
+				"`berth backup salvage` reads it, and turning the standby off erases it")
 		}
 		return r.HasState() || r.Transfer != nil || len(r.SetAside) > 0
 	}

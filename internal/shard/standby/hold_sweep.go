@@ -27,7 +27,6 @@ type sweeper struct {
 	records  *records
 	journals *journals
 	spares   *spares
-	began    time.Duration // this term
 
 	settings  *wire.StandbySettings // when the pass began
 	next      string                // empty between passes
@@ -78,46 +77,28 @@ func (s *sweeper) newlyOff(key string, r *wire.CopyRecord) bool {
 	return turnedOff(s.t, key, r) && r.Setting < s.t.StandbyOf(wire.NamespaceOf(key)).Version
 }
 
-// blockedListBefore returns what a copy's wire.CopySetAside.BlockedListBefore is to be. It takes no mark from settings that may be
-// from before this term, or an "off" that the operator gave before the copy was in the way could pass for a later one.
-func (s *sweeper) blockedListBefore(key string, old *wire.CopySetAside) uint64 {
-	switch setting := s.t.StandbyOf(wire.NamespaceOf(key)); {
-	case !setting.Known:
-		return old.BlockedListBefore
-	case setting.Within.Allows(s.t.DC()):
-		return 0
-	case setting.WithinVersion < old.BlockedListBefore:
-		return old.BlockedListBefore
-	case s.t.StandbyAsOf != nil && s.t.StandbyAsOf() < s.began:
-		return 0
-	default:
-		return max(setting.Version, setting.OffVersion, setting.WithinVersion) + 1
-	}
+func (s *sweeper) unlisted(key string) bool {
+	return !s.t.StandbyOf(wire.NamespaceOf(key)).Within.Allows(s.t.DC())
 }
 
-// discarded reports whether the operator has turned the standby off since the present list failed for a copy, as its error advises.
-// No other "off" erases one, since it may be all that is left of some writes.
-func (s *sweeper) discarded(key string, old *wire.CopySetAside) bool {
-	mark := s.blockedListBefore(key, old)
-	return mark != 0 && s.t.StandbyOf(wire.NamespaceOf(key)).OffVersion >= mark
-}
-
-// listChanged reports whether some copy that is set aside is to be marked anew, or erased, for a list.
+// listChanged reports whether some wire.CopySetAside.BlocksList is out of date.
 func (s *sweeper) listChanged(key string, r *wire.CopyRecord) bool {
 	return slices.ContainsFunc(r.SetAside, func(old *wire.CopySetAside) bool {
-		return old.BlockedListBefore != s.blockedListBefore(key, old) || s.discarded(key, old)
+		return s.t.StandbyOf(wire.NamespaceOf(key)).On && old.BlocksList != s.unlisted(key)
 	})
 }
 
 func (s *sweeper) tend(key string, r *wire.CopyRecord) {
 	if s.listChanged(key, r) {
-		s.records.dropSetAside(r, func(old *wire.CopySetAside) bool { return s.discarded(key, old) })
 		for _, old := range r.SetAside {
-			old.BlockedListBefore = s.blockedListBefore(key, old)
+			old.BlocksList = s.unlisted(key)
 		}
 		s.records.put(key, r)
 	}
-	if s.newlyOff(key, r) { // the copy itself waits for its home's release
+	// Those that are set aside may be all that is left of some writes. So an "off" erases only the ones that a list has failed for,
+	// whose error says so. The copy itself waits for its home's release.
+	if s.newlyOff(key, r) {
+		s.records.dropSetAside(r, (*wire.CopySetAside).GetBlocksList)
 		r.Setting = s.t.StandbyOf(wire.NamespaceOf(key)).Version
 		s.records.put(key, r)
 	}
