@@ -203,3 +203,20 @@ func TestAFailoverSetsAsideNoWriteThatWasNeverAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveAfterACleanRestartSetsNothingAsideThoughTheStandbyIsAway(t *testing.T) {
+	knownbug.Expect(t, "failover-blocks-list-for-a-week", "1 copies are set aside")
+	s := newLocalStage(t)
+	standby := s.standbyOf(dcA)
+	s.restart(dcA)
+	s.run(2 * prologue)
+	s.cut[standby], s.onRing = true, func(*host, *wire.Ring) {}
+	s.write(s.call(dcA), 2, 1)
+	if err := s.backupStage.moveTo(s.anyBut(standby)); err != nil {
+		t.Fatal(err)
+	}
+	s.cut[standby] = false
+	if s.run(time.Minute); s.setAside() != 0 {
+		t.Fatalf("%d copies are set aside", s.setAside())
+	}
+}

@@ -693,7 +693,9 @@ type CopyRecord struct {
 	// If this is above the revision's arrival, the copy is the very state that a move took to the binding with this generation.
 	MovedAs uint64 `protobuf:"varint,240,opt,name=moved_as,json=movedAs,proto3" json:"moved_as,omitempty"`
 	// If not 0: the state that a move took to the binding with this generation had all the writes of the copy.
-	ContinuedAs   uint64 `protobuf:"varint,241,opt,name=continued_as,json=continuedAs,proto3" json:"continued_as,omitempty"`
+	ContinuedAs uint64 `protobuf:"varint,241,opt,name=continued_as,json=continuedAs,proto3" json:"continued_as,omitempty"`
+	// The last revision before each of the latest jumps by which Saves have led to the copy, latest first. Only from the cluster's version 3.
+	Ancestors     []*Revision `protobuf:"bytes,242,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +882,13 @@ func (x *CopyRecord) GetContinuedAs() uint64 {
 		return x.ContinuedAs
 	}
 	return 0
+}
+
+func (x *CopyRecord) GetAncestors() []*Revision {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 // CopySetAside is a copy that gave way to a state which may lack some of its writes. Only `berth backup salvage` reads it.
@@ -2238,7 +2247,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\xc0\x05\n" +
+	"\rPAGES_MISSING\x10\x05\"\xf3\x05\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -2264,7 +2273,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
 	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1a\n" +
 	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\x12\"\n" +
-	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\"\xfc\x01\n" +
+	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\x121\n" +
+	"\tancestors\x18\xf2\x01 \x03(\v2\x12.berth.v1.RevisionR\tancestors\"\xfc\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
@@ -2443,36 +2453,37 @@ var file_berth_v1_standby_proto_depIdxs = []int32{
 	4,  // 16: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
 	12, // 17: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
 	8,  // 18: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	25, // 19: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
-	4,  // 20: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
-	11, // 21: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 22: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
-	10, // 23: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
-	11, // 24: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
-	24, // 25: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
-	14, // 26: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	27, // 27: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	25, // 28: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	16, // 29: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 30: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	26, // 31: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	11, // 32: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
-	11, // 33: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
-	10, // 34: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
-	11, // 35: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 36: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
-	10, // 37: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
-	25, // 38: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	26, // 39: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	22, // 40: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 41: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	25, // 42: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	25, // 43: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 19: berth.v1.CopyRecord.ancestors:type_name -> berth.v1.Revision
+	25, // 20: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	4,  // 21: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
+	11, // 22: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 23: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
+	10, // 24: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
+	11, // 25: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
+	24, // 26: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	14, // 27: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	27, // 28: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	25, // 29: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	16, // 30: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 31: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	26, // 32: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	11, // 33: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
+	11, // 34: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
+	10, // 35: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
+	11, // 36: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 37: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
+	10, // 38: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
+	25, // 39: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	26, // 40: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	22, // 41: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 42: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	25, // 43: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	25, // 44: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }

@@ -8,6 +8,8 @@ Found by an outside test of the operator's tools. 0.2.0 has it too.
 
 **Fix.** It also keeps the state if its disks do not show that move (`shard/standby/hold_spare.go: Keep`). The release then sets that copy aside, since the actor's generation has jumped.
 
+**What that left.** It kept the state only if the binding that it heard of was the very next, or showed a loss. An outside test of the fix ran a home unnoticed on an older snapshot, moved actors twice, and gave it its right disks: their writes were gone. It now keeps the state whenever its disks do not show the move.
+
 **Cost.** Those copies take room for 7 days.
 
-**Test.** `TestAHomeThatGetsItsDisksBackSetsAsideAnActorThatLeftWithoutItsState`.
+**Tests.** `TestAHomeThatGetsItsDisksBackSetsAsideAnActorThatLeftWithoutItsState` and `TestAHomeThatGetsItsDisksBackSetsAsideAnActorThatHasMovedTwice`.

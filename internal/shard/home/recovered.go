@@ -48,6 +48,13 @@ func (r recovered) Written(b *wire.Binding) *wire.Revision {
 	return r.h.states.Written(b.Id).Revision(b)
 }
 
+func (r recovered) CompleteUntil(b *wire.Binding) uint64 {
+	if loss := unmarkedLoss(r.h.losses, b, r.h.t.Get); loss != nil {
+		return markFor(loss, r.h.olderTime(b))
+	}
+	return r.h.olderTime(b)
+}
+
 func (r recovered) Blank(b *wire.Binding) bool { return r.h.states.Blank(states.Of(b)) }
 
 func (r recovered) Keep(b *wire.Binding, copied, newerMayBeLost bool) {

@@ -242,7 +242,7 @@ func (r *Recoverer) choose(j *job) {
 		}}
 		best := s.best
 		if j.search = (search{}); own != nil {
-			j.fetch.displaced = r.Holder.Displace(b, best.Record)
+			j.fetch.displaced = r.Holder.Displace(b, best.Record, r.home.CompleteUntil(b))
 		}
 		if best.Inline && !r.noRoom() && j.fetch.displaced == nil {
 			r.write(j, best.Entries, true)

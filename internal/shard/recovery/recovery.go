@@ -50,6 +50,8 @@ type Home interface {
 	Revision(b *wire.Binding) *wire.Revision
 	// Written returns that revision as of the actor's last write.
 	Written(b *wire.Binding) *wire.Revision
+	// CompleteUntil returns a time before which that state has every answered write, or 0 or 1 if none is known.
+	CompleteUntil(b *wire.Binding) uint64
 	// Blank reports whether that state has no entries.
 	Blank(b *wire.Binding) bool
 	// Keep ends a recovery with the state that the actor has, if any. Copied says that another datacenter has that too, or older.

@@ -16,21 +16,22 @@ import (
 type Displaced struct {
 	h       *Holder
 	binding *wire.Binding
+	until   uint64 // it has every write that was answered before this time
 	from    []byte // where the next page starts
 }
 
 // Displace returns nil if a copy is sure to have all the writes of the state that it is to replace.
-func (h *Holder) Displace(b *wire.Binding, by *wire.CopyRecord) *Displaced {
+func (h *Holder) Displace(b *wire.Binding, by *wire.CopyRecord, completeUntil uint64) *Displaced {
 	note, written := h.states.Note(states.Of(b)), h.states.Written(b.Id).Revision(b)
 	if note.AsOf != 0 { // it has not written since a loss or a restore
 		written = cmp.Or(note.Revision, written)
 	}
 	// The copy's note names the state that its actor last went on from, after a loss or a restore.
 	own, origin := &wire.CopyRecord{Revision: written}, cmp.Or(by.Traits.GetNote().GetRevision(), by.Revision)
-	if h.states.Blank(states.Of(b)) || note.AsOf != 0 && note.Afresh || leadsToAny(own, by.Revision, origin) {
+	if h.states.Blank(states.Of(b)) || note.AsOf != 0 && note.Afresh || leadsToAny(own, by.Revision, origin) || leadsToAny(own, by.Ancestors...) {
 		return nil
 	}
-	return &Displaced{h: h, binding: b, from: []byte(wire.RestorationKey)}
+	return &Displaced{h: h, binding: b, until: completeUntil, from: []byte(wire.RestorationKey)}
 }
 
 // Step copies one page, and reports whether all are done. A later attempt writes the same pages again, unless they were all done.
@@ -41,7 +42,7 @@ func (d *Displaced) Step() (done bool) {
 	if i < 0 {
 		i, d.from = len(r.SetAside), []byte(wire.RestorationKey)
 		r.SetAside = append(r.SetAside, &wire.CopySetAside{
-			Copy: nextCopy(r), Revision: revision, CompleteUntil: h.t.Progress.MissingSince, Traits: d.traits(), Partial: true,
+			Copy: nextCopy(r), Revision: revision, CompleteUntil: d.until, Traits: d.traits(), Partial: true,
 		})
 	}
 	old := r.SetAside[i]

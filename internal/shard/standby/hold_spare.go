@@ -33,7 +33,7 @@ func (h *Holder) Keep(old, next *wire.Binding, state states.Whole, lastGeneratio
 	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
 	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration && directory.Adoption(next) == nil
 	// An adoption takes no state along, whatever the setting, and its new home is yet to ask for this. Nor did a move from other disks take this state.
-	mayBeWanted := old.FailoverLease != 0 || !sawMove && (next.StateLost || next.Version == old.Version+1) && h.t.ClusterVersion() >= wire.Version2
+	mayBeWanted := old.FailoverLease != 0 || !sawMove && h.t.ClusterVersion() >= wire.Version2
 	if !mayBeOn && !mayBeWanted || !next.Live() || next.Id != old.Id {
 		return false
 	}

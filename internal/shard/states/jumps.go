@@ -11,8 +11,8 @@ import (
 // So a Save that jumps records the state that it was made from. That is true whatever any disk has forgotten, and needs no witness.
 
 const (
-	// maxJumps is how many are kept for an actor. A copy from before those is set aside, not erased.
-	maxJumps = 4
+	// MaxJumps is how many are kept for an actor. A copy from before those is set aside, not erased.
+	MaxJumps = 4
 	// A jump is the number before it, and then the number after it.
 	jumpLength = 2 * NumberLength
 )
@@ -29,7 +29,7 @@ func (s *Table) noteJump(id string, save Save) {
 		return
 	}
 	jumps, _ := s.t.Read(lead.LastSaves, jumpsKey(id))
-	jumps = jumps[max(0, len(jumps)-(maxJumps-1)*jumpLength):]
+	jumps = jumps[max(0, len(jumps)-(MaxJumps-1)*jumpLength):]
 	s.t.PutValue(lead.LastSaves, jumpsKey(id), slices.Concat(jumps, save.From.Encode(), save.To.Encode()))
 }
 
