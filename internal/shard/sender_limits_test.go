@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
 )
@@ -358,4 +359,100 @@ func TestAReplicatedActorIsReadAfterAWriteThatNoDatacenterHadRoomFor(t *testing.
 	if err := s.tryCall(0, w.state.Key).Error; err != nil {
 		t.Error(err)
 	}
+}
+
+func TestUploadsThatWaitForRoomMakeWayForAnAwaitedOne(t *testing.T) {
+	s := newSenderStage(t)
+	awaited := s.newSaver("awaited")
+	var others []*saver
+	for i := range 5 {
+		others = append(others, s.newSaver(fmt.Sprint("other", i)))
+	}
+	s.setStandby(false)
+	s.run(2 * time.Second)
+	for _, w := range others {
+		s.fill(w, 48)
+	}
+	begun := map[string]bool{}
+	s.loses = func(f wire.Frame) bool {
+		if m, ok := f.Body.(*wire.Deltas); ok {
+			for _, d := range m.Deltas {
+				if d.Transfer != 0 {
+					begun[d.Key] = true
+				}
+			}
+		}
+		return false
+	}
+	for s.setStandby(true); len(begun) < 4; {
+		s.run(tick)
+	}
+	s.leaveCopiesRoom(5)
+	s.run(time.Second)
+	s.fill(awaited, 48)
+	s.wantAwaitedWithin(10*time.Second, 0, awaited.state.Key)
+
+	s.leaveCopiesRoom(100)
+	s.run(20 * time.Second)
+	for _, w := range others {
+		s.wantCopied(1, w)
+	}
+}
+
+// wantAwaitedWithin requires that a wait for the copy of a home's actor succeeds.
+func (s *senderStage) wantAwaitedWithin(limit time.Duration, home wire.DC, key string) {
+	s.Helper()
+	l, over, copied := s.leaders[home], false, false
+	l.sender.Await(l.dir.Binding(key), func(_ standby.Copied, ok bool) { over, copied = true, ok })
+	for end := s.now + limit; !over && s.now < end; {
+		s.run(tick)
+	}
+	if !copied {
+		s.Fatalf("the state was not copied; the wait has ended: %v", over)
+	}
+}
+
+// newRefusedActor returns one with so many entries of 64 KiB, for which no datacenter has had room. It is marked, as for a destroy.
+func (s *senderStage) newRefusedActor(entries int, growRoom int64) *saver {
+	w := s.newSaver("a")
+	for _, l := range s.leaders[1:] {
+		space := &wire.Space{Node: "n", Reserve: 400 << 20, GrowRoom: growRoom, WriteRoom: growRoom + 200<<20}
+		l.t.Space = func() *wire.Space { return space }
+	}
+	s.run(time.Second)
+	s.fill(w, entries)
+	if _, _, ok := s.await(w); ok {
+		s.Fatal("it was copied")
+	}
+	s.leaders[0].dir.Mark(w.state.Key, func() {})
+	s.run(time.Second)
+	return w
+}
+
+func TestALargeWriteThatWasRefusedForRoomBlocksNoDestroy(t *testing.T) {
+	s := newSenderStage(t)
+	s.wantAwaitedWithin(5*time.Second, 0, s.newRefusedActor(48, 200<<20).state.Key)
+}
+
+func TestAnActorThatNoDatacenterCanHoldIsDestroyed(t *testing.T) {
+	knownbug.Expect(t, "full-standbys-wedge-replicated-actors", "the state was not copied")
+	s := newSenderStage(t)
+	s.wantAwaitedWithin(5*time.Second, 0, s.newRefusedActor(48, 2<<20).state.Key) // as its hook for a destroy must
+}
+
+func TestAReplicatedActorIsReadAfterAMoveOffAFullDisk(t *testing.T) {
+	knownbug.Expect(t, "full-standbys-wedge-replicated-actors", "the state was not copied")
+	s := newSenderStage(t)
+	w := s.newSaver("k")
+	s.put(w, entry("u", "1"))
+	s.run(time.Second)
+	s.leaveCopiesRoom(1)
+	s.leaders[0].t.Space, s.leaders[1].t.Space = s.leaders[1].t.Space, s.leaders[0].t.Space
+	s.run(time.Second)
+	b := s.leaders[0].dir.Binding(w.state.Key)
+	s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: b.Key, Id: b.Id, Version: b.Version, Home: 1, Token: 7})
+	if s.run(2 * time.Second); s.leaders[1].dir.Binding(b.Key).Home != 1 {
+		t.Fatal("it has not moved")
+	}
+	s.wantAwaitedWithin(5*time.Second, 1, b.Key) // as a read must
 }

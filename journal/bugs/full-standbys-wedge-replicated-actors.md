@@ -19,3 +19,14 @@ To refuse such a write beforehand, hosts would need a limit for each kind, in bo
 
 **Tests.** `TestAnAwaitedWriteIsCopiedThoughEveryDatacenterIsShortOfRoom` and `TestAWriteThatNoDatacenterHasRoomForFailsSoonAndBlocksNoDestroy`. `TestAReplicatedActorIsReadAfterAWriteThatNoDatacenterHadRoomFor` is expected to fail.
 The first script passes on real processes with 1,400, 650 and 350 MiB free.
+
+## What an outside test of that fix found
+
+| It showed | Cause | State |
+|---|---|---|
+| A large awaited write timed out with 1.4 GiB free, and wedged its actor. | Uploads of `local` actors, which waited for room, kept all four places. | Fixed: one is given up for it, and later begins again (`room.go: makeWay`). |
+| After a refused write of 5.4 MB, an actor with a hook could not be destroyed. | The holder spared a marked actor's writes only if they were not in pages. | Fixed in part: it takes pages too, of a state under half of its room above the reserve. With no bound, one destroy could stop the holder's own actors from growing. |
+| An actor that had moved off a full datacenter, of two, could not be read. | Its new home must send a whole copy, which counts as growth. | Open, and only reasoned about. The old home could keep the state as its copy, or the move could be refused. |
+
+`TestUploadsThatWaitForRoomMakeWayForAnAwaitedOne` and `TestALargeWriteThatWasRefusedForRoomBlocksNoDestroy` failed before.
+`TestAnActorThatNoDatacenterCanHoldIsDestroyed` and `TestAReplicatedActorIsReadAfterAMoveOffAFullDisk` are expected to fail.

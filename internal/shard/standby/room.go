@@ -25,6 +25,18 @@ func (o *outbound) lastResort() bool {
 // mayTake reports whether it is worth reading an actor's state for the holder.
 func (o *outbound) mayTake(a *queued) bool { return !o.noRoom || o.lastResort() && a.awaited() }
 
+// makeWay gives up an upload that waits for room, if a last resort needs its place. It begins again once there is room.
+func (o *outbound) makeWay() {
+	if len(o.uploads) < maxUploads || !o.lastResort() || !slices.ContainsFunc(o.larges, o.mayTake) {
+		return
+	}
+	if i := slices.IndexFunc(o.uploads, func(u *upload) bool { return !o.mayTake(u.actor) }); i >= 0 {
+		a := o.uploads[i].actor
+		o.endUpload(a)
+		o.list(a)
+	}
+}
+
 // refuseForRoom ends the waits for an actor that the holder has refused as a last resort.
 func (o *outbound) refuseForRoom(a *queued) {
 	o.s.t.Note("found no room for an awaited copy in any datacenter")
@@ -51,8 +63,12 @@ func (h *Holder) hasRoom(o offer, r *wire.CopyRecord) bool {
 		return true
 	}
 	small := weigh(o.Entries) <= smallDelta
-	if o.Transfer == 0 && h.dir.MarkedBy(o.from, o.Key) {
+	marked := h.dir.MarkedBy(o.from, o.Key)
+	if o.Transfer != 0 { // a state in pages may be of any size, and must leave room for this datacenter's own actors to grow
+		return marked && !space.RefusesGrowth() && o.Traits.GetStateBytes() < space.GrowRoom/2
+	}
+	if marked {
 		return small || !space.RefusesWrites()
 	}
-	return small && o.Transfer == 0 && o.Base != nil && o.Traits.GetStateBytes() <= r.Traits.GetStateBytes() && !space.RefusesWrites()
+	return small && o.Base != nil && o.Traits.GetStateBytes() <= r.Traits.GetStateBytes() && !space.RefusesWrites()
 }
