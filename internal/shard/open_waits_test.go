@@ -33,11 +33,12 @@ func (s *backupStage) wantServedWithin(limit time.Duration) {
 	}
 }
 
-func TestABusyActorServesSoonAfterAShortRollback(t *testing.T) {
+func TestAnActorWithLargeRepliesServesSoonAfterAShortRollback(t *testing.T) {
 	knownbug.Expect(t, "recovery-waits-for-receipts", `served only after [12]\ds`)
-	s := newCopiedStage(t, 1)
+	s := newCopyingReceiptsStage(t, 1)
 	old := s.copyDisk(dcA)
-	s.write(s.call(dcA), 2, 1)
+	s.create(savedKey, []*wire.Entry{receiptSlot(1, wire.BriefReceipts, string(make([]byte, 64<<10)))})
+	s.run(copyTime)
 	s.putBack(old)
 	s.wantServedWithin(10 * time.Second)
 }
@@ -46,6 +47,15 @@ func TestARecoveryDoesNotWaitForAnEvacuatedDatacenter(t *testing.T) {
 	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
 	s := newCopiedStage(t, 1)
 	s.cut[s.evacuateStandby()] = true
+	s.destroyDatacenter(dcA, receiptsExpire)
+	s.wantServedWithin(10 * time.Second)
+	s.wantPages(1, 1)
+}
+
+func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
+	knownbug.Expect(t, "recovery-waits-for-everyone", "never served")
+	s := newCopiedStage(t, 1)
+	s.cut[s.anyBut(s.standbyOf(dcA))] = true
 	s.destroyDatacenter(dcA, receiptsExpire)
 	s.wantServedWithin(time.Minute)
 }
