@@ -57,7 +57,7 @@ func (v *verdict) awaitsReceipts(a *Attempt) bool {
 }
 
 // behindARecovery says whether an alarm had to wait for its actor's turn, which a relay held from before the alarm was late until
-// just before it rang, because the actor that it called was in the wait for receipts.
+// just before it rang, because the actor that it called was in the wait for receipts, the known issue recovery-waits-for-receipts.
 func (v *verdict) behindARecovery(ring *Exec, due T) bool {
 	return slices.ContainsFunc(v.runs[ring.Key], func(e *Exec) bool {
 		if e.What != "relay" || e.At > due+3*sec || v.ops[e.Op] == nil {

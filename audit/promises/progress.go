@@ -104,7 +104,8 @@ func (v *verdict) judge(p *Phase, name string, all []*Attempt) {
 	codes, late, recovered := map[string]int{}, map[string][]*Attempt{}, T(0)
 	for _, a := range all {
 		item, grace := owed(p, a)
-		if v.Copied && v.awaitsReceipts(a) {
+		if item != "" && v.Copied && v.awaitsReceipts(a) {
+			v.counts["requests excused by the known issue recovery-waits-for-receipts"]++
 			item = ""
 		}
 		if item != "" && a.Sent >= p.Start+grace {

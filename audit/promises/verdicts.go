@@ -88,10 +88,10 @@ var showsAs = map[string]string{
 var givenUp = map[string]string{
 	"D4": "`restored-actor-unusable`, if a kind has no hook for lost state: once an operator has restored the actor, or has released the datacenter that had the loss, it serves that older state untold",
 	"D6": "the same fix as D4, in the same case: such an actor no longer answers `state_lost`",
-	"R2": "`two-old-disks` and `rejecting-firewall`, if in a cut the second node is down for over 3 s: the shard waits for the heal or for `dc vouch`",
-	"R3": "`one-bad-disk`, if a voter stays off after a power cut, or dies as the third node returns: the shard waits for it or for `dc vouch --off`",
-	"C1": "`one-bad-disk` and `two-old-disks`, if during the cut a voter is missing beside a restart, or two nodes restart together: the shard waits for the heal or for `dc vouch`. " +
-		"And for `minority-misses-revocation`, if two of its nodes are silent and shard 0 has no leader there: after 5 s it refuses all tenants, also on shards that have a majority",
+	"R2": "`two-old-disks` and `rejecting-firewall`, if in a cut the second node is down for over 3 s: the shard waits for the heal or for `dc vouch` (known issue `cut-off-home-stops`)",
+	"R3": "`one-bad-disk`, if a voter stays off after a power cut, or dies as the third node returns: the shard waits for it or for `dc vouch --off` (known issue `two-dead-nodes`)",
+	"C1": "`one-bad-disk` and `two-old-disks`, if during the cut a voter is missing beside a restart, or two nodes restart together: the shard waits for the heal or for `dc vouch` (known issue `cut-off-home-stops`). " +
+		"And for `minority-misses-revocation`, if two of its nodes are silent and shard 0 has no leader there: after 5 s it refuses all tenants, also on shards that have a majority (known issue `slow-disks-refuse-tenants`)",
 	"C2": "the same fixes as C1, in the same cases; and for `nodes-make-each-other-current`, if it has had no leader at all for 5 s: it may refuse tenants for 3 s after it elects one",
 	"C5": "`minority-misses-revocation`, if a datacenter of the majority has two silent nodes and no leader of shard 0: it refuses all tenants, unless the other datacenters that count are a majority by themselves",
 	"R5": "`one-bad-disk`, if the voters that are off, empty or not yet refilled make a majority: a vouch does not end the wait in a cut; and for `minority-misses-revocation`, as C1",
@@ -102,11 +102,11 @@ var givenUp = map[string]string{
 	"B4": "`only-copy-erased`, if an operator asks for `restore --overwrite`: that replaces the state of the actors that it names, though they have lost nothing or have written since",
 	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; " +
 		"for `leftover-copy-prevents-hold`, which holds them after any reported loss in a datacenter that has ever had more than three nodes; and for `one-bad-disk`, as R3. " +
-		"With the standby on, an actor is served no sooner than 30 s after its last write before the loss",
+		"With the standby on, an actor may be served no sooner than 30 s after its last write before the loss (known issue `recovery-waits-for-receipts`)",
 	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
 	"X9": "`resent-request-told-no`, in a browser: a call whose actor is destroyed just before it arrives fails with the retryable `stale_actor`, and does not go on to the key's next actor",
-	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once",
-	"H4": "`innocent-quarantine`, if work is real poison: its quarantine is short, and it may kill one more host each time that one ends",
+	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once (known issue `inner-retry-is-guessed`)",
+	"H4": "`innocent-quarantine`, if work is real poison: its quarantine is short, and it may kill one more host each time that one ends (known issue `task-kills-its-neighbours`)",
 }
 
 // A result is one line of a summary, which is the name of a run and the last line that it printed.

@@ -148,7 +148,7 @@ func (w *world) play() (err error) {
 	w.turnStandbyOnForKinds()
 	w.finishDeploy()
 	w.mendClocks()
-	if w.plan.quorumFirst && !w.evacuation.used && w.retiring() == 0 { // which may be moving any actor to a datacenter that is then cut off
+	if w.plan.quorumFirst && !w.evacuation.used && w.retiring() == 0 { // which may be moving any actor to a datacenter that is then cut off: see cut-off-home-stops
 		w.healQuorum()
 	}
 	w.healAll()

@@ -20,6 +20,7 @@ const turnoverSeeds = 1 << 38
 const lookEvery = 5 * time.Second
 
 // turnover is that operator. It repeats each request until every node has heard of the change.
+// Two changes at once would meet the known issue forgotten-removal-splits-rosters.
 type turnover struct {
 	used   bool
 	wanted *wire.Amend
@@ -100,7 +101,8 @@ func (w *world) followRoster(learned *cluster.Cluster) {
 }
 
 // retireNode stops a node for as long as some other remembers its removal. That may never be noted, or may be lost with
-// the disks in a cut. A shard may then wait for the node, as it must, and the operator starts it again.
+// the disks in a cut. A shard may then wait for the node, which is the known issue shard-waits-for-a-node-that-left,
+// and the operator starts it again.
 func (w *world) retireNode(n *node) {
 	m, since := n.store.machine, w.now
 	m.retired, m.damagedAt = true, 0
