@@ -235,3 +235,16 @@ func joinManyInnerSteps(t *testing.T) {
 	}
 	wantLog(t, a, `completed "done"`)
 }
+
+func TestAStepThatCancelsItsOwnCallHasFiveTries(t *testing.T) {
+	var tries atomic.Int32
+	h, _, _ := workerWith(t, func(t *job, _ string) (string, error) {
+		return actor.Step(t, "fetch", func(*actor.StepContext) (string, error) {
+			tries.Add(1)
+			return "", client.ErrCanceled
+		})
+	})
+	if h.Advance(time.Hour); tries.Load() != 5 {
+		t.Errorf("it has had %d tries", tries.Load())
+	}
+}

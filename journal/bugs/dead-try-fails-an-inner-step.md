@@ -11,7 +11,8 @@ In TypeScript it was a plain failure, and the same call again got the final `bad
 
 **The test.** `replay.test.ts`.
 
-**The cost.** Any step that fails with `aborted` gets three more tries.
+**The cost.** Such a step gets three more tries. At first so did any that failed with `aborted`, as one does that gives up a call of its own client: it ran eight times, where the guide and Go have five.
+Now only the errors of a call through a try that is over are excused. `replay.test.ts` and `TestAStepThatCancelsItsOwnCallHasFiveTries` count the tries.
 
 **Still open.** The next try has about two minutes to reach the step, or 15 s if the function only uses the old try's signal, context or `emit`. The failure is true: the step's calls were not made.
 To excuse it without end was only reasoned about: a host [cannot always tell](queue-fails-a-retried-step.md) that the next try has come, and the task would then hang. A test in `replay.test.ts` is expected to fail.

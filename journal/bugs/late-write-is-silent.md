@@ -26,6 +26,8 @@ A call decodes such a state once more, or twice if that memory has a map or furt
 `TestAChangeIsReportedThoughTheActorsNextHandlerCameFirst` failed before.
 At first that left out what they refer to, which a later handler may rightly change through a local. So it missed the commonest case, a goroutine that writes to a map.
 It now does so only if the state's handler got a local or the instance. `TestAChangeToAMapIsReportedAfterTheNextHandlerUnlessALocalMayHoldIt` failed before.
+The watch cannot tell who changes that memory. If a program keeps it some other way, as in a task's variable, and a later handler changes it and puts it in the state again, a loss is logged though that change is saved.
+That false line was judged the lesser harm: the watch only reads.
 
 **Closures: built, and taken out.** Their memory cannot be listed, but their calls can be seen. So each closure that the decoder had made was wrapped before a handler got the state, and the first late call was logged.
 A wrapper is another function, though, and a program may compare its functions or save their names. A trial on a spare decoding was meant to catch that, but it saw only the state as it was before the handler.

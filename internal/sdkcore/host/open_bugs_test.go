@@ -35,6 +35,21 @@ func TestWorkThatHasMetAnOldNodeFindsItsReceiptAfterAnHour(t *testing.T) {
 	}
 }
 
+func TestARepeatOfACallThatChangedNothingWritesNothingOnAnOldHost(t *testing.T) {
+	knownbug.Expect(t, "repeat-writes-on-an-old-host", "the repeat would write")
+	s := awakeStory(t)
+	m := s.request("ann")
+	m.KeepReceipt = true
+	s.hear(nodeA, m)
+	s.finish("draft")
+	s.ack()
+	s.restartElsewhere()
+	s.call("a read, for which the actor has woken")
+	if _, found := s.shard.actors[testID].receipts.find("ann", s.now); !found { // release 0.2.0 looks for no mark
+		t.Error("the repeat would write")
+	}
+}
+
 func TestARepeatOfACallThatChangedNothingWritesNothingOnAnotherHostThoughRoomIsShort(t *testing.T) {
 	knownbug.Expect(t, "old-clients-reads-stop-writes", `the repeat gets "bought"`)
 	wantSoldOutTwice(t, (*story).restartElsewhere)

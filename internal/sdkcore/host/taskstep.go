@@ -270,10 +270,16 @@ func (s *Shard) FinishTry(now time.Duration, try *Try, value []byte, err *wire.E
 
 // keep finishes a step with a result, unless a quota refuses that.
 func (st *Step) keep(value []byte) {
-	if err := st.run.k.mayGrow(len(value)); err != nil {
-		st.fail(err)
-	} else {
+	switch err := st.run.k.mayGrow(len(value)); {
+	case err == nil:
 		st.finish(value, nil)
+	case st.Task != nil && err.Code == wire.CodeQuotaExceeded: // its failure would pass for the other task's
+		if st.deadline() > st.run.k.rungAt {
+			st.putOff(err, true)
+		}
+		st.waitOn(st.wakeAt)
+	default:
+		st.fail(err)
 	}
 }
 

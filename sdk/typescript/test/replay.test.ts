@@ -2,6 +2,7 @@
 
 import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
+import { Client } from "../src/client/index.js";
 import { BerthError } from "../src/errors.js";
 import { actor, type TaskContext, TerminalError, taskEvent } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
@@ -207,4 +208,17 @@ test("a retry joins as many inner steps as may be under way", async () => {
   );
   await cluster.advance(60_000);
   equal(task()?.status, "completed");
+});
+
+test("a step that has aborted a call of its own has five tries", async () => {
+  let tries = 0;
+  const client = new Client({ url: "http://node", fetch: () => Promise.reject(new Error("it is not asked")) });
+  const { cluster, task } = await started((t) =>
+    t.step("fetch", () => {
+      tries++;
+      return client.actor("other", "k").call.get?.(1, { signal: AbortSignal.abort() });
+    }),
+  );
+  await cluster.advance(HOUR);
+  deepEqual([task()?.status, tries], ["failed", 5]);
 });

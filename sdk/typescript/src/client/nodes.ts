@@ -113,20 +113,26 @@ export class Nodes {
     if (!tokens) return this.#hedge(attempt, read);
     const deadline = performance.now() + attempt.left;
     const sendWith = (token: string) => {
-      attempt.checkToken?.(token);
       const headers = { ...attempt.headers, Authorization: `Bearer ${token}` };
       return this.#hedge({ ...attempt, headers, left: deadline - performance.now() }, read);
     };
     const token = await tokens.getWithin(attempt.left, attempt.signal);
+    attempt.checkToken?.(token);
     try {
       return await sendWith(token);
-    } catch (error) {
+    } catch (thrown) {
       // Its key may have been withdrawn, or this machine's clock be behind.
-      const { code, executed } = error as BerthError;
-      if (code !== "unauthenticated" || executed !== "no") throw error;
+      const error = thrown as BerthError;
+      const { code, executed } = error;
+      if (code !== "unauthenticated" || (executed !== "no" && attempt.streams)) throw error;
       tokens.doubt();
-      const next = await tokens.getWithin(deadline - performance.now(), attempt.signal, token);
+      const next = await tokens.getWithin(deadline - performance.now(), attempt.signal, token).catch((failure) => {
+        throw Object.assign(failure, { executed });
+      });
       if (next === token) throw error;
+      // Only the caller may repeat an attempt in doubt, since it must say so, and keep to the token's scope.
+      if (executed !== "no") throw Object.assign(error, { retryable: true });
+      attempt.checkToken?.(next);
       return sendWith(next);
     }
   }

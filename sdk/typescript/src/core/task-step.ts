@@ -377,8 +377,19 @@ export class Step {
   keep(value: Uint8Array): void {
     const { actor } = this.run;
     const refusal = actor.shard.quotas.grow(actor, value.length);
-    if (refusal) this.fail(refusal);
-    else this.finish(value);
+    if (!refusal) {
+      this.finish(value);
+    } else if (this.spec.task && refusal.code === "quota_exceeded") {
+      // Its failure would pass for the other task's.
+      if (this.#deadline > this.#tasks.rungAt) this.fail(new Blameless(refusal.code, refusal.detail));
+      this.#waitOn(this.wakeAt ?? NEVER);
+    } else {
+      this.fail(refusal);
+    }
+  }
+
+  get #deadline(): bigint {
+    return this.#saved.due || NEVER;
   }
 
   get #executes(): boolean {
@@ -489,8 +500,7 @@ export class Step {
 
   /** Has it look again at some time, unless its own time is up. */
   #waitOn(again: bigint): void {
-    const deadline = this.#saved.due || NEVER;
-    if (deadline > this.#tasks.rungAt) this.#wait(earliest(again, deadline));
+    if (this.#deadline > this.#tasks.rungAt) this.#wait(earliest(again, this.#deadline));
     else this.finish(this.spec.event || this.spec.task ? new Failure("timeout", "the wait ran out of time") : NO_REPLY);
   }
 

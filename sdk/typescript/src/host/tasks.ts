@@ -16,7 +16,7 @@ import { callStubs, encodedCaller, type Invocation } from "../stubs.js";
 import { type StepContext, StepError, type TaskContext, type TaskInfo, type Tasks, TerminalError } from "../tasks.js";
 import { activeTrace, handleInNoSpan } from "../tracing.js";
 import { TaskRecord_Status } from "../wire/messages.js";
-import { Caller } from "./caller.js";
+import { Caller, outlivedTry } from "./caller.js";
 import { decodeStored, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
 import { failureOf } from "./failure.js";
@@ -67,7 +67,7 @@ function launch(
       if (!origin.over) log.error(`berth: ${origin.actor.key}: ${what} failed: ${inspect(error)}`);
       const failure = failureOf(error);
       // A step is excused at first if what it called was out of reach, or it called through a try that is over.
-      const passes = error instanceof BerthError && (error.retryable || error.code === "aborted");
+      const passes = error instanceof BerthError && (error.retryable || outlivedTry.has(error));
       return passes ? new Failure("unavailable", failure.detail) : failure;
     }
   };
