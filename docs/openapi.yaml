@@ -106,7 +106,7 @@ paths:
     delete:
       operationId: destroy
       summary: Destroy the key's actor
-      description: Once this is acknowledged, nothing executes against the old ID. The key may get a new actor.
+      description: Once this is acknowledged, no call starts against the old ID. The key may get a new actor.
       parameters:
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
@@ -246,11 +246,14 @@ paths:
 
         | Event | Data |
         |---|---|
-        | unnamed, or `base64` | What was emitted. The field `step` names the step, unless a handler emitted it. So does what follows a `/` in the `id`, percent-encoded, for a reader that connects after `berth upgrade finish`. What comes before the `/` names the event for every reader. |
+        | unnamed, or `base64` | What was emitted. If a step emitted it, the field `step` names that. |
         | `retry` | `{"step", "discard"}`: that step runs again, and its last `discard` events are void. |
         | `reset` | All events so far are void, because the actor has lost state or was imported. The output starts again. |
         | `result`, or `result-base64` | What the task returned. It is the last. |
         | `problem` | A Problem, and the last. If it is retryable, ask again from the last `id`. |
+
+        The `id` of a step's event ends with `/` and the step's name, percent-encoded, unless the reader connected before `berth upgrade finish`.
+        What comes before any `/` is the same for every reader, and either form can be sent back.
 
         With `Accept: text/event-stream`, even an early error that will pass is a `problem` event, so that an `EventSource` connects again.
 
@@ -490,7 +493,7 @@ paths:
     post:
       operationId: declareLost
       summary: Vouch that a datacenter is off for good
-      description: It is refused while any node of that datacenter is in reach. Its actors then fail with `held_for_restore` until a restore or a release.
+      description: It is refused while any node of that datacenter is in reach. Its actors then come back from their standby's copies. Those that have none fail with `held_for_restore` until a restore or a release.
       tags: [operator]
       requestBody: {$ref: "#/components/requestBodies/Confirmation"}
       responses:
