@@ -93,6 +93,20 @@ func TestASleeperFailsOverFromTheOnlyDatacenterWithNewerHosts(t *testing.T) {
 	s.wantRunning("one")
 }
 
+func TestAnActorThatHasOnlyReadOnANewerHostFailsOverToNoOlder(t *testing.T) {
+	knownbug.Expect(t, "failover-lowers-the-version", "it runs on version 2, after 3")
+	s := newUnevenStage(t, true)
+	s.replaceHosts(func(h *host) { h.version = 3 }, dcA)
+	if h := s.wantRunning("one"); h.version != 3 {
+		t.Fatalf("it was placed on version %d", h.version)
+	}
+	s.cut[dcA] = true
+	s.run(5 * time.Second)
+	if home := s.latest().Home; home != dcA && s.tryCall(home, savedKey).Host != 0 {
+		t.Error("it runs on version 2, after 3")
+	}
+}
+
 func TestANewActorGetsNoHomeWithoutAHost(t *testing.T) {
 	for way, prepare := range map[string]func(*failoverStage){
 		"a list":        func(s *failoverStage) { s.listAll(inBC) },

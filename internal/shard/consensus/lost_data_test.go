@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 const dcA, dcB, dcC, dcD, dcE wire.DC = 0, 1, 2, 3, 4
@@ -67,6 +68,11 @@ func TestLostDataIsSafeSoak(t *testing.T) {
 	} {
 		t.Run(name, s.requireSafe)
 	}
+}
+
+func TestARaceHasOneWinnerThoughThatForgetsItUnnoticed(t *testing.T) {
+	knownbug.Expect(t, "winner-forgets-its-race", "(agreement|visibility):")
+	among(5, dcA, dcE).with(faults{dcA: {suspect}, dcD: {lost}, dcE: {unnoticed}}).requireSafe(t)
 }
 
 // TestEachAssumptionIsNeeded steps just outside what the package assumes. Run it with -v for the stories.
