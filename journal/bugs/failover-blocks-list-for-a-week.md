@@ -13,7 +13,7 @@ Found by an outside test of lists of datacenters. 0.2.0 has it too.
 **Left to try.** The former home's word that it had had no loss is not enough, since it may [give that from other disks](returned-standby-erases-only-copy.md).
 It could erase its own state, and no other copy, if the recovery was complete, took a revision from the same life, and the adoption ended that very life. This was only reasoned about. A mistake in it erases an only copy, and a list that waits is the milder bug.
 
-**A second form,** found by an outside check of clients' records. A home restarts cleanly, and an actor writes and moves while the standby is down. The move names only the state that it took, and the record of the jump stays behind, so the standby sets its copy aside.
+**A second form,** found by an outside check of clients' records. A home restarts cleanly, and an actor writes and moves while the standby is down. Another outside test needed no fault: the move may just come before that write is copied. The move names only the state that it took, and the record of the jump stays behind, so the standby sets its copy aside.
 A move could carry those ancestors in the binding. That erases more, and was not built.
 
 **Tests.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` and `TestAMoveAfterACleanRestartSetsNothingAsideThoughTheStandbyIsAway` show the two, and are expected to fail.
