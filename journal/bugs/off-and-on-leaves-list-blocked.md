@@ -6,8 +6,9 @@
 
 **Cause.** An "off" erases only the copies that a list has failed for while the standby was on (`shard/standby/hold_sweep.go`). So it misses a list that came together with an "off". And the sweep sees only the present setting, so an "on" that follows at once hides the "off".
 
-**Why it stays.** Each remedy erases what may be an only copy in more cases, and the second needs the record to say under which setting its list failed. That was only reasoned about.
+**Built, tested and taken out.** The namespace's record kept the version of its last "off", each copy kept the version at which it was first in a list's way, and it was erased once the first was the later. `--standby off` counted though the standby was off already, by a new field of the admin API.
+The test below passed, and so did both forms on a cluster. But a repeated `--standby off`, as any script would give, then erased what may be an only copy. That is too much to pay for a list that waits.
 
-**Left to try.** Save that version with each copy, and erase at any later change of the setting.
+**Left to try.** A command that does nothing but discard those copies, and names them. Meanwhile the manual gives the order of steps that works.
 
 **Test.** `TestAQuickOffAndOnErasesACopyThatAListHasFailedFor` shows the second form, and is expected to fail.

@@ -6,8 +6,9 @@
 
 **Cause.** An actor whose note names a loss since the file is taken to have met every loss that its earlier homes can have marked it for (`shard/home/earlier.go: check`). That is each stay's last life, here the harmless restart's, which no release has covered.
 
-**Why it stays.** That rule covers homes of earlier releases, which add nothing to the binding. Without it a file that has lost writes could be replaced. Nothing was built.
+**Built, tested and taken out.** A move said in the binding that its past losses covered its stays, and the stays were then skipped. The test below passed, and so did the case on a cluster.
+But it lets more earlier backups be replaced, on an argument that nobody had attacked, and this bug costs only a second release.
 
-**Left to try.** Have a move say in the binding that its list of past losses is whole, and skip the stays then.
+**Left to try.** The same, with an outside test of which files are kept. Both releases add to the past losses at each move, so the stays should matter only for moves by builds from before 0.1.0.
 
 **Test.** `TestARestartAfterAReleaseKeepsNoFileOfAnActorThatThenMoves` shows it, and is expected to fail.
