@@ -11,4 +11,4 @@ A shorter silence for this choice was rejected. Renews are 0.5 s apart, so a qua
 
 **Test.** `TestAFirstCallPicksNoHomeThatHasJustBeenCutOff`.
 
-**Still open.** That cost breaks the promise that a claim with no conflict takes one round trip. `TestACreateWhoseHomeIsChosenTakesOneRoundTrip` is expected to fail.
+**Still open.** That cost breaks the promise that a claim with no conflict takes one round trip. So does a create in a datacenter with no vote, which goes by way of a voter. `TestACreateWhoseHomeIsChosenTakesOneRoundTrip` is expected to fail.

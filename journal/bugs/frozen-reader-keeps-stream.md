@@ -17,7 +17,7 @@ An outside test of the hosts and clients found three regressions in plain use, a
 - A reader that works for 2 ms on each short part takes a whole window without letting its event loop turn. It passed for frozen, and lost its stream.
 - The windows of 30 streams on a link of 10 Mbit/s put the connection over 4 s behind. It closed, with its calls and streams.
 - Some hundreds of fast streams closed their connection even on loopback, and so broke the quiet ones beside them. The Go client [can do the same](many-streams-close-their-connection.md).
-- A reader that opened its stream again just after a revocation was told `unavailable`, and not that it had been revoked (revoked-stream-is-told-unavailable).
+- A reader that opened its stream again just after a revocation was told `unavailable`, and not that it had been revoked.
 
 The next attempt needs a window for the whole connection, or a connection for each stream, and a reader that yields to its event loop.
 

@@ -20,3 +20,6 @@ Each attempt still names one version, and passes the same checks, so nothing abo
 **Cost.** One optional field. A node of an earlier release does not send it, and its changes race as before. An actor still makes only about three moves a second, so those beyond that time out.
 
 **Tests.** `TestNothingFailsThoughOneKeyIsMovedManyTimesASecond`, in `test/sim`, whose slowest move now takes 4.9 s. It also passed once with 150 seeds. `TestOfTwoMovesThatMeetTheOneThatIsDueSoonerGoesFirst`, in `internal/shard`.
+
+**Still open.** Changes that come faster than they can be made time out, and so did about 1% of [the calls beside them](socket-starves-behind-moves.md). No test shows that yet.
+The simulator's test passes with four times its rate, and with only calls and moves, probably because it bounds what each datacenter has waiting for a key.
