@@ -27,7 +27,7 @@ A close whose reason is not UTF-8 now fails the connection, as RFC 6455 asks.
 The Go client took the second, for pongs as for its close (`client/controls.go`). It needs the other library's contexts, and its way of reading a long refusal. Tests and the audit keep that library too, so they check the node with another implementation.
 
 **A wrong guess.** I expected gorilla/websocket to make `wire.SocketConn` needless, since it reports a connection that ends within a frame. It does not if the last bytes of a fragment come together with `io.EOF`, as they can from TLS: the part passes for the whole.
-The test that I wrote to confirm my guess failed, and failed again when the wrapper was only in the buffered reader, which the library resets.
+The test that we wrote to confirm our guess failed, and failed again when the wrapper was only in the buffered reader, which the library resets.
 
 **Tests.** `TestASlowClientGetsItsLastMessagesAndItsClose`, `TestANodeThatHasSentItsCloseWaitsForTheAnswer`, `TestAMessageWhoseConnectionEndsWithAFragmentIsNotPassedOn` and `TestAPingThatFindsTheClientStuckInASendDoesNotEndItsSocket`.
 

@@ -72,7 +72,7 @@ func bugs() string {
 	known := string(read(knownIssues))
 	for _, p := range pages("journal/bugs") {
 		list := &fixed
-		if strings.Contains(known, "\n- ["+p.name+"](") {
+		if strings.Contains(known, "](journal/bugs/"+p.name+".md)") {
 			list = &open
 		}
 		fmt.Fprintf(list, "- [%s](%[1]s.md): %s\n", p.name, p.title)
