@@ -978,8 +978,8 @@ components:
         | 405 | `method_not_allowed` | no | See the `Allow` header. |
         | 409 | `stale_actor` | yes | That actor has been destroyed. Resolve the key again; do not repeat the pin. |
         | 409 | `confirm_actor` | yes | Only for a get-or-create that has `tombstone`. Repeat it with the one in this answer. |
-        | 409 | `conflict` | no | Somebody else has made or changed the namespace. |
-        | 409 | `idempotency_key_reused` | no | The `Idempotency-Key` was already used for a different request to this actor. |
+        | 409 | `conflict` | no | Somebody else has made or changed the namespace, or a later command has undone this one. |
+        | 409 | `idempotency_key_reused` | no | The `Idempotency-Key` was already used for a different request to this actor. Or this is a repeat that must not run, and its first reply is no longer kept. |
         | 409 | `not_upgraded` | no | It needs `berth upgrade finish`, or hosts of the new release; or that command needs every node to run the new release. |
         | 409 | `still_heard` | no | The datacenter is not lost: someone still hears it. |
         | 409 | `parts_lost` | no | A call that was to stream had already succeeded. Repeat it without streaming for its result. |
