@@ -106,7 +106,7 @@ paths:
     delete:
       operationId: destroy
       summary: Destroy the key's actor
-      description: Once this is acknowledged, no call starts against the old ID. The key may get a new actor.
+      description: Once this is acknowledged, nothing executes against the old ID. The key may get a new actor.
       parameters:
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
