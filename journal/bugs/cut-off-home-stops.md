@@ -1,6 +1,6 @@
 # A cut during a move leaves its actor stopped until the heal
 
-**Fixed in part.** What is left of moves and destroys cannot be avoided.
+**Fixed in part.** No design avoids it for every moment of a cut, but the second or so that is left of moves and destroys could be shorter.
 
 ## How it showed
 

@@ -11,4 +11,4 @@ Found by an outside test of the public interfaces.
 **The tests.** `TestAnEventsIDNamesItsStep`.
 
 **The cost.** Longer IDs. An older node would refuse them, so they wait for version 3 of the cluster.
-Two readers that connect on either side of `berth upgrade finish` so see one event with and without its step. That explains a sighting of one event under two IDs. Both name one position, and a reader can go on from either. No change could give both the same: the earlier reader has its ID already.
+Two readers that connect on either side of `berth upgrade finish` so see one event with and without its step. That explains a sighting of one event under two IDs. Both name one position, and a reader can go on from either. To give both the same, the later reader would have to go without the step.

@@ -20,6 +20,6 @@ An outside test of the hosts and clients found three regressions in plain use, s
 
 The next attempt needs a window for the whole connection, or a connection for each stream, and a reader that yields to its event loop.
 
-No design can notice a frozen caller of plain HTTP.
+Over HTTP/1.1 a frozen caller looks like a live one that reads nothing, whose stream may hold 256 KiB. Padding would fill its window sooner, and break both. HTTP/2 has a ping that only a running process answers, and nodes do not serve it.
 
 **Test.** "a stream whose reader is frozen is cancelled", in `sdk/typescript/e2e/cluster.test.ts`, is expected to fail.

@@ -9,4 +9,5 @@ An actor that has failed over answers only once its new standby has its state, a
 
 **Cost.** Up to about 200 KiB more for each list in each shard that a node leads, and only while that sender is behind. Five datacenters have at most 31 lists.
 
-**Test.** `TestASmallActorFailsOverInTimeBesideOtherLists`. It replaces an expected failure that set the shard's queue to 8 KiB, which no node does, to stand for that share. It has the same actor and limit, and real lists.
+**Test.** `TestASmallActorFailsOverInTimeBesideOtherLists`. It replaces an expected failure that set the shard's queue to 8 KiB, which no node does, to stand for that share. It has the same actor, and real lists.
+[The wider window of a detour](lost-standby-fails-replicated-calls.md) is enough for ten seconds by itself, so the old test passes too, and is back. The new one allows 5 s, which needs the floor.

@@ -14,4 +14,4 @@ An outside test found two faults in that.
 
 While an evacuated datacenter may take a copy with no majority, nobody else can know that it has none.
 
-**Test.** `TestARecoveryDoesNotWaitForAnEvacuatedDatacenter` shows it, and is expected to fail.
+**Tests.** `TestARecoveryDoesNotWaitForAnEvacuatedDatacenter` and `TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy` show it, and are expected to fail.

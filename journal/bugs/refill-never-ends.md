@@ -15,7 +15,7 @@ That is at least a million entries, and 16 million for each GiB of cache. The wa
 **Cost.** That memory, and disk space that is otherwise free, during a long refill.
 
 **What stays.** On a link that is slower than the writes, only slowing the callers could end a refill, and they are promised not to pay for a faulty node. `TestARefillEndsThoughItsLinkIsSlowerThanTheWrites` is expected to fail.
-A replica must receive every new byte, so if those come faster than its links carry them, no design lets it catch up. Two ways round were built on the store's simulator, and taken out:
+A replica must receive every new byte, so if those come faster than its links carry them, it cannot catch up unless the writers are slowed. Two ways round were built on the store's simulator, and taken out:
 
 - The leader slowed down for any follower that gains ground, and not only for one that manages half of the demand. The refill still did not end, since nothing is slowed during the snapshot, and `TestLeaderSlowsOnlyForAFollowerThatCanAlmostKeepUp` failed: 878 batches were refused for a faulty node.
 - A leader whose snapshot had been overtaken handed over, in case only its own link was slow. The expected failure passed. But the lead went back to the preferred node, and the follower fell behind again.

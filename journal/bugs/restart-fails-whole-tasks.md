@@ -25,6 +25,9 @@ A third witness of each Save would tell the two apart, and would make every repl
 Cut those two off from all others, however many, before the two runs above. The others then see the same in both, and what they heard earlier says nothing of the last Save. A lease from a third changes nothing: either the pair stops when it ends, or goes on unwitnessed.
 Nor can a datacenter that restarts be cleared for never having been the standby. It may have stood in for a silent one during such a cut, and only its own disks would say so.
 
+**That proves it only for two or three datacenters,** as [a later reading](../last-reading.md) found. Among four or more, a home and its holder are no majority, and nothing promises that a replicated kind goes on there.
+So a third datacenter could note the number of each Save before its step is let out, and a recovery could ask for that. It would cost each such Save the trip to the second nearest datacenter, and stop the kind wherever there is no majority. It was not built.
+
 **What could still be narrowed,** and why it was not:
 
 | Case | Why it stays |
