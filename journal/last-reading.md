@@ -24,6 +24,7 @@ The verdicts come from reading, except where a run is named. Nobody else has rea
 | The tests of a repeated name | Stricter. A race chose between two stories, and now each has its test. |
 | `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` got a mark. The tests of vacant datacenters, and four mutants, are gone | They went with fixes that were undone. Both bugs are listed. |
 | `turn_test.go` was overwritten by another test's file | It is back. No other test's name has gone unaccounted for since 0.2.0, but for one of the upgrade's, which now takes each release. |
+| The transcript of a wait at a quota; four rewritten mutants | As strict. The first saves two more bytes. Each mutant is the same mistake, and was run and caught. |
 | The simulator skips a state that is half set aside | Acceptable. No salvage reads one, and it is checked once it is whole. |
 | Tests of hot keys, large calls, moves on a full disk, old files, imports, leases and clean restarts lost their marks | The same assertions, or more. |
 | The last check's release in the audit, and its excuse for an omitted actor | Stricter. A scenario that releases whenever it meets a hold (`releasing`) is not counted as having released, so it may still get a second release. |
@@ -59,15 +60,15 @@ Each run was made once, on three cores of a busy machine.
 | audit-waits-35s | It hides recovery-waits-for-receipts, which it now names and counts. It is wider than what is left of that bug. |
 | setup-moves-actors-back | It hides flood-of-creates-caused-a-failover, which now has its test. A failover with no stall fails the run, but any node's stall excuses its datacenter. |
 | surge-test-eased | It hides large-writes-outlast-a-surge and journals-outlast-a-burst, which each have an expected failure. The 149 calls are what a node can carry at the measured cost. |
-| many-shards-test | MANYSHARDS |
+| many-shards-test | The hard form passed, with the race detector, at a load average of about 80. It stays in the soak, since it depends on the machine. What is left is many-shards-multiply-hosts-work. |
 | mixtures-left-out | Mostly restored: see below. |
 | helpful-operator | It no longer destroys interrupted imports. The rest hides shard-waits-for-a-node-that-left and forgotten-removal-splits-rosters, which it now names. |
 | swaps-drop-p5 | As strict. Each seed is also run with callers who wait, and held to P5. |
 | late-holder-spared | Confirmed. That bug has its own tests and mutants. Without the excuse 151 seeds passed, so it is seldom used. |
-| soak-only | It hides nothing by itself, but CI leaves out about 70 long tests, and the only test of moved-state-stays-in-files. FILES |
+| soak-only | It hides nothing by itself, but CI leaves out about 70 long tests, and the only test of moved-state-stays-in-files. That passed. |
 | small-easings | Seven rounds still fail, with 52 adoptions for 100, and no promise names that speed. The second for a stale lag only waits longer before a fault. The roll still lacks the race detector. |
-| conformance-by-chance | CONF |
-| others-by-chance | OTHERS |
+| conformance-by-chance | No story was eased, and a small machine now runs fewer at once. The four stories passed in both languages. A stall of over 4 s can still fail `tasks`, by a retry that is right. |
+| others-by-chance | None was eased. The three in Go passed, and `survival.test.js` was not run. That of memory can meet large-calls-crowd-out-work and calls-repeated-for-nobody. The long one of disks still demands more than a node frees. |
 
 | Mixture that was left out | Now |
 |---|---|
