@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -130,6 +131,26 @@ func TestAWriteOnOldDisksSetsTheNewerCopyAside(t *testing.T) {
 	s.cut[standby] = false
 	if s.run(receiptsExpire + 6*prologue); s.setAside() == 0 {
 		t.Fatal("the only copy of the lost write is gone")
+	}
+}
+
+func TestTheOnlyCopyOfALostWriteIsKeptUntilTheLossIsReleased(t *testing.T) {
+	s := newLocalStage(t)
+	standby := s.goBackUnwitnessed(func() { s.put("two") })
+	s.onRing = func(*host, *wire.Ring) {}
+	s.write(s.call(dcA), 3, 1)
+	s.cut[standby] = false
+	s.run(receiptsExpire + 6*prologue)
+
+	aged, month := s.copyDisk(standby).data, 30*24*time.Hour
+	aged[string([]byte{byte(lead.Ages)})] = binary.BigEndian.AppendUint64(nil, uint64(s.leaders[standby].t.Age()+month))
+	s.leadOn(t, standby, aged, false)
+	if s.run(6 * prologue); s.setAside() == 0 {
+		t.Fatal("the only copy of the lost write is gone")
+	}
+	s.releaseOf(dcA, false)
+	if s.run(6 * prologue); s.setAside() != 0 {
+		t.Fatal("the copy outlasts the release")
 	}
 }
 

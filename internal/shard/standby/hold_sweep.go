@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -24,6 +25,7 @@ const (
 // is to be done, so a new leader needs no list of it.
 type sweeper struct {
 	t        *lead.Term
+	dir      *directory.Directory
 	records  *records
 	journals *journals
 	spares   *spares
@@ -70,7 +72,11 @@ func turnedOff(t *lead.Term, key string, r *wire.CopyRecord) bool {
 	return setting.Known && !setting.On && setting.Version >= r.Setting
 }
 
-func (s *sweeper) expired(old *wire.CopySetAside) bool { return old.Expires <= s.records.age() }
+// expired is false while a loss awaits its release, since the copy may be all that is left of the writes which that took.
+// Any datacenter's loss counts: the actor may have moved since, and the copy does not say which home it came from.
+func (s *sweeper) expired(old *wire.CopySetAside) bool {
+	return old.Expires <= s.records.age() && !s.dir.Holds().AnyReportUnreleased()
+}
 
 // newlyOff reports whether a record has yet to be tidied since then.
 func (s *sweeper) newlyOff(key string, r *wire.CopyRecord) bool {

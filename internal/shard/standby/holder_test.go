@@ -306,6 +306,35 @@ func TestACopyThatMayHaveLostWritesIsSetAsideForAWeek(t *testing.T) {
 	r.stores(0)
 }
 
+func TestACopyThatIsSetAsideIsKeptUntilEveryReportedLossIsReleased(t *testing.T) {
+	for name, loser := range map[string]wire.DC{"the home": homeDC, "a former home": thirdDC, "the holder": holderDC} {
+		t.Run(name, func(t *testing.T) {
+			r := newHolderRig(t)
+			r.expect(taken, r.delta(nil, r.at(1, 5), "ua=5"))
+			r.expect(taken, r.delta(nil, r.at(1e9, 1), "ua=2"))
+			if loser == holderDC {
+				r.t.Progress.LossReportedIn = 3
+				r.t.SaveProgress()
+			} else {
+				r.dir.Bulletins.NoteLoss(loser, 3)
+			}
+			release := func(life uint32) {
+				r.dir.Hold(&wire.Hold{Decided: &wire.Binding{
+					Key: "/hold", Version: uint64(life), Destroyed: true, ReleasedLives: wire.WithLife(nil, loser, life),
+				}}, 0, func(*wire.Held) {})
+			}
+			release(2) // of an earlier loss
+			r.commit()
+			r.elect()
+			r.pass(3*SetAsideFor, 12)
+			r.stores(2)
+			release(3)
+			r.pass(time.Hour, 4)
+			r.stores(1)
+		})
+	}
+}
+
 func TestNoCopyThatIsSetAsideMakesWayForLaterOnes(t *testing.T) {
 	r := newHolderRig(t)
 	for life := range uint64(12) {

@@ -7,7 +7,7 @@ import (
 	"berth.dev/berth/test/knownbug"
 )
 
-// The home has gone on from a state that lacks Save 5, so the holder has the only copy of that.
+// The home has gone on from a state that lacks Save 5, so the holder has the only copy of that. No loss has been reported.
 func TestAnOnlyCopyThatIsSetAsideIsKeptUntilAnOperatorActs(t *testing.T) {
 	knownbug.Expect(t, "set-aside-copy-expires", "the only copy has been erased")
 	r := newHolderRig(t)
