@@ -17,3 +17,5 @@ It could erase its own state, and no other copy, if the recovery was complete, t
 A move could carry those ancestors in the binding. That erases more, and was not built.
 
 **Tests.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` and `TestAMoveAfterACleanRestartSetsNothingAsideThoughTheStandbyIsAway` show the two, and are expected to fail.
+
+An outside test also met it, in three runs of three, when actors that fail over were moved amid cuts or kills, with no calls. The cause of that form was not found, and no test shows it.
