@@ -4,6 +4,8 @@
 
 **How it showed.** Calls to kinds that fail over were prompt after 19.8, 5.2 and 14.9 s, against 5.2 to 5.3 s in release 0.2.0. After the declaration 43 to 594 calls timed out, against none.
 
+**Two causes were fixed, and the regression is [still there](#still-open).**
+
 **Causes.** Neighbours are each other's standby. So the datacenter that holds a lost one's copies, and adopts most of its actors, has usually lost its own standby too, and its sender's queue fills.
 Any work that makes its Saves wait 40 ms then [cuts the adoptions](../recovering-with-no-room.md) of every datacenter that asks it.
 
@@ -32,5 +34,22 @@ On seven cores of a busy machine, with 300,000 actors, one shard and scale 0.07,
 
 **Wrong guess.** No writer was slowed or refused in any of those runs: a lost standby and a seeding both excuse the lag.
 
-**Left as it is.** Three seconds after its standby is lost, a home copies all awake actors of replicated kinds elsewhere (`home/recheck.go`), which is just when the failover begins.
-In a profile of the holder's first 8 s, sending for those who wait took 0.5 s against 0.2 s in 0.2.0. To put that off would let those actors answer reads for longer with only one copy.
+## Still open
+
+The first case ran three times again on 32 cores, with both fixes and [the places for kinds that fail over](declared-orphans-starve-failovers.md). None had a violation, lost a replicated write, or failed a survivor's call.
+
+| Build | 99.9% prompt, s | Survivors' p99 while failing over, ms | Calls that failed after the declaration |
+|---|---|---|---|
+| 0.2.0 | 5.2, 5.3, 5.2 | 81, 161, 74 | 0, 0, 0 |
+| Before | 19.8, 5.2, 14.9 | 127, 155, 221 | 43, 164, 594 |
+| `b1142209` | 28.5, 12.3, 16.5 | 1,144, 252, 259 | 49, 38, 24 |
+
+The first of the new runs was disturbed before the loss already, with a p99 of 210 ms against 23. The builds did not run alternately. So fewer calls time out, but the failover is no quicker, and may be slower. The rest was not traced, and no test shows it.
+
+**To try next,** each at this size, since the small runs did not foretell it:
+
+- Three seconds after its standby is lost, a home copies all awake actors of replicated kinds elsewhere (`home/recheck.go`, `85cfe146`), 256 at a time for each shard and ahead of all else. That is just when the failover begins, and on the holder.
+  In a small run's profile of the holder's first 8 s, sending for those who wait took 0.5 s against 0.2 s in 0.2.0. It could yield to adoptions, but those actors would answer reads for longer with only one copy.
+- A sender counts as behind for as long as its standby is lost, so its detours read the store with the larger share, congested or not.
+- The places for kinds that fail over were not timed by themselves.
+- In all three runs the last timeout came 59.1 s after the declaration, at the very end. That suggests particular calls, and not a lottery.
