@@ -39,7 +39,7 @@ The verdicts come from reading, except where a run is named. Nobody else has rea
 | [cut-off-home-stops](bugs/cut-off-home-stops.md) | It holds: some moment of a cut stops the actor in any design. **It does not show that 1.25 s must,** as the page's first line said. |
 | [interrupted-restore-is-shut-out](bugs/interrupted-restore-is-shut-out.md) | It holds. To hold an actor from the restore's first piece was the only design found. 0.2.0 promises that hold only before an upgrade is finished, and it would miss the actors that were not reached. |
 | [release-erases-only-copy](bugs/release-erases-only-copy.md) | It holds. Two rollbacks to one disk, and each way of numbering a state without a Save, were tried on paper. Each takes a generation of the present life, so no old number can rise above a newer copy's. |
-| [Two datacenters forget a destroy](bugs/forgotten-destroy-runs-on.md), which narrowed an assumption | It holds for either order of the rejoins, for elections between them, and for a home that forgets twice. **One gap:** an answer that leaves out over 3 MiB of marks still counts when everyone answers. The page now says so. |
+| [Two datacenters forget a destroy](bugs/forgotten-destroy-runs-on.md), which narrowed an assumption | It holds for either order of the rejoins, for elections between them, and for a home that forgets twice. An answer that leaves out marks still counts when everyone answers. That looked like a gap, and is none: the page now says why. |
 | [inner-retry-is-guessed](bugs/inner-retry-is-guessed.md), a run whose host dies | It holds only by the letter of "makes it anew". The guest who is refused would have been refused with no fault too, so the design that was taken out gives no wrong answer. It trades that promise for the loop's second write. |
 | [late-write-is-silent](bugs/late-write-is-silent.md) | It holds for the loss, while a transaction ends at one instant. For the silence it gives costs, and claims no more. |
 | [recovery-waits-for-receipts](bugs/recovery-waits-for-receipts.md), that no call runs twice; [restart-misses-lease](bugs/restart-misses-lease.md), the longer lease | They hold. The simulator checks the first against what the home had saved. |

@@ -23,7 +23,7 @@ It ran the actor, and e could get the destroy decided behind its back.
 **A fault in the first version.** It also took over the position of the home's log that is saved with the marks. A home that had never sent that position there took it for a witness of a loss, after nothing but restarts. Two seeds of `TestEvacuation` showed that.
 
 **Cost.** `Surveyed` has two new fields, which earlier releases neither send nor read. If other homes' marks exceed 3 MiB they are left out, and that answer is no part of a quorum.
-By [a later reading](../last-reading.md), it still counts if everyone answers. So the first story is left if its home is itself rejoining then, and over 3,000 long keys of one shard are being changed at once.
+It still counts if everyone answers, which is safe. The home then shows its own marks, or else has a new life that all the others have met (`torn`), so that e shows the proposal or will never take it.
 
 **Tests.** `TestARejoinRelearnsTheMarksOfASilentHome` and `TestAnEndedLifeDoesNotCountTowardAMarksMajority`, each with a mutant. The explorer does not model marks, so the argument above is all that covers other orders.
 
