@@ -10,7 +10,7 @@ The verdicts come from reading, except where a run is named. Nobody else has rea
 | Change | Verdict |
 |---|---|
 | The test of lists-shrink-the-window got real lists | **It did not test its fix.** It passed with no floor, in 5.4 s, since a detour's window now grows. It now allows 5 s, and takes 3.8. The old test passes too, and is back. Both take 14.8 s with neither fix. |
-| The store's simulator runs at the newest version | **Looser.** The limit of 2.5 s holds only before an upgrade is finished, where nothing tested it any more. Its test runs at version 2 again, and fails if that lease is cut to 2 s. |
+| The store's simulator runs at the newest version | **Looser.** The limit of 2.5 s holds only before an upgrade is finished, where nothing tested it any more. Its test runs at version 2 again, and fails if that lease is cut to 2 s. The whole package also passed once at version 2. |
 | `TestARecoveryDoesNotWaitForAnEvacuatedDatacenter` is an expected failure again | **Looser.** It went back to a minute for 10 s, lost its check of the state, and took the place of the test of a datacenter that never held a copy. All three are back. |
 | The test of lost-standby-fails-replicated-calls | As strict. The old one passes unchanged, and the mark went to a harder case. |
 | That of socket-starves-behind-moves | Acceptable. The old one refused every call for 40 s, so only a socket that never closes could pass. The new one fails if no call asks for a turn. Its home is a model, and the real load closed no socket even without the fix, so **no run has shown that fix working whole.** |
