@@ -886,7 +886,8 @@ type State struct {
 	Crashes uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	// See Placement. The tasks that the last generation was running get their tries back.
 	AfterDismissal bool `protobuf:"varint,190,opt,name=after_dismissal,json=afterDismissal,proto3" json:"after_dismissal,omitempty"`
-	// Names the last Save that the state includes. A host only keeps the name, and gives it back.
+	// Names the last Save that the state includes. A host keeps the name, and gives it back.
+	// Its first 16 bytes are the same in every generation that is told of that Save, and zero if there is none.
 	LastSave []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	// See Witness. No Save that the state includes has a higher beat.
 	Beat uint64 `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`

@@ -15,7 +15,7 @@ To know the old client's keys by their form would have helped only that client. 
 
 **In memory.** That cost is the other bug again, and the clients that showed this one can keep a namespace at half for as long as they read. So a host now remembers what it does not save (`recent.go`, `recent.ts`): at least its latest 65,536 marks and 4 MiB of replies, and at most twice that, for ten minutes.
 That takes no room from writes, needs no commit, outlasts sleep, and works on a full disk and under an old leader.
-A saved mark is lost with the writes that its reply shows, and one in memory is not. So it is added only as the reply leaves, and after a loss of state only the same generation uses it.
+A saved mark is lost with the writes that its reply shows, and one in memory is not. So it is added only as the reply leaves, and after a loss of state only the same generation, or [one that goes on from it](sleep-forgets-an-unsaved-answer.md), uses it.
 `TestARepeatOfACallThatChangedNothingWritesNothingThoughRoomIsShort` and its twin in `repeated-work.test.ts` failed before. Both test kits forget that memory at a crash.
 
 To refuse such a call when it cannot be marked would close the bug, and stop all the reads of those clients. To refuse every keyed write that might be a forgotten repeat would stop the writes.

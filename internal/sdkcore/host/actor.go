@@ -41,6 +41,7 @@ type actor struct {
 	lastSave   []byte    // the home's name for that, or for the last of the state that was loaded
 	commits    uint64    // how many of its calls have committed a write
 	changedIn  uint64    // see wire.ChangedKey
+	lineage    uint64    // see lineageEnd; 0 until RecentAnswers has an answer of it
 	waking     need      // of its hook for waking
 
 	failoverLease uint64 // the number that came with its state, or 0
@@ -296,6 +297,7 @@ func (s *Shard) evict(a *actor) {
 		s.disengage(a)
 	}
 	s.leaveToRunaways(a)
+	s.cfg.Answers.suspend(a, s.now)
 	s.receipts -= a.receipts.count()
 	s.dropLocals(a)
 	a.sockets.end(s)

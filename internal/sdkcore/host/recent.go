@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"time"
 )
@@ -22,8 +23,57 @@ type RecentAnswers struct {
 		Unlock()
 	}
 
-	marks   recent[uint64] // the generation that gave each
+	marks   recent[uint64] // the lineage that gave each
 	replies recent[[]byte]
+	ends    recent[lineageEnd] // by actor
+}
+
+// A lineage is a series of an actor's generations on this host, each of which loaded the very state that the one before had saved.
+// So none has lost anything that an earlier one showed. Its number is that of the first.
+type lineageEnd struct {
+	lineage uint64
+	save    [saveNumberLength]byte
+}
+
+// saveNumberLength is that of the start of a Save's name, which is the same in every generation that is told of it.
+const saveNumberLength = 16
+
+// saveNumber is zero if the home has not numbered the actor's state.
+func (a *actor) saveNumber() (number [saveNumberLength]byte) {
+	copy(number[:], a.lastSave)
+	return number
+}
+
+func idDigest(a *actor) digest {
+	sum := sha256.Sum256([]byte(a.id))
+	return digest(sum[:])
+}
+
+// suspend follows the end of a generation.
+func (r *RecentAnswers) suspend(a *actor, now time.Duration) {
+	if !a.onceLost || a.lineage == 0 || a.saveNumber() == [saveNumberLength]byte{} {
+		return
+	}
+	if r.Mutex != nil {
+		r.Mutex.Lock()
+		defer r.Mutex.Unlock()
+	}
+	r.ends.put(idDigest(a), lineageEnd{a.lineage, a.saveNumber()}, now, 1, recentAnswerCount)
+}
+
+// resume follows a load. It uses up the end, since the actor may go on from there, and later go back.
+func (r *RecentAnswers) resume(a *actor, now time.Duration) {
+	if !a.onceLost {
+		return
+	}
+	key := idDigest(a)
+	if r.Mutex != nil {
+		r.Mutex.Lock()
+		defer r.Mutex.Unlock()
+	}
+	if end, found := r.ends.take(key, now); found && !a.lost && end.save == a.saveNumber() {
+		a.lineage = end.lineage
+	}
 }
 
 func answerDigest(c *Call) digest {
@@ -38,7 +88,8 @@ func (r *RecentAnswers) add(c *Call, now time.Duration) {
 		r.Mutex.Lock()
 		defer r.Mutex.Unlock()
 	}
-	r.marks.put(key, c.actor.generation, now, 1, recentAnswerCount)
+	c.actor.lineage = cmp.Or(c.actor.lineage, c.actor.generation)
+	r.marks.put(key, c.actor.lineage, now, 1, recentAnswerCount)
 	r.replies.put(key, bytes.Clone(c.reply), now, len(c.reply)+recentReplyOverhead, recentReplyBytes)
 }
 
@@ -52,8 +103,8 @@ func (r *RecentAnswers) find(c *Call, now time.Duration) (reply []byte, hasReply
 		return nil, false, false
 	}
 	key := answerDigest(c)
-	generation, answered := r.marks.get(key, now)
-	if !answered || c.actor.onceLost && generation != c.actor.generation {
+	lineage, answered := r.marks.get(key, now)
+	if !answered || c.actor.onceLost && lineage != cmp.Or(c.actor.lineage, c.actor.generation) {
 		return nil, false, false
 	}
 	reply, hasReply = r.replies.get(key, now)
@@ -69,7 +120,7 @@ func (r *RecentAnswers) expire(now time.Duration) {
 		defer r.Mutex.Unlock()
 	}
 	if now >= r.marks.until {
-		r.marks, r.replies = recent[uint64]{}, recent[[]byte]{}
+		r.marks, r.replies, r.ends = recent[uint64]{}, recent[[]byte]{}, recent[lineageEnd]{}
 	}
 }
 
@@ -99,4 +150,11 @@ func (r *recent[V]) get(key digest, now time.Duration) (V, bool) {
 		found, ok = r.older[key]
 	}
 	return found.value, ok && now < found.until
+}
+
+func (r *recent[V]) take(key digest, now time.Duration) (V, bool) {
+	value, ok := r.get(key, now)
+	delete(r.newer, key)
+	delete(r.older, key)
+	return value, ok
 }

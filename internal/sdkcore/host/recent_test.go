@@ -37,6 +37,45 @@ func wantSoldOutTwice(t *testing.T, between func(*story)) {
 	}
 }
 
+func TestAnActorThatOnceLostItsStateKeepsAnUnsavedAnswerUnlessItLosesMore(t *testing.T) {
+	type load struct {
+		save  byte
+		older bool
+	}
+	for name, c := range map[string]struct {
+		loads []load
+		want  bool
+	}{
+		"two sleeps":            {[]load{{save: 5}, {save: 5}, {save: 5}}, true},
+		"an earlier state":      {[]load{{save: 5}, {save: 4}}, false},
+		"another host's state":  {[]load{{save: 5}, {save: 6}}, false},
+		"a loss and a sleep":    {[]load{{save: 5}, {save: 4}, {save: 5}}, false},
+		"a state that is older": {[]load{{save: 5}, {save: 5, older: true}}, false},
+		"no numbers":            {[]load{{}, {}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := awakeStory(t)
+			s.edit(s.request("write"), "ok", "stock=0")
+			m := s.request("order")
+			for i, l := range c.loads {
+				s.order(wire.Order_EVICT)
+				s.generation++
+				page := s.state()
+				page.Lost, page.LastSave = true, append(make([]byte, saveNumberLength-1), l.save, byte(s.generation))
+				if l.older {
+					page.Entries = append(page.Entries, &wire.Entry{Key: []byte(wire.OlderKey), Value: make([]byte, 8)})
+				}
+				if s.hear(s.leader, page); i == 0 {
+					s.shard.cfg.Answers.add(&Call{actor: s.shard.actors[testID], Request: m}, s.now)
+				}
+			}
+			if _, _, got := s.shard.cfg.Answers.find(&Call{actor: s.shard.actors[testID], Request: m}, s.now); got != c.want {
+				t.Errorf("the answer is used: %t", got)
+			}
+		})
+	}
+}
+
 func TestAnAnswerThatNeverLeftIsNotRemembered(t *testing.T) {
 	s := awakeStory(t)
 	s.call("other")

@@ -440,6 +440,37 @@ test("a repeat of a call that changed nothing writes nothing, though room is sho
   );
 });
 
+for (const [name, saves, want] of [
+  ["two sleeps", [5, 5, 5], '"sold out"'],
+  ["an earlier state", [5, 4], '"a new answer"'],
+  ["a loss and a sleep", [5, 4, 5], '"a new answer"'],
+  ["no numbers", [0, 0], '"a new answer"'],
+] as const) {
+  test(`an actor that once lost its state keeps an unsaved answer unless it loses more: ${name}`, async () => {
+    let inStock = false;
+    const buy = (c: Context<{ sold: number }>) => (inStock && ++c.state.sold ? "a new answer" : "sold out");
+    const s = new Story(actor({ name: "job", state: { sold: 0 }, methods: { buy } }));
+    await s.lease();
+    const quota = { namespace: "default", receiptRoom: 49, actorBytes: 1n << 20n, room: 1n << 20n };
+    s.shard.quotas.learn(create(wire.QuotaSchema, quota), s.time);
+    const entries = [create(wire.EntrySchema, { key: Buffer.from("uk"), value: Buffer.from("1") })];
+    for (const save of saves) {
+      await s.order(wire.Order_Kind.EVICT);
+      s.generation++;
+      const lastSave = Uint8Array.of(...new Uint8Array(15), save, Number(s.generation));
+      await s.state(entries, 0, { lost: true, lastSave });
+      if (!inStock) await s.call("buy", { keepReceipt: true, idempotencyKey: "order" });
+      inStock = true;
+    }
+    await s.call("buy", { keepReceipt: true, idempotencyKey: "order" });
+    await s.saved(1);
+    deepEqual(
+      s.replies.map(({ body }) => Buffer.from(body).toString()),
+      ['"sold out"', want],
+    );
+  });
+}
+
 test("reads that call others do not fill their actor", async () => {
   const s = await Story.awake(
     actor({

@@ -96,7 +96,11 @@ export class Story {
     );
   }
 
-  state(entries: wire.Entry[] = [], crashes = 0, loss: Partial<Pick<wire.State, "lost" | "accepted">> = {}) {
+  state(
+    entries: wire.Entry[] = [],
+    crashes = 0,
+    loss: Partial<Pick<wire.State, "lost" | "accepted" | "lastSave">> = {},
+  ) {
     return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries, crashes, ...loss }));
   }
 

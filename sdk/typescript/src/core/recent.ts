@@ -27,7 +27,26 @@ class Recent<Value> {
     const found = this.#newer.get(key) ?? this.#older.get(key);
     return found && now < found.until ? found.value : undefined;
   }
+
+  take(key: string, now: number): Value | undefined {
+    const value = this.get(key, now);
+    this.#newer.delete(key);
+    this.#older.delete(key);
+    return value;
+  }
 }
+
+/**
+ * A lineage is a series of an actor's generations on this host, each of which loaded the very state that the one before had saved.
+ * So none has lost anything that an earlier one showed. Its number is that of the first.
+ */
+interface LineageEnd {
+  lineage: bigint;
+  save: string;
+}
+
+/** The start of a Save's name is the same in every generation that is told of it. It is all zeros if the state has no number. */
+const saveNumber = ({ storage }: Actor) => storage.lastSave.slice(0, 16);
 
 const digestOf = ({ id }: Actor, call: Call) =>
   createHash("sha256").update(`${id}\0${call.idempotencyKey}`).digest("binary");
@@ -37,16 +56,17 @@ const digestOf = ({ id }: Actor, call: Call) =>
  * It takes nothing from writes, but does not follow an actor to another host.
  */
 export class RecentAnswers {
-  /** The marks have the generation that gave each. */
-  #kept: { marks: Recent<bigint>; replies: Recent<Uint8Array> } | undefined;
+  /** The marks have the lineage that gave each. The ends are by actor. */
+  #kept: { marks: Recent<bigint>; replies: Recent<Uint8Array>; ends: Recent<LineageEnd> } | undefined;
   #until = 0;
 
   /** Is for a reply that is leaving. Until then it may show writes that are never saved. */
   add(actor: Actor, call: Call, now: number): void {
     const key = digestOf(actor, call);
-    this.#kept ??= { marks: new Recent(ANSWERS), replies: new Recent(REPLY_BYTES) };
+    this.#kept ??= { marks: new Recent(ANSWERS), replies: new Recent(REPLY_BYTES), ends: new Recent(ANSWERS) };
     this.#until = now + LIFE;
-    this.#kept.marks.put(key, actor.generation, this.#until, 1);
+    actor.lineage ??= actor.generation;
+    this.#kept.marks.put(key, actor.lineage, this.#until, 1);
     this.#kept.replies.put(key, new Uint8Array(call.reply), this.#until, call.reply.length + REPLY_OVERHEAD);
   }
 
@@ -54,9 +74,23 @@ export class RecentAnswers {
   find(actor: Actor, call: Call): { reply: Uint8Array | undefined } | undefined {
     if (!this.#kept) return undefined;
     const [key, now] = [digestOf(actor, call), actor.shard.host.now()];
-    const generation = this.#kept.marks.get(key, now);
-    if (generation === undefined || (actor.storage.onceLost && generation !== actor.generation)) return undefined;
+    const lineage = this.#kept.marks.get(key, now);
+    if (lineage === undefined || (actor.storage.onceLost && lineage !== actor.lineage)) return undefined;
     return { reply: this.#kept.replies.get(key, now) };
+  }
+
+  /** Follows the end of a generation. */
+  suspend(actor: Actor): void {
+    const { id, lineage, shard, storage } = actor;
+    if (!storage.onceLost || lineage === undefined) return;
+    const save = saveNumber(actor);
+    if (save.replaceAll("\0", "")) this.#kept?.ends.put(id, { lineage, save }, shard.host.now() + LIFE, 1);
+  }
+
+  /** Follows a load. It uses up the end, since the actor may go on from there, and later go back. */
+  resume(actor: Actor): void {
+    const end = this.#kept?.ends.take(actor.id, actor.shard.host.now());
+    if (end && !actor.storage.lost && end.save === saveNumber(actor)) actor.lineage = end.lineage;
   }
 
   expire(now: number): void {
