@@ -121,6 +121,33 @@ func TestAnOlderHostThatStartsAfterAnImportGetsNoAlarmBetweenTries(t *testing.T)
 	}
 }
 
+func TestADestroyThatAnImportedAlarmKeepsFromEveryHostFailsAsNoHost(t *testing.T) {
+	s := newBackupStage(t)
+	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1"})})
+	s.header, s.bundle = s.backUp(0, func() {})
+	s.change(wire.Op_DESTROY)
+	s.wantImport(false, wire.Verdict_RESTORED)
+	b := s.leaders[0].dir.Binding(savedKey)
+	destroy := func(oldHosts bool) (err *wire.Error, askedForHook bool) {
+		for _, h := range s.hosts {
+			h.rekeysAlarms, h.hooked = oldHosts, true
+			s.deploy(h, h.version)
+		}
+		s.run(6 * time.Second)
+		err = s.ask(0, &wire.Ask{Seq: 2, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 8}).(*wire.Answer).Error
+		for _, h := range s.hosts {
+			askedForHook = askedForHook || h.askedForHook
+		}
+		return err, askedForHook
+	}
+	if err, asked := destroy(true); err.GetCode() != wire.CodeNoHost || asked {
+		t.Fatalf("with only older hosts, a destroy got %v", err)
+	}
+	if err, asked := destroy(false); !asked {
+		t.Errorf("with newer hosts a destroy got %v, and did not ask for its hook", err)
+	}
+}
+
 // Its first try may have made calls, and been cut off before it could save a failure.
 func TestAnAlarmThatWasDueKeepsItsKeysOrIsRefusedBesideAnOlderHost(t *testing.T) {
 	knownbug.Expect(t, "import-charges-again-on-old-hosts", "gets new keys")

@@ -90,5 +90,15 @@ func (o *OldHosts) place(b *wire.Binding, last past, avoid *session) (*session, 
 	if all.anyWith(alarmKeysUnknown) {
 		return nil, errHostsUnheard(kind)
 	}
-	return nil, wire.Errorf(wire.CodeNoHost, "the actor has an imported alarm, and no host of %s that can take it has an SDK later than 0.2.0", kind)
+	return nil, errAllRekey(kind)
+}
+
+// allRekey reports whether there are hosts of a sleeping actor's version, and its imported alarms keep it from each.
+func (o *OldHosts) allRekey(b *wire.Binding, last past) bool {
+	all := o.h.byKind.of(wire.KindOf(b.Key)).from(last.hostVersion)
+	return len(all) > 0 && !all.anyWith(alarmKeysKept) && !all.anyWith(alarmKeysUnknown) && o.mayRekey(all[0], b)
+}
+
+func errAllRekey(kind string) *wire.Error {
+	return wire.Errorf(wire.CodeNoHost, "the actor has an imported alarm, and no host of %s that can take it has an SDK later than 0.2.0", kind)
 }
