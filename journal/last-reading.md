@@ -2,7 +2,7 @@
 
 <!-- topic: Knowing that it is right -->
 
-A reader who wrote none of them read each change to an existing test or checker since [the last check](proofs-and-limits-checked.md), and that check's own. It tried to refute each new proof, and went through the tests that had been eased before 0.2.0.
+A reader who wrote none of them read each change to an existing test or checker since [the last check](proofs-and-limits-checked.md), and that check's own, up to commit 9d3f905b. It tried to refute each new proof, and went through the tests that had been eased before 0.2.0.
 The verdicts come from reading, except where a run is named. Nobody else has read the tests that this reading restored or added.
 
 ## Tests
@@ -26,6 +26,7 @@ The verdicts come from reading, except where a run is named. Nobody else has rea
 | `turn_test.go` was overwritten by another test's file | It is back. No other test's name has gone unaccounted for since 0.2.0, but for one of the upgrade's, which now takes each release. |
 | The transcript of a wait at a quota; four rewritten mutants | As strict. The first saves two more bytes. Each mutant is the same mistake, and was run and caught. |
 | The simulator skips a state that is half set aside | Acceptable. No salvage reads one, and it is checked once it is whole. |
+| The tests of a returned home | Stricter: one now checks a date. |
 | Tests of hot keys, large calls, moves on a full disk, old files, imports, leases and clean restarts lost their marks | The same assertions, or more. |
 | The last check's release in the audit, and its excuse for an omitted actor | Stricter. A scenario that releases whenever it meets a hold (`releasing`) is not counted as having released, so it may still get a second release. |
 | The script of array-subclass-is-saved takes `actor_panic` too | As strict. That is what a `TypeError` is documented to give. The copy was not kept, so it was made again: it shows the bug in 0.2.0, and passes now. |
@@ -39,6 +40,7 @@ The verdicts come from reading, except where a run is named. Nobody else has rea
 | [cut-off-home-stops](bugs/cut-off-home-stops.md) | It holds: some moment of a cut stops the actor in any design. **It does not show that 1.25 s must,** as the page's first line said. |
 | [interrupted-restore-is-shut-out](bugs/interrupted-restore-is-shut-out.md) | It holds. To hold an actor from the restore's first piece was the only design found. 0.2.0 promises that hold only before an upgrade is finished, and it would miss the actors that were not reached. |
 | [release-erases-only-copy](bugs/release-erases-only-copy.md) | It holds. Two rollbacks to one disk, and each way of numbering a state without a Save, were tried on paper. Each takes a generation of the present life, so no old number can rise above a newer copy's. |
+| [rollback-fills-the-disk](bugs/rollback-fills-the-disk.md) | It holds, if that does. Each path that puts another state in a copy's record clears its ancestors. |
 | [Two datacenters forget a destroy](bugs/forgotten-destroy-runs-on.md), which narrowed an assumption | It holds for either order of the rejoins, for elections between them, and for a home that forgets twice. An answer that leaves out marks still counts when everyone answers. That looked like a gap, and is none: the page now says why. |
 | [inner-retry-is-guessed](bugs/inner-retry-is-guessed.md), a run whose host dies | It holds only by the letter of "makes it anew". The guest who is refused would have been refused with no fault too, so the design that was taken out gives no wrong answer. It trades that promise for the loop's second write. |
 | [late-write-is-silent](bugs/late-write-is-silent.md) | It holds for the loss, while a transaction ends at one instant. For the silence it gives costs, and claims no more. |
