@@ -20,10 +20,25 @@ In the second, each has a damaged block that holds an old value, whose entry has
 The first thing to read all of a peer's data is the refill, which needs the room. A must delete in the first run to get on, and must not in the second.
 Nor is the second far-fetched: a bug or shared storage that has damaged one replica is likely to have damaged others.
 
-Peers could read all their data first, which needs a new exchange between nodes. That would still not help if the damage is in the log, since nothing then says which writes the store had.
-That exchange was designed and not built: two voters read all their data while they vouch for a history that has the end of the corrupt store's log, and only then is the folder deleted. It is what to try next, with an outside test before it ships.
+**Tried next: the peers read all their data first.** A full node with a corrupt store set a flag in its questions. Each peer then scanned the shard once, and said in its answers that it had.
+The folder was deleted once, for every shard, two such voters vouched for the epoch of the corrupt store's log, and had logs that ended no earlier. It was about 100 lines.
+
+| How a peer scanned | The expected failure | The second run |
+|---|---|---|
+| With the ordinary reader | Passed | Failed. That reader stops the node on damage, so the question took down a peer that was serving. |
+| With one that only returns its error | Passed | Passed, and the folder was kept. |
+
+It was taken out all the same, since it deletes, and its proof has holes. These come from reading, and no test has shown them:
+
+- A log that ends later, in a later term, need not include the corrupt one's last entries. Those may have been acknowledged, which is why a replica [sets them aside](../../internal/store/setaside.go). The peers must be asked for the term at that very index.
+- A scan may be served from the block cache, and so say nothing of the disk. A test that damaged the peers' files after a first scan did not bring that about.
+- The flags changed the packets between replicas, which 0.2.0 could not have read.
+
+Nor does it help if the damage is in the log, since nothing then says which writes the store had. Only the three tests below were run with it, besides that one.
+What to try next is the same exchange with those holes closed: an exact comparison of logs, a scan that bypasses the cache, and new kinds of item that wait for the cluster's version. It needs an outside test before it ships.
+
 Two ways that delete nothing were only reasoned about. A peer could take the folder, but peers are usually as full. The replicas could be rebuilt on a fourth node, as `berth node remove` has them be, but a datacenter of three has none.
 Waiting costs a replica until an operator moves a folder, and a wrong deletion costs data.
 
 **Tests.** `TestACorruptStoreIsRefilledThoughItsDiskHasRoomForOnlyOne`, which is expected to fail, and `TestARefillGoesOnOnceTheCorruptStoreHasBeenTakenAway`.
-`TestACorruptStoreIsKeptThoughItsPeersSeemToHaveEverything` is the second run, and failed with the attempt.
+`TestACorruptStoreIsKeptThoughItsPeersSeemToHaveEverything` is the second run, and failed with the first attempt.
