@@ -16,6 +16,9 @@ It could erase its own state, and no other copy, if the recovery was complete, t
 **A second form,** found by an outside check of clients' records. A home restarts cleanly, and an actor writes and moves while the standby is down. Another outside test needed no fault: the move may just come before that write is copied. The move names only the state that it took, and the record of the jump stays behind, so the standby sets its copy aside.
 A move could carry those ancestors in the binding. That erases more, and was not built.
 
-**Tests.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` and `TestAMoveAfterACleanRestartSetsNothingAsideThoughTheStandbyIsAway` show the two, and are expected to fail.
+**A third form** is a cost of [keeping what a move may have left behind](returned-home-erases-moved-actors.md), found by an outside test of that fix. With the standby off and five datacenters, a home was cut off as actors moved. Their new home restarted, and they wrote and moved again. After the cut, 1 or 6 copies were set aside though no disk had gone back, and the failed list advised turning off a standby that had never been on.
+It showed in two runs of five, and in none of three before that fix or of two on 0.2.0, which are few runs. The cause is by reading: `shard/standby/hold_spare.go: Keep` cannot tell a home that hears of the second move first from one whose disks went back. Erasing there is what lost data, so no fix was tried. This form has no test of its own.
+
+**Tests.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` and `TestAMoveAfterACleanRestartSetsNothingAsideThoughTheStandbyIsAway` show the first two forms, and are expected to fail.
 
 An outside test also met it, in three runs of three, when actors that fail over were moved amid cuts or kills, with no calls. The cause of that form was not found, and no test shows it.

@@ -10,6 +10,6 @@ Found by an outside test of the operator's tools. 0.2.0 has it too.
 
 **What that left.** It kept the state only if the binding that it heard of was the very next, or showed a loss. An outside test of the fix ran a home unnoticed on an older snapshot, moved actors twice, and gave it its right disks: their writes were gone. It now keeps the state whenever its disks do not show the move.
 
-**Cost.** Those copies take room for 7 days.
+**Cost.** Those copies take room for 7 days. A home that only missed a move may set one aside too, which [blocks a list of datacenters](failover-blocks-list-for-a-week.md) for as long.
 
 **Tests.** `TestAHomeThatGetsItsDisksBackSetsAsideAnActorThatLeftWithoutItsState` and `TestAHomeThatGetsItsDisksBackSetsAsideAnActorThatHasMovedTwice`.
