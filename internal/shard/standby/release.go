@@ -51,7 +51,7 @@ func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
 					r.release(holder, spare, b, copied.number, copied.Beat, nil)
 				}
 			})
-		case r.needsNoCopy(b):
+		case r.needsNoCopy(b) && !r.lacksState(b, spare):
 			r.t.Beat() // above that of any frame which the copy has matched
 			r.release(holder, spare, b, r.local.states.Last(b.Id), r.t.OwnBeat(), &setting.Version)
 		}
@@ -63,6 +63,13 @@ func (r *Releaser) needsNoCopy(b *wire.Binding) bool {
 	_, unsurveyed := r.dir.Unsurveyed() // its disks may have gone back
 	return r.dir.Serving() && !unsurveyed && !r.dir.Orphan(b) && !r.dir.InFlight(b.Key) && !r.sender.Withheld(b) &&
 		!r.local.states.Note(states.Of(b)).Partial
+}
+
+// lacksState reports whether this home has no state of an actor, though a copy has some. Its disks have then gone back
+// to before a move brought the actor, and the revision of no state would pass for one that continues the copy.
+// An adoption brings no state, and its copies are kept until the recovery has ended.
+func (r *Releaser) lacksState(b *wire.Binding, spare *wire.CopyVersion) bool {
+	return directory.Adoption(b) == nil && spare.Revision.Compare(&wire.Revision{}) > 0 && r.local.states.Revision(b) == nil
 }
 
 func (r *Releaser) release(holder wire.DC, spare *wire.CopyVersion, b *wire.Binding, n states.SaveNumber, beat uint64, offSince *uint64) {
