@@ -145,6 +145,20 @@ func TestALargeActorGetsItsTurnAmongOthersThatNeverCatchUp(t *testing.T) {
 	s.wantCopied(1, quiet)
 }
 
+func TestALargeStateThatIsAwaitedIsSentFasterThanOthers(t *testing.T) {
+	s := newUncopiedStage(t)
+	s.leaders[0].t.StandbyQueueBytes = 360 << 10
+	savers := s.newSavers(4)
+	for _, w := range savers {
+		s.fill(w, 64)
+	}
+	s.setStandby(true)
+	s.run(time.Second)
+	s.wantAwaitedWithin(4*time.Second, 0, savers[0].state.Key)
+	s.run(10 * time.Second)
+	s.wantCopied(1, savers...)
+}
+
 // Each takes a few round trips, and the next must not wait for a tick.
 func TestStatesOfAFewPagesAreSeededAsFastAsTheyAreAnswered(t *testing.T) {
 	t.Parallel()

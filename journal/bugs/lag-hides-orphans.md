@@ -22,7 +22,13 @@ They are now passed on at once to a datacenter that comes into reach (`TestAData
 **Tests.** `TestLagShowsFromADeclarationUntilTheOrphansAreCopiedAgain` and `TestAReplacementsReleaseLeavesTheLostHomesWatermark`, each with a mutant.
 
 **Still open.** `TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo` shows that last hold, and is expected to fail. The others cannot lend their watermark to the search: it counts only for a claim that was made after it had come, and they cannot tell whether this one was.
-The adopter could ask them for it before each claim on an orphan of which it has none. That is one more round trip in every such recovery, and was not built.
 
-[Two rollbacks in turn](hold-comes-too-late.md) also hold an actor that never saved, though its standby has lost nothing. `TestAnActorThatSavedNothingStartsEmptyThoughTwoDatacentersGoBackInTurn` is expected to fail.
-That needs the home's watermark to stand still between the two, which it did for 30 s while a recovery waited for receipts. [Few recoveries wait now](recovery-waits-for-receipts.md), so by reading it takes a very busy actor, or rollbacks that are seconds apart. No test shows that gain.
+**Tried: the adopter asks first.** Before a claim on an orphan with neither a copy nor a watermark here, it asked every datacenter in reach for the watermarks that had been passed on, by a flag in `FindCopy`. The claim waited for all the answers, or for a second, and they served for a second more.
+The expected failure passed. But `TestTheSweepsLargeStatesLeaveCallersSomeHeadroom` failed, with no caller's actor adopted in its time, and passes again without the question. The claims waited in a queue with no bound, ahead of the limit that paces adoptions.
+It also delays every such adoption for the sake of a rare hold, and still holds the actor if an answer is late. So it was taken out. Next, try asking once for each declaration, as a part of taking it up, so that no claim needs a queue.
+
+**Also open: [two rollbacks in turn](hold-comes-too-late.md) hold an actor that never saved,** though its standby has lost nothing. The home's watermark stands still while it recovers a busy actor, and another datacenter loses data meanwhile.
+[That ends a watermark](unseeded-standby-starts-actors-empty.md), since the only copy may have gone with it. It does so even for an actor that was made afterwards. `TestAnActorThatSavedNothingStartsEmptyThoughTwoDatacentersGoBackInTurn` is expected to fail.
+
+**Tried: a binding notes the losses that were reported before it was made,** and its recovery leaves those out. A datacenter reports a loss at the end of its rejoin, and the claim that makes the actor's ID came later, so no copy of that actor was among the data.
+That passed the test, the shard's others and the mixed seeds. It was left out because it starts an actor empty where Berth now waits, changes a format, and had no outside test or second reader. It is the fix to try next.
