@@ -3,11 +3,11 @@
 <!-- topic: Knowing that it is right -->
 
 Outside tests showed 164 bugs in `75e64305`, although its audit had passed 21 of 21 runs. Most need no fault, and many need two features together.
-Of those, 150 are fixed, 9 are fixed in part and 5 are open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
+Of those, 150 are fixed, 13 are fixed in part and 1 is open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
 
 ## Outside tests
 
-Each was made on real processes by a tester who wrote none of the code. The supply of bugs is not dry: all but the two shortest found something.
+Each was made on real processes by a tester who wrote none of the code. The supply of bugs is not dry: nearly all found something.
 
 | Of | Code | Load and faults | New bugs | Bred by a fix | Still open |
 |---|---|---|---|---|---|
@@ -32,13 +32,22 @@ Each was made on real processes by a tester who wrote none of the code. The supp
 | Fixes of marks, steps and clogged hosts | `946354c3` | 18,697 requests, 49 kills and stops | 5 | 4 | 0 |
 | Fixes of rejoins, recoveries and placement | `946354c3` | About 9,000 requests, 44 faults and evacuations | 3 | 2 | 1 |
 | A fix that erased copies | Later | About 245,000 requests, over 120 faults | 2 | 2 | 0, since it was undone |
+| All that erases or replaces state | `15d53f99` | 74 rounds of an operator's commands, with 84 losses and 289 backups | 6, of which 3 were losses | 2 | 2 |
+| Both SDKs, steps and SQL | `15d53f99` | 31,064 calls, 462 nested tasks, 38 kills and pauses | 10 | 4 | 1, and parts of 2 |
+| A fifth record, with values, overload, full disks, tokens and mixed releases | `15d53f99` | 110,201 requests, 3,325 sockets, 789 faults and operations | 2, and 3 from its leads | 1 | 1, and part of 1 |
+| Fixes of streams, closures and imports | Later | 17,217 streams, 45 faults | 5, of which 1 was a loss | 5 | 0, since both were undone. Go has 1 of them too |
+| Fixes of full disks, moves and leases | `99267c94` | 24,957 requests, 248 faults and operations | 5, of which 1 was a crash | 1 | 2, and part of 1 |
+| Fixes of returned homes and copied receipts | `8b35b926` | 6,244 repeats across 22 losses, and none ran twice | 5, of which 1 was a loss | 2 | 2, and parts of 2 |
+| The fixes of those | Later | About 8,200 requests, 90 faults | 4, of which 1 was a loss | 1 | 2, and part of 1 |
 
-Three readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md), [third](proofs-and-limits-checked.md).
+Four readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md), [third](proofs-and-limits-checked.md), [last](last-reading.md).
 
 ## Lessons
 
-- **The later the fix, the likelier it was to breed.** Of the 13 bugs that the last four outside tests found, 9 came from the fixes that they were given. What is left are the bugs that have no simple rule.
+- **The later the fix, the likelier it was to breed.** Of the 13 bugs that four outside tests in a row found, 9 came from the fixes that they were given. What is left are the bugs that have no simple rule: two later fixes for them bred a loss and four broken promises, and were undone.
 - **A fix that erases needs a proof, and tests are none.** One spared operators a week's wait by erasing copies that seemed needless. It passed its tests, the simulator and the audit, and lost answered writes in two ways. It was undone, as were two others that bred worse bugs.
+- **Disks that come back are a fault of their own.** Four losses took a home or a standby that ran on other disks for a while, and then got the right ones again. No seed had shown one.
+- **Time a failover at size after each change to copies.** It became three times as slow, and no test or small run showed it.
 - **A new rule can mask an old one.** Eleven mutants survived or died of another cause once every emptied actor was held. Each rule was still needed, and its test had stopped reaching it.
 - **The mutants fill a disk.** One whole run leaves about 28 GB in Go's build cache, nearly all of it theirs. A run once failed for lack of room.
 - **Fixes breed bugs where they add traffic.** Three came from pings that were added to spare slow listeners, and one from a second copy of a slow request. Each passed its own test and script. The pings were taken out again, since the old bug was milder.
@@ -48,48 +57,60 @@ Three readers who wrote none of the changes checked the changed tests, the proof
 
 ## What the fixes cost
 
-`75e64305` and `b6934c96` ran `docs/measure.sh` alternately, three times each, on a virtual machine of 32 cores that did nothing else. These are medians and ranges.
+Each pair of builds ran `docs/measure.sh` alternately, three times each, on a virtual machine of 32 cores that did nothing else. These are medians and ranges. No run had a violation.
 
-| | `75e64305` | `b6934c96` |
-|---|---|---|
-| `load 0.25`: CPU for an operation, µs | 185 (183–222) | 208 (199–228) |
-| Its p99 overhead, ms | 31 (26–34) | 23 (23–24) |
-| Steal in those runs, s | 99 (20–169) | 65 (18–109) |
-| `agents`: CPU for an operation, µs | 496 (487–585) | 560 (505–668) |
-| Its operations that failed | 16,640 (16,430–34,521) | 0 (0–16,236) |
-| `kills`: the slowest call when a node is killed, s | 0.41 (0.39–0.42) | 0.40 (0.39–0.42) |
-| When a host is | 2.2 (1.8–2.2) | 2.2 (1.9–2.2) |
+| | `75e64305` | Later | Which |
+|---|---|---|---|
+| `load 0.25`: CPU for an operation, µs | 223 (216–228) | 230 (211–232) | `55bd12c2` |
+| Its p99 overhead, ms | 50 (39–67) | 50 (22–63) | |
+| A durable write at p50, ms | 5.2 (4.8–7.2) | 6.0 (5.4–7.6) | |
+| Space amplification; a node's peak memory, MiB | 4.2; 880 | 4.8; 957 | |
+| Steal in those runs, s | 14 (12–43) | 14 (8–48) | |
+| `load 0.35`: CPU for an operation, µs | 166 (165–167) | 169 (163–169) | `55bd12c2` |
+| Its p99 overhead, ms | 46 (46–55) | **155 (87–393)** | |
+| A durable write at p50, ms | 7.5 (6.6–8.2) | **9.7 (9.6–9.9)** | |
+| `region-loss 0.25`: 99.9% of calls prompt, s | 5.2 (5.2–5.3) | **14.9 (5.2–19.8)** | `15d53f99` |
+| Its first answer, s | 3.7 (3.6–3.7) | 3.9 (3.8–4.0) | |
+| Calls that timed out after the declaration | 0 | 164 (43–594) | |
+| `agents`: CPU for an operation, µs | 496 (487–585) | 560 (505–668) | `b6934c96` |
+| Its operations that failed | 16,640 (16,430–34,521) | 0 (0–16,236) | |
+| `kills`: the slowest call when a node is killed, s | 0.41 (0.39–0.42) | 0.40 (0.39–0.42) | `b6934c96` |
+| When a host is | 2.2 (1.8–2.2) | 2.2 (1.9–2.2) | |
 
-No run had a violation. CPU falls as steal rises, and in the two runs of `load` with least steal it differs by 3%. So the cost is between that and 12%, and is not settled.
-`agents` overloaded that machine in four runs of six, with little steal, though [the manual](../docs/performance.md) gives it a p99 overhead of 26 to 70 ms. Its disk may be slower. The cause was not looked for.
+- **The slower failover** is [open](bugs/slowing-stalls-a-failover.md#still-open). After two of its causes were fixed, three runs that did not alternate took 12 to 29 s. The likeliest cause left copies awake replicated actors again when their standby is lost. It was kept, since reads would otherwise say `replicated` for longer with one copy.
+- **The higher p99 at 0.35** was not traced. [Copied receipts](bugs/recovery-waits-for-receipts.md) are the likely cause: timed alone at 0.25, they explain the disk and the memory, and cost no CPU or latency there.
+- `load` is `peak.json` with fewer actors and 15 timed seconds. The whole of that was not timed, nor a loss with a survivor's node restarted. A few small fixes came after `55bd12c2`.
+- `agents` overloaded that machine in four runs of six, with little steal, though [the manual](../docs/performance.md) gives it a p99 overhead of 26 to 70 ms. The cause was not looked for.
 
 The other figures are single runs on a busy machine.
 
-- **Availability.** A replicated kind stops answering reads 3 s into a cut, and each actor's first such answer needs a majority. After a restart with the standby away, those actors wait. Writers who outrun the copy are slowed, and then refused. An actor that a rollback has emptied is held. Several commands need a majority even to change nothing.
-- **Round trips.** A create whose home Berth chooses takes one more. For 23 s after a rejoin, each call is fenced once. A host's first call on a new connection waits for a fresh lease.
+- **Availability.** A replicated kind stops answering reads 3 s into a cut, and each actor's first such answer needs a majority. After a restart with the standby away, those actors wait. Writers who outrun the copy are slowed, and then refused. An actor that a rollback has emptied is held. Several commands need a majority even to change nothing. More states are set aside, and for longer, which takes disk and can block a list of datacenters.
+- **Round trips.** A create whose home Berth chooses takes one more. For 23 s after a rejoin, each call is fenced once. A host's first call on a new connection waits for a fresh lease. A shard's takeover comes 0.2 s later.
 - **Commits.** A read under its caller's own key, and a repeat that fails, wait for one more. A lone node syncs twice for each.
 - **Processor.** TypeScript takes 25 ms to encode 100,000 numbers, against 4. SQL in Node.js is perhaps a fifth slower, since SQLite's WebAssembly is rewritten at load so that it can be interrupted.
-- **Formats.** Cluster version 3, a file `store/end`, and optional fields, which each bug's page names.
+- **Formats.** Cluster version 3, the files `store/end` and `scrubbed.json`, and optional fields, which each bug's page names.
 
 ## Doubts, and what to do next
 
-1. **Wrong answers with a fix left to try:** inner-retry-is-guessed where the run's host dies ([the third reading](proofs-and-limits-checked.md) has the design), old-clients-reads-stop-writes, retried-read-fails-beside-old-host, and restart-fails-whole-tasks with a third datacenter. The page of interrupted-restore-is-shut-out gives costs, and is no proof.
-2. **A suspected loss:** `standby/release.go` trusts `intactSinceArrival` much as [the undone fix](bugs/returned-standby-erases-only-copy.md) did. Nobody has tried to make it erase an only copy.
-3. **Fixes that have had no outside test:** a host's wait for a fresh lease, removed nodes' certificates, overlapping canvasses, slow greetings, unasked pongs, merged rosters, reads that pass fences, SQL deletes on a full disk, TypeScript's SQL functions, the second ranking of trials, the first fence's quick pass, shared outcomes of inner steps, and both bounds on reads' marks.
-   `TestEveryKindOfFaultUnderLoad` broke P5 six times in one run at a load average of over 150 on 32 cores, with local reads of 368 ms at p50. Starvation is the likely cause, and is not proven. The first three of those fixes were in that run.
-4. Leads, each seen once: a node with 686 MB of log and a budget of 512 MiB peaked at 1.2 GiB, despite the paced replay. Two readers got one event under two IDs during `berth upgrade finish`. A salvage wrote two files of copies for one actor, and restoring both left the older state. Two healthy datacenters showed 26 s of lag after a third lost its disks. A failing hook for a destroy did not run again within 18 s of its host's return. With two old datacenters, 77 actors were told of a loss that they had not had.
-   Go's `quote(base64(x))` gave stray bytes. A deploy did not end an alarm's quarantine. A slow reader of large broadcasts was closed with 1012. The command of 0.2.0 can still migrate into a new cluster, without the fixes of imports. A new leader may take an import before it knows of an old host. An evacuated datacenter that is switched off still keeps a restarted home's replicated kinds waiting.
-5. **Checks:** the audit now releases actors that a loss has emptied, which hides lag-hides-orphans. The simulator lets a home that has just rejoined omit an actor from a backup. The third reader's own tightening, and the tests that changed after it, have had no second reader: a transcript of inner steps is among them. Assumption A7 was narrowed on an argument that was only read.
-   Go tells a failed try's goroutines by their profiler's labels, through `go:linkname`. A create whose home is chosen now takes two round trips, which trades one promise for another.
-6. Not yet run: the audit's whole plan, the soak, `TestAnHoursCut`, and failover's ten seconds at size. Of 20,000 fresh seeds, 4,404 have run, on earlier code, and none failed. The record was last checked against the promises at `b6934c96`.
-7. All 169 scripts were run once, before `b6934c96`, on a busy machine, and 161 passed. Two are wrong, as below. Six showed their bugs: ephemeral-closes-slow-socket, frozen-reader-keeps-stream, language-change-locks-a-table, cut-off-home-stops, overload-starves-the-copy (7.4 s), and socket-starves-behind-calls, which has since been fixed.
+1. **Losses and wrong answers with a fix left to try,** each with a design in its page: set-aside-copy-expires, overload-starves-the-copy, restart-fails-whole-tasks with four datacenters, failover-lowers-the-version, inner-retry-is-guessed and winner-forgets-its-race. repeat-writes-on-an-old-host was only reasoned about.
+   The proof in the page of winner-forgets-its-race has had no second reader, and narrows no promise.
+2. **Trace the slower failover, and the p99 near capacity,** before a release. Both are worse than in 0.2.0.
+3. **Fixes that have had no outside test:** an awaited state's longer turn, overlapping canvasses, merged rosters, a voter's longer lease, the wider window of a detour, a replaced datacenter's hearing, and the first fence's quick pass. No run has shown the fix of socket-starves-behind-moves working whole.
+   `TestEveryKindOfFaultUnderLoad` once broke P5 at a load average of over 150 on 32 cores. Starvation is the likely cause, and is not proven.
+4. **Open bugs with no attempt that was built:** many-streams-close-their-connection, failover-blocks-list-for-a-week since its first fix was undone, and a replicated actor's reads after a move off a full disk. Some remainders are only in their pages, with no test.
+5. Leads, each seen once: a node with 686 MB of log and a budget of 512 MiB peaked at 1.2 GiB, despite the paced replay. Two healthy datacenters showed 26 s of lag after a third lost its disks. A failing hook for a destroy did not run again within 18 s of its host's return. With two old datacenters, 77 actors were told of a loss that they had not had.
+   A slow reader of large broadcasts was closed with 1012, and another socket with an undocumented 1013. An evacuated datacenter that is switched off still keeps a restarted home's replicated kinds waiting. A salvage skips a standby's ordinary copies. By reading, a restore that replaces state which has diverged sets nothing aside, and a large state may stall halfway into a nearly full standby.
+6. **Checks:** the audit releases actors that a loss has emptied, which hides lag-hides-orphans. Most seeds copy no brief receipts, unlike nodes. Nobody has read the tests that the last reader restored.
+   Go tells a failed try's goroutines by their profiler's labels, through `go:linkname`. A create whose home is chosen takes two round trips, which trades one promise for another.
+7. Not run: the audit's whole plan, the soak, and the rows below that say "Not looked into". `TestAnHoursCut` and 20,000 fresh mixed seeds passed at `15d53f99`, before the last fixes.
+8. All 169 scripts were run at `f2200f51`, and 165 passed. Two are wrong, as below. Those of frozen-reader-keeps-stream and cut-off-home-stops show their bugs.
 
 ## Scripts that are themselves wrong
 
 - That of array-subclass-is-saved demands `actor_error`, where the documented refusal is a `TypeError`. A copy that takes either passes.
 - That of restarts-erase-set-aside-copy sets itself up through rollback-drops-replicated-write, which is fixed. With `local` writes it passes.
 
-Nobody else has checked those two copies.
+Two others each made those copies again. Both show their bugs in `75e64305`, and pass now.
 
 ## The bugs that outside tests showed in `75e64305`
 
@@ -171,7 +192,7 @@ Nobody else has checked those two copies.
 | [pragma-saves-broken-foreign-key](bugs/pragma-saves-broken-foreign-key.md) | PROMISE | Fixed |
 | [ended-stream-keeps-its-pages](bugs/ended-stream-keeps-its-pages.md) | PROMISE | Fixed |
 | [broken-stream-keeps-its-pages](bugs/broken-stream-keeps-its-pages.md) | PROMISE | Fixed |
-| [language-change-locks-a-table](bugs/language-change-locks-a-table.md) | PROMISE | Open, with its test |
+| [language-change-locks-a-table](bugs/language-change-locks-a-table.md) | PROMISE | Fixed in part |
 | [test-cluster-skips-limits](bugs/test-cluster-skips-limits.md) | PROMISE | Fixed |
 | [preflight-shuts-the-proxy](bugs/preflight-shuts-the-proxy.md) | SECURITY | Fixed |
 | [output-readers-fill-a-node](bugs/output-readers-fill-a-node.md) | SECURITY | Fixed |
@@ -214,7 +235,7 @@ Nobody else has checked those two copies.
 | [list-is-met-with-orphans-outside](bugs/list-is-met-with-orphans-outside.md) | PROMISE | Fixed |
 | [second-arrival-fails-replicated-calls](bugs/second-arrival-fails-replicated-calls.md) | PROMISE | Fixed |
 | [remote-call-never-hears-no-host](bugs/remote-call-never-hears-no-host.md) | PROMISE | Fixed |
-| [cut-off-home-stops](bugs/cut-off-home-stops.md) | PROMISE | Open, with its test |
+| [cut-off-home-stops](bugs/cut-off-home-stops.md) | PROMISE | Fixed in part |
 | [damaged-log-end-loses-writes](bugs/damaged-log-end-loses-writes.md) | LOSS | Fixed |
 | [cancel-says-done-and-retirement-goes-on](bugs/cancel-says-done-and-retirement-goes-on.md) | WRONG | Fixed |
 | [evacuate-says-done-from-stale-record](bugs/evacuate-says-done-from-stale-record.md) | WRONG | Fixed |
@@ -250,11 +271,11 @@ Nobody else has checked those two copies.
 | [task-limits-count-other-tasks](bugs/task-limits-count-other-tasks.md) | PROMISE | Fixed |
 | [wake-hook-uses-up-task-tries](bugs/wake-hook-uses-up-task-tries.md) | PROMISE | Fixed |
 | [suspension-fails-tasks](bugs/suspension-fails-tasks.md) | PROMISE | Fixed |
-| [ephemeral-closes-slow-socket](bugs/ephemeral-closes-slow-socket.md) | PROMISE | Open, with its test |
+| [ephemeral-closes-slow-socket](bugs/ephemeral-closes-slow-socket.md) | PROMISE | Fixed in part |
 | [backlog-fails-the-ping](bugs/backlog-fails-the-ping.md) | PROMISE | Fixed |
 | [refresh-waits-behind-messages](bugs/refresh-waits-behind-messages.md) | PROMISE | Fixed in part |
 | [dead-sockets-close-one-by-one](bugs/dead-sockets-close-one-by-one.md) | PROMISE | Fixed |
-| [socket-starves-behind-moves](bugs/socket-starves-behind-moves.md) | PROMISE | Open, with its test |
+| [socket-starves-behind-moves](bugs/socket-starves-behind-moves.md) | PROMISE | Fixed in part |
 | [event-source-gives-up](bugs/event-source-gives-up.md) | PROMISE | Fixed |
 | [commonjs-bundle-has-no-reader](bugs/commonjs-bundle-has-no-reader.md) | PROMISE | Fixed |
 | [commonjs-bundle-refuses-sql](bugs/commonjs-bundle-refuses-sql.md) | PROMISE | Fixed |
@@ -271,14 +292,14 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [slow-sql-function-runs-on](bugs/slow-sql-function-runs-on.md) | HANG | Fixed |
 | [blocking-hook-fails-for-ever](bugs/blocking-hook-fails-for-ever.md) | HANG | Fixed |
 | [stream-kills-hosts-late](bugs/stream-kills-hosts-late.md) | CRASH | Fixed |
-| [large-calls-crowd-out-work](bugs/large-calls-crowd-out-work.md) | HANG | Open, with its test |
+| [large-calls-crowd-out-work](bugs/large-calls-crowd-out-work.md) | HANG | Fixed in part, with a test of the rest |
 | [hung-handlers-keep-memory](bugs/hung-handlers-keep-memory.md) | HANG | Open, with its test |
 | [founding-interrupted](bugs/founding-interrupted.md) | HANG | Fixed |
 | [two-dead-nodes](bugs/two-dead-nodes.md) | HANG | Open, with its test |
 | [forgotten-removal-splits-rosters](bugs/forgotten-removal-splits-rosters.md) | HANG | Open, with its test |
-| [restart-misses-lease](bugs/restart-misses-lease.md) | PROMISE | Open, with its test |
+| [restart-misses-lease](bugs/restart-misses-lease.md) | PROMISE | Fixed |
 | [slow-link-looks-like-overload](bugs/slow-link-looks-like-overload.md) | PROMISE | Fixed |
-| [full-disk-leaves-doubt](bugs/full-disk-leaves-doubt.md) | PROMISE | Open, with its test |
+| [full-disk-leaves-doubt](bugs/full-disk-leaves-doubt.md) | PROMISE | Fixed in part, with a test of the rest |
 | [wake-hook-needs-room](bugs/wake-hook-needs-room.md) | PROMISE | Open, with its test |
 | [handshake-flood-shuts-out-newcomers](bugs/handshake-flood-shuts-out-newcomers.md) | SECURITY | Open, with its test |
 | [two-kills-cost-a-quarantine](bugs/two-kills-cost-a-quarantine.md) | PROMISE | Open, with its test |
@@ -290,7 +311,7 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [varying-encoding-fails-reads](bugs/varying-encoding-fails-reads.md) | PROMISE | Open, with its test |
 | [old-host-misses-shared-list](bugs/old-host-misses-shared-list.md) | PROMISE | Open, with its test |
 | [founder-goes-back-to-being-alone](bugs/founder-goes-back-to-being-alone.md) | WRONG | Open, with its test |
-| failover-misses-ten-seconds | PROMISE | Open, with its test |
+| failover-misses-ten-seconds | PROMISE | Open, with its test, and [worse than in 0.2.0](bugs/slowing-stalls-a-failover.md) |
 | [late-write-is-silent](bugs/late-write-is-silent.md) | LOSS | Open, with its test |
 | [late-send-leaves-gap](bugs/late-send-leaves-gap.md) | WRONG | Open, with its test |
 | [late-change-is-saved](bugs/late-change-is-saved.md) | WRONG | Open, with its test |
@@ -298,9 +319,9 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [failed-over-actor-is-not-held](bugs/failed-over-actor-is-not-held.md) | LOSS | Fixed |
 | [home-destroyed](bugs/home-destroyed.md) | LOSS | Open, with its test |
 | [standby-never-catches-up](bugs/standby-never-catches-up.md) | LOSS | Fixed |
-| lost-standby-fails-replicated-calls | PROMISE | Open, with its test |
-| lists-shrink-the-window | PROMISE | Open, with its test |
-| [recovery-waits-for-receipts](bugs/recovery-waits-for-receipts.md) | HANG | Open, with its test |
+| lost-standby-fails-replicated-calls | PROMISE | Fixed in part, with a test of the rest |
+| lists-shrink-the-window | PROMISE | Fixed |
+| [recovery-waits-for-receipts](bugs/recovery-waits-for-receipts.md) | HANG | Fixed in part, with a test of the rest |
 | slow-disks-refuse-tenants | PROMISE | Open, with its test |
 | [replay-ignores-memory-budget](bugs/replay-ignores-memory-budget.md) | CRASH | Fixed |
 | [recovery-waits-for-everyone](bugs/recovery-waits-for-everyone.md) | HANG | Open, with its test |
@@ -314,9 +335,9 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | first-call-picks-a-cut-home | PROMISE | Open, with its test |
 | [dead-hosts-never-fail-over](bugs/dead-hosts-never-fail-over.md) | HANG | Open, with its test |
 | nodes-trust-each-other | SECURITY | Open, with its test |
-| moved-state-stays-in-files | PROMISE | Open, with its test |
+| moved-state-stays-in-files | PROMISE | Fixed |
 | fast-clock-delays-alarms | PROMISE | Open, with its test |
-| [flood-of-creates-caused-a-failover](bugs/flood-of-creates-caused-a-failover.md) | PROMISE | Open, with no test |
+| [flood-of-creates-caused-a-failover](bugs/flood-of-creates-caused-a-failover.md) | PROMISE | Open, with its test |
 | [second-failover-hid-a-loss](bugs/second-failover-hid-a-loss.md) | LOSS | Fixed |
 | [interrupted-restore-is-shut-out](bugs/interrupted-restore-is-shut-out.md) | LOSS | Open, with its test |
 | [nearer-standby-has-no-room](bugs/nearer-standby-has-no-room.md) | LOSS | Fixed |
@@ -325,14 +346,14 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [proxy-changes-key](bugs/proxy-changes-key.md) | WRONG | Open, with its test |
 | [answered-call-runs-after-loss](bugs/answered-call-runs-after-loss.md) | WRONG | Open, with its test |
 | [lone-datacenter-repeats-generations](bugs/lone-datacenter-repeats-generations.md) | WRONG | Open, with its test |
-| [redials-starve-handshakes](bugs/redials-starve-handshakes.md) | HANG | Open, with no test |
+| [redials-starve-handshakes](bugs/redials-starve-handshakes.md) | HANG | Open, with its test |
 | [calls-repeated-for-nobody](bugs/calls-repeated-for-nobody.md) | HANG | Open, with its test |
-| [declaration-stalls-survivors](bugs/declaration-stalls-survivors.md) | PROMISE | Open, with no test |
+| [declaration-stalls-survivors](bugs/declaration-stalls-survivors.md) | PROMISE | Open, with its test |
 | [damaged-file-crash-loop](bugs/damaged-file-crash-loop.md) | HANG | Fixed |
 | [many-receipts-never-wake](bugs/many-receipts-never-wake.md) | PROMISE | Open, with its test |
 | [many-shards-multiply-hosts-work](bugs/many-shards-multiply-hosts-work.md) | HANG | Open, with its test |
 | [large-messages-on-slow-links](bugs/large-messages-on-slow-links.md) | SECURITY | Open, with its test |
-| hot-key-moves-fail | PROMISE | Open, with its test |
+| hot-key-moves-fail | PROMISE | Fixed in part, with no test of the rest |
 | shard-waits-for-a-node-that-left | HANG | Open, with its test |
 | [power-cut-holds-a-blank-mover](bugs/power-cut-holds-a-blank-mover.md) | HANG | Not reproduced, in four orders |
 | [lag-hides-orphans](bugs/lag-hides-orphans.md) | HANG | Open, with its test |
@@ -343,46 +364,46 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | [inlined-entry-hides-a-large-one](bugs/inlined-entry-hides-a-large-one.md) | PROMISE | Fixed |
 | [typed-files-are-misread](bugs/typed-files-are-misread.md) | WRONG | Fixed |
 | [cert-issue-race](bugs/cert-issue-race.md) | WRONG | Fixed |
-| unread-violations | WRONG? | Not reproduced, at a hundredth of the load |
-| full-size-loss-never-settled | HANG? | Not yet looked into |
+| unread-violations | WRONG? | Not reproduced: none in nine runs at a quarter of the peak |
+| full-size-loss-never-settled | HANG? | Not run at that size. At a quarter it settles, but a few calls time out to the end |
 | two-writes-lost | LOSS? | Not reproduced, in 9 runs of rollbacks |
-| failover-is-not-dry | LOSS? | Not yet looked into |
+| failover-is-not-dry | LOSS? | Still so: each outside test of copies found more |
 | untried-faults | LOSS? | Five were tried. Lists showed two hangs, and the rest held. Not 10 GiB, or a failed sync |
 | [rolled-back-destroy-went-on](bugs/rolled-back-destroy-went-on.md) | CRASH? | Not reproduced, in 7 cuts. The case of enrolment may not have been reached |
-| overload-breaks-heals | HANG? | Not yet looked into |
+| overload-breaks-heals | HANG? | Not looked into |
 | typescript-audits-fail | PROMISE? | Not reproduced, with two of the 12 seeds |
 | slow-handover | PROMISE? | Not reproduced, in 12 restarts |
-| large-mesh-never-forms | HANG? | Not yet looked into |
-| nine-at-size | PROMISE? | Not yet looked into |
+| large-mesh-never-forms | HANG? | Not looked into |
+| nine-at-size | PROMISE? | Not looked into |
 | slow-after-heal | PROMISE? | Not reproduced, after a cut of 50 s at 4,900 operations a second |
-| [full-node-holds-uncounted-state](bugs/full-node-holds-uncounted-state.md) | HANG? | Not yet looked into |
-| collapse-under-steal | HANG? | Not yet looked into |
-| seen-once | HANG? | Not yet looked into |
-| stalls | PROMISE? | Not yet looked into |
+| [full-node-holds-uncounted-state](bugs/full-node-holds-uncounted-state.md) | HANG? | Not looked into |
+| collapse-under-steal | HANG? | Not looked into |
+| seen-once | HANG? | Not looked into |
+| stalls | PROMISE? | Not looked into |
 | late-alarms | PROMISE? | Not reproduced, with both seeds |
 | unread-replies-memory | CRASH? | Not reproduced, in one run |
-| slow-http-refusals | PROMISE? | Not yet looked into |
+| slow-http-refusals | PROMISE? | Not looked into |
 | replicated-excuses | TEST | Fixed |
 | kinds-unchecked-after-a-loss | TEST | Checked, but for the time after a loss |
-| tiny-queue | TEST | Not yet looked into |
-| failures-turned-into-limits | TEST | Not yet looked into |
-| soak-never-passed | TEST | Not yet looked into |
-| hours-cut | TEST | Not yet looked into |
-| audit-got-more-cores | TEST | Not yet looked into |
-| scenarios-not-run | TEST | Not yet looked into |
-| promises-given-up | TEST | Not yet looked into |
-| audit-waits-35s | TEST | Not yet looked into |
-| setup-moves-actors-back | TEST | Not yet looked into |
-| surge-test-eased | TEST | Not yet looked into |
-| many-shards-test | TEST | Not yet looked into |
-| mixtures-left-out | TEST | Not yet looked into |
+| tiny-queue | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): confirmed |
+| failures-turned-into-limits | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): restored |
+| soak-never-passed | TEST | Not run whole. 20,000 fresh mixed seeds passed at `15d53f99` |
+| hours-cut | TEST | Run once, at `15d53f99`, and passed |
+| audit-got-more-cores | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): open until the plan is run |
+| scenarios-not-run | TEST | Not run |
+| promises-given-up | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): not eased |
+| audit-waits-35s | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): names and counts its bug |
+| setup-moves-actors-back | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): hides a listed bug |
+| surge-test-eased | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): hides two listed bugs |
+| many-shards-test | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): the hard form passed |
+| mixtures-left-out | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): mostly restored |
 | backups-of-tasks-unchecked | TEST | Checked, but for the time after a loss |
-| helpful-operator | TEST | Not yet looked into |
-| swaps-drop-p5 | TEST | Not yet looked into |
-| late-holder-spared | TEST | Not yet looked into |
+| helpful-operator | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): names its bugs |
+| swaps-drop-p5 | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): as strict |
+| late-holder-spared | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): confirmed |
 | unjudged-runs-pass | TEST | The simulator counts those that end early, and fails past a tenth |
 | any-failure-is-expected | TEST | Fixed |
-| soak-only | TEST | Not yet looked into |
-| small-easings | TEST | Not yet looked into |
-| conformance-by-chance | TEST | Not yet looked into |
-| others-by-chance | TEST | Not yet looked into |
+| soak-only | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): about 70 long tests are still not in CI |
+| small-easings | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): not restored |
+| conformance-by-chance | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): not eased, and a stall can still fail it |
+| others-by-chance | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): not eased |

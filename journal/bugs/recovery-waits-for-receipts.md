@@ -15,7 +15,7 @@ A reading of the documents and the journal found it [written down as a limit](..
 | Copy them though the copy is behind | Not built. They would take the place of writes that are overdue, and trade a wait for a loss. |
 | Digests of their keys, or admitting first attempts | Not built. Both need new rules in every host. |
 
-**Cost.** One more key at the standby for most Saves of calls, where there were about two, and the replies' bytes between datacenters and on its disks. The time was not measured.
+**Cost.** One more key at the standby for most Saves of calls, where there were about two, and the replies' bytes between datacenters and on its disks. In three alternate runs each of `docs/measure.sh load 0.25`, an operation took 232 µs against 231, and the p99 overhead was 19 ms against 18.5. Space amplification rose from 4.25 to 4.83, and a node's peak memory from 863 to 970 MiB. It may be why [the p99 is higher at 0.35](../second-bug-round.md#what-the-fixes-cost).
 
 **Tests.** `TestABusyActorServesSoonAfterAShortRollback` and `TestARecoveredActorHasItsBriefReceiptsOrWaits`, and in the simulator `TestCopiedReceipts`.
 The other tests of leaders and seeds of the simulator copy none, and so still exercise the wait. 915 seeds of the standby, failover, evacuation and lists also ran once with the receipts copied, and none failed.
