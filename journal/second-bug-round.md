@@ -33,12 +33,12 @@ Each was made on real processes by a tester who wrote none of the code. The supp
 | Fixes of rejoins, recoveries and placement | `946354c3` | About 9,000 requests, 44 faults and evacuations | 3 | 2 | 1 |
 | A fix that erased copies | Later | About 245,000 requests, over 120 faults | 2 | 2 | 0, since it was undone |
 | All that erases or replaces state | `15d53f99` | 74 rounds of an operator's commands, with 84 losses and 289 backups | 6, of which 3 were losses | 2 | 2 |
-| Both SDKs, steps and SQL | `15d53f99` | 31,064 calls, 462 nested tasks, 38 kills and pauses | 10 | 4 | 1, and parts of 2 |
+| Both SDKs, steps and SQL | `15d53f99` | 31,064 calls, 462 nested tasks, 38 kills and pauses | 10 | 4 | 2, and parts of 3 |
 | A fifth record, with values, overload, full disks, tokens and mixed releases | `15d53f99` | 110,201 requests, 3,325 sockets, 789 faults and operations | 2, and 3 from its leads | 1 | 1, and part of 1 |
 | Fixes of streams, closures and imports | Later | 17,217 streams, 45 faults | 5, of which 1 was a loss | 5 | 0, since both were undone. Go has 1 of them too |
 | Fixes of full disks, moves and leases | `99267c94` | 24,957 requests, 248 faults and operations | 5, of which 1 was a crash | 1 | 2, and part of 1 |
 | Fixes of returned homes and copied receipts | `8b35b926` | 6,244 repeats across 22 losses, and none ran twice | 5, of which 1 was a loss | 2 | 2, and parts of 2 |
-| The fixes of those | Later | About 8,200 requests, 90 faults | 4, of which 1 was a loss | 1 | 2, and part of 1 |
+| The fixes of those | Later | About 8,200 requests, 90 faults | 4, of which 1 was a loss | 1 | 1, and part of 1 |
 
 Four readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md), [third](proofs-and-limits-checked.md), [last](last-reading.md).
 
@@ -92,10 +92,10 @@ The other figures are single runs on a busy machine.
 
 ## Doubts, and what to do next
 
-1. **Losses and wrong answers with a fix left to try,** each with a design in its page: set-aside-copy-expires, overload-starves-the-copy, restart-fails-whole-tasks with four datacenters, failover-lowers-the-version, inner-retry-is-guessed and winner-forgets-its-race. repeat-writes-on-an-old-host was only reasoned about.
+1. **Losses and wrong answers with a fix left to try,** each with a design in its page: set-aside-copy-expires, overload-starves-the-copy, restart-fails-whole-tasks with four datacenters, failover-lowers-the-version, inner-retry-is-guessed, like-index-misses-blobs and winner-forgets-its-race. repeat-writes-on-an-old-host was only reasoned about.
    The proof in the page of winner-forgets-its-race has had no second reader, and narrows no promise.
 2. **Trace the slower failover, and the p99 near capacity,** before a release. Both are worse than in 0.2.0.
-3. **Fixes that have had no outside test:** an awaited state's longer turn, overlapping canvasses, merged rosters, a voter's longer lease, the wider window of a detour, a replaced datacenter's hearing, and the first fence's quick pass. No run has shown the fix of socket-starves-behind-moves working whole.
+3. **Fixes that have had no outside test:** an awaited state's longer turn, the keeping of a state from before a round trip, overlapping canvasses, merged rosters, a voter's longer lease, the wider window of a detour, a replaced datacenter's hearing, and the first fence's quick pass. No run has shown the fix of socket-starves-behind-moves working whole.
    `TestEveryKindOfFaultUnderLoad` once broke P5 at a load average of over 150 on 32 cores. Starvation is the likely cause, and is not proven.
 4. **Open bugs with no attempt that was built:** many-streams-close-their-connection, failover-blocks-list-for-a-week since its first fix was undone, and a replicated actor's reads after a move off a full disk. Some remainders are only in their pages, with no test.
 5. Leads, each seen once: a node with 686 MB of log and a budget of 512 MiB peaked at 1.2 GiB, despite the paced replay. Two healthy datacenters showed 26 s of lag after a third lost its disks. A failing hook for a destroy did not run again within 18 s of its host's return. With two old datacenters, 77 actors were told of a loss that they had not had.

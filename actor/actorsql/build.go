@@ -1,7 +1,7 @@
 package actorsql
 
-// Builds of SQLite round mathematical functions differently, and only some match a blob with a pattern.
-// So an index that one has filled with the results of those misses rows in another. Its twin is sdk/typescript/src/sqlite/build.ts.
+// Builds of SQLite round mathematical functions differently, so an index that one has filled with their results misses rows in another.
+// Its twin is sdk/typescript/src/sqlite/build.ts.
 
 import (
 	"cmp"
@@ -20,8 +20,8 @@ func (s stamp) fromOtherBuild() bool {
 	return string(s[:len(buildPrefix)]) == buildPrefix && string(s[:len(ownBuild)]) != ownBuild
 }
 
-// varies matches how EXPLAIN shows a call of such a function.
-var varies = regexp.MustCompile(`^(a?(sin|cos|tan)h?|atan2|exp|ln|log(2|10)?|pow(er)?|like|glob)\(\d\)$`)
+// rounds matches how EXPLAIN shows a call of such a function.
+var rounds = regexp.MustCompile(`^(a?(sin|cos|tan)h?|atan2|exp|ln|log(2|10)?|pow(er)?)\(\d\)$`)
 
 // rebuildIndexes makes those anew that depend on such a function.
 func (c *conn) rebuildIndexes() error {
@@ -32,7 +32,7 @@ func (c *conn) rebuildIndexes() error {
 	for _, index := range indexes.Rows {
 		reindex := index[0].(string)
 		program, err := c.transact("explain "+reindex, nil)
-		if err == nil && slices.ContainsFunc(program.Rows, callsVarying) {
+		if err == nil && slices.ContainsFunc(program.Rows, callsRounding) {
 			_, err = c.transact(reindex, nil)
 		}
 		if err != nil {
@@ -42,7 +42,7 @@ func (c *conn) rebuildIndexes() error {
 	return nil
 }
 
-func callsVarying(instruction []any) bool {
+func callsRounding(instruction []any) bool {
 	operand, _ := instruction[5].(string)
-	return varies.MatchString(operand)
+	return rounds.MatchString(operand)
 }

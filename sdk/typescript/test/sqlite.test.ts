@@ -497,8 +497,6 @@ test("an index is rebuilt if another build may have rounded it", async () => {
   for (const [expression, found] of [
     ["pow(v, 2)", "[[1]]"],
     ["v * v", "[[0]]"],
-    ["2.25 * (v like '1%')", "[[1]]"],
-    ["2.25 * (v glob '1*')", "[[1]]"],
   ] as const) {
     for (const expect of ["expect", "expectAwaited"] as const) {
       const s = subject();

@@ -1,5 +1,5 @@
-// The twin of actor/actorsql/build.go. Builds of SQLite round mathematical functions differently, and only some match
-// a blob with a pattern. So an index that one has filled with the results of those misses rows in another.
+// The twin of actor/actorsql/build.go. Builds of SQLite round mathematical functions differently,
+// so an index that one has filled with their results misses rows in another.
 
 import { SqlError, type SqlResult } from "./values.js";
 
@@ -11,7 +11,7 @@ export const OWN_BUILD = `${PREFIX}w`;
 export const fromOtherBuild = (stamp: string): boolean => stamp.startsWith(PREFIX) && !stamp.startsWith(OWN_BUILD);
 
 /** How EXPLAIN shows a call of such a function. */
-const VARIES = /^(a?(sin|cos|tan)h?|atan2|exp|ln|log(2|10)?|pow(er)?|like|glob)\(\d\)$/;
+const ROUNDS = /^(a?(sin|cos|tan)h?|atan2|exp|ln|log(2|10)?|pow(er)?)\(\d\)$/;
 
 type Run = (sql: string) => SqlResult;
 
@@ -19,11 +19,11 @@ type Run = (sql: string) => SqlResult;
 export function rebuildIndexes(read: Run, write: Run): void {
   const indexes = read(`select format('reindex main."%w"', name) from sqlite_schema where type = 'index'`);
   for (const [reindex] of indexes.rows) {
-    if (explain(read, `${reindex}`).some((instruction) => VARIES.test(`${instruction[5]}`))) write(`${reindex}`);
+    if (explain(read, `${reindex}`).some((instruction) => ROUNDS.test(`${instruction[5]}`))) write(`${reindex}`);
   }
 }
 
-/** An index may need a collation or a function that only Go's build has. That must not lock the other tables. */
+/** An index may need a collation that only Go's build has. That must not lock the other tables. */
 function explain(read: Run, sql: string): SqlResult["rows"] {
   try {
     return read(`explain ${sql}`).rows;
