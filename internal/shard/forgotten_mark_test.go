@@ -13,6 +13,7 @@ type markStage struct {
 	*backupStage
 	oldA, oldB memory
 	talksTo    quorum.Set   // those that a can talk to
+	hears      quorum.Set   // others that it hears, though they do not hear it
 	proposal   []wire.Frame // on its slow way to e, and lost on the way to the others
 }
 
@@ -26,6 +27,8 @@ func newMarkStage(t *testing.T, talksTo ...wire.DC) *markStage {
 		switch {
 		case s.hosts[f.From] != nil || s.hosts[f.To] != nil || pair.Len() == 1:
 			return false
+		case f.To.DC() == dcA && s.hears.Has(f.From.DC()):
+			return consensus
 		case !pair.Has(dcA): // so that nobody else is a witness of b's rollback
 			return pair.Has(dcB) && s.talksTo.Has(dcB)
 		}
@@ -87,6 +90,15 @@ func TestARejoinRelearnsTheMarksOfASilentHome(t *testing.T) {
 // e hears of the mark only after it has answered b's survey, so b cannot have learned it again.
 func TestAnEndedLifeDoesNotCountTowardAMarksMajority(t *testing.T) {
 	s := newMarkStage(t, dcB)
+	s.run(time.Second)
+	s.rollBackB()
+	s.wantNoDestroyBehindItsBack()
+}
+
+// A home that has heard no majority of late gives a destroy up anyway.
+func TestAnEndedLifeDoesNotCountTowardAMarksMajorityThoughTheHomeHearsOne(t *testing.T) {
+	s := newMarkStage(t, dcB)
+	s.hears = quorum.Of(dcC, dcD)
 	s.run(time.Second)
 	s.rollBackB()
 	s.wantNoDestroyBehindItsBack()

@@ -15,3 +15,5 @@ Found by an outside test of restores on short disks. The fix of [another bug](ol
 **The cost.** Hosts now rely on the first 16 bytes of a Save's name, which 0.2.0 makes in the same way. They keep at least the latest 65,536 notes, and at most twice that.
 
 **What is left.** If another host has saved for such an actor in between, or a Save committed and its host never heard, the numbers differ and the answers are forgotten. The host cannot tell that from a loss. That is listed with [the first bug](old-clients-reads-stop-writes.md), and `TestARestoredActorKeepsAnUnsavedAnswerThoughAnotherHostHasSavedSince` is expected to fail. To close it, the home would have to say in which generation the last loss was.
+
+An outside test found two more triggers on one host: a move away and back of an actor that was once restored or imported, and a rollback that the standby recovers whole. In 468 actors, none got an answer that came of lost state.
