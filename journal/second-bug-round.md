@@ -39,6 +39,9 @@ Each was made on real processes by a tester who wrote none of the code. The supp
 | Fixes of full disks, moves and leases | `99267c94` | 24,957 requests, 248 faults and operations | 5, of which 1 was a crash | 1 | 2, and part of 1 |
 | Fixes of returned homes and copied receipts | `8b35b926` | 6,244 repeats across 22 losses, and none ran twice | 5, of which 1 was a loss | 2 | 2, and parts of 2 |
 | The fixes of those | Later | About 8,200 requests, 90 faults | 4, of which 1 was a loss | 1 | 1, and part of 1 |
+| Fixes of indexes, unsaved answers and expiry | `b949b608` | 468 actors, 64 destroys, 6 faults | 3 | 2 | Part of 1. The fix that bred two was undone |
+| The fifth record and the fourth again | `b949b608` | 33,910 requests, 5,775 tries of long work, 320 faults and operations. One line broke, by superseded-handler-starts | 0 | 0 | 0 |
+| The last two fixes, of round trips and of an awaited state's turn | Later | The scripts of earlier finds, and seedings | 1 | 1 | 1 |
 
 Four readers who wrote none of the changes checked the changed tests, the proofs, and the documents against the promises: [first](changed-tests-checked.md), [second](proofs-and-tests-checked.md), [third](proofs-and-limits-checked.md), [last](last-reading.md).
 
@@ -95,14 +98,15 @@ The other figures are single runs on a busy machine.
 1. **Losses and wrong answers with a fix left to try,** each with a design in its page: set-aside-copy-expires, overload-starves-the-copy, restart-fails-whole-tasks with four datacenters, failover-lowers-the-version, inner-retry-is-guessed, like-index-misses-blobs and winner-forgets-its-race. repeat-writes-on-an-old-host was only reasoned about.
    The proof in the page of winner-forgets-its-race has had no second reader, and narrows no promise.
 2. **Trace the slower failover, and the p99 near capacity,** before a release. Both are worse than in 0.2.0.
-3. **Fixes that have had no outside test:** an awaited state's longer turn, the keeping of a state from before a round trip, overlapping canvasses, merged rosters, a voter's longer lease, the wider window of a detour, a replaced datacenter's hearing, and the first fence's quick pass. No run has shown the fix of socket-starves-behind-moves working whole.
+3. **Fixes that have had no outside test:** overlapping canvasses, merged rosters, a voter's longer lease, the wider window of a detour, a replaced datacenter's hearing, and the first fence's quick pass. No run has shown the fix of socket-starves-behind-moves working whole.
    `TestEveryKindOfFaultUnderLoad` once broke P5 at a load average of over 150 on 32 cores. Starvation is the likely cause, and is not proven.
 4. **Open bugs with no attempt that was built:** many-streams-close-their-connection, failover-blocks-list-for-a-week since its first fix was undone, and a replicated actor's reads after a move off a full disk. Some remainders are only in their pages, with no test.
 5. Leads, each seen once: a node with 686 MB of log and a budget of 512 MiB peaked at 1.2 GiB, despite the paced replay. Two healthy datacenters showed 26 s of lag after a third lost its disks. A failing hook for a destroy did not run again within 18 s of its host's return. With two old datacenters, 77 actors were told of a loss that they had not had.
    A slow reader of large broadcasts was closed with 1012, and another socket with an undocumented 1013. An evacuated datacenter that is switched off still keeps a restarted home's replicated kinds waiting. A salvage skips a standby's ordinary copies. By reading, a restore that replaces state which has diverged sets nothing aside, and a large state may stall halfway into a nearly full standby.
 6. **Checks:** the audit releases actors that a loss has emptied, which hides lag-hides-orphans. Most seeds copy no brief receipts, unlike nodes. Nobody has read the tests that the last reader restored.
    Go tells a failed try's goroutines by their profiler's labels, through `go:linkname`. A create whose home is chosen takes two round trips, which trades one promise for another.
-7. Not run: the audit's whole plan, the soak, and the rows below that say "Not looked into". `TestAnHoursCut` and 20,000 fresh mixed seeds passed at `15d53f99`, before the last fixes.
+7. Not run: the audit's whole plan, the soak, and the rows below that say "Not looked into". `TestAnHoursCut` and 20,000 fresh mixed seeds with no standby passed at `15d53f99`. After the last fixes, 1,500 passed that mix every feature with copies.
+   The record was last checked at `b949b608`. Only the last two fixes, and the undoing of one, came after that.
 8. All 169 scripts were run at `f2200f51`, and 165 passed. Two are wrong, as below. Those of frozen-reader-keeps-stream and cut-off-home-stops show their bugs.
 
 ## Scripts that are themselves wrong
@@ -387,7 +391,7 @@ A class with a question mark is that of an unexplained failure, if it is real. T
 | kinds-unchecked-after-a-loss | TEST | Checked, but for the time after a loss |
 | tiny-queue | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): confirmed |
 | failures-turned-into-limits | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): restored |
-| soak-never-passed | TEST | Not run whole. 20,000 fresh mixed seeds passed at `15d53f99` |
+| soak-never-passed | TEST | Not run whole. 20,000 fresh mixed seeds with no standby passed at `15d53f99` |
 | hours-cut | TEST | Run once, at `15d53f99`, and passed |
 | audit-got-more-cores | TEST | [Read again](last-reading.md#checks-that-were-eased-before-020): open until the plan is run |
 | scenarios-not-run | TEST | Not run |

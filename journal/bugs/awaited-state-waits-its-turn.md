@@ -8,4 +8,4 @@
 
 **What lost.** Also giving it the next free place among the four. With that the same seed failed earlier, as [slowed writers](standby-never-catches-up.md) timed out, and with that alone it failed too. So the seed passes by little, and an awaited state still waits in order for a place.
 
-**Test.** `TestALargeStateThatIsAwaitedIsSentFasterThanOthers` takes 3.0 s of simulated time, and took 6.6. No outside test has tried the fix.
+**Test.** `TestALargeStateThatIsAwaitedIsSentFasterThanOthers` takes 3.0 s of simulated time, and took 6.6.
