@@ -12,9 +12,11 @@ const (
 	Version2 = 2
 	// Version3 keeps a copy until its home releases it, and has each copy carry its state's history.
 	Version3 = 3
+	// Version4 is for every format and frame that release 0.3.0 could not run beside.
+	Version4 = 4
 
 	// NewestVersion is the one that this release starts a new cluster at, and upgrades an old one to.
-	NewestVersion = Version3
+	NewestVersion = Version4
 )
 
 // OrFirst returns m, or the versions of a node of the first release, which sends none.
