@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/release"
 	"berth.dev/berth/internal/cluster/balance"
@@ -40,6 +41,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	s.network(out)
 	s.machine(out)
 	s.memoryUse(out)
+	s.background(out)
 }
 
 // page takes the metrics of one scrape.
@@ -247,4 +249,11 @@ func (s scraper) machine(p page) {
 	debt := s.store.Debt()
 	p.metric("berth_compaction_debt_bytes", "What compactions have yet to rewrite.")(float64(debt.Bytes))
 	p.metric("berth_compactions_running", "Flushes and compactions under way.")(float64(debt.Running))
+}
+
+func (s scraper) background(p page) {
+	stats := s.budget.Stats(clock.Now())
+	p.metric("berth_background_budget_threads", "How much of this node's time background work may take at present.")(stats.Rate)
+	p.metric("berth_background_seconds_total", "The time that background work has been charged, with a price for what it wrote.")(stats.Spent.Seconds())
+	p.metric("berth_call_delay_seconds", "How long calls lately waited for this node's leaders or for a commit, at the 90th percentile.")(stats.Delay.Seconds())
 }

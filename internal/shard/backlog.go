@@ -23,13 +23,14 @@ type backlog struct {
 
 // Waited says how long a message was in the inbox before it was given to Receive.
 func (l *Leader) Waited(now time.Duration, m wire.Message, wait time.Duration) {
+	l.t.Now = now
 	switch m.(type) {
 	case *wire.Ask:
 		l.backlog.asks.Add(now, wait)
-		l.t.Pace.Observe(now, wait)
+		l.t.CallWaited(wait)
 	case *wire.Save:
 		l.backlog.saves.Add(now, wait)
-		l.t.Pace.Observe(now, wait)
+		l.t.CallWaited(wait)
 	case *wire.Heartbeat:
 		l.home.NoteHeartbeatWait(wait)
 	}
@@ -41,6 +42,7 @@ func (l *Leader) reportBacklog(now time.Duration) time.Duration {
 	wait := max(b.asks.Read(now), b.saves.Read(now), l.t.Backlog(), l.home.CommitWait())
 	l.t.Pace.Observe(now, wait)
 	l.t.Queueing = l.queueing(now)
+	l.t.ReportCallWait()
 	if wait < minBacklog {
 		return math.MaxInt64
 	}

@@ -120,7 +120,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 		n.logf("leads shard %d in term %d, suspect: %v", l.shard, elected, suspect)
 		l.core = shard.Lead(lead.Config{
 			Cluster: n.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost, LostEpochEnd: t.lostEpochEnd, Epoch: t.epoch,
-			Incomplete: t.incomplete, Reader: t.reader, Random: n.w.Uint64, Wall: n.wall, PeerLists: n.lists,
+			Incomplete: t.incomplete, Reader: t.reader, Random: n.w.Uint64, Wall: n.wall, PeerLists: n.lists, Budget: n.budget,
 			Propose: func(b kv.Batch) {
 				if len(b) > store.MaxBatch {
 					n.w.failf("too large: a batch of shard %d has %d bytes", l.shard, len(b))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/budget"
 	"berth.dev/berth/internal/base/memory"
 	"berth.dev/berth/internal/cluster/health"
 	"berth.dev/berth/internal/cluster/mesh"
@@ -21,6 +22,7 @@ type node struct {
 	gateways []*gateway.Gateway
 	leaders  []*leader
 	lists    *lead.PeerLists
+	budget   *budget.Budget
 	joined   bool // its replicas have heard from both of their peers since it started
 
 	busyUntil time.Duration // see serve
@@ -41,6 +43,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 	}
 	addr := wire.NodeAddr(dc.index, index)
 	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil, lists: lead.NewPeerLists(lead.OneThread{})}
+	n.budget = budget.New(lead.OneThread{}, 4)
 	n.receive, n.hangUp, n.restart = n.serve, n.closeLinks, func() { w.startNode(dc, index) }
 	if w.plan.standby.used && old != nil {
 		n.learnsAt = w.now + w.spread(8*time.Second)

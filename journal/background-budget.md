@@ -1,0 +1,28 @@
+# One budget for a node's background work
+<!-- topic: Speed -->
+
+## The problem
+
+After a cut of 90 s at full size, a quarter of the world's operations failed, for as long as the run went on. The standby copy's backlog took half of each leader's
+time, Saves waited behind it, gateways saw the wait and refused calls, and the copy took the time that the calls had given up. Only calls were ever held back.
+
+There was no lack of pacers. A scan rested for 10 ms, another for 25, 50 or 100. The copy had prices and debts, recoveries had a window and a headroom, and `lead.Pace` stretched some
+of those rests by up to eight times. Each knew one shard and one kind of work, so a node that led eight shards had eight of each. And a fixed rest is too long on an idle node.
+
+## The design
+
+A node has one rate, in seconds of work for each second (`base/budget`). Pure code sees one type, `lead.Job`, and asks for its next step with `Term.Background`.
+
+| Question | Choice | Why |
+|---|---|---|
+| What is watched? | How long Asks and Saves wait in a leader's inbox, and Saves for their commits | It is what gateways cut calls by. It includes the followers, whose logs take the background's writes too. Pure code already has it, so the simulator runs the same controller. The wait for a worker of the loop would have missed a slow follower |
+| Which statistic? | The 90th percentile of each 100 ms, with one sample for each turn | A step holds up only the calls that come just then, so the median hardly moves |
+| When are calls late? | At 1.5 times the usual delay plus 3 ms, or once a queue of 40 ms stands | See below |
+| What is charged? | The step's time by the clock, and 20 ns for each byte that it wrote | Time by the clock includes steal and reads of the disk. The price of a byte is a guess from a write's profile. It only sets the floor and the shares, since the rate follows the delay |
+| How is the rate shared? | After each step, an account rests for the cost times all weights, over its own weight and the rate | It needs no queue and no wake-up across threads. A share that goes unused is not handed on, but the rate then rises |
+| What about debt? | It raises a job's weight from 1 to 8, and the floor from 0.05 threads to 0.3, for each four cores | A backlog that is overdue must end even if calls are refused for it |
+
+**The usual delay is learned only while the background is near its floor.** Otherwise the background's own harm becomes usual, and the allowance ratchets up.
+
+**A standing queue is late however usual it is.** An overloaded gateway holds the wait steady by refusing calls. A controller that only compares with the usual delay would
+then see no harm, and would take the place of every refused call. That is the collapse that we began with.
