@@ -11,24 +11,24 @@ import (
 // wait for it, and by the log's next write.
 const commitCopies = 3
 
-// budget is the node's memory: its plan, and the pools that all shards and connections draw from.
-type budget struct {
+// memoryBudget is the node's memory: its plan, and the pools that all shards and connections draw from.
+type memoryBudget struct {
 	memory.Plan
 	monitor *memory.Monitor // nil until the node runs
 
 	requests, commits, links *limit.Pool
 }
 
-func newBudget(size memory.Size) *budget {
+func newMemoryBudget(size memory.Size) *memoryBudget {
 	p := memory.NodePlan(size)
-	return &budget{
+	return &memoryBudget{
 		Plan:     p,
 		requests: limit.PoolOf(p.Requests), commits: limit.PoolOf(p.Commits), links: limit.PoolOf(p.Links),
 	}
 }
 
 // enforce sizes the pools that belong to the process, and starts the monitor. It returns how to stop that.
-func (b *budget) enforce() (stop func()) {
+func (b *memoryBudget) enforce() (stop func()) {
 	limit.Reads.Resize(b.Reads)
 	limit.Sends.Resize(b.Sends)
 	httpapi.SocketBacklogs.Resize(b.Sockets)
@@ -36,21 +36,21 @@ func (b *budget) enforce() (stop func()) {
 	return b.monitor.Release
 }
 
-func (b *budget) reading() memory.Reading {
+func (b *memoryBudget) reading() memory.Reading {
 	if b.monitor == nil {
 		return memory.Reading{}
 	}
 	return b.monitor.Reading()
 }
 
-func (b *budget) tight() bool { return b.reading().Pressure >= memory.Tight }
+func (b *memoryBudget) tight() bool { return b.reading().Pressure >= memory.Tight }
 
-func (b *budget) exhausted() bool { return b.reading().Pressure >= memory.Exhausted }
+func (b *memoryBudget) exhausted() bool { return b.reading().Pressure >= memory.Exhausted }
 
 // refuses reports whether memory is too short for another connection of a party. Hosts are let in for longer than clients,
 // since one that cannot connect loses its leases. But not any number of them, or one namespace's idle hosts could take the
 // node to where it refuses every request.
-func (b *budget) refuses(p limit.Party, held int) bool {
+func (b *memoryBudget) refuses(p limit.Party, held int) bool {
 	const manyHosts = 256
 	if p.Hosts && held < manyHosts {
 		return b.exhausted()
@@ -60,7 +60,7 @@ func (b *budget) refuses(p limit.Party, held int) bool {
 
 // roomForRequests returns how many bytes of requests one of so many gateways may have, given what it has. Each gets an
 // equal part of what is free, so that together they cannot overdraw the pool, and a busy one grows from tick to tick.
-func (b *budget) roomForRequests(has, gateways int) int {
+func (b *memoryBudget) roomForRequests(has, gateways int) int {
 	if b.exhausted() {
 		return 0
 	}
