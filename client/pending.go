@@ -49,6 +49,7 @@ type request struct {
 	number  uint64
 	shard   wire.Shard
 	window  *throttle.Window
+	timer   wire.CallTimer // nil unless the call is timed
 
 	plan     attempt.Plan
 	attempts uint16
@@ -87,6 +88,9 @@ func (c *Client) start(ctx context.Context, intent attempt.Intent, done func(Res
 	}
 	if trace.SpanContextFromContext(ctx).IsValid() {
 		intent.Trace, r.done = traced(ctx, intent, r.done)
+	}
+	if timer, ok := ctx.(wire.CallTimer); ok && timer.TimesBerthCall() {
+		r.timer = timer
 	}
 	now := clock.Now()
 	c.retries.Earn(now)
@@ -224,6 +228,9 @@ func (r *request) attempt(now time.Duration) {
 	}
 	r.attempts++
 	req.Seq, req.Throttled = r.seq(), r.window.Limited(now)
+	if r.timer != nil {
+		req.Timing = wire.NewTiming()
+	}
 	r.describe(req)
 	// Sending each shard to the node that leads it saves a hop, and keeps each route in one cache.
 	first := int(r.client.leaders[r.shard].Load()) + r.detours
@@ -283,6 +290,9 @@ func (r *request) heed(reply *wire.Reply, now time.Duration) {
 
 // land ends the attempt in flight.
 func (r *request) land(reply *wire.Reply, now time.Duration) {
+	if r.timer != nil {
+		r.timer.BerthAttemptTimed(reply.Timing)
+	}
 	r.traceAnswered(reply)
 	r.window.Ended(now, r.plan.BodySize(), reply)
 	r.link = nil

@@ -24,11 +24,14 @@ type backlog struct {
 // Waited says how long a message was in the inbox before it was given to Receive.
 func (l *Leader) Waited(now time.Duration, m wire.Message, wait time.Duration) {
 	l.t.Now = now
-	switch m.(type) {
+	switch m := m.(type) {
 	case *wire.Ask:
 		l.backlog.asks.Add(now, wait)
 		l.t.CallWaited(wait)
 	case *wire.Save:
+		if m.Timing != nil {
+			m.Timing.InboxUs = wire.Microseconds(wait)
+		}
 		l.backlog.saves.Add(now, wait)
 		l.t.CallWaited(wait)
 	case *wire.Heartbeat:

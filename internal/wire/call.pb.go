@@ -195,7 +195,9 @@ type Request struct {
 	// Gateway to host: this call woke the actor, so its State is on the way and the host need not ask for it yet.
 	StateSent bool `protobuf:"varint,75,opt,name=state_sent,json=stateSent,proto3" json:"state_sent,omitempty"`
 	// With DECLARE_LOST: 0 only checks the declaration. Otherwise it is what that check gave, and is saved whoever hears the datacenter.
-	FirstLife     uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	FirstLife uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// Of a call: the reply is to say where its time went. This must stay the last field: see Timing.queued_us.
+	Timing        *Timing `protobuf:"bytes,250,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *Request) GetFirstLife() uint32 {
 	return 0
 }
 
+func (x *Request) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 // Family keeps a deploy that gives a call an ID from making it twice. See "Calls between actors" in docs/host-protocol.md.
 type Family struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -687,7 +696,9 @@ type Reply struct {
 	// The state that this shows is in two datacenters. It is set by the gateway that has waited for that, or by the host of a replicated kind.
 	Replicated bool `protobuf:"varint,17,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	// Host to gateway, for a call with `replicated`: the home's name for the last Save of the state that this shows.
-	LastSave      []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	LastSave []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	// Only if the request had one. This must stay the last field.
+	Timing        *Timing `protobuf:"bytes,250,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +859,159 @@ func (x *Reply) GetLastSave() []byte {
 	return nil
 }
 
+func (x *Reply) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// Timing says where the time of one call went, in microseconds. Each process adds what it has measured on its own clock, on the
+// way back, so the stages add up to the time for which the sender had the call. One that does not know of it leaves it out.
+// A link's stage is a round trip less all that the other end has accounted for. So it includes the wait until a socket is read.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the send queue of the client, or of the host that made the call.
+	CallerQueueUs uint32 `protobuf:"varint,1,opt,name=caller_queue_us,json=callerQueueUs,proto3" json:"caller_queue_us,omitempty"`
+	// In gateways: admission, finding or waking the actor, earlier attempts, and the wait for a second datacenter.
+	GatewayUs uint32 `protobuf:"varint,2,opt,name=gateway_us,json=gatewayUs,proto3" json:"gateway_us,omitempty"`
+	// To a gateway of the actor's home, and back.
+	ForwardLinkUs uint32 `protobuf:"varint,3,opt,name=forward_link_us,json=forwardLinkUs,proto3" json:"forward_link_us,omitempty"`
+	// To the host, and back.
+	HostLinkUs uint32 `protobuf:"varint,4,opt,name=host_link_us,json=hostLinkUs,proto3" json:"host_link_us,omitempty"`
+	// In the host: the wait for the actor's state and for its turn, and the handler.
+	HostUs uint32 `protobuf:"varint,5,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
+	// The wait for Saves that the next three do not explain. That is for the actor's earlier Save, or for all if the host times none.
+	OtherSavesUs uint32 `protobuf:"varint,6,opt,name=other_saves_us,json=otherSavesUs,proto3" json:"other_saves_us,omitempty"`
+	// The call's Save to the shard's leader, and Saved back.
+	SaveLinkUs uint32 `protobuf:"varint,7,opt,name=save_link_us,json=saveLinkUs,proto3" json:"save_link_us,omitempty"`
+	// The Save's wait for the leader's turn.
+	InboxUs  uint32 `protobuf:"varint,8,opt,name=inbox_us,json=inboxUs,proto3" json:"inbox_us,omitempty"`
+	CommitUs uint32 `protobuf:"varint,9,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"`
+	// In the send queues of nodes, and of the actor's host.
+	NodeQueuesUs uint32 `protobuf:"varint,10,opt,name=node_queues_us,json=nodeQueuesUs,proto3" json:"node_queues_us,omitempty"`
+	HostQueuesUs uint32 `protobuf:"varint,11,opt,name=host_queues_us,json=hostQueuesUs,proto3" json:"host_queues_us,omitempty"`
+	// How long the message that carries this waited in its sender's queue. That is known only after it has been encoded, so the
+	// connection adds it to the encoded bytes, which it finds from the message's end. So this too must stay the last field.
+	QueuedUs      uint32 `protobuf:"fixed32,15,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_berth_v1_call_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_call_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Timing) GetCallerQueueUs() uint32 {
+	if x != nil {
+		return x.CallerQueueUs
+	}
+	return 0
+}
+
+func (x *Timing) GetGatewayUs() uint32 {
+	if x != nil {
+		return x.GatewayUs
+	}
+	return 0
+}
+
+func (x *Timing) GetForwardLinkUs() uint32 {
+	if x != nil {
+		return x.ForwardLinkUs
+	}
+	return 0
+}
+
+func (x *Timing) GetHostLinkUs() uint32 {
+	if x != nil {
+		return x.HostLinkUs
+	}
+	return 0
+}
+
+func (x *Timing) GetHostUs() uint32 {
+	if x != nil {
+		return x.HostUs
+	}
+	return 0
+}
+
+func (x *Timing) GetOtherSavesUs() uint32 {
+	if x != nil {
+		return x.OtherSavesUs
+	}
+	return 0
+}
+
+func (x *Timing) GetSaveLinkUs() uint32 {
+	if x != nil {
+		return x.SaveLinkUs
+	}
+	return 0
+}
+
+func (x *Timing) GetInboxUs() uint32 {
+	if x != nil {
+		return x.InboxUs
+	}
+	return 0
+}
+
+func (x *Timing) GetCommitUs() uint32 {
+	if x != nil {
+		return x.CommitUs
+	}
+	return 0
+}
+
+func (x *Timing) GetNodeQueuesUs() uint32 {
+	if x != nil {
+		return x.NodeQueuesUs
+	}
+	return 0
+}
+
+func (x *Timing) GetHostQueuesUs() uint32 {
+	if x != nil {
+		return x.HostQueuesUs
+	}
+	return 0
+}
+
+func (x *Timing) GetQueuedUs() uint32 {
+	if x != nil {
+		return x.QueuedUs
+	}
+	return 0
+}
+
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of the codes in internal/wire/errors.go, which also says which are retryable.
@@ -873,7 +1037,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1049,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1062,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Error) GetCode() string {
@@ -972,7 +1136,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1148,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1161,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ticket) GetDatacenter() uint32 {
@@ -1082,7 +1246,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_berth_v1_call_proto_msgTypes[7]
+	mi := &file_berth_v1_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1258,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[7]
+	mi := &file_berth_v1_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1271,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -1319,7 +1483,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_berth_v1_call_proto_msgTypes[8]
+	mi := &file_berth_v1_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1495,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[8]
+	mi := &file_berth_v1_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1508,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -1456,7 +1620,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x9b\b\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xc6\b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1506,7 +1670,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"state_sent\x18K \x01(\bR\tstateSent\x12\x1d\n" +
 	"\n" +
-	"first_life\x18n \x01(\rR\tfirstLife\"H\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\x12)\n" +
+	"\x06timing\x18\xfa\x01 \x01(\v2\x10.berth.v1.TimingR\x06timing\"H\n" +
 	"\x06Family\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\rR\x05named\x12\x16\n" +
@@ -1516,7 +1681,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xfb\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xa6\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1542,7 +1707,25 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"replicated\x18\x11 \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
-	"\tlast_save\x18\x12 \x01(\fR\blastSaveJ\x04\b\x10\x10\x11\"\xd2\x01\n" +
+	"\tlast_save\x18\x12 \x01(\fR\blastSave\x12)\n" +
+	"\x06timing\x18\xfa\x01 \x01(\v2\x10.berth.v1.TimingR\x06timingJ\x04\b\x10\x10\x11\"\x9b\x03\n" +
+	"\x06Timing\x12&\n" +
+	"\x0fcaller_queue_us\x18\x01 \x01(\rR\rcallerQueueUs\x12\x1d\n" +
+	"\n" +
+	"gateway_us\x18\x02 \x01(\rR\tgatewayUs\x12&\n" +
+	"\x0fforward_link_us\x18\x03 \x01(\rR\rforwardLinkUs\x12 \n" +
+	"\fhost_link_us\x18\x04 \x01(\rR\n" +
+	"hostLinkUs\x12\x17\n" +
+	"\ahost_us\x18\x05 \x01(\rR\x06hostUs\x12$\n" +
+	"\x0eother_saves_us\x18\x06 \x01(\rR\fotherSavesUs\x12 \n" +
+	"\fsave_link_us\x18\a \x01(\rR\n" +
+	"saveLinkUs\x12\x19\n" +
+	"\binbox_us\x18\b \x01(\rR\ainboxUs\x12\x1b\n" +
+	"\tcommit_us\x18\t \x01(\rR\bcommitUs\x12$\n" +
+	"\x0enode_queues_us\x18\n" +
+	" \x01(\rR\fnodeQueuesUs\x12$\n" +
+	"\x0ehost_queues_us\x18\v \x01(\rR\fhostQueuesUs\x12\x1b\n" +
+	"\tqueued_us\x18\x0f \x01(\aR\bqueuedUs\"\xd2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1645,7 +1828,7 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_berth_v1_call_proto_goTypes = []any{
 	(Op)(0),         // 0: berth.v1.Op
 	(*Request)(nil), // 1: berth.v1.Request
@@ -1653,31 +1836,34 @@ var file_berth_v1_call_proto_goTypes = []any{
 	(*Work)(nil),    // 3: berth.v1.Work
 	(*Trace)(nil),   // 4: berth.v1.Trace
 	(*Reply)(nil),   // 5: berth.v1.Reply
-	(*Error)(nil),   // 6: berth.v1.Error
-	(*Ticket)(nil),  // 7: berth.v1.Ticket
-	(*Ask)(nil),     // 8: berth.v1.Ask
-	(*Answer)(nil),  // 9: berth.v1.Answer
-	(*Binding)(nil), // 10: berth.v1.Binding
+	(*Timing)(nil),  // 6: berth.v1.Timing
+	(*Error)(nil),   // 7: berth.v1.Error
+	(*Ticket)(nil),  // 8: berth.v1.Ticket
+	(*Ask)(nil),     // 9: berth.v1.Ask
+	(*Answer)(nil),  // 10: berth.v1.Answer
+	(*Binding)(nil), // 11: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
 	2,  // 1: berth.v1.Request.family:type_name -> berth.v1.Family
 	4,  // 2: berth.v1.Request.trace:type_name -> berth.v1.Trace
-	6,  // 3: berth.v1.Reply.error:type_name -> berth.v1.Error
-	10, // 4: berth.v1.Reply.binding:type_name -> berth.v1.Binding
-	0,  // 5: berth.v1.Ask.op:type_name -> berth.v1.Op
-	10, // 6: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	7,  // 7: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
-	6,  // 8: berth.v1.Answer.error:type_name -> berth.v1.Error
-	10, // 9: berth.v1.Answer.binding:type_name -> berth.v1.Binding
-	5,  // 10: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	10, // 11: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
-	7,  // 12: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 3: berth.v1.Request.timing:type_name -> berth.v1.Timing
+	7,  // 4: berth.v1.Reply.error:type_name -> berth.v1.Error
+	11, // 5: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	6,  // 6: berth.v1.Reply.timing:type_name -> berth.v1.Timing
+	0,  // 7: berth.v1.Ask.op:type_name -> berth.v1.Op
+	11, // 8: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	8,  // 9: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
+	7,  // 10: berth.v1.Answer.error:type_name -> berth.v1.Error
+	11, // 11: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	5,  // 12: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
+	11, // 13: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	8,  // 14: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_call_proto_init() }
@@ -1692,7 +1878,7 @@ func file_berth_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,7 @@ func (m *Request) CloneVT() *Request {
 	r.PassesFences = m.PassesFences
 	r.StateSent = m.StateSent
 	r.FirstLife = m.FirstLife
+	r.Timing = m.Timing.CloneVT()
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -164,6 +165,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Opened = m.Opened
 	r.Unsaved = m.Unsaved
 	r.Replicated = m.Replicated
+	r.Timing = m.Timing.CloneVT()
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -182,6 +184,34 @@ func (m *Reply) CloneVT() *Reply {
 }
 
 func (m *Reply) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Timing) CloneVT() *Timing {
+	if m == nil {
+		return (*Timing)(nil)
+	}
+	r := new(Timing)
+	r.CallerQueueUs = m.CallerQueueUs
+	r.GatewayUs = m.GatewayUs
+	r.ForwardLinkUs = m.ForwardLinkUs
+	r.HostLinkUs = m.HostLinkUs
+	r.HostUs = m.HostUs
+	r.OtherSavesUs = m.OtherSavesUs
+	r.SaveLinkUs = m.SaveLinkUs
+	r.InboxUs = m.InboxUs
+	r.CommitUs = m.CommitUs
+	r.NodeQueuesUs = m.NodeQueuesUs
+	r.HostQueuesUs = m.HostQueuesUs
+	r.QueuedUs = m.QueuedUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Timing) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -334,6 +364,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Timing != nil {
+		size, err := m.Timing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.PassesFences {
 		i--
@@ -841,6 +883,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timing != nil {
+		size, err := m.Timing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Unsaved {
 		i--
 		if m.Unsaved {
@@ -985,6 +1039,100 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Seq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seq))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Timing) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Timing) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Timing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueuedUs != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.QueuedUs))
+		i--
+		dAtA[i] = 0x7d
+	}
+	if m.HostQueuesUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostQueuesUs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.NodeQueuesUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeQueuesUs))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.CommitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitUs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.InboxUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboxUs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.SaveLinkUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaveLinkUs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.OtherSavesUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherSavesUs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HostUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostUs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.HostLinkUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostLinkUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ForwardLinkUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardLinkUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.GatewayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.CallerQueueUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerQueueUs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1687,6 +1835,10 @@ func (m *Request) SizeVT() (n int) {
 	if m.PassesFences {
 		n += 3
 	}
+	if m.Timing != nil {
+		l = m.Timing.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1814,6 +1966,56 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Unsaved {
 		n += 3
+	}
+	if m.Timing != nil {
+		l = m.Timing.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Timing) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CallerQueueUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallerQueueUs))
+	}
+	if m.GatewayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayUs))
+	}
+	if m.ForwardLinkUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardLinkUs))
+	}
+	if m.HostLinkUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostLinkUs))
+	}
+	if m.HostUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostUs))
+	}
+	if m.OtherSavesUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherSavesUs))
+	}
+	if m.SaveLinkUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SaveLinkUs))
+	}
+	if m.InboxUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboxUs))
+	}
+	if m.CommitUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitUs))
+	}
+	if m.NodeQueuesUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeQueuesUs))
+	}
+	if m.HostQueuesUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostQueuesUs))
+	}
+	if m.QueuedUs != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2912,6 +3114,42 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassesFences = bool(v != 0)
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Timing == nil {
+				m.Timing = &Timing{}
+			}
+			if err := m.Timing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3779,6 +4017,312 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unsaved = bool(v != 0)
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Timing == nil {
+				m.Timing = &Timing{}
+			}
+			if err := m.Timing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Timing) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Timing: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Timing: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerQueueUs", wireType)
+			}
+			m.CallerQueueUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallerQueueUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayUs", wireType)
+			}
+			m.GatewayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardLinkUs", wireType)
+			}
+			m.ForwardLinkUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardLinkUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostLinkUs", wireType)
+			}
+			m.HostLinkUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostLinkUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostUs", wireType)
+			}
+			m.HostUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSavesUs", wireType)
+			}
+			m.OtherSavesUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherSavesUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveLinkUs", wireType)
+			}
+			m.SaveLinkUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaveLinkUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxUs", wireType)
+			}
+			m.InboxUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitUs", wireType)
+			}
+			m.CommitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeQueuesUs", wireType)
+			}
+			m.NodeQueuesUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeQueuesUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostQueuesUs", wireType)
+			}
+			m.HostQueuesUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostQueuesUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedUs", wireType)
+			}
+			m.QueuedUs = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QueuedUs = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

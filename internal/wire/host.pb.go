@@ -1520,8 +1520,10 @@ type Save struct {
 	// lives, and until its next Save, the home need not ring before this time.
 	RingAt uint64 `protobuf:"varint,41,opt,name=ring_at,json=ringAt,proto3" json:"ring_at,omitempty"`
 	// The actor's size once this is written. See Size in internal/wire/quota.go.
-	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	StateBytes   int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ReceiptBytes int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	// It has the writes of a call that is timed. This must stay the last field: see Timing.queued_us.
+	Timing        *Timing `protobuf:"bytes,250,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1640,6 +1642,13 @@ func (x *Save) GetReceiptBytes() int64 {
 	return 0
 }
 
+func (x *Save) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 type Saved struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1652,7 +1661,9 @@ type Saved struct {
 	Quota *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	Seal  uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// Names this Save, for the next to follow.
-	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	LastSave []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	// Only if the Save had one. This must stay the last field.
+	Timing        *Timing `protobuf:"bytes,250,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,6 +1750,13 @@ func (x *Saved) GetSeal() uint64 {
 func (x *Saved) GetLastSave() []byte {
 	if x != nil {
 		return x.LastSave
+	}
+	return nil
+}
+
+func (x *Saved) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -2253,7 +2271,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xa8\x04\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/socket.proto\"\xa8\x04\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2410,7 +2428,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xe5\x02\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\x90\x03\n" +
 	"\x04Save\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -2426,7 +2444,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\aring_at\x18) \x01(\x04R\x06ringAt\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xcf\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12)\n" +
+	"\x06timing\x18\xfa\x01 \x01(\v2\x10.berth.v1.TimingR\x06timingJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xfa\x01\n" +
 	"\x05Saved\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2437,7 +2456,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSaveJ\x04\b\x06\x10\a\"g\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\x12)\n" +
+	"\x06timing\x18\xfa\x01 \x01(\v2\x10.berth.v1.TimingR\x06timingJ\x04\b\x06\x10\a\"g\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2524,6 +2544,7 @@ var file_berth_v1_host_proto_goTypes = []any{
 	(*SealedBeat)(nil),    // 20: berth.v1.SealedBeat
 	(*Stopped)(nil),       // 21: berth.v1.Stopped
 	(*Outbox)(nil),        // 22: berth.v1.Outbox
+	(*Timing)(nil),        // 23: berth.v1.Timing
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
 	4,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
@@ -2535,14 +2556,16 @@ var file_berth_v1_host_proto_depIdxs = []int32{
 	12, // 6: berth.v1.Page.entries:type_name -> berth.v1.Entry
 	12, // 7: berth.v1.Save.entries:type_name -> berth.v1.Entry
 	22, // 8: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
-	4,  // 9: berth.v1.Saved.quota:type_name -> berth.v1.Quota
-	12, // 10: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
-	20, // 11: berth.v1.Witness.older:type_name -> berth.v1.SealedBeat
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 9: berth.v1.Save.timing:type_name -> berth.v1.Timing
+	4,  // 10: berth.v1.Saved.quota:type_name -> berth.v1.Quota
+	23, // 11: berth.v1.Saved.timing:type_name -> berth.v1.Timing
+	12, // 12: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
+	20, // 13: berth.v1.Witness.older:type_name -> berth.v1.SealedBeat
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_host_proto_init() }
@@ -2550,6 +2573,7 @@ func file_berth_v1_host_proto_init() {
 	if File_berth_v1_host_proto != nil {
 		return
 	}
+	file_berth_v1_call_proto_init()
 	file_berth_v1_socket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
