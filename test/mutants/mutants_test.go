@@ -4,31 +4,95 @@ package mutants
 
 import (
 	"bytes"
-	"os"
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 )
 
-func TestMutantsAreCaught(t *testing.T) { forEach(t, requireCaught) }
+// An edit can still apply though a name that it uses has gone. This shows that without running any mutant.
+func TestMutantsCompile(t *testing.T) {
+	all := applyAll(t)
+	sharedBuild(t, all)
+	for _, a := range all {
+		if a.err == nil && !a.shares() {
+			if out, err := newBuild(t, a.changes, (*rewrite).replace).compile(a.changes); err != nil {
+				a.err = fmt.Errorf("it does not compile. Rewrite its edits for today's code:\n%s", out)
+			}
+		}
+		if a.err != nil {
+			t.Errorf("%s is stale: %v", a.path, a.err)
+		}
+	}
+}
 
-func requireCaught(t *testing.T, m *mutant, overlay string) {
+func TestMutantsAreCaught(t *testing.T) {
+	all := applyAll(t)
+	shared := sharedBuild(t, all)
+	var controls sync.Map // of func() error, by package and test
+	for _, a := range all {
+		t.Run(strings.TrimSuffix(filepath.Base(a.path), ".txt"), func(t *testing.T) {
+			t.Parallel()
+			m := a.mutant
+			switch {
+			case a.err != nil:
+				t.Fatalf("%s is stale: %v", a.path, a.err)
+			case !a.shares():
+				t.Log("built alone")
+				requireCaught(t, newBuild(t, a.changes, (*rewrite).replace), m)
+			default:
+				requireCaught(t, shared, m)
+				control, _ := controls.LoadOrStore([2]string{m.pkg, m.test}, sync.OnceValue(func() error { return passesUnmutated(t, shared, m) }))
+				if err := control.(func() error)(); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func requireCaught(t *testing.T, b *build, m *mutant) {
 	t.Helper()
-	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(m.test), "/", "$/^") + "$"
-	// Most of a mutant's time is its build, and a quarter of that was the compiler's collector. Each core has a mutant of its own,
-	// so more threads in a build would only take turns. The test keeps the usual settings.
-	cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=10m",
-		"-exec", "env -u GOGC -u GOMAXPROCS", "-run", pattern, m.pkg)
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOGC=400", "GOMAXPROCS=2", "BERTH_MUTANT_SAYS="+m.says)
+	cmd := testCommand(t, b, m)
+	cmd.Env = append(cmd.Env, switchVariable+"="+m.name, "BERTH_MUTANT_SAYS="+m.says)
 	out, err := cmd.CombinedOutput()
 	switch {
 	case err == nil:
 		t.Fatalf("the mutant survived %s:\n%s", m.test, out)
 	case !bytes.Contains(out, []byte("--- FAIL: "+m.test+" (")):
-		t.Fatalf("%s did not build, run or finish: %v\n%s", m.test, err, out)
+		t.Fatalf("%s did not run or finish: %v\n%s", m.test, err, out)
 	case !bytes.Contains(out, []byte(m.says)):
 		t.Fatalf("%s failed without saying %q:\n%s", m.test, m.says, out)
 	}
-	t.Logf("%s", out)
+	t.Logf("caught with %v of CPU:\n%s", cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime(), out)
+}
+
+// passesUnmutated runs the test of m with no mutant chosen, which shows that the shared build is not what fails it.
+func passesUnmutated(t *testing.T, b *build, m *mutant) error {
+	cmd := testCommand(t, b, m)
+	if m.pkg == "./test/sim" {
+		// All of the simulator's seeds take many minutes, and have a stage of their own.
+		cmd.Args = append(cmd.Args, "-seeds=50")
+	}
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s fails even with no mutant chosen: %w\n%s", m.test, err, out)
+	}
+	t.Logf("passed unmutated with %v of CPU", cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime())
+	return nil
+}
+
+func testCommand(t *testing.T, b *build, m *mutant) *exec.Cmd {
+	t.Helper()
+	binary, err := b.binary(m.pkg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(m.test), "/", "$/^") + "$"
+	cmd := exec.CommandContext(t.Context(), binary, "-test.paniconexit0", "-test.timeout=10m", "-test.run", pattern)
+	cmd.Dir = filepath.Join(b.root, m.pkg)
+	cmd.Env = cmd.Environ()
+	return cmd
 }
