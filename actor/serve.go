@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/logqueue"
 	"berth.dev/berth/internal/net/bearer"
 	"berth.dev/berth/internal/net/pki"
 	"berth.dev/berth/internal/sdkcore/host"
@@ -62,6 +63,7 @@ type Config struct {
 	// Ready, if set, is called once every shard can place actors here. A rolling deploy should wait for that. It must not block.
 	Ready func()
 	// Log hears of connections and of handlers that panic or overrun. If nil it is slog.Default().
+	// Its handler is called from a goroutine of its own. If that blocks, the host goes on, and keeps its last 1,024 lines for it.
 	Log *slog.Logger
 }
 
@@ -82,6 +84,7 @@ func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 	if err != nil {
 		return fmt.Errorf("actor: %w", err)
 	}
+	defer s.flushLog()
 	defer s.monitor.Release()
 	slow := time.AfterFunc(slowStart, func() {
 		s.log.Warn("not ready yet; still trying", "reached_a_node", s.allShards() != nil)
@@ -117,6 +120,7 @@ type server struct {
 	cfg      host.Config
 	programs map[*host.Kind]*program
 	log      *slog.Logger
+	flushLog func()
 	values   context.Context // the parent of every handler's context
 	now      func() time.Duration
 	grace    time.Duration
@@ -147,7 +151,8 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	// It is off by default because it decodes the state once more for each call, and ends the host if a map is being written just then.
 	// Turn it on in tests and staging, as actortest and berth dev do. Its cost was not measured (journal/bugs/late-write-is-silent.md).
 	s.checksState = os.Getenv("BERTH_HOST_CHECK_STATE") == "1"
-	s.log = cfg.Log.With("host", cfg.Name)
+	queued := logqueue.New(cfg.Log.Handler()) // some lines are written under a shard's lock
+	s.log, s.flushLog = slog.New(queued).With("host", cfg.Name), queued.Flush
 	s.logOverruns()
 	s.tokens = bearer.Keep(cfg.Token)
 	s.watchMemory(cfg)

@@ -8,9 +8,11 @@ import (
 	"os/signal"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
+	"berth.dev/berth/internal/base/logqueue"
 	"berth.dev/berth/internal/node/telemetry"
 	"berth.dev/berth/internal/ops/dev"
 )
@@ -56,10 +58,17 @@ func main() {
 	}
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
-	slog.SetDefault(telemetry.NewLog(os.Stderr, flags.LogFormat == "json", flags.LogLevel))
+	log, flush := telemetry.NewLog(os.Stderr, flags.LogFormat == "json", flags.LogLevel)
+	slog.SetDefault(log)
 	trustCluster(command)
 	command.BindTo(ctx, (*context.Context)(nil))
-	parser.FatalIfErrorf(command.Run())
+	err = command.Run()
+	flush()
+	if err != nil {
+		// A node that has failed must exit, so that it is started again, even if nobody reads why.
+		time.AfterFunc(logqueue.FlushTimeout, func() { os.Exit(1) })
+	}
+	parser.FatalIfErrorf(err)
 }
 
 func newParser(flags *commands) *kong.Kong {

@@ -45,12 +45,11 @@ func (n *node) measureHealth() {
 	wasSlow := n.Slow()
 	totals := health.Totals{Stalled: arrival.Stalled(), Syncs: n.syncs.count.Load(), Syncing: time.Duration(n.syncs.took.Load())}
 	n.tellMesh(func(m *mesh.Mesh) { m.Measure(clock.Now(), totals) })
-	// This may be the goroutine of all the node's timers, and the log may be on the very disk that is slow.
 	switch err := n.slowness(); {
 	case err != nil && !wasSlow:
-		go n.log.Warn("handing this node's shards to others until it is well", "because", err)
+		n.log.Warn("handing this node's shards to others until it is well", "because", err)
 	case err == nil && wasSlow:
-		go n.log.Info("this node is no longer slow")
+		n.log.Info("this node is no longer slow")
 	}
 }
 

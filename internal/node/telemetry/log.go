@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"berth.dev/berth/internal/base/logqueue"
 )
 
 const (
@@ -22,13 +24,15 @@ const (
 
 // NewLog writes lines of JSON or text. It limits how often each message is written, but for those of the debug level,
 // and the next line that passes has the number that did not, as "dropped". Long texts are cut short.
-func NewLog(w io.Writer, asJSON bool, level slog.Level) *slog.Logger {
+// A writer that blocks stops nobody. Call flush before the process exits.
+func NewLog(w io.Writer, asJSON bool, level slog.Level) (_ *slog.Logger, flush func()) {
 	options := &slog.HandlerOptions{Level: level, ReplaceAttr: shorten}
 	var handler slog.Handler = slog.NewTextHandler(w, options)
 	if asJSON {
 		handler = slog.NewJSONHandler(w, options)
 	}
-	return slog.New(throttled{handler, &quotas{byMessage: map[string]*quota{}}})
+	queued := logqueue.New(handler)
+	return slog.New(throttled{queued, &quotas{byMessage: map[string]*quota{}}}), queued.Flush
 }
 
 func shorten(_ []string, a slog.Attr) slog.Attr {

@@ -98,7 +98,7 @@ func TestExportFollowsTheEnvironment(t *testing.T) {
 func TestAFloodOfOneMessageHidesNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var out bytes.Buffer
-		log := NewLog(&out, false, slog.LevelInfo)
+		log, _ := NewLog(&out, false, slog.LevelInfo)
 		for i := range linesAtOnce + 100 {
 			log.With("i", i).Warn("flood")
 		}
@@ -114,7 +114,7 @@ func TestAFloodOfOneMessageHidesNoOther(t *testing.T) {
 func TestMessagesThatAllDifferAreLimitedToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var out bytes.Buffer
-		log := NewLog(&out, true, slog.LevelInfo)
+		log, _ := NewLog(&out, true, slog.LevelInfo)
 		for i := range 10_000 {
 			log.Info(fmt.Sprint("handshake error from port ", i))
 		}
