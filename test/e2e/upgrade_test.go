@@ -212,7 +212,7 @@ func (w *oldWorld) finishUpgrade() {
 }
 
 // folderFormats has the format of a node's data folder under each version of the cluster.
-var folderFormats = map[uint32]int{wire.Version1: 5, wire.Version2: 6, wire.Version3: 7}
+var folderFormats = map[uint32]int{wire.Version1: 5, wire.Version2: 6, wire.Version3: 7, wire.Version4: 8}
 
 func (w *oldWorld) expectFormat(version uint32, nodes ...dev.Process) {
 	w.Helper()

@@ -26,6 +26,7 @@ type Release struct {
 var All = []Release{
 	{Number: "0.1.0", Commit: "fd41856e95fd6660301f6fcb54f3f2347c2df309", Shown: "0.1.0", Version: 1, Probe: "./e2e/probe"},
 	{Number: "0.2.0", Commit: "75e643053e6818b88c2dbe35248c3deaaedb6e94", Shown: "0.2.0-dev+unknown", Version: 2, Probe: "./test/e2e/probe"},
+	{Number: "0.3.0", Commit: "ae94ee5723c90cf0b253c548ba6e2233a5b7847e", Shown: "0.3.0-dev+unknown", Version: 3, Probe: "./test/e2e/probe"},
 }
 
 // First returns the release that has no tasks and no standby copies.

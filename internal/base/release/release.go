@@ -8,7 +8,7 @@ import (
 
 const (
 	// Number ends in "-dev" between releases. The TypeScript SDK's package.json has the same.
-	Number = "0.3.0-dev"
+	Number = "0.4.0-dev"
 	// First is the release whose nodes do not report one.
 	First = "0.1.0"
 )

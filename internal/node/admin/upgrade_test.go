@@ -75,18 +75,18 @@ func TestFinishingAnUpgrade(t *testing.T) {
 		lost       bool
 		want, says string // a1's floor, its active version, the nodes that have not confirmed and the error's code; and the error's detail
 	}{
-		{name: "all are new", c1: follows, want: "3 3 []"},
+		{name: "all are new", c1: follows, want: "4 4 []"},
 		{name: "one is old", c1: func(*wire.Versions) *wire.Report { return new(wire.Report) }, want: "1 1 []not_upgraded", says: "earlier release: c1"},
 		{name: "one is newer", c1: func(*wire.Versions) *wire.Report {
 			return &wire.Report{Versions: &wire.Versions{Newest: wire.NewestVersion + 1}}
 		}, want: "1 1 []not_upgraded", says: "a1, b1"},
 		{name: "one is silent", c1: silent, want: "1 1 []unavailable", says: "do not answer: c1"},
-		{name: "one is lost", c1: silent, lost: true, want: "3 3 []"},
+		{name: "one is lost", c1: silent, lost: true, want: "4 4 []"},
 		{name: "a lost one answers, and is old", c1: func(*wire.Versions) *wire.Report { return new(wire.Report) }, lost: true, want: "1 1 []not_upgraded"},
-		{name: "one cannot save its floor", want: "3 1 []unavailable", says: "have not saved that: c1", c1: func(*wire.Versions) *wire.Report {
+		{name: "one cannot save its floor", want: "4 1 []unavailable", says: "have not saved that: c1", c1: func(*wire.Versions) *wire.Report {
 			return &wire.Report{Versions: &wire.Versions{Newest: wire.NewestVersion, Floor: 1, Active: 1}}
 		}},
-		{name: "one stops at the last step", want: "3 3 [c1]", c1: func(a1 *wire.Versions) *wire.Report {
+		{name: "one stops at the last step", want: "4 4 [c1]", c1: func(a1 *wire.Versions) *wire.Report {
 			if a1.Active == wire.NewestVersion {
 				return nil
 			}
