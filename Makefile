@@ -21,11 +21,14 @@ build:
 
 # A release's packages: the command for each of PLATFORMS, and the TypeScript SDK's tarball. Go fetches its SDK from git.
 PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
+# Berth reaches known flaws in the HTTP and TLS code of earlier versions. Go fetches this one if it is not installed.
+# go.mod does not ask for it, so that tests need no download. Keep deploy/Dockerfile in step.
+RELEASE_GO ?= go1.26.12
 RELEASE = $(shell node -p 'require("./package.json").version')
 release: sdk/typescript/node_modules/.package-lock.json
 	rm -rf bin/release sdk/typescript/dist && mkdir -p bin/release
 	for p in $(PLATFORMS); do \
-		CGO_ENABLED=0 GOOS=$${p%/*} GOARCH=$${p#*/} go build -trimpath -buildvcs=auto -o bin/release/berth-$(RELEASE)-$${p%/*}-$${p#*/} ./cmd/berth || exit; \
+		GOTOOLCHAIN=$(RELEASE_GO) CGO_ENABLED=0 GOOS=$${p%/*} GOARCH=$${p#*/} go build -trimpath -buildvcs=auto -o bin/release/berth-$(RELEASE)-$${p%/*}-$${p#*/} ./cmd/berth || exit; \
 	done
 	npm pack --loglevel=warn --pack-destination bin/release ./sdk/typescript
 

@@ -1,5 +1,5 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t berth .
-FROM golang:1.26 AS build
+FROM golang:1.26.12 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download

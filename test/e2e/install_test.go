@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"go/version"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -63,6 +65,21 @@ console.log(JSON.stringify(await new TestCluster([kind]).actor(kind, "k").call.r
 `
 )
 
+// Berth reaches known flaws in the standard library of earlier versions.
+func TestReleasesAreBuiltWithAMendedGo(t *testing.T) {
+	const mended = "go1.26.12"
+	dockerfile, err := os.ReadFile("../../deploy/Dockerfile")
+	if err != nil {
+		t.Fatal(err)
+	}
+	named := regexp.MustCompile(`(?:GOTOOLCHAIN=go|FROM golang:)([0-9.]+) `)
+	for what, text := range map[string]string{"make release": run(t, "../..", "make", "--dry-run", "release"), "the Dockerfile": string(dockerfile)} {
+		if found := named.FindStringSubmatch(text); found == nil || version.Compare("go"+found[1], mended) < 0 {
+			t.Errorf("%s does not ask for %s or later: %s", what, mended, text)
+		}
+	}
+}
+
 // TestInstalling follows docs/install.md outside the checkout. The cluster runs the binary of `make release`, and each way to
 // get an SDK hosts an actor there and calls it.
 func TestInstalling(t *testing.T) {
@@ -70,7 +87,7 @@ func TestInstalling(t *testing.T) {
 	w := &world{T: t}
 	port := runInParallel(t)
 	repository, commit := commitWorkingTree(t)
-	run(t, repository, "make", "release")
+	run(t, repository, "make", "release", "RELEASE_GO=local") // a test downloads no toolchain
 	packages := filepath.Join(repository, "bin/release")
 	released := filepath.Join(packages, "berth-"+release.Number+"-"+runtime.GOOS+"-"+runtime.GOARCH)
 	if got, want := run(t, ".", released, "--version"), "berth "+release.Number+"+"+commit[:8]+"\n"; got != want {
