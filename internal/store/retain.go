@@ -72,6 +72,15 @@ func (r *replica) lagBytes(match uint64) uint64 {
 	return r.log.BytesAfter(match) - r.log.BytesAfter(max(match, r.commit))
 }
 
+// droppable returns the last entry that neither a restart nor Raft needs. A paced replay can be flushed past what Raft has been
+// told is applied. Raft reads all the rest before an election, and panics if any has gone.
+func (r *replica) droppable() uint64 {
+	if len(r.replay.untold) == 0 {
+		return r.flushed
+	}
+	return min(r.flushed, r.raft.BasicStatus().Applied)
+}
+
 // pinned returns the entry after which peers that are making progress need the log.
 func (r *replica) pinned() uint64 {
 	pinned := uint64(math.MaxUint64)
@@ -100,7 +109,7 @@ func (r *replica) tickRetention() {
 		}
 	})
 	if !probing { // a new leader does not yet know who is catching up
-		r.log.Forget(min(r.log.LastBytes(r.replayWorth()), r.flushed, r.pinned()))
+		r.log.Forget(min(r.log.LastBytes(r.replayWorth()), r.droppable(), r.pinned()))
 	}
 	r.everywhere = max(r.everywhere, r.log.Base())
 	r.tickThrottle()
@@ -180,12 +189,12 @@ func (n *node) trim() {
 			n.check(r.log.Carry(r.flushed))
 		}
 		end := r.log.End().Index
-		forgettable := min(r.flushed, end-min(end, n.retainEntries))
+		forgettable := min(r.droppable(), end-min(end, n.retainEntries))
 		if keepsPins {
 			forgettable = min(forgettable, r.pinned())
 		}
 		r.log.Forget(forgettable)
-		needed = min(needed, r.log.SegmentAfter(r.flushed))
+		needed = min(needed, r.log.SegmentAfter(r.droppable()))
 		if r.copying {
 			needed = 0 // the copy reads segments that would otherwise be reused
 		}
