@@ -12,6 +12,6 @@
 | **`max_fails=0`, and an error page that tries again if `$upstream_bytes_sent` is 0** | Chosen. |
 
 **Cost.** While a node is down, a third of requests first try it. That takes a round trip if it refuses, and 3 s if its machine has vanished.
-Each try draws anew, and nginx stops after eleven, so with one node of three down about one request in 180,000 fails.
+At first each try drew anew, which [failed some requests](proxy-runs-out-of-draws.md).
 
 **Test.** `TestBehindAProxy` restarts each node in turn. It also checks that a request which a node has received is never sent again.

@@ -79,6 +79,47 @@ func (w *world) nginxOutlastsFailures() {
 	}
 }
 
+func TestNginxFindsTheLastNodeThatIsUp(t *testing.T) {
+	for up := range 3 {
+		t.Run(fmt.Sprint("node ", up+1), func(t *testing.T) {
+			w := &world{T: t, ctx: t.Context()}
+			w.options.Port = runInParallel(t)
+			var broken atomic.Int32
+			node := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/break" {
+					broken.Add(1)
+					panic(http.ErrAbortHandler)
+				}
+				body, _ := io.ReadAll(r.Body)
+				fmt.Fprintf(out, "%s %s %s", r.Method, r.RequestURI, body)
+			}))
+			defer node.Close()
+			var nodes []string
+			for i := range 3 {
+				nodes = append(nodes, fmt.Sprintf("http://127.0.0.1:%d", w.options.Port+i)) // where nothing listens
+			}
+			nodes[up] = node.URL
+			through := w.nginxBefore(nodes)
+
+			for i := range 500 {
+				affinity := []string{"Berth-Affinity", fmt.Sprint(i)}
+				if got := fetch("PUT", through+"a%3Fb//c", "body", affinity...); got.Body != "PUT /a%3Fb//c body" {
+					t.Fatalf("with one node up, request %d got %d %s", i, got.Status, got.Body)
+				}
+				if got := fetch("DELETE", through+"break", "", affinity...); got.Status != http.StatusBadGateway || broken.Swap(0) != 1 {
+					t.Fatalf("a request that the node left unanswered was not sent just once, or got %d", got.Status)
+				}
+			}
+			node.Close()
+			for _, method := range []string{"GET", "PUT", "OPTIONS"} {
+				if got := fetch(method, through+"healthz", ""); got.Status != http.StatusBadGateway {
+					t.Errorf("with no node up, %s got %d", method, got.Status)
+				}
+			}
+		})
+	}
+}
+
 // nginxBeforeAFrozenNode uses stand-ins for three nodes. The first to get a request answers none, and tells of each.
 func nginxBeforeAFrozenNode(t *testing.T) (through string, met <-chan struct{}) {
 	w := &world{T: t, ctx: t.Context()}
