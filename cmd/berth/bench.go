@@ -17,6 +17,7 @@ type benchCmd struct {
 	Prepare benchPrepareCmd `cmd:"" help:"Write the folder that each machine needs for runs on separate machines."`
 	Machine benchMachineCmd `cmd:"" help:"Do this machine's part of a run on separate machines."`
 	Copy    benchCopyCmd    `cmd:"" help:"Measure what one plain TCP connection carries between two machines."`
+	Echo    benchEchoCmd    `cmd:"" help:"Time bare TCP round trips between machines, as 'machine' does during a run."`
 }
 
 type benchLoadFlags struct {
@@ -64,7 +65,7 @@ type benchPrepareCmd struct {
 	Datacenters     int      `default:"5" help:"How many the workloads have weights for."`
 	HostsPerProcess int      `default:"1" help:"Separate hosts in each host process."`
 	Shards          int      `placeholder:"N" help:"The default is that of 'berth init'."`
-	Port            int      `default:"${port}" help:"The first port. A run uses two more for each node, and one for each host process."`
+	Port            int      `default:"${port}" help:"The first port. A run uses two more for each node, and one for each host process and each machine."`
 	Binary          string   `placeholder:"FILE" help:"Another build of berth, if that is to run the nodes and hosts."`
 }
 
@@ -100,6 +101,15 @@ func (c *benchCopyCmd) Run(ctx context.Context) error {
 		return bench.SendCopy(ctx, c.To, c.Length)
 	}
 	return bench.ReceiveCopy(ctx, c.Listen, c.Into, os.Stdout)
+}
+
+type benchEchoCmd struct {
+	Listen string   `required:"" placeholder:"[HOST]:PORT" help:"Answer other machines' echoes here."`
+	To     []string `placeholder:"HOST:PORT" help:"Machines that listen likewise. The microseconds of each round trip to one are printed, until Ctrl-C."`
+}
+
+func (c *benchEchoCmd) Run(ctx context.Context) error {
+	return bench.Echo(ctx, c.Listen, c.To, os.Stdout)
 }
 
 type benchBoardCmd struct {

@@ -3,10 +3,12 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,6 +35,34 @@ func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
 	}
 	if len(r.Faults) != 2 || r.ClockSkewMS == 0 || r.SpaceAmplification < 1 || r.Sweep.Calls == 0 {
 		t.Errorf("faults %v, skew %v ms, space %+v, sweep %+v", r.Faults, r.ClockSkewMS, r.Space, r.Sweep)
+	}
+	p := r.Timed.Profile
+	if len(p.Machines) != 5 || len(p.Nodes) != 5 || p.LocalWrites.LimitMS.P50 == 0 || p.NodeCores.Computing == 0 || p.TCPSegmentsPerOp == 0 {
+		t.Errorf("the report does not say where the time went: %+v", p)
+	}
+	if !slices.ContainsFunc(r.Steps, func(s report.Step) bool { return s.Name == "Sweep" && s.Machines == 5 }) {
+		t.Errorf("the steps lack each machine's sweep: %+v", r.Steps)
+	}
+	checkStages(t, r.Stages)
+}
+
+// checkStages wants every hop to have timed its part of a write, and the parts to make up the whole.
+func checkStages(t *testing.T, stages *report.Stages) {
+	t.Helper()
+	if stages == nil || stages.Reads == nil || stages.Writes == nil {
+		t.Fatalf("the report has the stages %+v", stages)
+	}
+	took, sum := map[string]float64{}, 0.0
+	for _, stage := range stages.Writes.Stages {
+		took[stage.Name], sum = stage.TypicalMS, sum+stage.TypicalMS
+	}
+	for _, name := range []string{"client_link", "host_link", "save_link", "inbox", "commit", "node_queues", "host_queues"} {
+		if took[name] == 0 {
+			t.Errorf("no time of a write went to %s: %v", name, took)
+		}
+	}
+	if whole := stages.Writes.TypicalMS; math.Abs(sum-whole) > 0.05+whole/50 { // each is rounded to a microsecond
+		t.Errorf("the stages of a write of %v ms add up to %v: %v", whole, sum, took)
 	}
 }
 

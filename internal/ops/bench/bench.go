@@ -106,6 +106,7 @@ const checkTimeout, checkTimeoutPerOp = 10 * time.Minute, 50 * time.Microsecond
 func (o Output) conclude(facts report.Facts, history *check.History) error {
 	o.say("Checking the record.")
 	var r *report.Report
+	began := time.Now()
 	var err error
 	limit := checkTimeout + time.Duration(facts.Plan.Ops)*checkTimeoutPerOp
 	if late := o.within(limit, "the check", func() { r, err = report.New(facts, history) }); late != nil {
@@ -114,6 +115,7 @@ func (o Output) conclude(facts report.Facts, history *check.History) error {
 	if err != nil {
 		return err
 	}
+	r.AddStep("The check", time.Since(began))
 	_, err = fmt.Fprint(o.Report, r)
 	if o.JSON != "" {
 		err = errors.Join(err, writeJSON(o.JSON, r))

@@ -174,6 +174,11 @@ func (c *coordinator) finish(machine string, facts report.Facts, history *check.
 	defer c.mu.Unlock()
 	if _, unfinished := c.deadlines[machine]; unfinished {
 		delete(c.deadlines, machine)
+		if swept := c.barriers["swept"]; swept != nil {
+			for i := range facts.Readings {
+				facts.Readings[i].AddStep("Handing in the record", time.Since(c.epoch)-swept.release.At)
+			}
+		}
 		c.facts, c.histories = append(c.facts, facts), append(c.histories, history)
 	}
 }

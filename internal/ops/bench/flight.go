@@ -30,6 +30,7 @@ type flight struct {
 	record   check.Op
 	lastNode atomic.Pointer[string] // the name of the node that its last failed attempt went to
 
+	sample *sample // nil unless the sampler follows it
 	batch  *transport.Batch
 	body   []byte                     // is kept when the flight is used again
 	landed func(client.Result, error) // and so is this, which ends an operation of the load
@@ -202,6 +203,9 @@ func recordClientAttempt(ctx context.Context, a client.Attempt, result client.Re
 // describes, and the lookups that a client makes on its own account.
 func recordAttempt(ctx context.Context, a client.Attempt, result client.Result, err error, separate bool) {
 	f, ok := ctx.(*flight)
+	if ok {
+		f.sample.attempted(a)
+	}
 	outcomeQuery := a.Op == client.Op(wire.Op_INQUEST)
 	if !ok || a.Number == 1 && err == nil || a.Op != f.request.Op && !outcomeQuery {
 		return

@@ -64,6 +64,7 @@ func (g *generator) forEach(ctx context.Context, what string, from, to int,
 	if err := cmp.Or(failure, stopped); err != nil || count == 0 {
 		return err
 	}
+	g.timeStep(what, began)
 	g.say("%s: %d in %.1f s", what, count, time.Since(began).Seconds())
 	return nil
 }

@@ -37,11 +37,13 @@ type generator struct {
 	seen        *sightings
 	history     *check.History
 	gauges      gauges
+	sampler     *sampler
 
 	spareFlights sync.Pool
 
-	mu    sync.Mutex
-	facts report.Facts
+	mu       sync.Mutex
+	facts    report.Facts
+	readings report.Readings
 }
 
 // use is the set of things that a run does to a key.
@@ -111,8 +113,12 @@ func (g *generator) run(ctx context.Context) error {
 		defer g.hangUp(origin, c)
 		g.callers[origin] = c
 	}
+	began := time.Now()
 	if err := g.setUp(ctx); err != nil {
 		return fmt.Errorf("setup: %w", err)
+	}
+	if !g.Slice.empty() {
+		g.timeStep("Setup, in all", began)
 	}
 	if g.machine == nil {
 		g.history.Reserve(int(g.plan.Ops))
@@ -128,6 +134,8 @@ func (g *generator) run(ctx context.Context) error {
 	running.Go(func() { g.measure(ctx, m) })
 	running.Go(func() { g.applyFaults(ctx, m) })
 	running.Go(func() { g.sampleProcesses(ctx) })
+	running.Go(func() { g.countPhases(ctx) })
+	running.Go(func() { g.timeRoundTrips(ctx) })
 	if !g.Slice.empty() {
 		tuning.Go(func() { g.tuneRuntime(loading) })
 		running.Go(func() { g.showProgress(ctx) })
@@ -142,12 +150,14 @@ func (g *generator) run(ctx context.Context) error {
 	}
 	loaded()
 	tuning.Wait()
+	g.read(g.sampler.handIn)
 	if ctx.Err() != nil {
 		return errors.New("interrupted: there is no report")
 	}
 	if err := g.sweep(ctx); err != nil {
 		return fmt.Errorf("sweep: %w", err)
 	}
+	g.facts.Readings = []report.Readings{g.readings}
 	return nil
 }
 
@@ -163,6 +173,7 @@ func (g *generator) begin() {
 		Nodes: len(slices.Concat(g.cluster.nodes[:]...)), Hosts: len(g.cluster.hosts),
 		RoundTrips: g.cluster.roundTrips, NonVoters: g.cluster.nonVoters, Workload: g.w, Plan: g.plan, TimeoutsByNode: map[string]int{},
 	}
+	g.sampler, g.readings = newSampler(g.cluster, g.plan.Ops), g.newReadings()
 	if !g.Slice.empty() {
 		g.facts.Generators = 1
 	}

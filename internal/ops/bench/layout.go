@@ -30,7 +30,7 @@ type Layout struct {
 	Generators  []string `json:"generators"`
 	// HostsPerProcess is the --count of each `berth host`.
 	HostsPerProcess int `json:"hosts_per_process"`
-	// Port is the coordinator's. Two for each node follow it, and then one for each host process.
+	// Port is the coordinator's. Two for each node follow it, and then one for each host process and each machine.
 	Port int `json:"port"`
 }
 

@@ -45,6 +45,8 @@ type Facts struct {
 	CopyLags      CopyLags     `json:"copied_within_s,omitempty"`
 	// Samples has each process's readings by its name. New moves them into the report's timeline.
 	Samples map[string]Series `json:"samples,omitempty"`
+	// Readings has one entry for each machine. New moves them into the report's periods and steps.
+	Readings []Readings `json:"readings,omitempty"`
 
 	// TimeoutsByNode counts the operations of every phase that timed out, by where their last attempt went.
 	TimeoutsByNode map[string]int `json:"timeouts_by_node"`
@@ -161,6 +163,7 @@ func (f *Facts) Add(other Facts) {
 	maps.Copy(samples, f.Samples)
 	maps.Copy(samples, other.Samples)
 	f.Samples = samples
+	f.Readings = slices.Concat(f.Readings, other.Readings)
 	f.WrongAnswers += other.WrongAnswers
 	f.WrongExamples = slices.Concat(f.WrongExamples, other.WrongExamples)
 	f.WrongExamples = f.WrongExamples[:min(len(f.WrongExamples), MaxExamples)]

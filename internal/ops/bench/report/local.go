@@ -18,3 +18,8 @@ func (l *localCalls) add(op workload.Op, record *check.Op, o outcome) {
 		l.reads.add(o)
 	}
 }
+
+func (t *tally) asLocalCalls() LocalCalls {
+	w := t.waits()
+	return LocalCalls{Ops: w.Ops, Failed: w.Failed, AnsweredMS: t.wait.percentiles(0)}
+}

@@ -19,7 +19,13 @@ func (r *Report) String() string {
 			phase.Name += " (not timed)"
 		}
 		phase.print(&b)
+		phase.printProfile(&b)
 	}
+	fmt.Fprintf(&b, "\n== all timed phases\n")
+	if len(r.Phases) > 2 {
+		r.Timed.printProfile(&b)
+	}
+	r.Timed.printEachMachine(&b)
 	printMinutes(&b, r.Minutes)
 	if len(r.Storms) > 0 {
 		printHeading(&b, "storm")
@@ -32,6 +38,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "Timed out at %s: %d\n", node, r.TimeoutsByNode[node])
 	}
 	r.printCatchUps(&b)
+	printSteps(&b, r.Steps)
 	r.printUsage(&b)
 	r.printMachines(&b)
 	fmt.Fprintf(&b, "The nodes' folders held at most %d MiB, for %d MiB of replicated bindings and state. The largest compaction debt was %d MiB.\n",

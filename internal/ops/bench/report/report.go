@@ -31,6 +31,8 @@ type Report struct {
 	// These are the waits of calls from an awake actor's own datacenter that wait for no other.
 	LocalReadMS  Percentiles `json:"local_read_ms"`
 	LocalWriteMS Percentiles `json:"local_write_ms"`
+	// Stages is Timed.Stages.
+	Stages *Stages `json:"stages,omitempty"`
 	// SpaceAmplification is Space.PeakDiskBytes over Space.LiveBytes, from time 0 on.
 	SpaceAmplification float64 `json:"space_amplification"`
 	// StandbyLagP99S is absent if nothing was copied. See CopyLags.
@@ -46,6 +48,7 @@ type Report struct {
 	Turns    []Turn       `json:"turns,omitempty"`
 	Timeline []Second     `json:"timeline"`
 	Minutes  []Minute     `json:"minutes"`
+	Steps    []Step       `json:"steps"`
 	Sweep    Sweep        `json:"sweep"`
 	Check    check.Result `json:"check"` // of the whole run, warm-up and sweep included
 }
@@ -61,6 +64,7 @@ type Period struct {
 	Origins []Origin `json:"origins"`
 	// SurvivorCalls are those whose caller and actor were both outside the first datacenters that are lost, if any are.
 	SurvivorCalls *Waits `json:"survivor_calls,omitempty"`
+	Profile
 }
 
 // Origin is what one datacenter sent in a period.
@@ -134,6 +138,7 @@ func New(facts Facts, history *check.History) (*Report, error) {
 		return nil, err
 	}
 	r.measureSpace(history)
+	r.profile()
 	r.OpsPerS, r.Failed, r.P99OverFloorMS = r.Timed.OpsPerS, r.Timed.Failed, r.Timed.P99OverFloorMS
 	if answered := r.Timed.Ops - r.Timed.Failed; answered > 0 {
 		r.CPUUSPerOp = (r.Usage[RoleNode].CPUS + r.Usage[RoleHost].CPUS) * 1e6 / float64(answered)
