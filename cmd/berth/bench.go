@@ -43,9 +43,10 @@ type benchRunCmd struct {
 	Shards     int    `group:"A fresh cluster" placeholder:"N" help:"The default is four for each node of a datacenter."`
 	HostsPerDC int    `group:"A fresh cluster" name:"hosts-per-dc" placeholder:"2" help:"Host processes in each datacenter."`
 
-	Standby    *string     `group:"A fresh cluster" enum:"on,off" placeholder:"on|off" help:"Whether it copies its state to a second datacenter."`
-	NodeMemory memory.Size `group:"A fresh cluster" placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
-	HostMemory memory.Size `group:"A fresh cluster" placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
+	LocalTrip  time.Duration `group:"A fresh cluster" placeholder:"6ms" help:"A round trip to add inside each datacenter. The default is none."`
+	Standby    *string       `group:"A fresh cluster" enum:"on,off" placeholder:"on|off" help:"Whether it copies its state to a second datacenter."`
+	NodeMemory memory.Size   `group:"A fresh cluster" placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
+	HostMemory memory.Size   `group:"A fresh cluster" placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
 }
 
 func (c *benchRunCmd) Run(ctx context.Context) error {
@@ -53,7 +54,7 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 	o.Retiring = c.Retiring
 	o.Fresh = dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC}
 	o.Fresh.NodeMemory, o.Fresh.HostMemory = c.NodeMemory, c.HostMemory
-	o.Fresh.Standby = isOn(c.Standby)
+	o.Fresh.Standby, o.Fresh.LocalTrip = isOn(c.Standby), c.LocalTrip
 	return bench.Run(ctx, o)
 }
 

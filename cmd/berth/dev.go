@@ -29,6 +29,7 @@ type devCmd struct {
 	NodesPerDC   *int          `name:"nodes-per-dc" placeholder:"${nodes}" help:"1, or 3 to 16. A resumed cluster keeps its number."`
 	Shards       int           `placeholder:"N" help:"The default is four for each node of a datacenter. A resumed cluster keeps its number."`
 	HostsPerDC   int           `name:"hosts-per-dc" default:"${hosts}" help:"Host processes in each datacenter."`
+	LocalTrip    time.Duration `placeholder:"6ms" help:"A round trip to add inside each datacenter, between clients, nodes and hosts. HTTP gets none. The default is none."`
 	RebuildAfter time.Duration `placeholder:"15s" help:"How long a node may be silent before its replicas are rebuilt on others."`
 	NodeMemory   memory.Size   `placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
 	HostMemory   memory.Size   `placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
@@ -52,7 +53,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 	options := dev.Options{Dir: c.Dir, Port: c.Port, Shards: c.Shards, HostsPerDC: c.HostsPerDC, RebuildAfter: c.RebuildAfter, Log: slog.Default()}
 	options.NodeMemory, options.HostMemory = c.NodeMemory, c.HostMemory
 	options.Examples = map[string]fs.FS{"whiteboard": whiteboard.Page()}
-	options.Standby = isOn(c.Standby)
+	options.Standby, options.LocalTrip = isOn(c.Standby), c.LocalTrip
 	if c.Datacenters != nil {
 		options.Datacenters = *c.Datacenters
 	}

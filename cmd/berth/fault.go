@@ -29,6 +29,9 @@ type faultCmd struct {
 	Roll    dcsArgs     `cmd:"" group:"Processes" help:"Restart every node, each once the last is ready."`
 	Deploy  deployArgs  `cmd:"" group:"Processes" help:"Restart every host at a new version, each once the last is ready."`
 
+	Throttle   throttleArgs `cmd:"" group:"Machines" help:"Give a process a bad machine: few cores, random freezes, or both. That outlasts its restarts."`
+	Unthrottle processArgs  `cmd:"" group:"Machines" help:"Undo a throttle."`
+
 	Wipe     processArgs `cmd:"" group:"Disks" help:"Crash a node and empty its disk. It stays down until started."`
 	Snapshot processArgs `cmd:"" group:"Disks" help:"Keep a copy of a node's disk."`
 	Rollback processArgs `cmd:"" group:"Disks" help:"Crash a node and put back that copy. It stays down until started."`
@@ -76,6 +79,21 @@ type slowArgs struct {
 	Freeze time.Duration `default:"200ms" help:"The length of each freeze."`
 }
 
+type throttleArgs struct {
+	processArgs
+	Cores       float64       `placeholder:"0.2" help:"It is stopped whenever it has used this much CPU. Only on Linux."`
+	Freeze      time.Duration `placeholder:"40ms" help:"The mean length of freezes that come at random."`
+	FrozenShare float64       `placeholder:"0.5" help:"How much of the time those take. The default is half."`
+}
+
+func (a throttleArgs) apply(ctx context.Context, control *dev.Control) error {
+	t := dev.Throttle{Cores: a.Cores, Freeze: a.Freeze, FrozenShare: a.FrozenShare}
+	if err := t.Validate(); err != nil { // the zero one would undo a throttle
+		return err
+	}
+	return control.Throttle(ctx, a.Name, t)
+}
+
 func (c *faultCmd) Run(ctx context.Context, command *kong.Context) error {
 	manifest, err := dev.Find(ctx, c.Dir)
 	if err != nil {
@@ -113,6 +131,10 @@ func (c *faultCmd) act(ctx context.Context, control *dev.Control, verb string) e
 		return control.Pause(ctx, c.Pause.Name)
 	case "slow":
 		return control.Slow(ctx, c.Slow.Name, c.Slow.Freeze)
+	case "throttle":
+		return c.Throttle.apply(ctx, control)
+	case "unthrottle":
+		return control.Throttle(ctx, c.Unthrottle.Name, dev.Throttle{})
 	case "resume":
 		return control.Resume(ctx, c.Resume.Name)
 	case "wipe":

@@ -21,7 +21,8 @@ import (
 const tinyWorkload = `{"population": 500, "awake": 100, "sleep_after_s": 20, "state_bytes": [500, 2000],
 	"phases": [{"name": "warm-up", "duration_s": 1, "rates": {"call": 100, "call_id": 10}, "weights": [1, 1, 1, 1, 1],
 		"locality": 0.5, "write_share": 0.7, "payload_bytes": [100, 1000]}, {"name": "steady", "duration_s": 3}],
-	"faults": [{"at_s": 1, "for_s": 1, "do": "slow", "on": "server", "in": ["eu-west"], "amount": 0.02}]}`
+	"faults": [{"at_s": 1, "for_s": 1, "do": "slow", "on": "server", "in": ["eu-west"], "amount": 0.02},
+		{"at_s": 1, "for_s": 2, "do": "throttle", "on": "worker", "in": ["us-west"], "cores": 0.5, "freeze_s": 0.005}]}`
 
 const tinyLoss = `{"population": 600, "awake": 120, "sleep_after_s": 20, "state_bytes": [500, 2000], "failover_share": 0.5,
 	"phases": [{"name": "warm-up", "duration_s": 1, "rates": {"call": 100}, "weights": [1, 1, 1, 1, 1, 1],
@@ -33,7 +34,7 @@ func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
 	if r.Generators != 5 || r.Usage[report.RoleNode].Processes != 5 || len(r.Timeline[3].Nodes) != 5 {
 		t.Errorf("the report lacks some machine's part: %d generators, %+v, %+v", r.Generators, r.Usage, r.Timeline[3])
 	}
-	if len(r.Faults) != 2 || r.ClockSkewMS == 0 || r.SpaceAmplification < 1 || r.Sweep.Calls == 0 {
+	if len(r.Faults) != 4 || r.FaultErrors > 0 || r.ClockSkewMS == 0 || r.SpaceAmplification < 1 || r.Sweep.Calls == 0 {
 		t.Errorf("faults %v, skew %v ms, space %+v, sweep %+v", r.Faults, r.ClockSkewMS, r.Space, r.Sweep)
 	}
 	p := r.Timed.Profile

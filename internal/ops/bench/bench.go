@@ -50,6 +50,9 @@ func newGenerator(o Options, slice Slice) (*generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkThrottles(w); err != nil {
+		return nil, fmt.Errorf("%s: %w", o.File, err)
+	}
 	o.Fresh.Datacenters = w.DCs()
 	slice.Origins = slices.DeleteFunc(slices.Clone(slice.Origins), func(dc workload.DC) bool { return int(dc) >= w.DCs() })
 	// A restore would find nothing to do if the actors had come back from their copies.

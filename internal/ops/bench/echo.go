@@ -109,6 +109,7 @@ func (l Layout) echoPeers(self string) (peers []string) {
 // for the load's goroutines, and make the limit look higher than it is.
 func (g *generator) timeRoundTrips(ctx context.Context) {
 	if g.machine == nil {
+		g.assumeLocalTrip()
 		return
 	}
 	ctx, stop := context.WithDeadline(ctx, g.localTime(g.w.End()))
@@ -118,6 +119,19 @@ func (g *generator) timeRoundTrips(ctx context.Context) {
 		g.note("%s has not timed all of its bare round trips: %v", g.machine.Self, err)
 	}
 	g.read(func(r *report.Readings) { r.Echoes = echoes })
+}
+
+// assumeLocalTrip takes the delay that `berth dev` adds, if any, for each phase's round trip. Calls over HTTP are spared some of it.
+func (g *generator) assumeLocalTrip() {
+	trip := time.Duration(g.cluster.LocalTripMS * float64(time.Millisecond))
+	if trip == 0 || g.HTTP {
+		return
+	}
+	g.read(func(r *report.Readings) {
+		for phase := range g.w.Phases {
+			r.Echoes = append(r.Echoes, report.Echo{At: g.w.PhaseStart(phase), Trip: trip})
+		}
+	})
 }
 
 func (g *generator) runEcho(ctx context.Context) (echoes []report.Echo, _ error) {

@@ -45,7 +45,7 @@ func (g *generator) applyFaults(ctx context.Context, m *meter) {
 			s.expectFromOutside(f)
 			continue
 		}
-		if s.control == nil && f.Resizes() {
+		if s.control == nil && (f.Resizes() || f.Do == workload.Throttle) {
 			continue
 		}
 		if s.control == nil && f.Do != workload.Backup && f.Do != workload.Evacuate {
@@ -93,6 +93,8 @@ func (s *saboteur) apply(ctx context.Context, f workload.Fault, index int) error
 		return s.backUp(ctx, f)
 	case f.Do == workload.Evacuate:
 		return s.evacuate(ctx, f)
+	case f.Do == workload.Throttle:
+		return s.throttle(ctx, f, index)
 	case f.Resizes():
 		return s.resize(ctx, f, index)
 	}

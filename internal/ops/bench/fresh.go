@@ -49,6 +49,7 @@ func startFresh(ctx context.Context, o dev.Options, complaints io.Writer) (*fres
 	c.cmd = exec.Command(self, "dev", "--dir", c.dir, "--port", strconv.Itoa(o.Port), "--shards", strconv.Itoa(o.Shards),
 		"--hosts-per-dc", strconv.Itoa(cmp.Or(o.HostsPerDC, dev.DefaultHostsPerDC)))
 	c.cmd.Args = append(c.cmd.Args, "--node-memory", o.NodeMemory.String(), "--host-memory", o.HostMemory.String())
+	c.cmd.Args = append(c.cmd.Args, "--local-trip="+o.LocalTrip.String())
 	if o.Standby != nil {
 		c.cmd.Args = append(c.cmd.Args, "--standby", map[bool]string{true: "on", false: "off"}[*o.Standby])
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,5 +104,21 @@ func TestTheNextRunOfASeriesCannotJoinThisOne(t *testing.T) {
 		if w.Code != c.status {
 			t.Errorf("the %s process got status %d, want %d", c.process, w.Code, c.status)
 		}
+	}
+}
+
+func TestThrottlesShareMachinesOnlyWithOtherFaults(t *testing.T) {
+	w, err := workload.Load("../../../workloads/uneven-steady.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Faults = append(w.Faults, workload.Fault{AtS: 9, ForS: 1, Do: workload.Kill, On: workload.OnServer, In: []workload.DC{0}})
+	var nodes []dev.Process
+	for i := range 4 {
+		nodes = append(nodes, dev.Process{Name: fmt.Sprint(i), Role: "node", DC: "us-east"})
+	}
+	victims := plannedVictims(nodes, w)
+	if freezing, others, killed := victims[0], victims[1], victims[2]; len(freezing) != 1 || len(others) != 3 || len(killed) != 1 || slices.Contains(others, freezing[0]) {
+		t.Errorf("%v freeze, %v are only short of cores, and %v are killed", freezing, others, killed)
 	}
 }

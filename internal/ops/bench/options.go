@@ -60,7 +60,7 @@ func (o Options) validate() error {
 	case o.Concurrency < 0:
 		return fmt.Errorf("--concurrency is %d: want at least 1", o.Concurrency)
 	case o.Cluster != "" && !reflect.ValueOf(o.Fresh).IsZero():
-		return errors.New("--dir, --port, --nodes-per-dc, --shards and --hosts-per-dc describe a fresh cluster, so they cannot go with --cluster")
+		return errors.New("--dir, --port, --nodes-per-dc, --shards, --hosts-per-dc and --local-trip describe a fresh cluster, so they cannot go with --cluster")
 	}
 	return o.checkFolder()
 }

@@ -43,6 +43,7 @@ func (m *machines) release(victims []dev.Process) {
 }
 
 // plannedVictims draws the victims of every fault from the workload alone, so that separate machines agree on them.
+// A throttle keeps its machines only from other throttles.
 func plannedVictims(processes []dev.Process, w *workload.Workload) [][]dev.Process {
 	order := make([]int, len(w.Faults))
 	for i := range order {
@@ -53,7 +54,8 @@ func plannedVictims(processes []dev.Process, w *workload.Workload) [][]dev.Proce
 	for turn, i := range order {
 		var m machines
 		for _, earlier := range order[:turn] {
-			if w.Faults[earlier].End() >= w.Faults[i].Start() {
+			alike := (w.Faults[earlier].Do == workload.Throttle) == (w.Faults[i].Do == workload.Throttle)
+			if alike && w.Faults[earlier].End() >= w.Faults[i].Start() {
 				for _, p := range victims[earlier] {
 					m.taken = append(m.taken, p.Name)
 				}

@@ -41,13 +41,14 @@ type child struct {
 	exited chan struct{} // closed once it has ended
 	done   chan struct{} // and once that has been reported
 
-	mu      sync.Mutex
-	changed sync.Cond
-	process *os.Process // nil once it has ended
-	paused  bool
-	slowing chan struct{} // non-nil while it is slowed; closing it ends that
-	doomed  bool          // it was told to end
-	failure error         // why it ended, unless with status 0
+	mu        sync.Mutex
+	changed   sync.Cond
+	process   *os.Process // nil once it has ended
+	paused    bool
+	slowing   chan struct{} // non-nil while it is slowed or throttled; closing it ends that
+	throttled bool          // which of those it is
+	doomed    bool          // it was told to end
+	failure   error         // why it ended, unless with status 0
 }
 
 // start starts a child that cannot outlive this process. Changed hears when it pauses, resumes or ends.
@@ -75,7 +76,7 @@ func (cmd command) start(changed func(*child)) (*child, error) {
 		c.pid, c.process = run.Process.Pid, run.Process
 		started <- nil
 		for c.observe() {
-			if c.state() != provision.StateSlow { // or cluster.json would be rewritten at every freeze
+			if !c.isSlowing() { // or cluster.json would be rewritten at every freeze
 				changed(c)
 			}
 		}
@@ -149,6 +150,8 @@ func (c *child) state() string {
 	switch {
 	case c.process == nil:
 		return provision.StateDown
+	case c.throttled: // however often it is stopped
+		return provision.StateRunning
 	case c.slowing != nil:
 		return provision.StateSlow
 	case c.paused:
@@ -225,8 +228,14 @@ func (c *child) signalWhileSlowing(fault chan struct{}, signal syscall.Signal) b
 func (c *child) endSlowing() {
 	if c.slowing != nil {
 		close(c.slowing)
-		c.slowing = nil
+		c.slowing, c.throttled = nil, false
 	}
+}
+
+func (c *child) isSlowing() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.slowing != nil
 }
 
 // kill returns once the child has ended.

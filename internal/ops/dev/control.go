@@ -90,6 +90,11 @@ func (c *Control) Slow(ctx context.Context, name string, freeze time.Duration) e
 	return c.do(ctx, order{Do: doSlow, Name: name, Freeze: freeze})
 }
 
+// Throttle makes a process's machine a bad one, through any restart, until it is given another Throttle or the zero one.
+func (c *Control) Throttle(ctx context.Context, name string, t Throttle) error {
+	return c.do(ctx, order{Do: doThrottle, Name: name, Throttle: t})
+}
+
 // Resume undoes Pause or Slow.
 func (c *Control) Resume(ctx context.Context, name string) error {
 	return c.do(ctx, order{Do: doResume, Name: name})
@@ -137,14 +142,15 @@ func (c *Control) Lateness(ctx context.Context) (late wan.Lateness, err error) {
 
 // order is what a Control posts. The answer is the Manifest afterwards, or a 400 with the reason as text.
 type order struct {
-	Do      verb          `json:"do"`
-	Name    string        `json:"name,omitempty"`
-	From    []string      `json:"from,omitempty"`
-	To      []string      `json:"to,omitempty"`
-	OneWay  bool          `json:"one_way,omitempty"`
-	Factor  float64       `json:"factor,omitempty"`
-	Freeze  time.Duration `json:"freeze,omitempty"`
-	Version uint64        `json:"version,omitempty"`
+	Do       verb          `json:"do"`
+	Name     string        `json:"name,omitempty"`
+	From     []string      `json:"from,omitempty"`
+	To       []string      `json:"to,omitempty"`
+	OneWay   bool          `json:"one_way,omitempty"`
+	Factor   float64       `json:"factor,omitempty"`
+	Freeze   time.Duration `json:"freeze,omitempty"`
+	Version  uint64        `json:"version,omitempty"`
+	Throttle Throttle      `json:"throttle,omitzero"`
 }
 
 type verb string
@@ -161,6 +167,7 @@ const (
 	doRoll     verb = "roll"
 	doPause    verb = "pause"
 	doSlow     verb = "slow"
+	doThrottle verb = "throttle"
 	doResume   verb = "resume"
 	doWipe     verb = "wipe"
 	doSnapshot verb = "snapshot"

@@ -1,8 +1,8 @@
 // Package dev runs up to nine datacenters on one machine, and breaks them on request.
 //
 // Every node and host is a real process with its own sockets and disk folder. Links between
-// datacenters pass through a delay proxy in this process, so the nodes know nothing of
-// delays or faults. No process outlives this one, and none restarts by itself.
+// datacenters, and on request those inside them, pass through a delay proxy in this process, so the nodes
+// know nothing of delays or faults. No process outlives this one, and none restarts by itself.
 //
 // The folder holds:
 //
@@ -44,6 +44,9 @@ const (
 // shutdownGrace is how long Stop gives the hosts, and then the nodes, before it kills them.
 const shutdownGrace = 3 * time.Second
 
+// maxLocalTrip is far more than any datacenter has, and still lets leaders be elected.
+const maxLocalTrip = 100 * time.Millisecond
+
 // tokenLife is longer than anyone leaves a laptop on.
 const tokenLife = 365 * 24 * time.Hour
 
@@ -59,6 +62,8 @@ type Options struct {
 	Standby *bool
 	// These are the memory budgets of each node and each host. By default nodes share half of the machine, and hosts a quarter.
 	NodeMemory, HostMemory memory.Size
+	// LocalTrip is a round trip that is added inside each datacenter, between any two of its clients, nodes and hosts. HTTP has none.
+	LocalTrip time.Duration
 	// RebuildAfter is how long a node may be silent before its replicas are rebuilt on others.
 	RebuildAfter time.Duration
 	Binary       string           // the berth command; default: this executable
@@ -126,6 +131,9 @@ func (o *Options) complete() (err error) {
 	if _, err := memory.Choose(o.HostMemory, memory.MinHost); err != nil {
 		return fmt.Errorf("--host-memory: %w", err)
 	}
+	if o.LocalTrip < 0 || o.LocalTrip > maxLocalTrip {
+		return fmt.Errorf("--local-trip is %v: want 0 to %v", o.LocalTrip, maxLocalTrip)
+	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
@@ -166,7 +174,7 @@ func (c *Cluster) start(ctx, serving context.Context) error {
 		return err
 	}
 
-	c.network = newNetwork(c.layout.names)
+	c.network = newNetwork(c.layout.names, c.options.LocalTrip)
 	c.everyone.Store(new(c.newMembers()))
 	for _, dc := range c.layout.names() {
 		if c.folder.isLost(dc) {
@@ -205,7 +213,7 @@ func (c *Cluster) Manifest() Manifest {
 	for _, member := range c.members() {
 		m.Processes = append(m.Processes, member.describe())
 	}
-	m.RoundTripsMS = roundTrips(m.Datacenters())
+	m.RoundTripsMS, m.LocalTripMS = roundTrips(m.Datacenters()), c.options.LocalTrip.Seconds()*1000
 	return m
 }
 

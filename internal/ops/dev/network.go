@@ -15,6 +15,7 @@ import (
 type network struct {
 	names func() []string // of those that the cluster has
 	links map[direction]*wan.Link
+	local *wan.Link // inside each datacenter; no fault changes it
 	tally *wan.Tally
 
 	mu   sync.Mutex
@@ -23,14 +24,22 @@ type network struct {
 
 type direction struct{ from, to string }
 
-func newNetwork(names func() []string) *network {
+func newNetwork(names func() []string, localTrip time.Duration) *network {
 	n := &network{names: names, links: map[direction]*wan.Link{}, tally: wan.NewTally(), lost: map[string]bool{}}
+	n.local = wan.NewLink(localTrip/2, n.tally)
 	for from, row := range roundTrips(datacenters) {
 		for to, ms := range row {
 			n.links[direction{from, to}] = wan.NewLink(time.Duration(ms/2*float64(time.Millisecond)), n.tally)
 		}
 	}
 	return n
+}
+
+func (n *network) link(from, to string) *wan.Link {
+	if from == to {
+		return n.local
+	}
+	return n.links[direction{from, to}]
 }
 
 // change acts once on each link from some datacenters to others, and unless oneWay on each link back.

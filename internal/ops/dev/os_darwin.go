@@ -2,6 +2,7 @@ package dev
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,3 +24,8 @@ func processName(pid int) string {
 	}
 	return unix.ByteSliceToString(info.Proc.P_comm[:])
 }
+
+// readsCPUTime is false, since that of another process needs cgo here.
+const readsCPUTime = false
+
+func cpuTime(int) time.Duration { return 0 }

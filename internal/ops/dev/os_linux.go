@@ -5,6 +5,9 @@ import (
 	"os"
 	"strings"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // kernelEndsOrphans says whether children need not watch for the end of `berth dev`.
@@ -20,4 +23,14 @@ func isPause(status syscall.WaitStatus) bool { return status.Stopped() }
 func processName(pid int) string {
 	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
 	return strings.TrimSpace(string(name))
+}
+
+const readsCPUTime = true
+
+// cpuTime returns what another process has used, or 0 if it has ended. Unlike /proc, its clock counts in less than 10 ms.
+func cpuTime(pid int) time.Duration {
+	const scheduledTime = 2 // with the rest, this is how clock_getcpuclockid names a process's clock
+	var t unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|scheduledTime), &t)
+	return time.Duration(t.Nano())
 }

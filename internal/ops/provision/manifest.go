@@ -22,7 +22,8 @@ type Manifest struct {
 	Signer       string     `json:"signer,omitempty"`  // the file of a private key that signs tokens
 	Hosts        []string   `json:"hosts,omitempty"`   // see Plan
 	RoundTripsMS RoundTrips `json:"round_trips_ms,omitempty"`
-	Voters       []string   `json:"voters,omitempty"` // for the benchmark's floors; the status has the last word
+	LocalTripMS  float64    `json:"local_trip_ms,omitempty"` // what `berth dev` adds inside each datacenter
+	Voters       []string   `json:"voters,omitempty"`        // for the benchmark's floors; the status has the last word
 	Processes    []Process  `json:"processes"`
 }
 

@@ -45,6 +45,8 @@ func (f *Fault) validate(w *Workload) error {
 		return errors.New("roll servers and workers apart")
 	case f.Restore && (f.Do != Lose || slices.ContainsFunc(f.In, func(dc DC) bool { return !w.backedUp(dc, f.Start()) })):
 		return errors.New("restore goes with a lose of datacenters that an earlier fault has backed up")
+	case f.Do != Throttle && (f.Cores != 0 || f.FreezeS != 0 || f.FrozenShare != 0):
+		return errors.New("only a throttle takes cores, freeze_s and frozen_share")
 	case f.Do == Rollback && f.On == OnWorker:
 		return errors.New("a worker has no disk to roll back")
 	case f.Resizes() && f.On != OnServer:
@@ -83,10 +85,10 @@ func (f *Fault) validateAmount() error {
 		if f.Amount < 0 || f.Amount != float64(uint32(f.Amount)) || f.Amount != 0 && f.On != OnWorker {
 			return errors.New("only a roll of workers takes an amount, which is a whole number: their new version")
 		}
-	case Kill, Restart, Pause, Wipe:
+	case Kill, Restart, Pause, Wipe, Throttle:
 		return within("amount", f.Amount, 1)
 	default:
-		return fmt.Errorf("unknown do %q: want one of cut, cut_one_way, latency, kill, restart, roll, pause, slow, wipe, rollback, lose, backup, evacuate, add, remove", f.Do)
+		return fmt.Errorf("unknown do %q: want one of cut, cut_one_way, latency, kill, restart, roll, pause, slow, throttle, wipe, rollback, lose, backup, evacuate, add, remove", f.Do)
 	}
 	return nil
 }

@@ -71,6 +71,11 @@ type Fault struct {
 	Amount float64 `json:"amount,omitempty"`
 	// Restore has the operator of a Lose restore the datacenter's last backup.
 	Restore bool `json:"restore,omitempty"`
+
+	// Of a Throttle: each machine's cores, the mean length of its random freezes, and how much of the time those take.
+	Cores       float64 `json:"cores,omitempty"`
+	FreezeS     Seconds `json:"freeze_s,omitempty"`
+	FrozenShare float64 `json:"frozen_share,omitempty"`
 }
 
 // What a fault does.
@@ -83,6 +88,7 @@ const (
 	Roll      = "roll"
 	Pause     = "pause"
 	Slow      = "slow"
+	Throttle  = "throttle"
 	Add       = "add"
 	Remove    = "remove"
 	Wipe      = "wipe"
