@@ -27,6 +27,7 @@ function draw(field: DescField): unknown {
     case ScalarType.BYTES:
       return Buffer.alloc(pick(1, 1, 120, 127, 128, 16_380, 40_000), seed % 251);
     case ScalarType.UINT32:
+    case ScalarType.FIXED32:
       return pick(0, 1, 128, 2 ** 28, 2 ** 31, 2 ** 32 - 1);
     case ScalarType.INT64:
       return pick(0n, -1n, 1n << 35n, -(1n << 63n), (1n << 63n) - 1n);
