@@ -17,6 +17,7 @@ type benchCmd struct {
 	Prepare benchPrepareCmd `cmd:"" help:"Write the folder that each machine needs for runs on separate machines."`
 	Machine benchMachineCmd `cmd:"" help:"Do this machine's part of a run on separate machines."`
 	Copy    benchCopyCmd    `cmd:"" help:"Measure what one plain TCP connection carries between two machines."`
+	Echo    benchEchoCmd    `cmd:"" help:"Time bare TCP round trips between machines, as 'machine' does during a run."`
 }
 
 type benchLoadFlags struct {
@@ -42,9 +43,10 @@ type benchRunCmd struct {
 	Shards     int    `group:"A fresh cluster" placeholder:"N" help:"The default is four for each node of a datacenter."`
 	HostsPerDC int    `group:"A fresh cluster" name:"hosts-per-dc" placeholder:"2" help:"Host processes in each datacenter."`
 
-	Standby    *string     `group:"A fresh cluster" enum:"on,off" placeholder:"on|off" help:"Whether it copies its state to a second datacenter."`
-	NodeMemory memory.Size `group:"A fresh cluster" placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
-	HostMemory memory.Size `group:"A fresh cluster" placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
+	LocalTrip  time.Duration `group:"A fresh cluster" placeholder:"6ms" help:"A round trip to add inside each datacenter. The default is none."`
+	Standby    *string       `group:"A fresh cluster" enum:"on,off" placeholder:"on|off" help:"Whether it copies its state to a second datacenter."`
+	NodeMemory memory.Size   `group:"A fresh cluster" placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
+	HostMemory memory.Size   `group:"A fresh cluster" placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
 }
 
 func (c *benchRunCmd) Run(ctx context.Context) error {
@@ -52,7 +54,7 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 	o.Retiring = c.Retiring
 	o.Fresh = dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC}
 	o.Fresh.NodeMemory, o.Fresh.HostMemory = c.NodeMemory, c.HostMemory
-	o.Fresh.Standby = isOn(c.Standby)
+	o.Fresh.Standby, o.Fresh.LocalTrip = isOn(c.Standby), c.LocalTrip
 	return bench.Run(ctx, o)
 }
 
@@ -64,7 +66,7 @@ type benchPrepareCmd struct {
 	Datacenters     int      `default:"5" help:"How many the workloads have weights for."`
 	HostsPerProcess int      `default:"1" help:"Separate hosts in each host process."`
 	Shards          int      `placeholder:"N" help:"The default is that of 'berth init'."`
-	Port            int      `default:"${port}" help:"The first port. A run uses two more for each node, and one for each host process."`
+	Port            int      `default:"${port}" help:"The first port. A run uses two more for each node, and one for each host process and each machine."`
 	Binary          string   `placeholder:"FILE" help:"Another build of berth, if that is to run the nodes and hosts."`
 }
 
@@ -100,6 +102,15 @@ func (c *benchCopyCmd) Run(ctx context.Context) error {
 		return bench.SendCopy(ctx, c.To, c.Length)
 	}
 	return bench.ReceiveCopy(ctx, c.Listen, c.Into, os.Stdout)
+}
+
+type benchEchoCmd struct {
+	Listen string   `required:"" placeholder:"[HOST]:PORT" help:"Answer other machines' echoes here."`
+	To     []string `placeholder:"HOST:PORT" help:"Machines that listen likewise. The microseconds of each round trip to one are printed, until Ctrl-C."`
+}
+
+func (c *benchEchoCmd) Run(ctx context.Context) error {
+	return bench.Echo(ctx, c.Listen, c.To, os.Stdout)
 }
 
 type benchBoardCmd struct {

@@ -50,6 +50,9 @@ func newGenerator(o Options, slice Slice) (*generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkThrottles(w); err != nil {
+		return nil, fmt.Errorf("%s: %w", o.File, err)
+	}
 	o.Fresh.Datacenters = w.DCs()
 	slice.Origins = slices.DeleteFunc(slices.Clone(slice.Origins), func(dc workload.DC) bool { return int(dc) >= w.DCs() })
 	// A restore would find nothing to do if the actors had come back from their copies.
@@ -106,6 +109,7 @@ const checkTimeout, checkTimeoutPerOp = 10 * time.Minute, 50 * time.Microsecond
 func (o Output) conclude(facts report.Facts, history *check.History) error {
 	o.say("Checking the record.")
 	var r *report.Report
+	began := time.Now()
 	var err error
 	limit := checkTimeout + time.Duration(facts.Plan.Ops)*checkTimeoutPerOp
 	if late := o.within(limit, "the check", func() { r, err = report.New(facts, history) }); late != nil {
@@ -114,6 +118,7 @@ func (o Output) conclude(facts report.Facts, history *check.History) error {
 	if err != nil {
 		return err
 	}
+	r.AddStep("The check", time.Since(began))
 	_, err = fmt.Fprint(o.Report, r)
 	if o.JSON != "" {
 		err = errors.Join(err, writeJSON(o.JSON, r))
