@@ -28,6 +28,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	g.outline = new(workload.Outline)
 	if err := g.rehearse(); err != nil {
 		return err
 	}
@@ -35,7 +36,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	g.recordEvacuations()
-	return o.conclude(g.facts, g.history)
+	return g.conclude(g.facts, g.history)
 }
 
 func newGenerator(o Options, slice Slice) (*generator, error) {
@@ -103,8 +104,10 @@ func (o Output) say(format string, args ...any) {
 const checkTimeout, checkTimeoutPerOp = 10 * time.Minute, 50 * time.Microsecond
 
 // conclude reports on a whole run.
-func (o Output) conclude(facts report.Facts, history *check.History) error {
+func (g *generator) conclude(facts report.Facts, history *check.History) error {
+	o := g.Output
 	o.say("Checking the record.")
+	facts.Schedule = g.outline.All()
 	var r *report.Report
 	began := time.Now()
 	var err error

@@ -45,14 +45,22 @@ type barrier struct {
 	agreement string // what every machine must say on arrival
 	missing   map[string]bool
 	opened    chan struct{}
+	anyYes    bool
 	release   release // once opened
+}
+
+// arrival is what a machine says at a barrier.
+type arrival struct {
+	Agreement string // the run fails unless all give the same
+	Yes       bool
 }
 
 // release is what every machine is told when a barrier opens.
 type release struct {
-	Run  string        `json:"run"`
-	At   time.Duration `json:"at"` // on the coordinator's clock
-	Wall time.Time     `json:"wall"`
+	Run    string        `json:"run"`
+	At     time.Duration `json:"at"` // on the coordinator's clock
+	Wall   time.Time     `json:"wall"`
+	AnyYes bool          `json:"any_yes"`
 }
 
 func newCoordinator(machines []string, fail context.CancelCauseFunc) *coordinator {
@@ -91,7 +99,8 @@ func (c *coordinator) routes(ctx context.Context) http.Handler {
 		return time.Since(c.epoch), nil
 	})
 	handle("barrier/{name}", func(machine string, r *http.Request) (any, error) {
-		b, err := c.arrive(machine, r.PathValue("name"), r.URL.Query().Get("agreement"))
+		query := r.URL.Query()
+		b, err := c.arrive(machine, r.PathValue("name"), arrival{query.Get("agreement"), query.Get("yes") == "true"})
 		if err != nil {
 			return nil, err
 		}
@@ -133,22 +142,23 @@ func (c *coordinator) heardFrom(machine string) {
 }
 
 // arrive may be repeated, as it is when an answer is lost.
-func (c *coordinator) arrive(machine, name, agreement string) (*barrier, error) {
+func (c *coordinator) arrive(machine, name string, a arrival) (*barrier, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := c.barriers[name]
 	if b == nil {
-		b = &barrier{agreement: agreement, missing: map[string]bool{}, opened: make(chan struct{})}
+		b = &barrier{agreement: a.Agreement, missing: map[string]bool{}, opened: make(chan struct{})}
 		for machine := range c.deadlines {
 			b.missing[machine] = true
 		}
 		c.barriers[name] = b
 	}
-	if agreement != b.agreement {
-		return nil, fmt.Errorf("it was given %s, and another machine %s", agreement, b.agreement)
+	if a.Agreement != b.agreement {
+		return nil, fmt.Errorf("it was given %s, and another machine %s", a.Agreement, b.agreement)
 	}
+	b.anyYes = b.anyYes || a.Yes
 	if b.missing[machine] && len(b.missing) == 1 {
-		b.release = release{Run: c.name, At: time.Since(c.epoch), Wall: time.Now().Round(0)}
+		b.release = release{Run: c.name, At: time.Since(c.epoch), Wall: time.Now().Round(0), AnyYes: b.anyYes}
 		close(b.opened)
 	}
 	delete(b.missing, machine)

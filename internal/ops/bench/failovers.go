@@ -28,35 +28,75 @@ type nodeReading struct {
 	metrics
 }
 
-// watchFailovers reads this machine's nodes until it is stopped, and leaves what it has found for the report to judge.
-func (g *generator) watchFailovers(ctx context.Context) (stop func()) {
-	w := failoverWatch{began: time.Now(), last: map[string]nodeReading{}}
-	read := func() {
-		byName := g.cluster.nodeMetrics(ctx)
-		for dc, nodes := range g.cluster.nodes {
-			for _, node := range nodes {
-				if m := byName[node.Name]; len(m) > 0 {
-					w.take(workload.DC(dc), node.Name, nodeReading{time.Now(), m})
-				}
-			}
-		}
-	}
-	read()
+// failoverWatcher reads this machine's nodes once a second.
+type failoverWatcher struct {
+	g       *generator
+	stop    func() // leaves what it has found for the report to judge
+	reading sync.Mutex
+	found   failoverWatch
+}
+
+func (g *generator) watchFailovers(ctx context.Context) *failoverWatcher {
+	w := &failoverWatcher{g: g, found: newFailoverWatch(time.Now())}
+	w.read(ctx)
 	watching, cancel := context.WithCancel(ctx)
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		for pause(watching, meterEvery) {
-			read()
+			w.read(ctx)
 		}
 	})
-	return func() {
+	w.stop = func() {
 		cancel()
 		reader.Wait()
-		read()
-		for _, f := range w.failovers {
+		for _, f := range w.read(ctx) {
 			g.note("a shard of %s failed over during setup, at %s UTC", f.Home, f.At.UTC().Format(time.TimeOnly))
 		}
-		g.facts.Setup.Failovers, g.facts.Setup.Stalls = w.failovers, w.stalls
+		g.facts.Setup.Failovers, g.facts.Setup.Stalls = w.found.failovers, w.found.stalls
+	}
+	return w
+}
+
+// read returns all failovers so far.
+func (w *failoverWatcher) read(ctx context.Context) []report.Failover {
+	w.reading.Lock()
+	defer w.reading.Unlock()
+	w.found.read(ctx, w.g.cluster)
+	return w.found.failovers
+}
+
+// sawFailover reports whether this machine's nodes know of one after a time. A nil watcher sees none.
+func (w *failoverWatcher) sawFailover(ctx context.Context, after time.Time) bool {
+	return w != nil && slices.ContainsFunc(w.read(ctx), func(f report.Failover) bool { return f.At.After(after) })
+}
+
+// noteLaterFailovers tells of those after setup, in homes that were not lost. It excuses nothing,
+// but one that no fault explains shows in the check only as thousands of actors that changed their homes.
+func (g *generator) noteLaterFailovers(ctx context.Context) {
+	if g.w.FailoverShare == 0 {
+		return
+	}
+	w := newFailoverWatch(g.localTime(-leadIn))
+	w.read(ctx, g.cluster)
+	for _, f := range w.failovers {
+		if !g.w.Lost(f.Home, g.w.End()) {
+			g.note("a shard of %s failed over at %.0f s", f.Home, g.runTime(f.At).Seconds())
+		}
+	}
+}
+
+func newFailoverWatch(began time.Time) failoverWatch {
+	return failoverWatch{began: began, last: map[string]nodeReading{}}
+}
+
+func (w *failoverWatch) read(ctx context.Context, cluster *target) {
+	byName := cluster.nodeMetrics(ctx)
+	for dc, nodes := range cluster.nodes {
+		for _, node := range nodes {
+			if m := byName[node.Name]; len(m) > 0 {
+				w.take(workload.DC(dc), node.Name, nodeReading{time.Now(), m})
+			}
+		}
 	}
 }
 

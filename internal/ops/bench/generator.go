@@ -24,8 +24,9 @@ type generator struct {
 	machine *machine // nil unless the run is on separate machines
 	w       *workload.Workload
 	plan    workload.Plan
-	uses    []use         // by the plan's index
-	own     []workload.Op // see generator.schedule
+	uses    []use             // by the plan's index
+	own     []workload.Op     // see generator.schedule
+	outline *workload.Outline // of the whole schedule; nil unless this generator writes the report
 	cluster *target
 	callers [workload.MaxDCs]caller // of its own origins
 
@@ -63,6 +64,9 @@ func (g *generator) rehearse() (err error) {
 	g.say("Drawing the schedule.")
 	var ofPopulation, ofNewKeys []use
 	g.plan, err = g.w.Plan(func(op workload.Op) {
+		if g.outline != nil {
+			g.outline.Add(op)
+		}
 		var u use
 		own := g.Slice.has(g.w.DCs(), op.Origin, op.Key)
 		if own && g.machine != nil {
@@ -154,6 +158,7 @@ func (g *generator) run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return errors.New("interrupted: there is no report")
 	}
+	g.noteLaterFailovers(ctx)
 	if err := g.sweep(ctx); err != nil {
 		return fmt.Errorf("sweep: %w", err)
 	}
@@ -217,11 +222,17 @@ func (g *generator) localTime(t time.Duration) time.Time {
 
 // meet returns once every machine of the run has come as far.
 func (g *generator) meet(ctx context.Context, barrier string) error {
-	if g.machine == nil {
-		return nil
-	}
-	_, err := g.machine.link.meet(ctx, barrier, "")
+	_, err := g.anyMachine(ctx, barrier, false)
 	return err
+}
+
+// anyMachine meets the other machines, and reports whether any of them said yes.
+func (g *generator) anyMachine(ctx context.Context, barrier string, yes bool) (bool, error) {
+	if g.machine == nil {
+		return yes, nil
+	}
+	r, err := g.machine.link.meet(ctx, barrier, arrival{Yes: yes})
+	return r.AnyYes, err
 }
 
 // await returns at time t of the run, or false if ctx ends first.

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -129,10 +130,11 @@ func (l *link) clockUncertainty() time.Duration {
 	return max(l.clock.worst, l.clock.errorBound(time.Since(l.epoch)))
 }
 
-// meet returns once every machine has reached the barrier. It fails the run unless all give the same agreement.
-func (l *link) meet(ctx context.Context, barrier, agreement string) (r release, err error) {
+// meet returns once every machine has reached the barrier.
+func (l *link) meet(ctx context.Context, barrier string, a arrival) (r release, err error) {
+	query := url.Values{"agreement": {a.Agreement}, "yes": {strconv.FormatBool(a.Yes)}}
 	for {
-		err = l.post(ctx, l.calls, "/barrier/"+barrier+"?agreement="+url.QueryEscape(agreement), nil, &r)
+		err = l.post(ctx, l.calls, "/barrier/"+barrier+"?"+query.Encode(), nil, &r)
 		if err == nil || errors.Is(err, errRunFailed) {
 			return r, err
 		}

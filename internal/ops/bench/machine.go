@@ -107,6 +107,7 @@ func newMachine(o MachineOptions) (m *machine, err error) {
 
 func (m *machine) coordinate(ctx context.Context, fail context.CancelCauseFunc) error {
 	c := newCoordinator(m.layout.machines(), fail)
+	m.g.outline = new(workload.Outline)
 	listener, err := tls.Listen("tcp", provision.ListenAddress(m.layout.at(m.Self, 0)), m.link.tls.Clone())
 	if err != nil {
 		return err
@@ -124,6 +125,7 @@ func (m *machine) coordinate(ctx context.Context, fail context.CancelCauseFunc) 
 		c.watch(ctx)
 	}()
 	err = m.takePart(ctx, fail, func() error {
+		m.say("Gathering the other machines' records.")
 		c.finish(m.Self, m.g.facts, m.g.history)
 		return nil
 	})
@@ -138,7 +140,7 @@ func (m *machine) coordinate(ctx context.Context, fail context.CancelCauseFunc) 
 	if err != nil {
 		return err
 	}
-	return m.conclude(facts, history)
+	return m.g.conclude(facts, history)
 }
 
 // takePart does this machine's share of the run, and then hands in its part. If it fails, so do all the others.
@@ -173,7 +175,8 @@ func (m *machine) run(ctx context.Context, fail context.CancelCauseFunc) error {
 		return err
 	}
 	g.say("Waiting for all %d machines.", len(m.layout.machines()))
-	joined, err := m.link.meet(ctx, "joined", fmt.Sprintf("workload %x at scale %v with http=%v", xxhash.Sum64(text), m.Scale, m.HTTP))
+	agreement := fmt.Sprintf("workload %x at scale %v with http=%v", xxhash.Sum64(text), m.Scale, m.HTTP)
+	joined, err := m.link.meet(ctx, "joined", arrival{Agreement: agreement})
 	if err != nil {
 		return err
 	}
@@ -281,7 +284,7 @@ func awaitReady(ctx context.Context, p dev.Process) error {
 // It is leadIn after the last machine has finished its setup.
 func (m *machine) agreeOnZero(ctx context.Context) (zero, wall time.Time, err error) {
 	m.link.holdClock(ctx)
-	ready, err := m.link.meet(ctx, "ready", "")
+	ready, err := m.link.meet(ctx, "ready", arrival{})
 	return m.link.epoch.Add(ready.At + leadIn), ready.Wall.Add(leadIn), err
 }
 

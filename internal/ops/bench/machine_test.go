@@ -42,15 +42,27 @@ func TestAFollowedClockStaysWithinItsStatedUncertainty(t *testing.T) {
 func TestMachinesMustAgreeOnTheRun(t *testing.T) {
 	c := newCoordinator([]string{"a", "b"}, func(error) {})
 	for range 2 { // as when an answer is lost
-		if b, err := c.arrive("a", "joined", "scale 1"); err != nil || b.release.Run != "" {
+		if b, err := c.arrive("a", "joined", arrival{Agreement: "scale 1"}); err != nil || b.release.Run != "" {
 			t.Fatalf("the barrier opened for one machine of two, or failed: %v", err)
 		}
 	}
-	if _, err := c.arrive("b", "joined", "scale 2"); err == nil {
+	if _, err := c.arrive("b", "joined", arrival{Agreement: "scale 2"}); err == nil {
 		t.Error("machines with different scales met")
 	}
-	if b, err := c.arrive("b", "joined", "scale 1"); err != nil || b.release.Run == "" {
+	if b, err := c.arrive("b", "joined", arrival{Agreement: "scale 1"}); err != nil || b.release.Run == "" {
 		t.Errorf("the barrier did not open: %v", err)
+	}
+}
+
+func TestEveryMachineHearsThatOneSaidYes(t *testing.T) {
+	c := newCoordinator([]string{"a", "b"}, func(error) {})
+	for name, yes := range map[string]bool{"first": true, "second": false} {
+		if _, err := c.arrive("a", name, arrival{Yes: yes}); err != nil {
+			t.Fatal(err)
+		}
+		if b, err := c.arrive("b", name, arrival{}); err != nil || b.release.AnyYes != yes {
+			t.Errorf("the %s barrier did not pass on %v, or failed: %v", name, yes, err)
+		}
 	}
 }
 

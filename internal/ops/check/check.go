@@ -61,7 +61,8 @@ type worker struct {
 	timeout time.Duration
 	result  Result
 	uses    []use
-	ops     []Op // of the bucket in hand
+	ops     []Op     // of the bucket in hand
+	places  []uint64 // the key and the index of each of those
 }
 
 func (w *worker) checkBucket(b *bucket) {
@@ -72,19 +73,32 @@ func (w *worker) checkBucket(b *bucket) {
 	w.result.Ops += len(w.ops)
 	w.ops = appendFacts(w.ops, b)
 
-	ops := make([]*Op, len(w.ops))
-	for i := range ops {
-		ops[i] = &w.ops[i]
-	}
-	slices.SortFunc(ops, byKeyAndTime)
-	ops = slices.CompactFunc(ops, func(a, b *Op) bool { return a.Kind == setUp && *a == *b }) // told by several generators
-
 	attempts := map[Key][]Attempt{}
 	for _, a := range slices.Concat(b.attempts...) {
 		attempts[a.Key] = append(attempts[a.Key], a)
 	}
-	for ops := range runs(ops, func(a, b *Op) bool { return a.Key == b.Key }) {
+	for ops := range w.byKey {
+		slices.SortFunc(ops, byKeyAndTime)
+		ops = slices.CompactFunc(ops, func(a, b *Op) bool { return a.Kind == setUp && *a == *b }) // told by several generators
 		w.checkKey(newKey(w.world, ops, attempts[ops[0].Key]))
+	}
+}
+
+// byKey yields each key's operations. It sorts plain numbers, since comparing operations would wait for memory at every step.
+func (w *worker) byKey(yield func([]*Op) bool) {
+	w.places = w.places[:0]
+	for i := range w.ops {
+		w.places = append(w.places, uint64(w.ops[i].Key)<<32|uint64(i))
+	}
+	slices.Sort(w.places)
+	for places := range runs(w.places, func(a, b uint64) bool { return a>>32 == b>>32 }) {
+		ops := make([]*Op, len(places))
+		for i, place := range places {
+			ops[i] = &w.ops[uint32(place)]
+		}
+		if !yield(ops) {
+			return
+		}
 	}
 }
 

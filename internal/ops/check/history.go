@@ -115,12 +115,21 @@ func (h *History) AddFault(f Fault) {
 func (h *History) Ops() iter.Seq[*Op] {
 	return func(yield func(*Op) bool) {
 		for b := range h.buckets {
-			for _, chunk := range h.buckets[b].ops {
-				for i := range chunk {
-					if !yield(&chunk[i]) {
-						return
-					}
+			for op := range h.buckets[b].ops.all {
+				if !yield(op) {
+					return
 				}
+			}
+		}
+	}
+}
+
+// Parts yields the operations in parts that fit a processor's cache better. All of a key's are in one part.
+func (h *History) Parts() iter.Seq[iter.Seq[*Op]] {
+	return func(yield func(iter.Seq[*Op]) bool) {
+		for b := range h.buckets {
+			if !yield(h.buckets[b].ops.all) {
+				return
 			}
 		}
 	}
@@ -167,4 +176,14 @@ func (l *list[T]) add(v T) {
 		n++
 	}
 	(*l)[n-1] = append((*l)[n-1], v)
+}
+
+func (l *list[T]) all(yield func(*T) bool) {
+	for _, chunk := range *l {
+		for i := range chunk {
+			if !yield(&chunk[i]) {
+				return
+			}
+		}
+	}
 }

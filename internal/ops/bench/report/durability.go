@@ -36,13 +36,16 @@ func countLostWrites(w *workload.Workload, history *check.History) (lost LostWri
 		return lost
 	}
 	calls := map[check.ID][]*check.Op{}
-	for op := range history.Ops() {
-		if op.Kind == check.Call && op.Code == check.OK {
-			calls[op.ID] = append(calls[op.ID], op)
+	for part := range history.Parts() {
+		for op := range part {
+			if op.Kind == check.Call && op.Code == check.OK {
+				calls[op.ID] = append(calls[op.ID], op)
+			}
 		}
-	}
-	for _, ops := range calls {
-		lost.add(ops, history.Run.Skew)
+		for _, ops := range calls {
+			lost.add(ops, history.Run.Skew)
+		}
+		clear(calls)
 	}
 	return lost
 }

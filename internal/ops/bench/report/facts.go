@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -38,8 +39,10 @@ type Facts struct {
 	NonVoters []workload.DC      `json:"non_voters,omitempty"`
 	Workload  *workload.Workload `json:"workload"` // scaled
 	Plan      workload.Plan      `json:"plan"`
-	Setup     Setup              `json:"setup"`
-	Usage     map[string]Usage   `json:"usage"`
+	// Schedule, if it is not nil, spares New from drawing the workload's again.
+	Schedule iter.Seq[workload.Op] `json:"-"`
+	Setup    Setup                 `json:"setup"`
+	Usage    map[string]Usage      `json:"usage"`
 	// ProxyLateness is what the delay proxy added to a crossing in the timed phases. It is part of the waits.
 	ProxyLateness *Percentiles `json:"proxy_lateness_ms,omitempty"`
 	CopyLags      CopyLags     `json:"copied_within_s,omitempty"`

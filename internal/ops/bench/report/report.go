@@ -9,6 +9,7 @@ package report
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"berth.dev/berth/internal/ops/bench/workload"
@@ -134,6 +135,10 @@ type Sweep struct {
 // New judges the record of a whole run.
 func New(facts Facts, history *check.History) (*Report, error) {
 	r := &Report{Facts: facts}
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	checking.Go(func() { r.Check = check.Check(history) })
+	checking.Go(func() { r.LostWrites = countLostWrites(facts.Workload, history) })
 	if err := r.measure(history); err != nil {
 		return nil, err
 	}
@@ -144,8 +149,7 @@ func New(facts Facts, history *check.History) (*Report, error) {
 		r.CPUUSPerOp = (r.Usage[RoleNode].CPUS + r.Usage[RoleHost].CPUS) * 1e6 / float64(answered)
 	}
 	r.StandbyLagP99S = r.CopyLags.p99()
-	r.Check = check.Check(history)
-	r.LostWrites = countLostWrites(r.Workload, history)
+	checking.Wait()
 	r.Violations = r.Check.Violations + r.WrongAnswers + r.LostWrites.Replicated
 	return r, nil
 }

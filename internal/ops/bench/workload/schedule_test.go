@@ -184,3 +184,24 @@ func BenchmarkScheduleAtFullSize(b *testing.B) {
 		}
 	}
 }
+
+func TestAnOutlineIsTheScheduleButForItsSizes(t *testing.T) {
+	w, err := Parse([]byte(`{"population": 10000, "awake": 100, "sleep_after_s": 9, "state_bytes": [1, 1],
+		"phases": [{"name": "warm-up", "duration_s": 1, "rates": {"call": 40000, "move": 100}, "weights": [1, 1, 1, 1, 1],
+			"locality": 0.5, "write_share": 0.5, "payload_bytes": [1, 1]}, {"name": "peak", "duration_s": 2}],
+		"storms": [{"at_s": 1, "for_s": 0.1, "in": ["eu-west"], "key": "new", "count": 1, "rates": {"get_or_create": 1000}},
+			{"at_s": 2, "for_s": 0.1, "in": ["eu-west"], "key": "awake", "count": 1, "rates": {"get_or_create": 1000}}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var outline Outline
+	var want []Op
+	for op := range w.Schedule() {
+		outline.Add(op)
+		op.RequestBytes, op.ReplyBytes = 0, 0
+		want = append(want, op)
+	}
+	if got := slices.Collect(outline.All()); len(want) <= outlineChunk || !slices.Equal(got, want) {
+		t.Errorf("of %d operations, the outline has %d, or others", len(want), len(got))
+	}
+}
