@@ -106,6 +106,7 @@ def each(f): [.timeline[] | f];
 + if $name == "overload" or ($name | startswith("surge")) then {offered_each_second_k: each(.ops | thousands),
     answered_each_second_k: each(.answered | thousands), failed_each_second_k: each(.failed | thousands)} else {} end
 + if .recovery_s then {recovery_s: (.recovery_s | fine), first_answer_s: (.first_answer_s // 0 | fine), lost_writes,
+    declared_recovery_s: (.declared_recovery_s // 0 | fine),
     survivors_failed: [.phases[1:][].survivor_calls.failed], survivors_p99_ms: [.phases[1:][].survivor_calls.over_floor_ms.p99 | ms]} else {} end
 + if $name == "evacuate" then {took_s: (.faults[-1].at_s - .faults[0].at_s | round), slowest_ms: (.timed.over_floor_ms.max | ms)} else {} end
 + if $name == "cutoff" then {cut_off_local_p99_ms: [.phases[1:][].origins[2].local_calls.over_floor_ms.p99 | ms]} else {} end

@@ -18,14 +18,20 @@ const (
 	recoveredOneIn, recoveredFor = 1000, 10 * time.Second
 )
 
-// Recovery is how the calls fared whose actors were to fail over from the first datacenters that were lost. Times run from that loss.
+// Recovery is how the calls fared whose actors were in the first datacenters that were lost.
 type Recovery struct {
-	// RecoveryS is absent if there was no such call. If they never recover, it runs to the last.
+	// RecoveryS runs from the loss, and is of the actors that fail over. It is absent if none was called.
+	// If they never recover, it runs to the last call.
 	RecoveryS *float64 `json:"recovery_s,omitempty"`
 	// FirstAnswerS is absent if none was answered by another home.
 	FirstAnswerS *float64 `json:"first_answer_s,omitempty"`
 	// FailoverCalls are all of those that ended after the loss.
 	FailoverCalls *Waits `json:"failover_calls,omitempty"`
+
+	// DeclaredRecoveryS is the same for all other actors. It runs from when the operator begins to declare the loss.
+	DeclaredRecoveryS *float64 `json:"declared_recovery_s,omitempty"`
+	// DeclaredCalls are the calls that it is of: those that fell due from then on.
+	DeclaredCalls *Waits `json:"declared_calls,omitempty"`
 }
 
 // firstLoss is a run's first `lose` fault, and what became of the calls that it touched.
@@ -35,9 +41,28 @@ type firstLoss struct {
 	// By the plan's index: whether the key's actor was last known to be there, and whether it may have been.
 	there, maybeThere []bool
 
-	calls    tally
-	ends     []callEnd
-	answerAt time.Duration
+	failingOver, declared outage
+	answerAt              time.Duration
+}
+
+// outage has the calls to some actors, from a time at which none of those could answer.
+type outage struct {
+	since time.Duration
+	calls tally
+	ends  []callEnd
+}
+
+func (u *outage) add(record *check.Op, o outcome) {
+	u.calls.add(o)
+	u.ends = append(u.ends, callEnd{record.Answered, o.failure != check.OK || o.wait-o.floor > heldUp})
+}
+
+// close returns how long the outage lasted, and its calls' waits. Both are nil if there was no call.
+func (u *outage) close() (seconds *float64, waits *Waits) {
+	if len(u.ends) == 0 {
+		return nil, nil
+	}
+	return new((max(u.since, recoveredAt(u.ends)) - u.since).Seconds()), new(u.calls.waits())
 }
 
 type callEnd struct {
@@ -49,7 +74,7 @@ func newFirstLoss(facts Facts, records []*check.Op) *firstLoss {
 	l := &firstLoss{at: check.Forever, answerAt: check.Forever}
 	for _, f := range facts.Workload.Faults {
 		if f.Do == workload.Lose && f.Start() < l.at {
-			l.in, l.at = 0, f.Start()
+			l.in, l.at, l.failingOver.since, l.declared.since = 0, f.Start(), f.Start(), f.End()
 			for _, dc := range f.In {
 				l.in |= check.SetOf(check.DC(dc))
 			}
@@ -112,23 +137,23 @@ func (l *firstLoss) spared(index int) bool {
 	return l.in != 0 && !l.there[index] && !l.maybeThere[index]
 }
 
-// add is given each call to an actor of the kind that fails over.
-func (l *firstLoss) add(index int, record *check.Op, o outcome) {
-	if record.Answered < l.at || l.in.Has(record.Origin) || !l.there[index] {
-		return
-	}
-	l.calls.add(o)
-	l.ends = append(l.ends, callEnd{record.Answered, o.failure != check.OK || o.wait-o.floor > heldUp})
-	if record.Code == check.OK && !l.in.Has(record.Home) && !l.maybeThere[index] {
-		l.answerAt = min(l.answerAt, record.Answered)
+// add is given each call that is not between survivors.
+func (l *firstLoss) add(index int, failsOver bool, due time.Duration, record *check.Op, o outcome) {
+	switch {
+	case l.in == 0 || record.Answered < l.at || l.in.Has(record.Origin) || !l.there[index]:
+	case failsOver:
+		l.failingOver.add(record, o)
+		if record.Code == check.OK && !l.in.Has(record.Home) && !l.maybeThere[index] {
+			l.answerAt = min(l.answerAt, record.Answered)
+		}
+	case due >= l.declared.since:
+		l.declared.add(record, o)
 	}
 }
 
 func (l *firstLoss) recovery() (r Recovery) {
-	if len(l.ends) == 0 {
-		return r
-	}
-	r.RecoveryS, r.FailoverCalls = new((max(l.at, recoveredAt(l.ends)) - l.at).Seconds()), new(l.calls.waits())
+	r.RecoveryS, r.FailoverCalls = l.failingOver.close()
+	r.DeclaredRecoveryS, r.DeclaredCalls = l.declared.close()
 	if l.answerAt != check.Forever {
 		r.FirstAnswerS = new((l.answerAt - l.at).Seconds())
 	}
@@ -162,5 +187,8 @@ func (r *Recovery) printRecovery(to io.Writer) {
 		_, _ = fmt.Fprintln(to, "No actor failed over.")
 	default:
 		_, _ = fmt.Fprintf(to, "Actors that failed over first answered %.1f s after the loss, and 99.9%% of their calls were prompt from %.1f s on.\n", *r.FirstAnswerS, *r.RecoveryS)
+	}
+	if r.DeclaredRecoveryS != nil {
+		_, _ = fmt.Fprintf(to, "Of the calls to the lost datacenter's ordinary actors, 99.9%% were prompt from %.1f s after the declaration on.\n", *r.DeclaredRecoveryS)
 	}
 }

@@ -30,6 +30,42 @@ func TestRecoveryEndsWithTheLastPeriodThatHasTooManyBadCalls(t *testing.T) {
 	}
 }
 
+func TestTheFailoverAndTheDeclarationAreTimedApart(t *testing.T) {
+	const lost, survivor = 0, 1 // datacenters, and the keys that start in them
+	const s = time.Second
+	type call struct {
+		key           int
+		failsOver     bool
+		due, answered time.Duration
+		failure       check.Code
+	}
+	for name, c := range map[string]struct {
+		slow               []call
+		recovery, declared float64
+	}{
+		"no call is slow":                           {nil, 0, 0},
+		"a call waits for the failover":             {[]call{{lost, true, 40 * s, 44 * s, check.OK}}, 4, 0},
+		"one waits for its adoption":                {[]call{{lost, false, 100 * s, 103 * s, check.OK}}, 0, 3},
+		"one is refused at once":                    {[]call{{lost, false, 107 * s, 107 * s, check.Unavailable}}, 0, 7},
+		"one was made before the declaration":       {[]call{{lost, false, 99 * s, 106 * s, check.OK}}, 0, 0},
+		"the declaration slows a failed-over actor": {[]call{{lost, true, 100 * s, 102 * s, check.OK}}, 62, 0},
+		"a survivor's actor is slow":                {[]call{{survivor, false, 100 * s, 103 * s, check.OK}}, 0, 0},
+	} {
+		w := &workload.Workload{Phases: fiveDCs.Phases, Faults: []workload.Fault{{AtS: 40, ForS: 60, Do: workload.Lose, In: []workload.DC{lost}}}}
+		loss, calls := newFirstLoss(Facts{Workload: w, Plan: workload.Plan{Population: 5, Touched: 5}}, nil), c.slow
+		for at := 100 * s; at < 130*s; at += s {
+			calls = append(calls, call{lost, true, at, at, check.OK}, call{lost, false, at, at, check.OK})
+		}
+		for _, call := range calls {
+			record := &check.Op{Kind: check.Call, Origin: survivor, Home: survivor, Sent: call.due, Answered: call.answered, Code: call.failure}
+			loss.add(call.key, call.failsOver, call.due, record, outcome{wait: call.answered - call.due, failure: call.failure})
+		}
+		if r := loss.recovery(); *r.RecoveryS != c.recovery || *r.DeclaredRecoveryS != c.declared {
+			t.Errorf("%s: recovered after %v s, and %v s after the declaration, want %v and %v", name, *r.RecoveryS, *r.DeclaredRecoveryS, c.recovery, c.declared)
+		}
+	}
+}
+
 func TestWhoseActorAKeyHasAtALoss(t *testing.T) {
 	const lost, survivor = 0, 1 // datacenters, and the keys that start in them
 	const fresh = 5
