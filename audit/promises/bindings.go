@@ -468,7 +468,6 @@ func (v *verdict) answers() {
 			v.fail("R11", "no disk was full, or the refusal may have been executed", a)
 		case a.Kind == "unsavable" && (a.Code == "actor_error" || a.Code == "actor_panic"), a.Kind == "hang" && a.Code == "actor_timeout":
 		case a.Retryable, a.Code == "not_found" && !a.creates():
-		case a.Code == "unknown_method" && a.Class == "task" && v.Mixed != 0: // the last release's host lacks those methods
 		case a.Code == "state_lost" && a.Kind == "inspect" && v.Declared:
 		case a.Code == "unknown_home" && v.Declared && v.Lost[cmp.Or(a.Place, a.To)] != 0:
 		case a.Code == "unknown_home" && a.Kind == "move" && v.wasClosed(a.To, a.Sent, a.Done):

@@ -232,7 +232,6 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			a[3].Kind, a[3].Durability, a[3].Reply = "get", replicated, &Exec{Op: a[3].Op, What: "get", ID: "A", Key: "a/k", Gen: 1, Parent: "q", Head: "q"}
 		}},
 		{"Y2", "a downgrade", func(r *Record, a []*Attempt) { a[1].Replicated = true }},
-		{"Y2", "a downgrade by a new node among old ones", func(r *Record, a []*Attempt) { a[1].Replicated, r.Mixed = true, never }},
 		{"Y2", "an answer that does not say", func(r *Record, a []*Attempt) { a[1].Durability = "" }},
 		{"Y2", "replicated in a cut", func(r *Record, a []*Attempt) { a[1].Durability, r.Phases[0].Minority = replicated, []string{"x"} }},
 		{"Y3", "an older write is lost", func(r *Record, a []*Attempt) {

@@ -78,7 +78,7 @@ func (v *verdict) durabilities() {
 		if a.Code == "held_for_restore" && v.Losses != nil && !slices.ContainsFunc(v.Losses, func(l *Loss) bool { return l.Released != 0 && a.Sent-10*sec < l.Released }) {
 			v.fail("Y4", "an actor waits for an operator, though its home's state was copied", a)
 		}
-		if !a.ok() || !a.call() || a.Durability == "" && a.Sent < v.Mixed { // the last release says nothing, so its callers are promised nothing
+		if !a.ok() || !a.call() {
 			continue
 		}
 		v.counts["answers that were "+a.Durability]++

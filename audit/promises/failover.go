@@ -64,12 +64,12 @@ func (r *run) tend() *atomic.Pointer[flock] {
 	r.every(90, func() {
 		if f := current.Load(); f != nil {
 			r.send(Attempt{Kind: pick([]string{"add", "get"}), Class: "mover", Key: f.key("mover", rand.N(1+rand.N(movers))), DC: pick(append(except(), f.home)),
-				To: f.home, Node: r.newSDK(0.3)})
+				To: f.home, Node: viaSDK(0.3)})
 		}
 	})
 	r.every(30, func() { // no write of theirs waits for a standby, so only the lease can stop these reads
 		if f := current.Load(); f != nil {
-			r.send(Attempt{Kind: "get", Class: "hot", Key: f.key("read", rand.N(2)), DC: f.home, Node: r.newSDK(0.3)})
+			r.send(Attempt{Kind: "get", Class: "hot", Key: f.key("read", rand.N(2)), DC: f.home, Node: viaSDK(0.3)})
 		}
 	})
 	r.every(30, func() { i := rand.N(40); r.mixed(fmt.Sprint("o/mixed-", i), i >= 30, 0.04) })
@@ -243,24 +243,6 @@ func failoverPair(r *run, d T) {
 		companion.To = now()
 	}
 	r.heal("a pair", "F6", nil)
-}
-
-// upgradeFailover deploys the kind that fails over while nodes are old, and keeps an old host in each datacenter to the end.
-func upgradeFailover(r *run, _ T) {
-	o := r.begin(1)
-	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
-	r.change(true, someNodes)
-	r.deployNew(1, 2)
-	current := r.tend()
-	f, end := r.outages(o)["cut"], func() {}
-	r.phase(f.Phase, 7*sec, func() { end = r.strike(o[0], f, false) })
-	r.heal(f.Name, "U4", end)
-	r.phase(Phase{Name: "every node is upgraded", Owed: "U1"}, 0, nil)
-	r.change(true, nodesOf)
-	r.command("U3", "upgrade", "finish", "--yes")
-	r.setStandby("on")
-	r.awaitNoLag(catchUpTime, o[1])
-	r.heal("the cut", "F6", r.outlast(current, o, r.outages(o)["cut"]))
 }
 
 // failoverTasks runs tasks in the kind that fails over.

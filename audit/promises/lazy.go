@@ -104,18 +104,3 @@ func (r *run) interruptBulk() {
 		r.insist("M3", patience, read)
 	}
 }
-
-// upgradeLazy deploys such kinds while every node is old. Faults then strike nodes of both releases, and again once the upgrade is finished.
-func upgradeLazy(r *run, d T) {
-	r.begin(2)
-	r.deployNew(1, 2, 3)
-	r.stock()
-	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 3*sec, nil)
-	r.change(true, someNodes)
-	r.phase(Phase{Name: "faults among both releases"}, 0, nil)
-	r.disturb(d, sec, 5, 9)
-	r.change(true, nodesOf)
-	r.command("U3", "upgrade", "finish", "--yes")
-	r.disturb(d, sec, 5, 9)
-	r.heal("both releases", "U4", nil)
-}

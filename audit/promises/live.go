@@ -40,11 +40,8 @@ func live(r *run, d T) {
 }
 
 func (r *run) enliven() {
-	kinds := []string{"i/timed-", "s/cursors-"}
-	if r.releases == nil { // the last release's nodes serve neither
-		kinds = append(kinds, "r/cursors-")
-		r.every(0.5, func() { r.socket(fmt.Sprint("s/large-", rand.N(3)), r.somewhere(), rand.N(6*sec)) })
-	}
+	kinds := []string{"i/timed-", "s/cursors-", "r/cursors-"}
+	r.every(0.5, func() { r.socket(fmt.Sprint("s/large-", rand.N(3)), r.somewhere(), rand.N(6*sec)) })
 	rooms := func() string { return fmt.Sprint(pick(kinds), rand.N(4)) }
 	r.every(2, func() { r.socket(rooms(), r.somewhere(), rand.N(10*sec)) })
 	r.every(0.4, func() { r.socket(fmt.Sprint("i/listened-", r.ops.Add(1)), r.somewhere(), 25*sec) }) // nothing else would wake these

@@ -33,7 +33,8 @@ func main() {
 	var (
 		berth    = flag.String("berth", "berth", "the product's binary")
 		host     = flag.String("host", "audit-host", "the binary built from host/main.go, or host/host.mjs")
-		old      = flag.String("old", "", "for the scenario upgrade, a folder with the last release's berth and audit-host")
+		old      = flag.String("old", "", "for -stage and the scenario upgrade, a folder with the last release's berth and audit-host")
+		stage    = flag.String("stage", "", "play the scenario at this stage of an upgrade: mixed, split or finished")
 		port     = flag.Int("port", 18000, "the first of 500 ports")
 		seed     = flag.Uint64("seed", 1, "fixes the schedule of faults")
 		shards   = flag.Int("shards", 6, "in each datacenter")
@@ -72,7 +73,7 @@ func main() {
 	if strings.HasSuffix(*scenario, "live") {
 		os.Setenv("AUDIT_LIVE", "1")
 	}
-	if strings.Contains(*scenario, "failover") {
+	if strings.Contains(*scenario, "failover") || *scenario == "upgrade" {
 		os.Setenv("AUDIT_FAILOVER", "1")
 	}
 	if strings.Contains(*scenario, "lazy") {
@@ -112,15 +113,15 @@ func main() {
 	fmt.Println("the record and logs go to", dir)
 	r := &run{berth: *berth, host: *host, dir: dir, shards: *shards, rng: rand.New(rand.NewPCG(*seed, 0)),
 		rec: Record{Scenario: *scenario, Seed: *seed, TypeScript: strings.HasSuffix(*host, ".mjs"), Lost: map[string]T{}, Listings: map[string][]string{}, Seen: map[string][]string{}}}
-	if strings.HasPrefix(*scenario, "upgrade") {
-		os.Setenv("AUDIT_MIXED", "1")
-		r.releases, r.rec.Mixed = &releases{installed: dir + "/berth", berth: *berth, oldBerth: *old + "/berth", oldHost: *old + "/audit-host"}, never
+	if strings.HasPrefix(*scenario, "upgrade") || *stage != "" {
+		r.releases = &releases{installed: dir + "/berth", berth: *berth, oldBerth: *old + "/berth", oldHost: *old + "/audit-host"}
 	}
 	cleanUp = sync.OnceFunc(r.stop)
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 	go func() { must(fmt.Errorf("%v", <-signals)) }()
 	r.start(*port, dcs)
+	r.upgradeUntil(*stage)
 	s.run(r, cmp.Or(*duration, s.lasts))
 	r.finish()
 	cleanUp()

@@ -175,7 +175,6 @@ type Record struct {
 	Evacuations []*Evacuation
 	Copied      bool     // the standby was on when disks were lost
 	Allowed     []string // the datacenters that the namespace names, if any
-	Mixed       T        // until then, nodes, hosts or clients of the last release took part
 	Declared    bool     // some were declared lost
 	Lie         [2]T     // from a false vouch until a witness was back in reach
 	Round       [2]T     // the last whole round of backups, if it was restored under a hold

@@ -49,13 +49,13 @@ var scenarios = map[string]scenario{
 	"copiedtwodisks": {copied(twoDisks), 30 * sec}, "copiedlosses": {copied(losses), 45 * sec}, "copiedlatedisk": {copied(lateDisk), 14 * sec},
 	"copiedstalevoter": {copied(staleVoter), 45 * sec}, "copiedvouch": {copied(vouch), 8 * sec}, "copiedfences": {copied(lostFences), sec},
 	"cargo": {withCargo(copied(cargo)), 40 * sec}, "upgradecargo": {withCargo(upgrade), 25 * sec},
-	"tasks": {tasks, 35 * sec}, "upgradetasks": {upgradeTasks, 25 * sec},
-	"failover": {failover, 35 * sec}, "failovertasks": {failoverTasks, 35 * sec}, "upgradefailover": {upgradeFailover, sec},
+	"tasks":    {tasks, 35 * sec},
+	"failover": {failover, 35 * sec}, "failovertasks": {failoverTasks, 35 * sec},
 	"lazy": {lazy, 30 * sec}, "bulk": {bulk, 30 * sec}, "lazysql": {lazy, 30 * sec}, "lazybulk": {bulk, 30 * sec},
 	"overwritten": {overwritten, 35 * sec}, "lazyoverwritten": {overwritten, 35 * sec}, "halfrecovered": {halfRecovered, sec}, "failoverpair": {failoverPair, 40 * sec},
-	"lazysqlawaited": {lazy, 30 * sec}, "upgradenamed": {upgradeNamed, 12 * sec},
-	"lazytasks": {tasks, 35 * sec}, "upgradelazy": {upgradeLazy, 12 * sec}, "evacuated": {evacuated, sec}, "retired": {retired, sec}, "erased": {erased, sec}, "imported": {imported, 25 * sec},
-	"upgradelive": {upgradeLive, 25 * sec}, "live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
+	"lazysqlawaited": {lazy, 30 * sec},
+	"lazytasks":      {tasks, 35 * sec}, "evacuated": {evacuated, sec}, "retired": {retired, sec}, "erased": {erased, sec}, "imported": {imported, 25 * sec},
+	"live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
 }
 
 func except(out ...string) []string {
@@ -390,7 +390,11 @@ func (r *run) declare(gone, left []string) {
 }
 
 func (r *run) replace(gone []string) {
-	each(gone, func(dc string) { must(r.order("replace", dc)); r.power("start", dc) })
+	each(gone, func(dc string) {
+		oldest := nodeName(dc, nodesPerDC) // its release must be able to open what is formatted here
+		must(r.releases.as(oldest, "start", func() error { return r.order("replace", dc) }))
+		r.power("start", dc)
+	})
 }
 
 // lose destroys n datacenters under load, declares them lost after d/2, and replaces them.

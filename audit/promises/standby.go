@@ -50,37 +50,27 @@ func copied(play func(*run, T)) func(*run, T) {
 func (r *run) replicate() {
 	r.every(25, func() {
 		home := r.somewhere()
-		a := Attempt{Kind: pick([]string{"add", "add", "add", "get"}), Class: "copied", Key: ownKey(home, rand.N(ownKeys)), DC: home, To: home, Node: r.newSDK(0.3), Replicated: true}
+		a := Attempt{Kind: pick([]string{"add", "add", "add", "get"}), Class: "copied", Key: ownKey(home, rand.N(ownKeys)), DC: home, To: home, Node: viaSDK(0.3), Replicated: true}
 		if chance(0.2) {
 			a.DC = pick(dcs)
 		}
 		r.send(a)
 	})
 	r.every(35, func() {
-		a := Attempt{Kind: pick([]string{"add", "add", "add", "get", "relay"}), Class: "hot", DC: r.somewhere(), Node: r.newSDK(0.3), Replicated: true}
+		a := Attempt{Kind: pick([]string{"add", "add", "add", "get", "relay"}), Class: "hot", DC: r.somewhere(), Node: viaSDK(0.3), Replicated: true}
 		i := rand.N(120)
 		a.Key = pick([]string{hotKey(i % hotKeys), fmt.Sprintf("%c/warm-%d", "qqh"[i%3], i), fmt.Sprintf("%c/shuttle-%d", "aqh"[i%3], i%20), r.freshKey()})
 		if a.Keyed = a.Kind != "get" && chance(0.5); a.Kind == "relay" {
 			a.Relation = fmt.Sprint("q/inner-", i%20)
 		}
-		if r.releases != nil { // a repeat may go through the old client, which cannot ask
-			r.send(a)
-		} else {
-			r.repeat(a)
-		}
+		r.repeat(a)
 	})
-	if r.releases != nil {
-		return
-	}
 	r.every(25, func() { i := rand.N(40); r.mixed(fmt.Sprint("r/waits-", i), i >= 30, 0.02) })
 	r.every(1, func() { r.socket(fmt.Sprint("r/waits-", rand.N(40)), r.somewhere(), rand.N(8*sec)) })
 	r.every(2, func() {
 		r.send(Attempt{Order: Order{Name: "alarm", In: rand.N(7 * sec)}, Kind: "set", Class: "alarm", Key: fmt.Sprint("r/alarm-", r.ops.Add(1)), DC: r.somewhere()})
 	})
 }
-
-// newSDK is as viaSDK, unless the clients are of the last release.
-func (r *run) newSDK(p float64) string { return map[bool]string{true: viaSDK(p)}[r.releases == nil] }
 
 // beginCopied starts the whole load with the standby on.
 func (r *run) beginCopied() []string {

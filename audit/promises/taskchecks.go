@@ -253,11 +253,6 @@ func (t *task) ends() {
 		t.blame("J5", "had not ended by itself, long after the faults", start, t.deeds[max(0, len(t.deeds)-1):])
 		return
 	}
-	for e := end; t.Mixed != 0 && e != start; e = e.up {
-		if strings.HasSuffix(e.Host, "-audit-3") { // upgradeTasks never deploys it
-			t.blame("U5", "was unfinished while its actor ran on a host of the last release", e)
-		}
-	}
 	generations, failures := map[uint64]bool{}, 0
 	for _, d := range t.deeds {
 		if generations[d.Gen] = true; d.What == "step" && d.Outcome == "" {

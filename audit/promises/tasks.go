@@ -121,12 +121,7 @@ func workerKey(i int) string { return fmt.Sprintf("%c/worker-%d", "aqhr"[i%4], i
 // work adds tasks to the load. Half are in actors that nothing else calls, which must wake by themselves. The rest are in actors that are called, moved and destroyed.
 func (r *run) work() {
 	const workers = 24
-	key := func() string {
-		if k := workerKey(rand.N(workers)); r.releases == nil || !waits(k) { // the last release's host lacks that kind
-			return k
-		}
-		return workerKey(0)
-	}
+	key := func() string { return workerKey(rand.N(workers)) }
 	r.every(4, func() { r.job(key()) })
 	r.every(4, func() { r.job(fmt.Sprint(key()[:2], "alone-", r.ops.Add(1))) })
 	r.every(25, func() { k := key(); r.mixed(k, strings.HasSuffix(k, "3"), 0.03) })
@@ -165,7 +160,7 @@ func (r *run) job(key string) {
 
 // follow reads a task's output to its end. Over HTTP it hangs up now and then, and goes on in any datacenter. An SDK must do that by itself.
 func (r *run) follow(key, id, task string) {
-	reading := &Reading{Key: key, ID: id, Task: task, SDK: r.newSDK(0.3) != ""}
+	reading := &Reading{Key: key, ID: id, Task: task, SDK: viaSDK(0.3) != ""}
 	for end := now() + 150*sec; reading.End == "" && now() < end; {
 		if reading.Connections++; !r.readOutput(reading, pick([]T{300 * ms, 2 * sec, patience})) {
 			time.Sleep(500 * ms)

@@ -100,7 +100,6 @@ func TestDoctoredTasksFail(t *testing.T) {
 		{"J7", "an event is taken twice", func(r *Record) { r.Deeds[9].Step, r.Deeds[9].Outcome = "event 1", "w3" }},
 		{"J7", "another task's outcome is invented", func(r *Record) { r.Deeds[6].Step = "child" }},
 		{"J8", "it goes on with older state", func(r *Record) { r.Execs[2].What = "told" }},
-		{"U5", "it ran on an old host", func(r *Record) { r.Mixed, r.Execs[2].Host = never, "x-audit-3" }},
 		{"O1", "a reader sees an unsaved write", func(r *Record) { r.Execs[2].Parent = "w1" }},
 		{"O2", "readers differ", func(r *Record) { r.Readings[1].Events[4].Data = "z 0" }},
 		{"O3", "an event is skipped", without(1)},

@@ -4,12 +4,11 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -84,39 +83,62 @@ func (r *run) deployNew(which ...int) {
 	}
 }
 
-// upgrade starts as the last release, and changes one process at a time under load. In the end it turns the standby on, and destroys a datacenter.
+// upgradeUntil stops an upgrade at one of its stages, so that any scenario can be played there. Two of each datacenter's three hosts stay old.
+func (r *run) upgradeUntil(stage string) {
+	switch stage {
+	case "":
+		return
+	case "mixed":
+		r.change(true, someNodes)
+	case "split":
+		r.change(true, r.everyOtherDatacenter())
+	case "finished":
+		r.change(true, nodesOf)
+		r.command("U3", "upgrade", "finish", "--yes")
+	default:
+		must(fmt.Errorf("an upgrade has no stage %q", stage))
+	}
+	r.deployNew(1)
+	r.awaitNoLag(catchUpTime, dcs[0])
+}
+
+// everyOtherDatacenter picks whole datacenters, so that each home has its standby on the other release.
+func (r *run) everyOtherDatacenter() func(dc string) []string {
+	picked := r.rng.IntN(2)
+	return func(dc string) []string {
+		return map[bool][]string{true: nodesOf(dc)}[slices.Index(dcs, dc)%2 == picked]
+	}
+}
+
+// upgrade starts as the last release, and changes one process at a time under load. In the end it destroys a datacenter.
 func upgrade(r *run, d T) {
 	how := r.variant("forward, back and forward", "faults while every datacenter is mixed", "faults while whole datacenters differ", "old hosts to the end")
-	r.order0 = r.shuffled()
-	o := r.begin(1)
+	o := r.beginCopied()
 	dc, left := o[0], o[1:]
+	if r.rec.Scenario == "upgrade" { // a roll may cause no failover
+		r.tend().Store(r.gather(dc))
+	}
+	r.snapshots()
 	r.shuttle(6)
 	k := r.entrust(dc, 20*sec)
 	some := someNodes
 	if strings.HasSuffix(how, "differ") {
-		some = func(in string) []string { return map[bool][]string{true: nodesOf(in)}[in == o[0] || in == o[2]] }
-	}
-	refuseFinish := func() {
-		if out, err := r.cli("upgrade", "finish", "--yes"); err == nil {
-			r.saw("U3", "the upgrade was finished while a node was old: %s", out)
-		}
+		some = r.everyOtherDatacenter()
 	}
 	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
 	r.change(true, some)
 	if !strings.HasPrefix(how, "old hosts") {
 		r.deployNew(1)
 	}
-	refuseFinish()
-	r.every(5, func() { // nothing is copied yet, so none of these may be called replicated
-		if a := r.send(Attempt{Kind: "add", Class: "hot", Key: hotKey(0), DC: pick(dcs), Replicated: true}); a.Durability == replicated && !r.releases.isNew("the cluster") {
-			r.saw("Y2", "a write was called replicated before the standby was on: %v", a)
-		}
-	})
+	if out, err := r.cli("upgrade", "finish", "--yes"); err == nil {
+		r.saw("U3", "the upgrade was finished while a node was old: %s", out)
+	}
 	switch {
 	case strings.HasPrefix(how, "faults"):
 		r.phase(Phase{Name: "faults among both releases"}, 0, nil)
-		r.snapshots()
+		outage := r.noteOutage("")
 		r.disturb(d, 1500*ms, 0, 13)
+		outage.To = now()
 		r.heal("both releases", "U4", nil)
 	case strings.HasPrefix(how, "forward"):
 		r.change(true, nodesOf)
@@ -125,21 +147,20 @@ func upgrade(r *run, d T) {
 	}
 	r.phase(Phase{Name: "every node is upgraded", Owed: "U1"}, 0, nil)
 	r.change(true, nodesOf)
-	if _, err := r.cli("upgrade", "finish", "--yes"); err != nil {
-		r.saw("U3", "the upgrade could not be finished: %v", err)
-	}
+	r.command("U3", "upgrade", "finish", "--yes")
 	if !strings.HasPrefix(how, "old hosts") {
 		r.deployNew(2, 3)
 	}
-	r.releases.upgraded.Store("the cluster", true)
-	r.setStandby("on")
-	r.phase(Phase{Name: "seeding", Owed: "U1"}, 3*sec, nil)
-	if !strings.HasPrefix(how, "old hosts") { // they cannot serve such calls
-		r.replicate()
-	}
+	r.phase(Phase{Name: "finished", Owed: "U1"}, 3*sec, nil)
 	r.refusesOldNode(o[1])
+	if strings.HasPrefix(how, "faults") {
+		r.phase(Phase{Name: "the last release comes back"}, 0, nil)
+		r.shunsOldNode(o[2], map[bool]string{true: "wipe", false: "rollback"}[strings.HasSuffix(how, "differ")])
+		r.heal("its return", "U4", nil)
+	}
 	r.awaitNoLag(catchUpTime, left[0])
 	r.lastWords(dc, left)
+	r.noteOutage(dc)
 	l := r.demolish(dc, never)
 	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
@@ -164,77 +185,6 @@ func (r *run) refusesOldNode(dc string) {
 	if !within(40*sec, func() bool { return r.allReady(dc) }) {
 		r.saw("U3", "%s did not come back after the last release had tried its folder", n)
 	}
-}
-
-// upgradeTasks deploys hosts with tasks while nodes are old, and keeps an old host in each datacenter to the end. Faults then strike the mixed hosts.
-func upgradeTasks(r *run, d T) {
-	o := r.begin(2)
-	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
-	r.change(true, someNodes)
-	r.deployNew(1, 2)
-	each(upTo(40), func(i int) {
-		if status, text := r.callApart(pick(o), fmt.Sprint("a/apart-early-", i), "start", Order{Seq: 2}); status == 200 {
-			r.saw("U5", "a task was started while a node was old: %s", text)
-		}
-	})
-	r.change(true, nodesOf)
-	r.command("U3", "upgrade", "finish", "--yes")
-	r.phase(Phase{Name: "tasks beside old hosts"}, 5*sec, nil)
-	r.work()
-	r.snapshots()
-	r.disturb(d, 1500*ms, 0, 13)
-	r.heal("old hosts", "U4", nil)
-}
-
-// upgradeLive deploys hosts with timers, ephemeral messages and schedules while every node is old. Faults then strike nodes of both releases.
-func upgradeLive(r *run, d T) {
-	r.begin(2)
-	r.deployNew(1, 2, 3)
-	r.enliven()
-	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 3*sec, nil)
-	r.change(true, someNodes)
-	r.phase(Phase{Name: "faults among both releases"}, 0, nil)
-	r.snapshots()
-	r.disturb(d, 1500*ms, 0, 13)
-	r.heal("both releases", "U4", nil)
-}
-
-// upgradeNamed has new hosts give IDs to calls that old hosts make with none. Nodes and hosts die at each stage of the upgrade.
-func upgradeNamed(r *run, d T) {
-	disk := r.variant("rollback", "wipe")
-	o := r.begin(2)
-	r.snapshots()
-	r.deployNew(1, 2)
-	relay := func() Attempt {
-		return Attempt{Order: Order{Name: "named", Relation: fmt.Sprint("q/inner-", rand.N(20)), Work: rand.N(sec / 2)}, Kind: "relay", Class: "hot",
-			Key: fmt.Sprint("a/namer-", rand.N(200)), DC: pick(o), Keyed: true}
-	}
-	var allowed atomic.Bool
-	r.every(40, func() {
-		if a := r.repeat(relay()); a.Reply != nil && r.releases.isNew(a.Reply.Host) && !allowed.Load() {
-			r.saw("H9", "a call with an ID ran beside the last release: %v", a)
-		}
-	})
-	upset := func(stage string) {
-		r.phase(Phase{Name: "faults beside " + stage}, 0, nil)
-		r.disturb(d, sec, 5, 9)
-		r.heal(stage, "U4", nil)
-		r.phase(Phase{Name: "the upgrade goes on", Owed: "U1"}, 0, nil)
-	}
-	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
-	r.change(true, someNodes)
-	upset("old nodes")
-	r.change(true, nodesOf)
-	r.command("U3", "upgrade", "finish", "--yes")
-	upset("old hosts")
-	allowed.Store(true)
-	r.deployNew(3)
-	if !within(patience, func() bool { return r.send(relay()).ok() }) {
-		r.saw("H9", "calls with IDs are still refused, though nothing old is left")
-	}
-	r.phase(Phase{Name: "the last release comes back"}, 0, nil)
-	r.shunsOldNode(o[1], disk)
-	r.heal("its return", "U4", nil)
 }
 
 // shunsOldNode starts the last release on a disk that knows nothing of the finished upgrade.

@@ -27,9 +27,9 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
-	withUpgrade = "upgrade upgradecargo upgradetasks upgradelive upgradelazy upgradefailover upgradenamed"
-	withTasks   = "tasks upgradetasks lazytasks failovertasks"
-	withOutages = "failover failovertasks upgradefailover"
+	withUpgrade = "upgrade upgradecargo"
+	withTasks   = "tasks lazytasks failovertasks"
+	withOutages = "failover failovertasks"
 
 	// safety names the checks that fail on a fork, a lost write or a wrong answer.
 	safety = "K1 K4 A1 A3 X2 X3 X4 X7 X8 D1 D2 D8 E2 E5 E6 R9"
@@ -58,14 +58,14 @@ var testedBy = map[string]string{
 	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
 	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": withCopies, "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare, "Y15": "resident",
 	"U1": withUpgrade, "U2": withUpgrade, "U3": withUpgrade, "U4": withUpgrade,
-	"E18": "cargo upgradecargo", "Y16": "tasks live sized", "U5": "upgradetasks",
-	"T5": "live upgradelive", "W10": "live upgradelive", "W11": "live", "W12": "live upgradelive", "W13": "live",
+	"E18": "cargo upgradecargo", "Y16": "tasks live sized", "U5": "",
+	"T5": "live", "W10": "live", "W11": "live", "W12": "live", "W13": "live",
 	"J1": withTasks, "J2": withTasks, "J3": withTasks, "J4": withTasks, "J5": withTasks, "J6": withTasks, "J7": withTasks, "J8": "tasks",
 	"O1": withTasks, "O2": withTasks, "O3": withTasks, "O4": withTasks,
 	"G1": "sized", "G2": "sized", "G3": "grown", "G4": "grown revoted", "G5": "grown revoted",
 	"F1": withOutages, "F2": withOutages, "F3": withOutages, "F4": withOutages, "F5": withOutages, "F6": withOutages, "F7": withOutages, "F8": withOutages, "F9": withOutages,
-	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "V4": "retired", "M1": "lazy upgradelazy", "M2": "lazy lazytasks upgradelazy", "M3": "bulk lazybulk", "M4": "lazysql lazysqlawaited", "H8": "rules",
-	"M7": "lazysqlawaited", "H9": "upgradenamed", "U6": "upgradenamed",
+	"V1": "evacuated", "V2": "evacuated", "V3": "evacuated", "V4": "retired", "M1": "lazy", "M2": "lazy lazytasks", "M3": "bulk lazybulk", "M4": "lazysql lazysqlawaited", "H8": "rules",
+	"M7": "lazysqlawaited", "H9": "", "U6": "upgrade",
 	"I1": "imported", "I2": "imported", "I3": "imported", "I4": "imported", "I5": "imported", "N1": "erased", "N2": "erased", "N3": "erased",
 	"N4": "erased", "B14": withOutages, "F10": "failover", "D15": "thawed arrivals",
 	"B15": "overwritten lazyoverwritten", "Y19": "halfrecovered", "Y20": "blackout", "F12": "failoverpair",
@@ -136,6 +136,7 @@ func verdictOf(id string, runs []result) (word, detail string, tested []result) 
 	notes := map[string]int{}
 	for _, r := range runs {
 		tests, violations := !listed || slices.Contains(strings.Fields(scenarios), r.scenario), r.numbers[id]+r.numbers[id+"-late"]
+		tests = tests || id == "U4" && (strings.HasSuffix(r.name, "-mixed") || strings.HasSuffix(r.name, "-split")) || id == "U2" && strings.HasSuffix(r.name, "-finished")
 		for _, other := range strings.Fields(showsAs[id]) {
 			if tests {
 				violations += r.numbers[other] + r.numbers[other+"-late"]

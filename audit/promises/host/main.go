@@ -236,7 +236,7 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					method := map[bool]string{true: "get", false: "add"}[o.In > 0]
 					var reply []byte
 					inner := fmt.Appendf(nil, `{"Op":%d,"Work":%d}`, -o.Op, o.In)
-					if o.Cargo > 0 && os.Getenv("AUDIT_MIXED") == "" { // the last release's host would send another body
+					if o.Cargo > 0 {
 						inner = fmt.Appendf(inner[:len(inner)-1], `,"Cargo":%d,"Bytes":"%s"}`, o.Cargo, o.Bytes)
 					}
 					if o.Name == "fickle" && e.Gen%2 == 0 { // as if each generation were another deploy
