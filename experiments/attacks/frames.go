@@ -235,7 +235,7 @@ func alternateHeartbeats(a *attacker) {
 	a.repeat(1, func(int) {
 		a.greet(wire.Hello_HOST, token, func(s *session) {
 			// The node keeps the methods of a connection's first heartbeat, so that later ones can be tiny.
-			first := &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "mallory"}
+			first := &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "mallory", KnowsTasks: true, KeepsAlarmKeys: true}
 			for range 6000 {
 				first.Methods = append(first.Methods, wire.JoinKey(attackerNamespace, "flap", wire.NewID(rand.Uint64)[:16]))
 			}

@@ -11,7 +11,7 @@ import (
 
 // introduction is a host's first heartbeat, with so many actor names.
 func introduction(names int) []byte {
-	first := &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "mallory", HostVersion: 1}
+	first := &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "mallory", HostVersion: 1, KnowsTasks: true, KeepsAlarmKeys: true}
 	for i := range names {
 		first.Methods = append(first.Methods, wire.JoinKey(attackerNamespace, fmt.Sprintf("%016d", i), "m"))
 	}

@@ -51,7 +51,7 @@ func main() {
 }
 
 func beat(conn *transport.Conn) {
-	m := &wire.Heartbeat{Name: "idle", Methods: []string{"default/idle/get"}, Lease: int64(wire.ShortestLease)}
+	m := &wire.Heartbeat{Name: "idle", Methods: []string{"default/idle/get"}, Lease: int64(wire.ShortestLease), KnowsTasks: true, KeepsAlarmKeys: true}
 	for m.AskedAt = int64(clock.Now()); conn.Send(wire.Frame{Body: m}); {
 		time.Sleep(host.HeartbeatEvery)
 		m = &wire.Heartbeat{AskedAt: int64(clock.Now()), Patient: true}

@@ -21,7 +21,6 @@ type route struct {
 	home        wire.DC
 	woke        bool // the question that it answers woke the actor
 	mayFailOver bool
-	takesNamed  bool // its home gave it for a call with an ID, and so its kind had no host of release 0.1.0
 	version     uint64
 	host        wire.Addr // 0 if the home is abroad
 	generation  uint64

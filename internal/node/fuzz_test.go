@@ -26,7 +26,8 @@ func FuzzGuest(f *testing.F) {
 	dial := startNodes(f)
 	messages := []wire.Message{
 		&wire.Request{Op: wire.Op_CALL, Key: key, Method: "m", TimeoutMs: 10}, &wire.Request{Op: wire.Op_MOVE, Key: key, Home: "b", TimeoutMs: 10},
-		&wire.Heartbeat{Name: "h", Methods: []string{"default/a/m"}}, &wire.Request{Op: wire.Op_LIST, TimeoutMs: 100},
+		&wire.Heartbeat{Name: "h", Methods: []string{"default/a/m"}, KnowsTasks: true, KeepsAlarmKeys: true},
+		&wire.Request{Op: wire.Op_LIST, TimeoutMs: 100},
 		new(wire.Flow), new(wire.Reply), new(wire.Part), new(wire.Witness), new(wire.Refresh), new(wire.Ping), new(wire.Hello), new(wire.Welcome),
 		&wire.Load{Key: key}, &wire.ReadPage{Key: key, From: []byte("ua"), To: []byte("v")}, &wire.Save{Key: key}, &wire.Recall{Key: key}, &wire.Stopped{Key: key}, &wire.Trial{Key: key}, &wire.AwaitCopy{Key: key},
 		&wire.Ephemeral{Key: key},
@@ -60,7 +61,7 @@ func FuzzGuest(f *testing.F) {
 }
 
 // startNodes runs three datacenters of one node and one shard. It returns how to dial the first, with a token for "default".
-func startNodes(f *testing.F) func(wire.Hello_Role) (*transport.Conn, error) {
+func startNodes(f testing.TB) func(wire.Hello_Role) (*transport.Conn, error) {
 	must := func(err error) {
 		if f.Helper(); err != nil {
 			f.Fatal(err)

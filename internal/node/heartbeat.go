@@ -47,6 +47,11 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	m.FailingTaskKeys = h.ownKeys(m.FailingTaskKeys)
 	before := h.last.Load()
 	if before == nil {
+		if err := m.NeedCurrentSDK(); err != nil {
+			n.oldPrograms.Do(func() { n.log.Warn("refused a host whose SDK is earlier than 0.3.0", "host", m.Name) })
+			h.externalConn.Dismiss(err)
+			return
+		}
 		if !h.keep(m) {
 			h.externalConn.Dismiss(wire.Errorf(wire.CodeOverloaded, "the methods of the namespace's hosts take all of its share of this node's memory"))
 			return
@@ -124,8 +129,7 @@ func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 
 // continues completes a heartbeat from the one before, and reports whether to pass it on.
 func (h *hostHeartbeats) continues(before, m *wire.Heartbeat) bool {
-	m.Name, m.Methods, m.HostVersion, m.Lease = before.Name, before.Methods, before.HostVersion, before.Lease
-	m.KnowsTasks, m.KeepsAlarmKeys, m.Program = before.KnowsTasks, before.KeepsAlarmKeys, before.Program
+	m.Name, m.Methods, m.HostVersion, m.Lease, m.Program = before.Name, before.Methods, before.HostVersion, before.Lease, before.Program
 	// A host cannot take back that it has gone. If it could, two tiny frames would have every shard end its session and
 	// store a new one, with all of its methods.
 	m.Gone, m.Draining = m.Gone || before.Gone, m.Draining || before.Draining

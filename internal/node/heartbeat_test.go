@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -48,5 +51,35 @@ func TestAHostsMethodsAreChargedForAsLongAsItIsConnected(t *testing.T) {
 	}
 	if connect("good") == nil {
 		t.Error("another namespace finds no room")
+	}
+}
+
+func TestAHostBeforeTheLastReleaseIsDismissed(t *testing.T) {
+	dial := startNodes(t)
+	for release, first := range map[string]*wire.Heartbeat{"0.1.0": {}, "0.2.0": {KnowsTasks: true}, "0.3.0": {KnowsTasks: true, KeepsAlarmKeys: true}} {
+		conn, err := dial(wire.Hello_HOST)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var leased atomic.Bool
+		ended := make(chan error, 1)
+		go func() {
+			ended <- conn.Run(func(f wire.Frame) {
+				if _, ok := f.Body.(*wire.Lease); ok {
+					leased.Store(true)
+				}
+			})
+		}()
+		first.Name, first.Methods = release, []string{"default/a/m"}
+		conn.Send(wire.Frame{Body: first})
+		soon(func() bool {
+			conn.Send(wire.Frame{Body: new(wire.Heartbeat)})
+			return leased.Load() || len(ended) > 0
+		})
+		conn.Close()
+		refusal, _ := errors.AsType[*transport.Refusal](<-ended)
+		if current := first.KeepsAlarmKeys; leased.Load() != current || !current && (refusal == nil || refusal.Code != wire.CodeNotUpgraded) {
+			t.Errorf("wrong verdict on a host of %s: leased is %v, and its refusal %v", release, leased.Load(), refusal)
+		}
 	}
 }

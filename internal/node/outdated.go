@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// A node is outdated if its release cannot run the version that is this node's floor. It gets no link.
+// A node is outdated if its release is before the last, or cannot run the version that is this node's floor. It gets no link.
 //
 // A datacenter that has been declared lost is the exception. An upgrade does not wait for it, and it may only have been cut off.
 // It stops its actors when it hears the declaration, so with no link they would run beside the adopted ones for ever.
@@ -72,13 +73,18 @@ func versionsForAny() *wire.Versions {
 	return &wire.Versions{Newest: wire.NewestVersion, Floor: wire.Version1, Active: wire.Version1}
 }
 
-// refuseOutdated returns an error if a node that greets this one is to get no connection.
+// refuseOutdated returns an error if a node is to get no connection.
 func (n *node) refuseOutdated(other wire.Addr, theirs *wire.Versions) error {
 	if n.versions.allow(theirs) || n.knowsLost(other.DC()) {
 		return nil
 	}
 	if l := n.links()[other]; l != nil {
 		l.outdated.refusedUntil.Store(int64(clock.Now() + outdatedFor))
+	}
+	if n.versions.get().Floor < wire.OldestPeer {
+		err := errors.New("this release runs beside no node of a release before 0.3.0: upgrade to that first, or stop every node and start them all with this one")
+		n.oldPrograms.Do(func() { n.log.Error("refused a node", "peer", n.name(other), "error", err) })
+		return err
 	}
 	return fmt.Errorf("the cluster has been upgraded to version %d, and the node that dials runs only up to %d: start it with the release that the others run",
 		n.versions.get().Floor, theirs.OrFirst().Newest)

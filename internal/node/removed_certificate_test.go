@@ -37,7 +37,7 @@ func TestARemovedNodesCertificateGetsOnlyTheRoster(t *testing.T) {
 	n := newNode(&cluster.Config{Cluster: *after, Name: "a1"}, ca.Credentials("a", "a1"), slog.New(slog.DiscardHandler))
 	cert, _ := ca.Node("a", "a3").GetClientCertificate(nil)
 	dial := func(as wire.Addr, r *wire.Roster) (*wire.Welcome, error) {
-		hello := &wire.Hello{Role: wire.Hello_NODE, Addr: uint64(as), Cluster: after.ID, Roster: r}
+		hello := &wire.Hello{Role: wire.Hello_NODE, Addr: uint64(as), Cluster: after.ID, Roster: r, Versions: n.versions.get()}
 		return n.admit(hello, tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert.Leaf}})
 	}
 

@@ -96,7 +96,7 @@ func TestACertificateIsCheckedAgainAtTheHello(t *testing.T) {
 	n := newNode(&cluster.Config{Cluster: *world, Name: "a1"}, present.Credentials("a", "a1"), slog.New(slog.DiscardHandler))
 	for ca, trusted := range map[*pkitest.Authority]bool{present: true, pkitest.New(t): false} {
 		cert, _ := ca.Node("b", "b1").GetClientCertificate(nil)
-		hello := &wire.Hello{Role: wire.Hello_NODE, Addr: uint64(wire.NodeAddr(1, 0)), Cluster: world.ID}
+		hello := &wire.Hello{Role: wire.Hello_NODE, Addr: uint64(wire.NodeAddr(1, 0)), Cluster: world.ID, Versions: n.versions.get()}
 		if _, err := n.admit(hello, tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert.Leaf}}); (err == nil) != trusted {
 			t.Errorf("a certificate whose root is trusted=%v gets %v", trusted, err)
 		}

@@ -52,7 +52,9 @@ func (v *versions) open(disk labelledDisk) error {
 func (v *versions) get() *wire.Versions { return v.saved.Load() }
 
 // allow reports whether a peer's release can run beside this node.
-func (v *versions) allow(theirs *wire.Versions) bool { return theirs.OrFirst().Newest >= v.get().Floor }
+func (v *versions) allow(theirs *wire.Versions) bool {
+	return theirs.OrFirst().Newest >= max(v.get().Floor, wire.OldestPeer)
+}
 
 // raise saves whatever is higher in to, and closes the links that the new floor rules out. It waits for the disk.
 func (v *versions) raise(to *wire.Versions) (rose bool, _ error) {

@@ -14,16 +14,16 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// The test plays the third node of an old cluster. It is of the first release, and then shows only neighbour 1 a higher floor.
+// The test plays the third node of an old cluster. It is of the last release, and then shows only neighbour 1 a higher floor.
 func TestAFloorIsSavedBeforeALinkIsUsedAndEndsLinksWithOldNodes(t *testing.T) {
-	cfg, listener := startTwoOfThree(t, func(c *cluster.Config) { c.Cluster.FoundedAtVersion = 0 })
+	cfg, listener := startTwoOfThree(t, func(c *cluster.Config) { c.Cluster.FoundedAtVersion = wire.Version3 })
 	credentials, err := Credentials(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
 	isRaised := func(neighbour int) bool {
 		label, _ := os.ReadFile(filepath.Join(cfg.Data, "../..", cfg.Cluster.Node(wire.NodeAddr(0, neighbour)).Name, "data/store/label"))
-		return strings.Contains(string(label), `"format":6`)
+		return strings.Contains(string(label), `"format":8`)
 	}
 	var (
 		upgraded, usedSince atomic.Bool
@@ -33,8 +33,9 @@ func TestAFloorIsSavedBeforeALinkIsUsedAndEndsLinksWithOldNodes(t *testing.T) {
 	)
 	admit := func(hello *wire.Hello, _ tls.ConnectionState) (*wire.Welcome, error) {
 		welcome := &wire.Welcome{Addr: uint64(wire.NodeAddr(0, 2)), Process: oldProcess}
+		welcome.Versions = &wire.Versions{Newest: 3, Floor: 3, Active: 3}
 		if upgraded.Load() && wire.Addr(hello.Addr).Index() == 1 {
-			welcome.Versions = &wire.Versions{Newest: 2, Floor: 2, Active: 1}
+			welcome.Versions = &wire.Versions{Newest: 4, Floor: 4, Active: 3}
 			told.Store(hello, true)
 		}
 		return welcome, nil
@@ -56,7 +57,7 @@ func TestAFloorIsSavedBeforeALinkIsUsedAndEndsLinksWithOldNodes(t *testing.T) {
 	})
 
 	if !soon(func() bool { return links[0].Load() != nil && links[1].Load() != nil }) || isRaised(0) || isRaised(1) {
-		t.Fatal("the nodes of an old cluster do not run beside the first release")
+		t.Fatal("the nodes of an old cluster do not run beside the last release")
 	}
 	upgraded.Store(true)
 	links[1].Load().Close()
@@ -64,6 +65,15 @@ func TestAFloorIsSavedBeforeALinkIsUsedAndEndsLinksWithOldNodes(t *testing.T) {
 		t.Fatal("the floor does not spread")
 	}
 	if !soon(func() bool { return links[0].Load() == nil }) {
-		t.Fatal("a node keeps its link with the first release")
+		t.Fatal("a node keeps its link with the last release")
+	}
+}
+
+func TestOnlyTheLastReleaseMayLinkWhateverTheClustersVersion(t *testing.T) {
+	v := newVersions(wire.Version1)
+	for theirs, want := range map[*wire.Versions]bool{nil: false, {Newest: wire.Version2}: false, {Newest: wire.Version3}: true} {
+		if v.allow(theirs) != want {
+			t.Errorf("wrong verdict on a node with {%v}", theirs)
+		}
 	}
 }

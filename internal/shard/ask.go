@@ -108,12 +108,6 @@ func (a *ask) gotOrCreated(r directory.Result) {
 // route answers a call's question. If the actor is homed here it is woken, unless it awaits recovery or a change has
 // stopped it: then the question waits for the end of that.
 func (a *ask) route(r directory.Result) {
-	if a.NamedCall && a.ours(r) && r.Err == nil {
-		if r.Err = a.l.home.OldHosts.NeedNone(a.Key); r.Err != nil {
-			a.tell(r)
-			return
-		}
-	}
 	switch {
 	case !a.ours(r):
 		a.tell(r)

@@ -17,7 +17,7 @@ func newUnevenStage(t *testing.T, failsOver bool) *failoverStage {
 	s := newStageWithoutFailover(t)
 	for _, h := range s.hosts {
 		s.deploy(h, 2)
-		h.failsOver, h.knowsTasks = failsOver, true
+		h.failsOver = failsOver
 	}
 	s.run(2 * time.Second)
 	s.first = s.create(savedKey)
@@ -115,7 +115,7 @@ func TestANewActorGetsNoHomeWithoutAHost(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			s := newStageWithoutFailover(t)
-			s.replaceHosts(func(h *host) { h.knowsTasks = true }, dcA, dcB, dcC, dcD, dcE)
+			s.replaceHosts(func(*host) {}, dcA, dcB, dcC, dcD, dcE)
 			s.replaceHosts(unfitHosts["no host"], dcB)
 			s.run(350 * tick) // just after a Renew
 			prepare(s)
@@ -141,17 +141,6 @@ func TestARequestForAHomeWithoutAHostIsRefused(t *testing.T) {
 		if answer := s.ask(dcA, m).(*wire.Answer); answer.Error.GetCode() != wire.CodeNoHost {
 			t.Errorf("%v gets %v", m.Op, answer)
 		}
-	}
-}
-
-func TestAnActorWithTasksIsNotEvacuatedToHostsThatKnowNone(t *testing.T) {
-	s := newUnevenStage(t, false)
-	s.saveEntriesOn(s.first, taskEntry(&wire.TaskRecord{}))
-	s.replaceHosts(func(h *host) { h.knowsTasks = false }, dcB)
-	s.evacuateA()
-	s.run(6 * time.Second)
-	if home := s.latest().Home; home == dcA || s.tryCall(home, savedKey).Host == 0 {
-		t.Errorf("stranded in %c", fiveNames[home])
 	}
 }
 

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/shard/lead"
@@ -30,13 +28,8 @@ func (l *Leader) importPiece(m *wire.Restore, p *wire.Piece, done func(*wire.Ver
 		case !l.dir.Owns(b):
 			done(&wire.Verdict{Kind: wire.Verdict_ELSEWHERE, Home: l.t.NameOf(b.Home), Version: b.Version})
 		default:
-			entries, err := l.home.OldHosts.FitAlarms(p.Key, p.Entries)
-			if err != nil {
-				done(&wire.Verdict{Error: err})
-				return
-			}
 			// The rest of the piece is the history of another actor.
-			page := &wire.Piece{Key: p.Key, Id: b.Id, Page: p.Page, Last: p.Last, Entries: entries, HostVersion: p.HostVersion}
+			page := &wire.Piece{Key: p.Key, Id: b.Id, Page: p.Page, Last: p.Last, Entries: p.Entries, HostVersion: p.HostVersion}
 			l.home.Restore(home.Restore{
 				Piece: page, Binding: b, Token: m.Token, Taken: m.Backup.Taken, Import: true,
 				Done: func(kind wire.Verdict_Kind) {
@@ -47,6 +40,6 @@ func (l *Leader) importPiece(m *wire.Restore, p *wire.Piece, done func(*wire.Ver
 	}
 	l.dir.Resolve(&directory.Query{
 		Key: p.Key, Need: directory.Current, Version: p.Version, Create: p.Page == 0, Home: l.t.DC(), NamedHome: true, Import: source,
-		HostVersion: p.HostVersion, HasTasks: slices.ContainsFunc(p.Entries, wire.NeedsTasks), Done: found, Expires: l.t.Now + askLife,
+		HostVersion: p.HostVersion, Done: found, Expires: l.t.Now + askLife,
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/wire/stream"
-	"berth.dev/berth/test/knownbug"
 )
 
 func (s *backupStage) wantImport(claim bool, want wire.Verdict_Kind) {
@@ -40,9 +39,6 @@ func TestAClaimedActorIsHeldUntilItHasItsState(t *testing.T) {
 // The imported actor may have saved this batch itself, in a generation of the same number.
 func TestAReaderStartsAgainAfterAnImport(t *testing.T) {
 	s := newBackupStage(t)
-	for _, h := range s.hosts {
-		h.knowsTasks = true
-	}
 	s.run(time.Second)
 	batch := wire.Marshal(&wire.Output{Generation: 1, Events: []*wire.OutputEvent{{Data: []byte("one")}}})
 	s.saveEntries(taskEntry(&wire.TaskRecord{Batches: 1}), &wire.Entry{Key: []byte(wire.OutputKey(savedTask, 0)), Value: batch})
@@ -63,130 +59,21 @@ func TestAReaderStartsAgainAfterAnImport(t *testing.T) {
 	}
 }
 
-func TestAnImportGivesAnOlderHostNoAlarmWhoseCallsItWouldRepeat(t *testing.T) {
-	for name, c := range map[string]struct {
-		oldHost  bool
-		failures uint32
-		want     string
-	}{
-		"a new host": {false, 1, "the source's"}, "an untried alarm": {true, 0, "its own"}, "one between tries": {true, 1, wire.CodeNotUpgraded},
-	} {
-		s := newBackupStage(t)
-		s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1", Failures: c.failures})})
-		s.header, s.bundle = s.backUp(0, func() {})
-		for _, h := range s.hosts {
-			h.rekeysAlarms = c.oldHost
-		}
-		s.change(wire.Op_DESTROY)
-		var got string
-		offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { got = v.Error.GetCode() })
-		offer.Import = true
-		for m, left := offer.Next(), 2*savedPages; m != nil && left > 0; m, left = offer.Next(), left-1 {
-			offer.Take(s.ask(0, m).(*wire.Restored).Verdicts)
-		}
-		_, after := s.backUp(0, func() {})
-		for _, a := range after.GetActors() {
-			for _, e := range a.Entries {
-				if alarm := new(wire.Alarm); string(e.Key) == "lpay" && alarm.UnmarshalVT(e.Value) == nil && alarm.Token != "1.1" {
-					setBy, _ := alarm.Setting(a.Id)
-					got = map[string]string{a.Id: "its own", s.bundle.Actors[0].Id: "the source's"}[setBy]
-				}
-			}
-		}
-		if got != c.want {
-			t.Errorf("wrong verdict: with %s, the alarm's keys are %q, and not %q", name, got, c.want)
-		}
-	}
-}
-
-func TestAnOlderHostThatStartsAfterAnImportGetsNoAlarmBetweenTries(t *testing.T) {
+func TestAnImportedAlarmKeepsTheKeysOfItsCalls(t *testing.T) {
 	s := newBackupStage(t)
 	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1", Failures: 1})})
 	s.header, s.bundle = s.backUp(0, func() {})
+	source := s.latest().Id
 	s.change(wire.Op_DESTROY)
 	s.wantImport(false, wire.Verdict_RESTORED)
-	for _, h := range s.hosts {
-		h.rekeysAlarms = true
-	}
-	s.run(time.Second)
-	if answer := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey}).(*wire.Answer); answer.Host != 0 {
-		t.Error("it runs on an older host")
-	}
-	for _, h := range s.hosts {
-		h.rekeysAlarms = false
-	}
-	s.run(time.Second)
-	if s.call(0) == nil {
-		t.Error("it does not run once the hosts are upgraded")
-	}
-}
-
-func TestADestroyThatAnImportedAlarmKeepsFromEveryHostFailsAsNoHost(t *testing.T) {
-	s := newBackupStage(t)
-	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1"})})
-	s.header, s.bundle = s.backUp(0, func() {})
-	s.change(wire.Op_DESTROY)
-	s.wantImport(false, wire.Verdict_RESTORED)
-	b := s.leaders[0].dir.Binding(savedKey)
-	destroy := func(oldHosts bool) (err *wire.Error, askedForHook bool) {
-		for _, h := range s.hosts {
-			h.rekeysAlarms, h.hooked = oldHosts, true
-			s.deploy(h, h.version)
-		}
-		s.run(6 * time.Second)
-		err = s.ask(0, &wire.Ask{Seq: 2, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 8}).(*wire.Answer).Error
-		for _, h := range s.hosts {
-			askedForHook = askedForHook || h.askedForHook
-		}
-		return err, askedForHook
-	}
-	if err, asked := destroy(true); err.GetCode() != wire.CodeNoHost || asked {
-		t.Fatalf("with only older hosts, a destroy got %v", err)
-	}
-	if err, asked := destroy(false); !asked {
-		t.Errorf("with newer hosts a destroy got %v, and did not ask for its hook", err)
-	}
-}
-
-// Its first try may have made calls, and been cut off before it could save a failure.
-func TestAnAlarmThatWasDueKeepsItsKeysOrIsRefusedBesideAnOlderHost(t *testing.T) {
-	knownbug.Expect(t, "import-charges-again-on-old-hosts", "gets new keys")
-	s := newBackupStage(t)
-	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1, Token: "1.1"})})
-	s.header, s.bundle = s.backUp(0, func() {})
-	for _, h := range s.hosts {
-		h.rekeysAlarms = true
-	}
-	s.change(wire.Op_DESTROY)
-	s.wantImport(false, wire.Verdict_RESTORED)
+	var setBy string
 	for _, e := range s.stored(savedKey) {
-		if alarm := new(wire.Alarm); string(e.Key) == "lpay" && alarm.UnmarshalVT(e.Value) == nil && !strings.Contains(alarm.Token, "/") {
-			t.Error("it gets new keys")
+		if alarm := new(wire.Alarm); string(e.Key) == "lpay" && alarm.UnmarshalVT(e.Value) == nil {
+			setBy, _ = alarm.Setting(s.latest().Id)
 		}
 	}
-}
-
-func TestANewLeaderTakesNoAlarmBeforeItKnowsItsHosts(t *testing.T) {
-	s := newBackupStage(t)
-	s.saveEntries(&wire.Entry{Key: []byte("lpay"), Value: wire.Marshal(&wire.Alarm{Due: 1 << 60, Token: "1.1", Failures: 1})})
-	s.header, s.bundle = s.backUp(0, func() {})
-	for _, h := range s.hosts {
-		h.rekeysAlarms = true
-	}
-	s.claim()
-	for _, h := range s.hosts {
-		h.frozen = true
-		s.after(1500*time.Millisecond, func() { h.frozen = false })
-	}
-	s.changeLeader(dcA)
-	var got *wire.Verdict
-	offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { got = v })
-	offer.Import = true
-	for m, left := offer.Next(), 1000; m != nil && left > 0; m, left = offer.Next(), left-1 {
-		offer.Take(s.ask(dcA, m).(*wire.Restored).Verdicts)
-	}
-	if got.GetError().GetCode() != wire.CodeNotUpgraded {
-		t.Errorf("wrong verdict: {%v}", got)
+	if setBy != source {
+		t.Errorf("the alarm's keys are those of %q, and not of %q", setBy, source)
 	}
 }
 
@@ -230,23 +117,4 @@ func TestAnActorThatMovedBeforeItsImportDoesNotStartEmptyAfterAFailover(t *testi
 	s.cut[dcC] = false
 	s.run(5 * time.Second)
 	s.wantAwaitsImportAwayFrom(dcC)
-}
-
-func TestAnActorWithTasksIsNotImportedToHostsThatKnowNone(t *testing.T) {
-	s := newBackupStage(t)
-	s.change(wire.Op_DESTROY)
-	a := s.bundle.Actors[0]
-	a.Entries = append([]*wire.Entry{taskEntry(&wire.TaskRecord{})}, a.Entries...)
-	backup.StripForClaim(nil, a)
-	offer := backup.NewOffer(s.header, 1, s.bundle, func(_ string, v *wire.Verdict) { t.Fatalf("its verdict is %v", v) })
-	offer.Import, offer.Claim = true, true
-	offer.Take(s.ask(dcA, offer.Next()).(*wire.Restored).Verdicts) // which name the tombstone
-	if v := s.ask(dcA, offer.Next()).(*wire.Restored).Verdicts[0]; v.Error.GetCode() != wire.CodeNoHost {
-		t.Fatalf("its verdict is %v", v)
-	}
-	for _, h := range s.hosts {
-		h.knowsTasks = true
-	}
-	s.run(time.Second)
-	s.wantImport(true, wire.Verdict_CLAIMED)
 }

@@ -33,9 +33,6 @@ func TestOnlyAJournalsCommitShutsOutABackup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBackupStage(t)
-			for _, h := range s.hosts {
-				h.knowsTasks = true
-			}
 			s.saveEntries(wire.JournalPart([]*wire.Entry{write}))
 			s.header, s.bundle = s.backUp(0, func() {})
 			s.write(s.call(0), 2, 1)
@@ -54,9 +51,6 @@ func TestOnlyAJournalsCommitShutsOutABackup(t *testing.T) {
 func TestAFullDiskDoesNotSlowACommittedJournal(t *testing.T) {
 	for name, staged := range map[string]bool{"staged": true, "made up": false} {
 		s := newSpaceStage(t)
-		for _, h := range s.hosts {
-			h.knowsTasks = true
-		}
 		s.run(time.Second)
 		h := s.call(0)
 		save := func(entries ...*wire.Entry) (taken bool) {

@@ -99,7 +99,7 @@ func TestOneHostsListsFromManyShardsDoNotFillALink(t *testing.T) {
 	t.Parallel()
 	all, methods := newManyShards(t, 120), manyKinds()
 	for _, s := range all.stages {
-		s.say(&host{addr: wire.HostAddr(100)}, &wire.Heartbeat{Methods: methods, HostVersion: 1, KnowsTasks: true})
+		s.say(&host{addr: wire.HostAddr(100)}, &wire.Heartbeat{Methods: methods, HostVersion: 1})
 	}
 	all.run(time.Second)
 	if t.Logf("%d KiB", all.bytes>>10); all.bytes > 1<<20 {

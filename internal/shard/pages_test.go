@@ -84,19 +84,3 @@ func TestACrowdOfPagesIsPacedAndNotDropped(t *testing.T) {
 		t.Errorf("%d of %d pages came", len(p.pages), asked)
 	}
 }
-
-// A host of 0.1.0 would load the keys without the journal's writes.
-func TestAnActorWithAJournalIsKeptFromOldHosts(t *testing.T) {
-	s := newBackupStage(t)
-	s.saveEntries(wire.JournalPart([]*wire.Entry{{Key: []byte("ua")}}))
-	h := s.call(0)
-	before := h.woken.Generation
-	s.sleep(h)
-	s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{Seq: 99, Op: wire.Op_CALL, Key: savedKey}})
-	s.run(time.Second)
-	for _, h := range s.hosts {
-		if h.woken.GetGeneration() > before {
-			t.Errorf("generation %d was woken", h.woken.Generation)
-		}
-	}
-}

@@ -127,64 +127,15 @@ func TestAShardTakesFewerNewProgramsAtOnceIfItsNodeLeadsMany(t *testing.T) {
 	}
 }
 
-func TestOthersLearnOfAnOldHostThatSharesItsMethodsWithANewOne(t *testing.T) {
-	t.Parallel()
-	s, methods := newStage(t, 3), []string{"default/shared/get"}
-	current, old := &host{addr: wire.HostAddr(100)}, &host{addr: wire.HostAddr(101)}
-	known := func() bool {
-		s.say(current, &wire.Heartbeat{Methods: methods, KnowsTasks: true})
-		s.run(1100 * time.Millisecond)
-		_, found := s.leaders[dcB].dir.WithOldHost(wire.KindOf(methods[0]))
-		return found
-	}
-	before := known()
-	s.say(old, &wire.Heartbeat{Methods: methods})
-	during := known()
-	s.say(old, &wire.Heartbeat{Gone: true})
-	if after := known(); before || !during || after {
-		t.Errorf("it was known before it came: %v, while it ran: %v, and once it had gone: %v", before, during, after)
-	}
-}
-
-func TestAnotherOldHostOfAProgramDoesNotHaveItsKindsListedAgain(t *testing.T) {
+func TestAnotherHostOfAProgramDoesNotHaveItsKindsListedAgain(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3)
 	listAfter := func(addr uint64) []*wire.Newest {
-		s.say(&host{addr: wire.HostAddr(addr)}, &wire.Heartbeat{Methods: manyKinds()})
+		s.say(&host{addr: wire.HostAddr(addr)}, &wire.Heartbeat{Methods: manyKinds(), HostVersion: 1})
 		s.run(100 * time.Millisecond)
 		return s.leaders[dcA].home.Newest()
 	}
 	if listAfter(100)[0] != listAfter(101)[0] {
 		t.Error("the list was made again")
-	}
-}
-
-func TestNewsOfOldHostsIsShortAndCoversEveryKindThatTheyRun(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct{ kinds, entries int }{{32, 32}, {33, 1}, {1000, 1}} {
-		s, old, methods := newStage(t, 3), &host{addr: wire.HostAddr(100)}, manyKinds()[:c.kinds]
-		known := func(kind string) bool {
-			_, found := s.leaders[dcB].dir.WithOldHost(kind)
-			return found
-		}
-		before := len(s.leaders[dcA].home.Newest())
-		s.say(old, &wire.Heartbeat{Methods: methods})
-		s.run(1100 * time.Millisecond)
-		if entries := len(s.leaders[dcA].home.Newest()) - before; entries != c.entries {
-			t.Errorf("%d kinds took %d entries, want %d", c.kinds, entries, c.entries)
-		}
-		for _, method := range methods {
-			if !known(wire.KindOf(method)) {
-				t.Fatalf("of %d kinds, the old host of %s is not known", c.kinds, method)
-			}
-		}
-		if own, other := known("large/another"), known("larger/another"); own != (c.entries < c.kinds) || other {
-			t.Errorf("%d kinds count against another kind of their namespace: %v, and of another namespace: %v", c.kinds, own, other)
-		}
-		s.say(old, &wire.Heartbeat{Gone: true})
-		s.run(1100 * time.Millisecond)
-		if known(wire.KindOf(methods[0])) {
-			t.Errorf("an old host of %d kinds still counts once it has gone", c.kinds)
-		}
 	}
 }

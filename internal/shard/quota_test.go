@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // quotaStage gives every leader the same quotas.
@@ -127,27 +126,6 @@ func TestAnHonestHostPassesItsAudits(t *testing.T) {
 	s.change(wire.Op_MOVE)
 	if from, to := s.usage(0).StateBytes, s.usage(1).StateBytes; from != 0 || to != want {
 		t.Fatalf("wrong usage after a move: %d and %d", from, to)
-	}
-}
-
-// A host of release 0.1.0 neither deletes the list of shared values that a later one has saved, nor counts it.
-func TestAnOldHostIsNotBlamedForAListOfSharedValues(t *testing.T) {
-	knownbug.Expect(t, "old-host-misses-shared-list", "the namespace is distrusted")
-	const size = 256 << 10
-	s := newQuotaStage(t, wire.Quotas{Actors: 1, Keys: 1, StateBytes: 8 << 20, ActorBytes: 8 << 20})
-	h, value := s.call(0), make([]byte, size)
-	h.saves++
-	s.say(h, &wire.Save{
-		Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
-		Entries: []*wire.Entry{{Key: []byte(wire.SharedKey), Value: make([]byte, 4*size)}}, ReceiptBytes: wire.EntrySize(1, 4*size),
-	})
-	s.run(5 * tick)
-	for range 300 {
-		s.saveEntry(h, "uk", value, wire.EntrySize(1, size))
-		s.run(20 * tick) // so that an audit ends before the next write excuses the list
-	}
-	if s.usage(0).UnderstatedIn != 0 {
-		t.Error("the namespace is distrusted")
 	}
 }
 

@@ -1234,7 +1234,7 @@ type Ask struct {
 	LastSave []byte `protobuf:"bytes,14,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	// Of a create: the caller chose home. Otherwise it is only the gateway's own datacenter.
 	NamedHome bool `protobuf:"varint,170,opt,name=named_home,json=namedHome,proto3" json:"named_home,omitempty"`
-	// Of a call: it, or one that led to it, has an ID. See Family.
+	// Only release 0.3.0 sets or reads this, for the sake of hosts that are now refused.
 	NamedCall bool `protobuf:"varint,171,opt,name=named_call,json=namedCall,proto3" json:"named_call,omitempty"`
 	// Of a call: it has missed its actor several times, so the next change should let it run first.
 	Starved bool `protobuf:"varint,57,opt,name=starved,proto3" json:"starved,omitempty"`

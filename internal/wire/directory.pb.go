@@ -1120,9 +1120,8 @@ type Newest struct {
 	HostVersion uint64 `protobuf:"varint,2,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// All of those hosts ask for automatic failover.
 	FailsOver bool `protobuf:"varint,3,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
-	// Some of its hosts are of release 0.1.0. If kind is only a namespace, that may be so of any kind in it.
-	HasOldHost bool `protobuf:"varint,4,opt,name=has_old_host,json=hasOldHost,proto3" json:"has_old_host,omitempty"`
-	// All the hosts of that version are of release 0.1.0.
+	// Only release 0.3.0 sets or reads these two, for the sake of hosts that are now refused.
+	HasOldHost    bool `protobuf:"varint,4,opt,name=has_old_host,json=hasOldHost,proto3" json:"has_old_host,omitempty"`
 	PredatesTasks bool `protobuf:"varint,5,opt,name=predates_tasks,json=predatesTasks,proto3" json:"predates_tasks,omitempty"`
 	// Set in place of all else: a kind in the catalog that has no host now. Release 0.2.0 would take one under kind to have a host.
 	Hostless      string `protobuf:"bytes,6,opt,name=hostless,proto3" json:"hostless,omitempty"`

@@ -165,9 +165,10 @@ type Heartbeat struct {
 	HungKeys   []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
 	// The full keys of at most five actors with a task or an alarm that has lately kept failing. They are only for the status.
 	FailingTaskKeys []string `protobuf:"bytes,120,rep,name=failing_task_keys,json=failingTaskKeys,proto3" json:"failing_task_keys,omitempty"`
-	// The host's SDK knows tasks' entries, whether or not its kinds have tasks. Only in a connection's first heartbeat.
+	// A node refuses a host whose first heartbeat on a connection lacks either of these.
+	// The host's SDK knows tasks' entries, whether or not its kinds have tasks.
 	KnowsTasks bool `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
-	// It takes the ID in an imported alarm's token for the keys of that alarm's calls. Only in a connection's first heartbeat.
+	// It takes the ID in an imported alarm's token for the keys of that alarm's calls.
 	KeepsAlarmKeys bool `protobuf:"varint,122,opt,name=keeps_alarm_keys,json=keepsAlarmKeys,proto3" json:"keeps_alarm_keys,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

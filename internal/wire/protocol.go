@@ -33,7 +33,16 @@ func (m *Hello) Agree() (uint32, error) {
 	return agreed, nil
 }
 
-// FirstProtocol is that of release 0.1.0.
+// NeedCurrentSDK returns an error unless a connection's first heartbeat is from a host of release 0.3.0 or later. An earlier one
+// would repeat calls that a later one has recorded. Nothing in a Hello tells 0.2.0 from 0.3.0, but only the latter says both of these.
+func (m *Heartbeat) NeedCurrentSDK() *Error {
+	if m.KnowsTasks && m.KeepsAlarmKeys {
+		return nil
+	}
+	return Errorf(CodeNotUpgraded, "the node needs hosts to have the SDK of release 0.3.0 or later, and this host's is earlier: upgrade this host's SDK")
+}
+
+// FirstProtocol is that of release 0.1.0, whose clients still speak it.
 const FirstProtocol = 7
 
 // InFirstProtocol returns a message as that release must get it. It takes an error's code for final unless it knows it.

@@ -233,8 +233,9 @@ type Session struct {
 	HostVersion uint64   `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	Draining    bool     `protobuf:"varint,101,opt,name=draining,proto3" json:"draining,omitempty"`
 	// As in Heartbeat.
-	Lease         int64 `protobuf:"varint,80,opt,name=lease,proto3" json:"lease,omitempty"`
-	KnowsTasks    bool  `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
+	Lease int64 `protobuf:"varint,80,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Always set, since a leader of release 0.3.0 keeps tasks from a session without it.
+	KnowsTasks    bool `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -84,8 +84,3 @@ func (s TaskRecord_Status) Word() string { return strings.ToLower(s.String()) }
 func NoSuchTask() *Error {
 	return Errorf(CodeNotFound, "the actor has no such task: it never had, has lost its state, or keeps it no longer")
 }
-
-// NeedsTasks reports whether an entry is a task's record or part of a journal, which a host of release 0.1.0 cannot load.
-func NeedsTasks(e *Entry) bool {
-	return len(e.Key) > 0 && (e.Key[0] == TaskPrefix || e.Key[0] == JournalPrefix)
-}

@@ -17,6 +17,8 @@ const (
 
 	// NewestVersion is the one that this release starts a new cluster at, and upgrades an old one to.
 	NewestVersion = Version4
+	// OldestPeer is the newest version of the one earlier release that this one runs beside. It opens the folders of any.
+	OldestPeer = Version3
 )
 
 // OrFirst returns m, or the versions of a node of the first release, which sends none.

@@ -8,4 +8,4 @@ Found by an outside test of repeated work. An alarm called an order, which calle
 
 **The tests.** `TestAChainThatKeepsFailingBetweenTwoCallsChargesOnce`, and its like in `repeated-work.test.ts`.
 
-**Expected to fail,** for what is left: `TestWorkThatHasMetAnOldNodeFindsItsReceiptAfterAnHour`, for a call whose name a node of 0.2.0 has dropped.
+**Ended** in 0.4.0, whose nodes [refuse such nodes and hosts](../one-predecessor.md). Until then a call whose name one of 0.2.0 had dropped was remembered for only 10 minutes.

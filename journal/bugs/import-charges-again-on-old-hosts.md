@@ -21,4 +21,6 @@ To do so only for alarms that have failed would let one first ring on an old hos
 **The cost.** The fields `keeps_alarm_keys` and `inherits`, and those refusals. A refused actor stays held until the hosts are upgraded and the command is run again.
 If all hosts go back to 0.2.0 after an import, or the actor is moved to a datacenter that has only those, its calls fail with `no_host` while it has an imported alarm. A move does not look at that.
 
-**Still open.** An alarm whose host stopped in its first try has no failure saved, so beside an old host it gets new keys, as in 0.2.0. To refuse every alarm that was overdue in the backup was weighed and not built: a migration stops the hosts first, so that is nearly every schedule. `TestAnAlarmThatWasDueKeepsItsKeysOrIsRefusedBesideAnOlderHost` is expected to fail.
+**What that left.** An alarm whose host stopped in its first try has no failure saved, so beside an old host it gets new keys, as in 0.2.0. To refuse every alarm that was overdue in the backup was weighed and not built: a migration stops the hosts first, so that is nearly every schedule. `TestAnAlarmThatWasDueKeepsItsKeysOrIsRefusedBesideAnOlderHost` is expected to fail.
+
+**Ended** in 0.4.0, whose nodes [refuse such hosts](../one-predecessor.md). All of the above but the field and the refusal of the old command went with that, and so did its tests.

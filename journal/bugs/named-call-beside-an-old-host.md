@@ -28,3 +28,5 @@ The target has only a hash of the old call's number, which is unbounded, so only
 Refusing every call with an ID while such a receipt may be left would need to know which release saved a slot. Neither release recorded that.
 
 **Tests.** `TestACallThatAnOldHostRetriedIsNotMadeAgainWithAnID` shows what is left, and is expected to fail. `TestACallWithAnIDWaitsForTheClustersUpgrade`, and `namedCallsAcrossTheUpgrade` in `e2e`, which has both SDKs beside the released nodes and hosts.
+
+**Ended** in 0.4.0, whose nodes [refuse such hosts](../one-predecessor.md). The home's and the gateway's parts of the rule went with that, and so did the test of what was left.

@@ -11,4 +11,4 @@ Found by an outside test of all the promises, during a rolling upgrade.
 | Save the mark under the call's key until the upgrade is finished | An old host takes it for a receipt. A program that polls under one key, as that release allows, would get an old answer in silence. |
 | Place no actor that has marks on an old host | Any keyed read leaves one, so a deploy that goes back would stop those actors. Marks expire only while their actor is awake. Calls that an old host answered first would still be open to it. |
 
-**Still open.** It ends once the kind has no old host. `TestARepeatOfACallThatChangedNothingWritesNothingOnAnOldHost` makes an old host's lookup, and is expected to fail.
+**Ended** in 0.4.0, whose nodes [refuse such hosts](../one-predecessor.md). Until then it lasted as long as the kind had an old host.

@@ -14,4 +14,6 @@ Found by an outside test of upgrades. The fix of [another bug](repeat-charges-an
 
 **Longer replies.** A reply that is not saved now stays [in its host's memory](old-clients-reads-stop-writes.md), where a retry after a broken connection finds it. `TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong` failed before.
 
-**Still open.** The repeat still gets that error on another host, or after 4 MiB of other such replies. It writes nothing. `TestARepeatedLongReadThatCallsAnOlderHostGetsItsFirstReplyOnAnotherHost` is expected to fail.
+**What that left.** The repeat still gets that error on another host, or after 4 MiB of other such replies. It writes nothing. `TestARepeatedLongReadThatCallsAnOlderHostGetsItsFirstReplyOnAnotherHost` is expected to fail.
+
+**Ended** in 0.4.0, whose nodes [refuse such hosts](../one-predecessor.md). The test of what was still open went with that.

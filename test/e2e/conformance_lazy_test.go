@@ -41,7 +41,7 @@ func tellLazy(s *story) {
 	s.call("k", "sum", `{"reverse": true}`, `"2260 5900 00000000"`)
 }
 
-// lazyAcrossTheUpgrade starts a lazy kind on nodes of the last release. What it returns goes on once the upgrade has finished.
+// lazyAcrossTheUpgrade starts a lazy kind at version 1. What it returns goes on once the upgrade has finished.
 func (w *oldWorld) lazyAcrossTheUpgrade(languages []language) (afterwards func()) {
 	s := &story{world: w.world, kind: "lazy", dc: usEast, firstLanguage: languages[1], next: languages[0]}
 	s.withLazyKeys()

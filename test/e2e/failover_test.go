@@ -1,12 +1,10 @@
 package e2e
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/dev"
 )
 
@@ -72,8 +70,8 @@ func TestActorsFailOverByThemselves(t *testing.T) {
 	t.Logf("the count went on %v after its home was destroyed", time.Since(began))
 }
 
-// failoverAcrossTheUpgrade creates an actor under release 0.1.0, and another under this one. Neither may have a failover lease
-// while an old node could return, which would ignore that. Both get one afterwards, and then keep off old hosts.
+// failoverAcrossTheUpgrade creates two actors at version 1. Neither may have a failover lease while release 0.1.0 could
+// return, which would ignore that. Both get one afterwards.
 func (w *oldWorld) failoverAcrossTheUpgrade(l language) (beforeFinish, afterFinish func()) {
 	s := &story{world: w.world, kind: "failing-over", dc: usEast}
 	newer := s.host(l, usEast, "PROBE_FAILOVER=1")
@@ -95,12 +93,6 @@ func (w *oldWorld) failoverAcrossTheUpgrade(l language) (beforeFinish, afterFini
 	return beforeFinish, func() {
 		w.run(0, "namespace set default --standby on")
 		w.until("both actors have one", leased(2))
-		older := s.host(w.oldProbes()[0], usEast)
-		w.until("the old host has joined", func() bool {
-			return slices.ContainsFunc(w.status(usEast).Hosts, func(h status.Host) bool { return h.Name == older.name })
-		})
-		s.call("k", "add", "", "1")
-		s.change("POST", "k/reschedule", "") // which prefers any other host
-		s.expectFrom(newer, s.call("k", "add", "", "2"))
+		s.expectFrom(newer, s.call("k", "add", "", "1"))
 	}
 }

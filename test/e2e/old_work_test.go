@@ -69,21 +69,20 @@ func interruptedAfterAnInnerCall(named bool) func(*story) func(*story) {
 
 func TestWorkUnderWayGoesOnAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
-	t.Run("in its home", func(t *testing.T) {
-		resumeWork(t, usEast, func(w *oldWorld) { w.rollSingleNodes(binary, everywhere...) })
-	})
-	t.Run("from its copy", func(t *testing.T) {
-		resumeWork(t, usWest, func(w *oldWorld) {
-			w.rollSingleNodes(binary, everywhere...)
-			w.awaitCopied(usEast) // no actor has run meanwhile, so the standby keeps the copies that the release made
-			w.lose(usEast)
+	for _, r := range releases.All[1:] { // the first had none of this
+		t.Run(r.Number+" in its home", func(t *testing.T) { resumeWork(t, r, usEast, func(*oldWorld) {}) })
+		t.Run(r.Number+" from its copy", func(t *testing.T) {
+			resumeWork(t, r, usWest, func(w *oldWorld) {
+				w.awaitCopied(usEast) // no actor has run meanwhile, so the standby keeps the copies that the release made
+				w.lose(usEast)
+			})
 		})
-	})
+	}
 }
 
 // resumeWork begins each row in us-east, in each language, and has it go on in some datacenter after the nodes' upgrade.
-func resumeWork(t *testing.T, dc string, upgradeNodes func(*oldWorld)) {
-	w, probes := startOld(t, releases.Last(), 1), buildProbes(t)
+func resumeWork(t *testing.T, r releases.Release, dc string, beforeFinish func(*oldWorld)) {
+	w, probes := startOld(t, r, 1), buildProbes(t)
 	checks := make([]func(*story), len(workUnderWay)*len(probes))
 	// Each story is a subtest, whose end kills its host.
 	tellAll := func(stage, dc string, probes []language, tell func(s *story, n int)) {
@@ -107,7 +106,8 @@ func resumeWork(t *testing.T, dc string, upgradeNodes func(*oldWorld)) {
 		}
 	}
 	tellAll("before", usEast, w.oldProbes(), func(s *story, n int) { checks[n] = workUnderWay[n/len(probes)].begin(s) })
-	upgradeNodes(w)
+	w.upgradeNodes(everywhere...)
+	beforeFinish(w)
 	w.finishUpgrade()
 	tellAll("after", dc, probes, func(s *story, n int) { checks[n](s) })
 }

@@ -23,7 +23,7 @@ func TestAReplacedDatacenterOfAnEarlierReleaseStops(t *testing.T) {
 func TestTheLastDatacenterStopsThoughItWasReplacedAndHasAnEarlierRelease(t *testing.T) {
 	soak(t)
 	knownBug(t, "replaced-datacenter-never-stops", "an old machine still takes writes")
-	returnBesideReplacement(t, releases.Last(), 10*time.Second, "c", 1, 1, 3)
+	returnBesideReplacement(t, releases.Second(), 10*time.Second, "c", 1, 1, 3)
 }
 
 // returnBesideReplacement freezes a datacenter. The others are upgraded, and replace it at other addresses. Then it thaws.

@@ -215,7 +215,7 @@ func (p *securityPlant) dialHost(token string, methods ...string) (*securityHost
 		defer closed()
 		_ = conn.Run(h.receive)
 	}()
-	h.Send(wire.Frame{Body: &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "evil", Methods: methods}})
+	h.Send(wire.Frame{Body: &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "evil", Methods: methods, KnowsTasks: true, KeepsAlarmKeys: true}})
 	go func() {
 		defer conn.Close()
 		for {

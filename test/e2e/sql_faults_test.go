@@ -154,7 +154,7 @@ func TestADatabaseOutlastsEachFault(t *testing.T) {
 	underWrites("a restore", func() {})
 }
 
-// sqlAcrossTheUpgrade makes a database in each language on nodes of release 0.1.0. What it returns goes on writing to them.
+// sqlAcrossTheUpgrade makes a database in each language at version 1. What it returns goes on writing to them.
 func (w *oldWorld) sqlAcrossTheUpgrade(languages []language) (goOn func()) {
 	var ledgers []*ledgerStory
 	for _, l := range languages {

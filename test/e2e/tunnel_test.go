@@ -120,7 +120,7 @@ func TestATunnelHasOnlyItsTokensRights(t *testing.T) {
 	_, err = w.openTunnel(sign("first", "host", time.Hour), nil, &wire.Hello{Role: wire.Hello_HOST, Addr: uint64(wire.HostAddr(1))})
 	want("a host's greeting", err, wire.CodeForbidden)
 	host := open(sign("second", "host", time.Hour))
-	host.send(0, &wire.Heartbeat{Methods: []string{"acme/doc/get"}})
+	host.send(0, &wire.Heartbeat{Methods: []string{"acme/doc/get"}, KnowsTasks: true, KeepsAlarmKeys: true})
 	want("a host's frame", ending(host), wire.CodeForbidden)
 
 	want("a token that runs out", ending(open(sign("brief", "browser", 4*time.Second))), "expired")

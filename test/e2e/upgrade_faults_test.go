@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 
 func TestAnUpgradeIsFinishedThoughItsCoordinatorDies(t *testing.T) {
 	soak(t)
-	w := startOld(t, releases.First(), 1)
+	w := startOld(t, releases.Last(), 1)
 	counters := w.counters(euWest)
 	w.rollSingleNodes(binary, everywhere...)
 	coordinator, rolledBack, wiped := w.processes("node", usEast)[0], w.processes("node", usWest)[0], w.processes("node", euCentral)[0]
@@ -36,8 +35,8 @@ func TestAnUpgradeIsFinishedThoughItsCoordinatorDies(t *testing.T) {
 	w.each(w.Kill, coordinator)
 	t.Log("the command said:", <-ended)
 	counters.add(euWest)
-	if _, out, _ := w.try("namespace set default --standby on --json --dc " + euWest); !strings.Contains(out, wire.CodeNotUpgraded) {
-		t.Fatalf("half of a finish has turned the version on: %s", out)
+	if version := w.status(euWest).ClusterVersion; version != w.old.Version {
+		t.Fatalf("half of a finish has turned version %d on", version)
 	}
 	w.each(w.Start, coordinator)
 	w.finishUpgrade()
@@ -48,7 +47,7 @@ func TestAnUpgradeIsFinishedThoughItsCoordinatorDies(t *testing.T) {
 	w.each(w.Start, rolledBack, wiped)
 	w.ready(rolledBack, wiped)
 	w.expectFormat(wire.NewestVersion, w.processes("node", "")...)
-	w.newBerth("namespace", "set", "default", "--standby", "on", "--dc", euCentral)
+	w.until("the empty disk has the version", func() bool { return hasActive(wiped) })
 	counters.add(usWest)
 }
 
@@ -57,13 +56,14 @@ func hasRisen(node dev.Process) bool {
 	return bytes.Contains(bytes.ReplaceAll(label, []byte(" "), nil), fmt.Appendf(nil, `"format":%d`, folderFormats[wire.NewestVersion]))
 }
 
-func TestNodesComeAndGoDuringAnUpgrade(t *testing.T) {
-	fromEachRelease(t, changeNodesInAnUpgrade)
+func hasActive(node dev.Process) bool {
+	label, _ := os.ReadFile(filepath.Join(node.Data, "store/label"))
+	return bytes.Contains(label, fmt.Appendf(nil, `"active_version":%d`, wire.NewestVersion))
 }
 
-func changeNodesInAnUpgrade(t *testing.T, r releases.Release) {
+func TestNodesComeAndGoDuringAnUpgrade(t *testing.T) {
 	soak(t)
-	w := startOld(t, r, 3)
+	w := startOld(t, releases.Last(), 3)
 	counters := w.counters(usEast)
 	add := func(name, binary string) {
 		// The old `berth dev` makes the folder, so the binary waits in it.
@@ -110,7 +110,8 @@ func changeNodesInAnUpgrade(t *testing.T, r releases.Release) {
 
 func TestAClusterGoesBackAfterNewNodesHaveLostWrites(t *testing.T) {
 	soak(t)
-	w := startOld(t, releases.First(), 1)
+	w := startOld(t, releases.Last(), 1)
+	w.oldBerth("namespace", "set", "default", "--standby", "off") // or the copy would have the lost writes
 	w.rollSingleNodes(binary, everywhere...)
 	node := w.processes("node", euWest)[0]
 	w.add(euWest, "told", 1)
@@ -140,6 +141,7 @@ func TestAClusterGoesBackAfterNewNodesHaveLostWrites(t *testing.T) {
 func TestAReplicatedKindWaitsForTheWholeUpgrade(t *testing.T) {
 	soak(t)
 	w := startOld(t, releases.First(), 1)
+	w.upgradeNodes(everywhere...)
 	for _, l := range buildProbes(t) {
 		env := append(dev.HostEnvironment(w.cluster.Manifest(), usWest, l.name), "PROBE_REPLICATED=1")
 		w.spawn(l.name, env, append(l.command, l.name)...)
@@ -156,8 +158,6 @@ func TestAReplicatedKindWaitsForTheWholeUpgrade(t *testing.T) {
 			})
 		}
 	}
-	each("times out", func(a answer) bool { return a.Code == wire.CodeTimeout })
-	w.rollSingleNodes(binary, everywhere...)
 	each("is refused", func(a answer) bool { return a.Code == wire.CodeNotReplicated })
 	w.finishUpgrade()
 	w.newBerth("namespace", "set", "default", "--standby", "on")

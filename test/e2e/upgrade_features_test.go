@@ -12,11 +12,7 @@ import (
 
 // Hosts may be upgraded before nodes. In these stories the new SDKs send and store what an old node must carry without knowing it.
 func TestNewHostsConformUnderOldNodes(t *testing.T) {
-	fromEachRelease(t, conformUnderOldNodes)
-}
-
-func conformUnderOldNodes(t *testing.T, r releases.Release) {
-	w, languages := startOld(t, r, 1), buildProbes(t)
+	w, languages := startOld(t, releases.Last(), 1), buildProbes(t)
 	var all sync.WaitGroup
 	for n, name := range []string{"alarms", "bound", "carry", "entries", "fields", "kill", "move", "relay", "shared", "sockets", "streams", "trail"} {
 		l, next := languages[n%2], languages[1-n%2]
@@ -34,52 +30,65 @@ func conformUnderOldNodes(t *testing.T, r releases.Release) {
 	all.Wait()
 }
 
-// namedCallsAcrossTheUpgrade returns a check for while an old node may run, and one for afterwards.
-// A call with an ID must not run wherever an old node or host could miss that it repeats one with none.
+// They would repeat calls that later hosts have recorded. Nothing is wrong with their releases' clients.
+func TestHostsBeforeTheLastReleaseAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, r := range beforeTheLast {
+		t.Run(r.Number, func(t *testing.T) { refuseHostsAndServeClients(t, r) })
+	}
+}
+
+func refuseHostsAndServeClients(t *testing.T, r releases.Release) {
+	w := &oldWorld{world: start(t, 1), old: r.Build(t), hosts: map[string][]*probeHost{}}
+	w.startHosts(w.oldProbes(), usWest)
+	refused := w.hosts[usWest]
+	for _, h := range refused {
+		w.until(h.name+" says why", func() bool {
+			return strings.Contains(h.output(), "needs hosts to have the SDK of release 0.3.0 or later")
+		})
+	}
+	for _, l := range w.oldProbes() {
+		s := &story{world: w.world, kind: l.name, dc: usWest}
+		if a := s.try("k", "get", "", "Berth-Timeout-Ms", "2000"); a.Status == http.StatusOK {
+			t.Fatalf("%s has run an actor", a.host())
+		}
+		w.kinds = append(w.kinds, s)
+	}
+
+	w.startHosts(buildProbes(t), usEast, usWest, euWest, apNortheast)
+	w.awaitHosts(usEast, usWest, euWest)
+	w.awaitHosts(apNortheast)
+	w.startLoads(usEast, usWest).stop()
+	for _, h := range refused {
+		if strings.Contains(h.output(), "add ") {
+			t.Errorf("%s has run a call", h.name)
+		}
+	}
+}
+
+// namedCallsAcrossTheUpgrade returns a check for before the cluster is at version 2, and one for afterwards.
 func (w *oldWorld) namedCallsAcrossTheUpgrade(languages []language) (before, after func()) {
 	const order = `{"named": true, "second": ["x"]}`
 	var all []*story
 	for _, l := range languages {
 		s := &story{world: w.world, kind: "naming-" + l.name, dc: usEast}
-		s.first = s.host(l, usEast)
-		s.serves(s.first, usEast, "k", "sink")
+		s.serves(s.host(l, usEast), usEast, "k", "sink")
 		all = append(all, s)
-	}
-	refusedFor := func(s *story, reason string) bool {
-		a := s.try("k", "tell", order)
-		if a.Status == http.StatusOK && a.host() != s.first.name { // the old program gives no ID
-			s.change("POST", "k/reschedule", "")
-		} else if a.Status == http.StatusOK {
-			s.Fatalf("a call with an ID ran, though it should have waited for %q", reason)
-		}
-		return strings.Contains(a.Body, reason)
 	}
 	before = func() {
 		for _, s := range all {
-			s.until("a call with an ID is refused", func() bool { return refusedFor(s, "berth upgrade finish") })
+			s.until("a call with an ID is refused", func() bool {
+				a := s.try("k", "tell", order)
+				if a.Status == http.StatusOK {
+					s.Fatal("a call with an ID ran before the upgrade was finished")
+				}
+				return strings.Contains(a.Body, "berth upgrade finish")
+			})
 		}
 	}
-	places := []string{usEast, euWest} // the target's home, and where it might move to
-	olds := make([]*probeHost, len(all))
-	for i, dc := range places {
-		olds[i] = all[i].host(w.oldProbes()[i], dc)
-		all[i].serves(olds[i], dc, "sink")
-	}
 	return before, func() {
-		for i, s := range all {
-			s.until("the refusal names the old host's datacenter", func() bool { return refusedFor(s, "upgrade those in "+places[i]) })
-			olds[i].stop()
+		for _, s := range all {
 			s.until("the call runs", func() bool { return s.try("k", "tell", order).Status == http.StatusOK })
-
-			// An old host opens what that has left: a receipt, and the marks of its family.
-			log := s.call("sink", "note", `""`, "").Body
-			old := s.host(w.oldProbes()[i], usEast)
-			s.first.stop()
-			s.serves(old, usEast, "sink")
-			if s.expectFrom(old, s.call("sink", "note", `""`, log)); !strings.HasPrefix(log, `"x`) {
-				s.Errorf("the call has noted %s", log)
-			}
-			old.stop()
 		}
 	}
 }
@@ -97,11 +106,11 @@ func (w *oldWorld) readsAndBacksUp(berth func(args ...string) string) {
 	}
 }
 
-// commandsWaitForTheUpgrade has a line for each that would store or send what an old node cannot take.
+// commandsWaitForTheUpgrade has a line for each that needs version 2.
 func (w *oldWorld) commandsWaitForTheUpgrade() {
 	w.Helper()
 	for _, command := range []string{
-		"namespace set default --datacenters us-east,us-west", "namespace delete default --yes",
+		"namespace set default --datacenters us-east,us-west", "namespace delete default --yes", "namespace set default --standby on",
 		"dc voters us-east us-west eu-west", "dc evacuate us-west", "dc retire us-west --yes",
 	} {
 		if code, _, notes := w.try(command); code == 0 || !strings.Contains(notes, "berth upgrade finish") {

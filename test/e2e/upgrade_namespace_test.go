@@ -9,7 +9,7 @@ import (
 
 // Only us-east runs this release. Its lease on a final refusal comes from the others' old leaders.
 func TestANewNodeAmongOldOnesDeniesANameOnlyWhileItHearsThem(t *testing.T) {
-	w := startOld(t, releases.First(), 1)
+	w := startOld(t, releases.Last(), 1)
 	node := w.processes("node", usEast)[0]
 	w.roll(binary, node)
 	answers := func(code string) func() bool {

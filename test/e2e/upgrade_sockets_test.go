@@ -4,16 +4,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coder/websocket"
-
 	"berth.dev/berth/internal/ops/dev"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/releases"
 )
 
-// An old node drops ephemeral messages, and closes a socket sooner than skip a large one.
-func TestOldNodesSkipNoOrdinaryMessageAmongEphemeralAndLargeOnes(t *testing.T) {
-	w := startOld(t, releases.First(), 1)
+func TestEphemeralAndLargeMessagesPassBetweenOldAndNewNodes(t *testing.T) {
+	w := startOld(t, releases.Last(), 1)
 	for _, l := range buildProbes(t) {
 		w.spawn(l.name, append(dev.HostEnvironment(w.cluster.Manifest(), usWest, l.name), "PROBE_LIVE=unbound"), append(l.command, l.name)...)
 	}
@@ -27,22 +24,18 @@ func TestOldNodesSkipNoOrdinaryMessageAmongEphemeralAndLargeOnes(t *testing.T) {
 				onNew.say(cursor)
 			}
 			onNew.say("saved")
-			if count := onNew.hearsInOrder("saved", cursor); (count > 0) != (upgraded == usWest) {
-				t.Errorf("once %s was upgraded, %d ephemeral messages came", upgraded, count)
+			for _, listener := range []probeSocket{onNew, onOld} {
+				if listener.hearsInOrder("saved", cursor) == 0 {
+					t.Errorf("once %s was upgraded, no ephemeral message came", upgraded)
+				}
 			}
-			allHear("saved", onOld)
 			onOld.say("cursor")
 			onOld.say("reply")
-			allHear("reply", onOld)
+			onOld.hearsInOrder("reply", "cursor")
 			onNew.hearsInOrder("reply", "cursor")
 			onNew.say(large)
-			if upgraded == usWest {
-				allHear(large, onNew)
-			} else {
-				onNew.closes(websocket.StatusServiceRestart)
-			}
-			onOld.closes(websocket.StatusServiceRestart)
-			_ = onNew.conn.CloseNow()
+			allHear(large, onNew, onOld)
+			_, _ = onNew.conn.CloseNow(), onOld.conn.CloseNow()
 		}
 	}
 }

@@ -23,7 +23,10 @@ import (
 	"berth.dev/berth/test/releases"
 )
 
-// These tests run past releases beside this one. old_cluster_test.go starts them, and old_data_test.go lists what they store.
+// These tests run the last release beside this one, and open what each release has stored.
+// old_cluster_test.go starts them, and old_data_test.go lists what they store.
+
+var beforeTheLast = releases.All[:len(releases.All)-1]
 
 func fromEachRelease(t *testing.T, test func(*testing.T, releases.Release)) {
 	t.Parallel()
@@ -41,11 +44,7 @@ func TestEachReleaseBuilds(t *testing.T) {
 }
 
 func TestAnUpgradeFailsNoCall(t *testing.T) {
-	fromEachRelease(t, upgradeUnderLoad)
-}
-
-func upgradeUnderLoad(t *testing.T, r releases.Release) {
-	w := startOld(t, r, 3)
+	w := startOld(t, releases.Last(), 3)
 	// Neighbours must be built alike. Under the race detector a new node is so much slower than the old ones that, on a busy
 	// machine, it rightly declares itself slow and stays unready. The other tests here mix no datacenter, and keep the detector.
 	binary := filepath.Join(t.TempDir(), "berth")
@@ -96,10 +95,7 @@ func upgradeUnderLoad(t *testing.T, r releases.Release) {
 		w.add(usEast, "far", 3)
 	})
 	roll("the last go forward", binary, 2)
-	w.statusOnce(usEast, fmt.Sprint("The cluster is still at version ", r.Version))
-	if r == releases.First() {
-		w.refusesAsNotUpgraded("namespace set default --standby on", "berth upgrade finish")
-	}
+	w.statusOnce(usEast, fmt.Sprint("The cluster is still at version ", w.old.Version))
 
 	roll("the first go back", w.old.Berth, 0)
 	step("new nodes fill an old one's empty disk", func() { wipe(w.old.Berth, turn(1)[0]) })
@@ -112,7 +108,7 @@ func upgradeUnderLoad(t *testing.T, r releases.Release) {
 	roll("the second go forward again", binary, 1)
 	last := turn(2)[4]
 	step("all but one go forward again", func() { w.roll(binary, turn(2)[:4]...) })
-	w.statusOnce(usEast, "The nodes run different releases: "+r.Shown+" on 1 and "+release.Number)
+	w.statusOnce(usEast, "The nodes run different releases: "+w.old.Shown+" on 1 and "+release.Number)
 	w.refusesAsNotUpgraded("upgrade finish", last.Name)
 	step("finish waits for a node that is down", func() {
 		w.each(w.Stop, last)
@@ -288,13 +284,17 @@ func openAfterACrash(t *testing.T, r releases.Release) {
 	checkStored(usEast)
 }
 
-// All that is stored here is written by old hosts, first under old nodes and then under new ones.
+// The first release made no copies.
 func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
 	w := startOld(t, releases.First(), 1)
 	w.startHosts(w.oldProbes(), usEast, usWest)
 	w.awaitHosts(usEast, usWest)
 	checkStored := w.store()
-	w.rollSingleNodes(binary, everywhere...)
+	w.killHosts(usEast, usWest)
+	w.must(w.cluster.Stop())
+	w.up()
+	w.startHosts(buildProbes(t), usEast, usWest)
+	w.awaitHosts(usEast, usWest)
 	w.finishUpgrade()
 
 	w.statusOnce(usEast, "The state of acme and default is kept only in each actor's home")
@@ -305,10 +305,6 @@ func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
 	checkStored(usWest) // and so the alarms have rung
 	for _, s := range w.kinds {
 		s.call("after", "note", `"later;"`, "")
-		// An old host cannot pass the request on to its handler's own calls, so it must not be taken to have met it.
-		if a := s.admitted("after", "get", "", "Berth-Durability", "replicated"); a.Code != wire.CodeNotReplicated {
-			t.Errorf("a replicated call to an old %s host got %d %s", s.kind, a.Status, a.Body)
-		}
 	}
 	w.awaitCopied(usWest)
 
@@ -332,6 +328,22 @@ func (w *oldWorld) awaitCopied(dc string) {
 	})
 }
 
+// upgradeNodes restarts some datacenters of one node with this release. Unless theirs is the last, they must all stop first.
+func (w *oldWorld) upgradeNodes(dcs ...string) {
+	if w.old.Release == releases.Last() {
+		w.rollSingleNodes(binary, dcs...)
+		return
+	}
+	var nodes []dev.Process
+	for _, dc := range dcs {
+		nodes = append(nodes, w.processes("node", dc)...)
+	}
+	w.each(w.Stop, nodes...)
+	w.install(binary, nodes...)
+	w.each(w.Start, nodes...)
+	w.ready(nodes...)
+}
+
 // rollSingleNodes is for datacenters of one node, each of which stops meanwhile. So they take turns.
 func (w *oldWorld) rollSingleNodes(binary string, dcs ...string) {
 	for _, dc := range dcs {
@@ -342,11 +354,7 @@ func (w *oldWorld) rollSingleNodes(binary string, dcs ...string) {
 // Until the upgrade is finished, the old release must be able to go on from whatever new nodes have done, rare things included.
 // What it then does to the same actors must reach a standby later.
 func TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter(t *testing.T) {
-	fromEachRelease(t, goBackAfterARestore)
-}
-
-func goBackAfterARestore(t *testing.T, r releases.Release) {
-	w := startOld(t, r, 1)
+	w := startOld(t, releases.Last(), 1)
 	w.rollSingleNodes(binary, everywhere...)
 	w.startHosts(w.oldProbes(), usEast, usWest, euWest)
 	w.awaitHosts(usEast, usWest, euWest)
@@ -395,7 +403,12 @@ func (w *oldWorld) declareLostOnceSilent(dc string) {
 
 // An upgrade does not wait for a lost datacenter. If that was only cut off, it returns with the old binary, and must still stop.
 func TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade(t *testing.T) {
-	fromEachRelease(t, func(t *testing.T, r releases.Release) { returnAfterAnUpgrade(t, r, func(*oldWorld) {}) })
+	fromEachRelease(t, func(t *testing.T, r releases.Release) {
+		if r != releases.Last() { // the next test tells a node of an earlier one
+			soak(t)
+		}
+		returnAfterAnUpgrade(t, r, func(*oldWorld) {})
+	})
 }
 
 // The first release knows nothing of datacenters that come and go.
@@ -415,7 +428,7 @@ func returnAfterAnUpgrade(t *testing.T, r releases.Release, meanwhile func(*oldW
 	counters := w.counters(apNortheast)
 	w.must(w.Cut(w.ctx, []string{apNortheast}, nil, false))
 	w.declareLostOnceSilent(apNortheast)
-	w.rollSingleNodes(binary, everywhere[:4]...)
+	w.upgradeNodes(everywhere[:4]...)
 	w.finishUpgrade()
 	meanwhile(w)
 	counters.add(apNortheast) // it has yet to hear
@@ -430,11 +443,31 @@ func returnAfterAnUpgrade(t *testing.T, r releases.Release, meanwhile func(*oldW
 
 // A node that is made with the new binary for a cluster that has yet to be upgraded must not upgrade it.
 func TestAnOldConfigurationMakesAFolderThatItsReleaseOpens(t *testing.T) {
-	fromEachRelease(t, createFromAnOldConfiguration)
+	w, nodes, _ := startBetweenNewNodes(t, releases.Last())
+	w.ready(nodes...)
+	w.expectFormat(w.old.Version, nodes...)
 }
 
-func createFromAnOldConfiguration(t *testing.T, r releases.Release) {
-	w := &oldWorld{world: &world{T: t}}
+// The old node dials one of the new ones, and is dialled by the other.
+func TestNodesBeforeTheLastReleaseAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, r := range beforeTheLast {
+		t.Run(r.Number, func(t *testing.T) {
+			w, nodes, programs := startBetweenNewNodes(t, r)
+			for _, p := range programs {
+				w.until(p.name+" says why", func() bool { return strings.Contains(p.output(), "runs beside no node of a release before 0.3.0") })
+			}
+			if a := fetch("GET", nodes[1].URL+"/readyz", ""); a.Status != http.StatusServiceUnavailable {
+				t.Errorf("the old node has joined: %d %s", a.Status, a.Body)
+			}
+			w.expectFormat(r.Version, nodes...)
+		})
+	}
+}
+
+// startBetweenNewNodes has a release plan three datacenters of one node. This one makes their folders, and runs all but the second.
+func startBetweenNewNodes(t *testing.T, r releases.Release) (w *oldWorld, nodes []dev.Process, programs []*probeHost) {
+	w = &oldWorld{world: &world{T: t}}
 	port := runInParallel(t)
 	w.ctx, w.old = t.Context(), r.Build(t)
 	dir := t.TempDir()
@@ -442,16 +475,14 @@ func createFromAnOldConfiguration(t *testing.T, r releases.Release) {
 	w.must(os.WriteFile(filepath.Join(dir, "plan.json"), []byte(plan), 0o600))
 	run(t, dir, w.old.Berth, "init", "plan.json")
 
-	var nodes []dev.Process
 	for i, runs := range []string{binary, w.old.Berth, binary} {
 		name := fmt.Sprintf("%c-node-1", 'a'+i)
 		config := filepath.Join(dir, "cluster", name, "node.json")
 		run(t, dir, binary, "node", "--config", config, "--create")
-		w.spawn(name, nil, runs, "node", "--config", config)
+		programs = append(programs, w.spawn(name, nil, runs, "node", "--config", config))
 		nodes = append(nodes, dev.Process{Name: name, URL: fmt.Sprintf("http://127.0.0.1:%d", port+2*i+1), Data: filepath.Join(config, "../data")})
 	}
-	w.ready(nodes...)
-	w.expectFormat(w.old.Version, nodes...)
+	return w, nodes, programs
 }
 
 func plannedAt(dc string, port int) string {

@@ -22,7 +22,7 @@ type Release struct {
 	Probe string
 }
 
-// All lists every release, the oldest first. What any of them stored must open whole, and this one must run beside each.
+// All lists every release, the oldest first. What any of them stored must open whole, but this one runs beside only the last.
 var All = []Release{
 	{Number: "0.1.0", Commit: "fd41856e95fd6660301f6fcb54f3f2347c2df309", Shown: "0.1.0", Version: 1, Probe: "./e2e/probe"},
 	{Number: "0.2.0", Commit: "75e643053e6818b88c2dbe35248c3deaaedb6e94", Shown: "0.2.0-dev+unknown", Version: 2, Probe: "./test/e2e/probe"},
@@ -31,6 +31,9 @@ var All = []Release{
 
 // First returns the release that has no tasks and no standby copies.
 func First() Release { return All[0] }
+
+// Second returns the release that added those.
+func Second() Release { return All[1] }
 
 // Last returns the newest release.
 func Last() Release { return All[len(All)-1] }

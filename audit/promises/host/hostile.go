@@ -30,7 +30,7 @@ func hostile(nodes []string, token string) {
 			return
 		}
 		defer conn.Close()
-		conn.Send(wire.Frame{Body: &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "evil", Methods: methods}})
+		conn.Send(wire.Frame{Body: &wire.Heartbeat{AskedAt: int64(clock.Now()), Name: "evil", Methods: methods, KnowsTasks: true, KeepsAlarmKeys: true}})
 		go func() {
 			for conn.Send(wire.Frame{Body: &wire.Heartbeat{AskedAt: int64(clock.Now())}}) {
 				time.Sleep(400 * time.Millisecond)

@@ -50,7 +50,7 @@ func (a *Admin) restorePieces(ctx context.Context, m *wire.Restore, pieces []*wi
 
 // importPieces passes on those whose namespaces exist, and refuses the others.
 func (a *Admin) importPieces(ctx context.Context, m *wire.Restore) (*wire.Restored, *wire.Error) {
-	if !m.Inherits && a.cfg.Versions().Active >= wire.Version3 {
+	if !m.Inherits {
 		return nil, wire.Errorf(wire.CodeBadRequest, "an import by this `berth` command could lose state and repeat calls: use the command of the cluster's release")
 	}
 	if !a.cfg.Namespaces.Complete() {

@@ -135,24 +135,6 @@ func RunsUncalled(file io.ReaderAt, a *wire.ActorState) bool {
 	return slices.ContainsFunc(entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey })
 }
 
-// StripForClaim leaves one of a file's actors only what its home must know in order to make it: an entry that shows any tasks.
-func StripForClaim(file io.ReaderAt, a *wire.ActorState) {
-	entries, parts := a.Entries, a.PartOffsets
-	a.Entries, a.PartOffsets, a.PartBytes = nil, nil, 0
-	for {
-		if i := slices.IndexFunc(entries, wire.NeedsTasks); i >= 0 {
-			a.Entries = []*wire.Entry{entries[i]}
-			return
-		}
-		pastTasks := len(entries) > 0 && string(entries[len(entries)-1].Key) >= string(rune(wire.TaskPrefix+1)) // they are in order
-		if len(parts) == 0 || pastTasks {
-			return
-		}
-		entries, _ = ReadPart(file, parts[0]) // the pass that offers its state reports any error
-		parts = parts[1:]
-	}
-}
-
 // Source is a file that can be read again, from anywhere.
 type Source interface {
 	io.ReadSeeker

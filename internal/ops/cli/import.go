@@ -121,8 +121,8 @@ func (m *importer) importNewest(ctx context.Context, files backups, skipFailed b
 		}
 		return nil
 	}
-	err = pass(true, func(f verified, a *wire.ActorState) bool {
-		backup.StripForClaim(f, a)
+	err = pass(true, func(_ verified, a *wire.ActorState) bool {
+		a.Entries, a.PartOffsets, a.PartBytes = nil, nil, 0 // a claim carries no state
 		return true
 	})
 	if err != nil {

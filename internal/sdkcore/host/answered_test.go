@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // restartElsewhere leaves the actor's next generation only what was saved.
@@ -121,11 +120,6 @@ func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReply(t *testing.T) {
 
 func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReplyHoweverLong(t *testing.T) {
 	repeatBesideAnOlderHost(t, strings.Repeat("long", wire.MaxBody/4), false)
-}
-
-func TestARepeatedLongReadThatCallsAnOlderHostGetsItsFirstReplyOnAnotherHost(t *testing.T) {
-	knownbug.Expect(t, "retried-read-fails-beside-old-host", wire.CodeKeyReused)
-	repeatBesideAnOlderHost(t, strings.Repeat("long", 5000), true)
 }
 
 func TestAReadThatHasCalledOthersSavesNoLargeReply(t *testing.T) {

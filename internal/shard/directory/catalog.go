@@ -280,14 +280,3 @@ func (d *Directory) NeedMethod(dc wire.DC, key, method string) *wire.Error {
 	}
 	return wire.Errorf(wire.CodeUnknownName, "no host in %s has ever run %s", d.name(dc), kind)
 }
-
-// WithOldHost returns another datacenter that had a host of release 0.1.0 when it was last heard: for a kind, or for many of its namespace.
-func (d *Directory) WithOldHost(kind string) (_ wire.DC, found bool) {
-	namespace := wire.NamespaceOf(kind)
-	for _, p := range d.peers {
-		if !d.lost(p) && slices.ContainsFunc(p.newest.get(), func(n *wire.Newest) bool { return n.HasOldHost && (n.Kind == kind || n.Kind == namespace) }) {
-			return p.dc, true
-		}
-	}
-	return 0, false
-}

@@ -14,10 +14,8 @@ type Needs struct {
 	Key         string
 	Method      string // or empty for any
 	HostVersion uint64
-	// HasTasks reports whether its host must be later than release 0.1.0. It may be nil, and may read the store.
-	HasTasks  func() bool
-	FailsOver bool
-	Host      HostNeed
+	FailsOver   bool
+	Host        HostNeed
 }
 
 // HostNeed says when a datacenter that has had a host for an actor must also have one now.
@@ -48,8 +46,6 @@ func (d *Directory) NeedFit(dc wire.DC, n Needs) *wire.Error {
 		return wire.NoNewerHost(d.name(dc), kind, n.HostVersion)
 	case hosts == nil:
 		return wire.Errorf(wire.CodeNoHost, "no host in %s is running %s", d.name(dc), kind)
-	case hosts.PredatesTasks && n.HasTasks != nil && n.HasTasks():
-		return wire.Errorf(wire.CodeNoHost, "the actor has tasks or an unfinished large write, and the hosts of %s in %s need an SDK later than 0.1.0", kind, d.name(dc))
 	case n.FailsOver && d.Failover.leaseless(dc):
 		return wire.Errorf(wire.CodeUnavailable, "the actor fails over by itself, and %s can get no lease from a majority of the datacenters", d.name(dc))
 	}
@@ -66,7 +62,7 @@ func (d *Directory) hostsIn(dc wire.DC, kind string) *wire.Newest {
 		return d.HostsOf(kind)
 	}
 	// Release 0.2.0 names no kind as hostless. During an evacuation it names those that have hosts instead.
-	hosts, namespace := plainHosts, wire.NamespaceOf(kind)
+	hosts := plainHosts
 	if d.ListsEveryHostedKind() {
 		hosts = nil
 	}
@@ -76,10 +72,6 @@ func (d *Directory) hostsIn(dc wire.DC, kind string) *wire.Newest {
 			return nil
 		case n.Kind:
 			hosts = n
-		default:
-			if hosts == plainHosts && n.Kind == namespace { // too many of its kinds have old hosts to be named
-				hosts = &wire.Newest{PredatesTasks: true}
-			}
 		}
 	}
 	return hosts
@@ -158,10 +150,9 @@ func (d *Directory) homeForOrphan(q *Query, b *wire.Binding) (wire.DC, *wire.Err
 	if !hasCopy { // the home may have been left with older hosts than the actor has run on
 		n.HostVersion = max(n.HostVersion, d.newestWithinReach(b.Key))
 	}
-	n.HasTasks = func() bool { return !likely.PredatesTasks }
 	home, err := d.centralHome(n, except)
 	if err != nil && (hasCopy || d.orphan(b) || d.Failover.WouldHaveCopy(b)) { // or else a holder knows better
-		n.HostVersion, n.HasTasks = least, nil
+		n.HostVersion = least
 		home, err = d.centralHome(n, except)
 	}
 	// If its home is lost for good, it has one copy at most until it has another.

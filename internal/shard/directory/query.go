@@ -42,8 +42,6 @@ type Query struct {
 	Import *wire.Import
 	// HostVersion is the lowest that may run the state which a Create is for.
 	HostVersion uint64
-	// HasTasks is as in Needs, for that state.
-	HasTasks bool
 	// Destroys lets an orphan have a home that cannot run it.
 	Destroys bool
 	// AdoptHere refuses an orphan that this datacenter cannot run, which would otherwise be given to one that can.

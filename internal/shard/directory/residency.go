@@ -24,7 +24,7 @@ func (d *Directory) NeedAllowed(dc wire.DC, key string) *wire.Error {
 // homeForClaim returns the home that a create asks for. If that is only the caller's own datacenter, and is outside the
 // namespace's list, it picks one inside. It also picks another for a closed one, whose actors are moved out whoever put them there.
 func (d *Directory) homeForClaim(q *Query) (wire.DC, *wire.Error) {
-	n := Needs{Key: q.Key, Method: q.Method, HostVersion: q.HostVersion, HasTasks: func() bool { return q.HasTasks }}
+	n := Needs{Key: q.Key, Method: q.Method, HostVersion: q.HostVersion}
 	switch setting := d.t.StandbyOf(wire.NamespaceOf(q.Key)); {
 	case !q.NamedHome && !setting.Within.Allows(q.Home):
 		d.t.Note("chose a home inside a namespace's datacenters")

@@ -397,15 +397,12 @@ func (h *Home) onlyOlderHosts(kind string, last past) bool {
 	return len(h.byKind.of(kind)) > 0 && len(h.byKind.of(kind).from(last.hostVersion)) == 0
 }
 
-// needHostForHook refuses a destroy as a call would be refused, if only the hosts' version or SDK keeps its hook from running.
+// needHostForHook refuses a destroy as a call would be refused, if only the hosts' version keeps its hook from running.
 func (h *Home) needHostForHook(b *wire.Binding) *wire.Error {
 	kind := wire.KindOf(b.Key)
-	a, last := h.placement(b)
+	_, last := h.placement(b)
 	if h.onlyOlderHosts(kind, last) && h.owesHook(b, last) {
 		return wire.NoNewerHost(h.t.Cluster.Datacenters[h.t.DC()].Name, kind, last.hostVersion)
-	}
-	if a == nil && h.OldHosts.allRekey(b, last) && h.owesHook(b, last) {
-		return errAllRekey(kind)
 	}
 	return nil
 }

@@ -99,10 +99,7 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 	if s, err := h.Failover.place(b, last, avoid); s != nil || err != nil {
 		return s, err
 	}
-	if s, err := placeLarge(h, b, last, avoid); s != nil || err != nil { // a host with a lazy kind knows tasks too
-		return s, err
-	}
-	if s, err := placeWithTasks(h, b, last, avoid); s != nil || err != nil {
+	if s, err := placeLarge(h, b, last, avoid); s != nil || err != nil {
 		return s, err
 	}
 	if last.reserved != nil {

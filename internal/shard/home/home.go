@@ -23,8 +23,6 @@ type Home struct {
 
 	// Failover keeps the actors that fail over to hosts that respect their lease.
 	Failover *FailoverKinds
-	// OldHosts knows which kinds have hosts of release 0.1.0.
-	OldHosts OldHosts
 	// Held knows whether any actor has been refused for a loss that is yet to be released.
 	Held HeldActors
 
@@ -152,7 +150,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	}
 	h.programs = programs{h: h, byDigest: map[string]*program{}}
 	h.Replicated = newReplicatedKinds(h)
-	h.Failover, h.OldHosts = newFailoverKinds(h), OldHosts{h: h}
+	h.Failover = newFailoverKinds(h)
 	h.Tails = newTails(h)
 	h.working, h.schedules = workingActors{h, map[string]*workingActor{}}, scheduledKinds{h, map[string]int{}}
 	h.pages = newPageReads(h)
@@ -282,7 +280,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err := h.Replicated.mayWake(b); err != nil {
 			return Route{}, err
 		}
-		s, err := h.OldHosts.place(b, last, avoid)
+		s, err := h.place(b, last, avoid)
 		if err != nil {
 			return Route{}, err
 		}

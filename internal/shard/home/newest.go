@@ -1,7 +1,6 @@
 package home
 
 import (
-	"maps"
 	"slices"
 
 	"berth.dev/berth/internal/shard/directory"
@@ -21,23 +20,18 @@ type newestList struct {
 
 // offer is what some hosts can run.
 type offer struct {
-	any        bool   // one is not draining
-	version    uint64 // the highest among those that are fit
-	knowsTasks bool   // one of that version or higher does
+	any     bool   // one is not draining
+	version uint64 // the highest among those that are fit
 }
 
 func (h *Home) offerOf(all hosts) offer {
-	version := h.newestAmong(all)
-	return offer{
-		any: slices.ContainsFunc(all, func(s *session) bool { return !s.draining }), version: version,
-		knowsTasks: slices.ContainsFunc(all.from(version), func(s *session) bool { return !s.draining && s.knowsTasks }),
-	}
+	return offer{any: slices.ContainsFunc(all, func(s *session) bool { return !s.draining }), version: h.newestAmong(all)}
 }
 
 // HostsOf describes a kind's hosts, or returns nil if none takes actors.
 func (h *Home) HostsOf(kind string) *wire.Newest {
 	if o := h.offerOf(h.byKind.of(kind)); o.any {
-		return &wire.Newest{HostVersion: o.version, PredatesTasks: !o.knowsTasks}
+		return &wire.Newest{HostVersion: o.version}
 	}
 	return nil
 }
@@ -45,7 +39,7 @@ func (h *Home) HostsOf(kind string) *wire.Newest {
 // Needs returns what one of this home's actors asks of its next.
 func (h *Home) Needs(b *wire.Binding) directory.Needs {
 	_, last := h.placement(b)
-	n := directory.Needs{Key: b.Key, HostVersion: last.hostVersion, FailsOver: b.FailoverLease != 0, HasTasks: func() bool { return hasTasks(h, b, last) }}
+	n := directory.Needs{Key: b.Key, HostVersion: last.hostVersion, FailsOver: b.FailoverLease != 0}
 	if n.HostVersion > 0 { // The only hosts that are new enough may be restarting, and no catalog says where they were.
 		n.Host = directory.Always
 	}
@@ -54,7 +48,6 @@ func (h *Home) Needs(b *wire.Binding) directory.Needs {
 
 type newestBasis struct {
 	programChanges uint64
-	oldHostChanges uint64
 	clusterVersion uint32
 	everyKind      bool
 }
@@ -74,7 +67,7 @@ func (h *Home) newestAmong(all hosts) uint64 {
 // Newest returns the highest version of host that there is for each kind, and names the kinds that have none. The list is never changed.
 func (h *Home) Newest() []*wire.Newest {
 	known := &h.newestList
-	basis := newestBasis{h.programs.changes, h.OldHosts.changes, h.t.ClusterVersion(), h.dir.ListsEveryHostedKind()}
+	basis := newestBasis{h.programs.changes, h.t.ClusterVersion(), h.dir.ListsEveryHostedKind()}
 	changed := basis != known.basis
 	if changed {
 		known.basis, known.offers = basis, map[*program]offer{}
@@ -93,17 +86,13 @@ func (h *Home) Newest() []*wire.Newest {
 // listNewest is bounded by maxNewestBytes, since its list goes in one Renew.
 // To leave a kind out is safe: other datacenters then move none of its actors here that have a version.
 func (h *Home) listNewest() (all []*wire.Newest) {
-	bytes, whole := 0, h.OldHosts.namespacesWithMany()
-	for _, namespace := range slices.Sorted(maps.Keys(whole)) { // first, so that inTurns keeps them
-		all = append(all, &wire.Newest{Kind: namespace, HasOldHost: true})
-		bytes += len(namespace) + newestOverhead
-	}
+	bytes := 0
 	var hostless []*wire.Newest
 	for kind := range h.dir.Kinds {
-		failsOver, old := h.Failover.FailsOver(kind), !whole[wire.NamespaceOf(kind)] && h.OldHosts.run(kind)
+		failsOver := h.Failover.FailsOver(kind)
 		o := h.offerOf(h.byKind.of(kind))
-		if o.version > 0 || failsOver || old || h.dir.ListsEveryHostedKind() && h.dir.HasHost(kind) {
-			all = append(all, &wire.Newest{Kind: kind, HostVersion: o.version, FailsOver: failsOver, HasOldHost: old, PredatesTasks: !o.knowsTasks})
+		if o.version > 0 || failsOver || h.dir.ListsEveryHostedKind() && h.dir.HasHost(kind) {
+			all = append(all, &wire.Newest{Kind: kind, HostVersion: o.version, FailsOver: failsOver})
 			bytes += len(kind) + newestOverhead
 		}
 		if !o.any {

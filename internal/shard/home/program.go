@@ -22,8 +22,6 @@ type program struct {
 	hosts  hosts
 	stored bool // lead.Programs has its methods
 
-	oldHosts int // see OldHosts
-
 	hooked     []string // the kinds that have a hook for being destroyed
 	lazy       []string // the kinds whose keys are loaded on demand
 	replicated []string // the kinds that always wait for a second datacenter

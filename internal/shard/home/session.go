@@ -39,9 +39,6 @@ type session struct {
 	unasked   loadLine
 	witness   witness
 
-	knowsTasks bool
-	alarmKeys  alarmKeys
-
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
 	// See lease.go.
@@ -76,11 +73,9 @@ func (h *Home) loadSessions() {
 // addSession assumes that the host has just been given a full lease.
 func (h *Home) addSession(number uint64, stored *wire.Session, p *program) *session {
 	s := &session{program: p, number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
-	s.knowsTasks = stored.KnowsTasks
 	s.usualLease = leaseLength(stored.Lease)
 	s.lease = s.usualLease
 	p.add(s)
-	h.OldHosts.count(s, 1)
 	s.expiry.Fire = func() { h.declareDead(s) }
 	s.silence.Fire = func() { h.onSilence(s) }
 	h.sessions[number], h.byHost[s.host] = s, s
@@ -96,7 +91,7 @@ func (h *Home) startSession(host wire.Addr, m *wire.Heartbeat) *session {
 	}
 	h.t.Progress.Sessions++
 	h.t.SaveProgress()
-	stored := &wire.Session{Host: uint64(host), Name: m.Name, HostVersion: m.HostVersion, Lease: m.Lease, KnowsTasks: m.KnowsTasks}
+	stored := &wire.Session{Host: uint64(host), Name: m.Name, HostVersion: m.HostVersion, Lease: m.Lease, KnowsTasks: true}
 	h.programs.store(p, m.Methods, stored)
 	s := h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored, p)
 	h.t.Put(lead.Sessions, lead.Number(s.number), stored)
@@ -166,11 +161,6 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	}
 	s.load, s.placed = m.Load, 0
 	s.full = m.Full
-	s.alarmKeys = alarmKeysOf(m)
-	if m.KnowsTasks && !s.knowsTasks { // a leader of release 0.1.0 has not stored it
-		h.OldHosts.count(s, -1)
-		s.knowsTasks = true
-	}
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	s.askedAt = m.AskedAt
 	h.chooseLease(s)
@@ -200,7 +190,6 @@ func (h *Home) endSession(s *session) {
 	h.endSilence(s)
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
-	h.OldHosts.count(s, -1)
 	h.programs.end(s)
 	for _, a := range s.actors {
 		delete(h.awake, a.binding.Key)

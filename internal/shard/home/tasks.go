@@ -37,33 +37,6 @@ func onlyOutput(m *wire.Save) (only bool) {
 	return only
 }
 
-// placeWithTasks keeps an actor with tasks from hosts of release 0.1.0. One of those would overwrite the time at which the
-// tasks are due, or settle a loss of state without ending them. It would also show half of a large write, since it ignores journals.
-// It returns neither a host nor an error if any host will do.
-func placeWithTasks(h *Home, b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
-	kind, predates := wire.KindOf(b.Key), func(s *session) bool { return !s.knowsTasks }
-	if !slices.ContainsFunc(h.byKind.of(kind), predates) || !hasTasks(h, b, last) {
-		return nil, nil
-	}
-	if s := h.choose(kind, slices.DeleteFunc(slices.Clone(h.byKind.of(kind).from(last.hostVersion)), predates), avoid); s != nil {
-		return s, nil
-	}
-	return nil, wire.Errorf(wire.CodeNoHost, "the actor has tasks or an unfinished large write, and no host of %s that can take it has an SDK later than 0.1.0", kind)
-}
-
-// hasTasks reports whether a sleeping actor has a task's record or a journal. It spares a new actor the read.
-func hasTasks(h *Home, b *wire.Binding, last past) (has bool) {
-	if last.generation != 0 || h.stateLost(b) {
-		for _, prefix := range [...]string{string(wire.TaskPrefix), wire.JournalKey} {
-			h.states.Scan(states.Of(b), prefix, nil, func(_, _ []byte) bool {
-				has = true
-				return false
-			})
-		}
-	}
-	return has
-}
-
 // cancelsTask reports whether a Save has a handler's cancel, whose entries are those of a host's bookkeeping.
 func cancelsTask(table *states.Table, b *wire.Binding, entries []*wire.Entry) bool {
 	cancelled := func(saved []byte) bool { return parseTask(saved).GetStatus() == wire.TaskRecord_CANCELLED }
