@@ -10,11 +10,15 @@ RACE = $(if $(filter 1 darwin,$(shell go env CGO_ENABLED GOOS)),-race,$(warning 
 E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$(RACE))
 # The deterministic tests of a few packages can each fill every core, and would starve those that run real processes beside them.
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
+FEW := $(if $(SMALL),,-p $(shell echo $$(($(CORES) / 8 + 1))))
+# Tests that have clocks yield to e2e's clusters. Work that does not mind waiting yields to both.
+YIELD := nice -n 10
+IDLE := nice -n 19
 # This only ends a package that hangs. Each test has limits of its own.
 TEST := go test -timeout $(if $(SMALL),80m,50m)
 
 .PHONY: build release browser nginx promtool sqlite3 typescript tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
-.PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript
+.PHONY: check check-units check-e2e check-sim check-mutants test build-e2e test-units test-allocations test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
 	go build -buildvcs=auto -o bin/berth ./cmd/berth
@@ -32,15 +36,12 @@ release: sdk/typescript/node_modules/.package-lock.json
 	done
 	npm pack --loglevel=warn --pack-destination bin/release ./sdk/typescript
 
-TOGETHER := --no-print-directory $(if $(SMALL),,-j3)
-# stage makes some targets side by side, and prints how long that took.
-stage = @began=$$(date +%s); $(MAKE) $(TOGETHER) $(1); status=$$?; echo "Stage $(1): $$(($$(date +%s) - began)) s"; exit $$status
+# Each quoted list is a lane, and lanes run side by side.
+STAGES = MAKE='$(MAKE)' SERIAL=$(SMALL) tools/stages.sh
 
 # What a branch runs before it is merged. It leaves out the race detector, most of e2e, and the running of the mutants.
 check:
-	$(call stage,check-generated)
-	$(call stage,lint test-typescript check-units)
-	$(call stage,check-e2e check-sim)
+	@$(STAGES) typescript then check-e2e 'test-typescript check-units' 'check-generated lint check-mutants' check-sim
 
 check-units:
 	$(TEST) -short $(SHARE) $(SLOWEST) $(UNITS)
@@ -49,39 +50,47 @@ check-e2e: typescript
 	$(TEST) ./test/e2e -run '^TestConformance(AfterALossWithNoCopy)?$$'
 
 check-sim:
-	nice -n 19 $(TEST) ./test/sim -run '^(TestMixedFeatures|TestSeedsThatOnceFailed|TestASeedReplaysExactly)$$'
+	$(IDLE) $(TEST) ./test/sim -run '^(TestMixedFeatures|TestSeedsThatOnceFailed|TestASeedReplaysExactly)$$'
 
-# The clusters of e2e spend most of their time waiting, but must get a core at once when they want one.
-# So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
+check-mutants:
+	$(IDLE) $(TEST) -tags mutants ./test/mutants -run '^TestMutantsCompile$$'
+
+# The clusters of e2e take longest, and leave two thirds of the cores idle. So they start as soon as they can, and all else runs beside them.
+# They must get a core at once when they want one, so the other lanes have a lower priority, and the unit tests run few packages at once.
 test:
-	$(call stage,check-generated check-journal)
-	$(call stage,lint browser nginx promtool sqlite3 test-typescript tldraw)
-	$(call stage,test-units test-pure)
-	$(call stage,test-e2e test-sim)
-	$(call stage,test-mutants)
+	@$(STAGES) 'typescript tldraw' browser 'nginx promtool sqlite3' build-e2e \
+		then test-e2e 'test-typescript test-units test-allocations' 'check-generated check-journal lint test-pure test-sim test-mutants'
 
 # Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
 SLOWEST := ./internal/store ./audit
 UNITS = $$(go list ./... | grep -v -e /test/sim$$ -e /test/e2e$$)
 
-# Under the race detector pools drop what they are given, so allocations are counted without it.
 test-units:
-	$(TEST) $(RACE) $(SHARE) $(SLOWEST) $$(echo "$(UNITS)" | grep -v /internal/shard)
-	$(TEST) -run Allocat $$(grep -rl --include='*_test.go' AllocsPerRun ./actor ./client ./internal | xargs -n1 dirname | sort -u)
+	$(YIELD) $(TEST) $(RACE) $(FEW) $(SHARE) $(SLOWEST) $$(echo "$(UNITS)" | grep -v /internal/shard)
+
+# Under the race detector pools drop what they are given, so allocations are counted without it.
+test-allocations:
+	$(YIELD) $(TEST) $(FEW) -run Allocat $$(grep -rl --include='*_test.go' AllocsPerRun ./actor ./client ./internal | xargs -n1 dirname | sort -u)
 
 # These start no goroutine, as test/layers checks, so the race detector would only slow them.
 test-pure:
-	nice -n 19 $(TEST) $(SHARE) ./internal/shard/...
+	$(IDLE) $(TEST) $(SHARE) ./internal/shard/...
 
 test-mutants:
-	$(TEST) -tags mutants ./test/mutants
+	$(IDLE) $(TEST) $(SHARE) -tags mutants ./test/mutants -run '^TestMutantsAreCaught$$'
 
+# This only fills Go's cache, while the other programs that e2e needs are installed.
+build-e2e:
+	go build ./cmd/berth ./test/e2e/probe & go test -c -o /dev/null $(E2E_RACE) ./test/e2e && go build $(E2E_RACE) ./cmd/berth ./test/e2e/probe && wait $$!
+
+# CLUSTERS=8 would about halve e2e's time on 32 cores. It is not the default until three whole runs have passed so (journal/ci-in-lanes.md).
 test-e2e:
-	$(TEST) $(E2E_RACE) ./test/e2e
+	@mkdir -p bin/stages
+	$(TEST) $(E2E_RACE) ./test/e2e $(CLUSTERS:%=-clusters %) -times $(CURDIR)/bin/stages/clusters.txt
 
 # The simulator runs each seed on one goroutine, so the race detector would only slow it tenfold.
 test-sim:
-	nice -n 19 $(TEST) ./test/sim
+	$(IDLE) $(TEST) ./test/sim
 
 # Building is also the check of its types. The tests in test/e2e/ run what this builds.
 typescript: sdk/typescript/node_modules/.package-lock.json
@@ -89,7 +98,7 @@ typescript: sdk/typescript/node_modules/.package-lock.json
 
 test-typescript: typescript
 	npm --prefix sdk/typescript run lint
-	npm --prefix sdk/typescript test
+	$(YIELD) npm --prefix sdk/typescript test
 	sdk/typescript/node_modules/.bin/biome ci --config-path sdk/typescript examples/agent/*.ts examples/yjs/*.ts test/tldraw/*.ts
 
 tldraw: typescript test/tldraw/node_modules
@@ -127,13 +136,13 @@ test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 SIMULATORS := test/sim internal/store internal/shard/consensus internal/shard internal/ops/check
 SOAK := go test -count=1 -timeout=0 -p 2
 soak: browser nginx promtool sqlite3 tldraw
-	$(MAKE) $(TOGETHER) --keep-going soak-processes soak-simulators
+	@$(STAGES) soak-processes soak-simulators
 
 soak-processes:
 	BERTH_SOAK=1 $(SOAK) $$(go list ./... | grep -v $(SIMULATORS:%=-e /%$$))
 
 soak-simulators:
-	BERTH_SOAK=1 nice -n 19 $(SOAK) $(SHARE) $(SIMULATORS:%=./%)
+	BERTH_SOAK=1 $(IDLE) $(SOAK) $(SHARE) $(SIMULATORS:%=./%)
 
 # Go fuzzes one target at a time. Those that run whole clusters get a twentieth of the inputs.
 FUZZ_INPUTS ?= 600000
@@ -148,8 +157,8 @@ fuzz: typescript
 # golangci-lint also runs gofmt and go vet.
 lint: bin/golangci-lint test/e2e/browser/node_modules
 	cd console && ../test/e2e/browser/node_modules/.bin/biome ci . ../test/e2e/browser/*.js ../examples/whiteboard/web
-	bin/golangci-lint run
-	GOOS=darwin go vet ./cmd/berth
+	$(IDLE) bin/golangci-lint run
+	GOOS=darwin $(IDLE) go vet ./cmd/berth
 
 generate: $(GENERATORS)
 	rm -f internal/wire/*.pb.go
@@ -162,19 +171,19 @@ journal:
 check-journal:
 	go run ./test/journal -check
 
-# Generates afresh beside a copy of what is checked in, so that a left-over file shows too.
+# Generates afresh beside a copy of what is checked in, so that a left-over file shows too. Go passes over a folder whose name has a dot first.
 check-generated: $(GENERATORS)
-	@rm -rf bin/generated && mkdir -p bin/generated/old
-	@cp internal/wire/*.pb.go bin/generated/old
-	bin/buf generate --output bin/generated/new
-	@diff -rq bin/generated/old bin/generated/new/internal/wire; status=$$?; rm -rf bin/generated; \
+	@rm -rf bin/.generated && mkdir -p bin/.generated/old
+	@cp internal/wire/*.pb.go bin/.generated/old
+	bin/buf generate --output bin/.generated/new
+	@diff -rq bin/.generated/old bin/.generated/new/internal/wire; status=$$?; rm -rf bin/.generated; \
 		[ $$status = 0 ] || { echo "The generated code is out of date: run 'make generate'." >&2; exit 1; }
 
 $(GENERATORS): tools/go.mod tools/go.sum
-	go -C tools build -o ../bin/ tool
+	$(IDLE) go -C tools build -o ../bin/ tool
 	@touch $(GENERATORS)
 
 # In a module of its own, so that its hundreds of dependencies do not move the generators'.
 bin/golangci-lint: tools/lint/go.mod tools/lint/go.sum
-	go -C tools/lint build -o ../../bin/ tool
+	$(IDLE) go -C tools/lint build -o ../../bin/ tool
 	@touch $@

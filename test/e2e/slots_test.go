@@ -3,11 +3,14 @@ package e2e
 import (
 	"cmp"
 	"flag"
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -30,8 +33,10 @@ func coresFor(o dev.Options) int64 {
 var (
 	firstPort = flag.Int("port", 0, "the first of 500 ports for each cluster that runs at once; by default, any that are free")
 	clusters  = flag.Int("clusters", max(1, runtime.NumCPU()/coresPerCluster), "how many clusters run at once; two small ones count as one")
+	timesPath = flag.String("times", "", "a file to which each cluster adds when it began, how long it took, its cores and its test")
 
-	freeCores *semaphore.Weighted
+	suiteBegan = time.Now()
+	freeCores  *semaphore.Weighted
 	// slots has the number of each free range of ports after firstPort.
 	slots chan int
 
@@ -86,11 +91,28 @@ func takePorts(t *testing.T, cores int64) (first int) {
 	if err := freeCores.Acquire(t.Context(), cores); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { freeCores.Release(cores) })
+	began := time.Now()
+	t.Cleanup(func() {
+		freeCores.Release(cores)
+		recordTime(t, began, cores)
+	})
 	if *firstPort == 0 {
 		return ports.Take(t)
 	}
 	slot := <-slots
 	t.Cleanup(func() { slots <- slot })
 	return *firstPort + ports.Size*slot
+}
+
+// recordTime notes how long a test held its cores. The time that `go test` reports includes its wait for them.
+func recordTime(t *testing.T, began time.Time, cores int64) {
+	if *timesPath == "" {
+		return
+	}
+	file, err := os.OpenFile(*timesPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	fmt.Fprintf(file, "%.1f %.1f %d %s\n", began.Sub(suiteBegan).Seconds(), time.Since(began).Seconds(), cores, t.Name())
 }

@@ -1,0 +1,36 @@
+# Everything else runs behind `e2e`
+<!-- topic: Knowing that it is right -->
+
+**The problem.** `make test` took 32 minutes on 32 cores, and left 30 GB. Its five stages ran in turn, and took 7, 54, 289, 1,106 and about 460 s. It stopped at the first that failed, so each further failure cost another run.
+
+**Where the time went.** The longest stage is `e2e`, whose clusters mostly wait: [they use about 9 cores](tests-side-by-side.md). That leaves some 25,000 core-seconds idle, and all the rest needs under 10,000.
+
+| Stage | Processor time, s |
+|---|---|
+| Building for `e2e`, with and without the race detector | 800 |
+| Unit tests under the race detector, without the audit, `ops/dev` and `ops/bench` | 2,363, nearly all of the wall time being `store`'s |
+| Lint | 785 |
+| `shard` | 329 |
+| TypeScript's tests | 145 |
+| Mutants, [built once](one-build-for-mutants.md) | About 2,060 |
+| `sim`, as recorded earlier | About 2,500 |
+
+Those are single runs from a cold cache, at the lowest priority on a machine with a load of 80 to 180, so their wall times say nothing. No test failed for want of a core.
+With everything but `e2e`, `sim` and the linking of the mutants, Go's cache held 3.2 GB and the checkout 0.6. `make check`'s unit tests take 809 s of processor time, and its seeds 301.
+
+**The design.** One short group installs and builds what `e2e` needs. Then three lanes run side by side: `e2e`; the tests that have clocks, at a niceness of 10 and five packages at once; and those that have none, with the mutants, at 19.
+So the whole should take about a minute more than `e2e`. Each stage runs whatever has failed, and the run ends with a table.
+
+| Option | Verdict |
+|---|---|
+| Two stages: lint, units and mutants, and then `e2e` and `sim` | Simpler for the clusters, but it adds five minutes to `e2e`'s 18. |
+| The unit tests beside `e2e` at the same priority, 32 packages at once | Over a hundred runnable threads would take a cluster's cores. |
+| Mutants beside `e2e` | Once turned down, since their builds wrote 25 GB to the disk on which nodes sync. They no longer do. |
+| Clusters' folders in memory | Left to `GOTMPDIR`. A sync would take no time, which makes the fault tests easier. |
+| Eight clusters at once | `make test CLUSTERS=8`. It should about halve the run, and is the only way to 15 minutes. It is not the default, since nobody has yet seen three clean runs of it on 32 idle cores. |
+
+**Two traps.** A shell starts a command after `&` with SIGINT ignored, and every process of every test would inherit that. So `xargs` starts the lanes.
+And the check of generated code wrote Go files under `bin/`, which `go list ./...` in another lane would have taken for a package.
+
+**What was looked for, and not found.** A dry run of `e2e`, in which each test ended as it got its cores, showed no test that holds up the others by not being parallel. It has 149 clusters, which live for 35 s on average.
+`bin/stages/clusters.txt` now has each one's time, since the time that `go test` gives includes the wait for cores.
