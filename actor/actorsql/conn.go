@@ -34,6 +34,8 @@ type conn struct {
 	handle handle
 	heap   int // an index of heaps
 
+	suspects suspects
+
 	guarded bool   // the program's SQL is running
 	refused string // why that was stopped
 	dropped bool   // it has come to a statement that drops a table
@@ -53,6 +55,7 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 			err = sqlite3.INTERRUPT
 		}
 		err = cmp.Or(f.err, err)
+		err = c.suspects.explain(err)
 	}()
 	c.handle.file, c.wrote, c.refused = f, false, ""
 	opens := c.sqlite == nil
@@ -63,9 +66,9 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 	}
 	c.sqlite.SetInterrupt(ctx)
 	defer c.memory.haltWith(ctx)()
-	if opens && f.stamp.fromOtherBuild() {
-		if err := c.rebuildIndexes(); err != nil {
-			return result, fmt.Errorf("rebuilding an index that another build of SQLite has filled: %w", err)
+	if opens {
+		if c.wrote, err = c.suspects.open(c.sqlite, f.stamp); err != nil {
+			return result, err
 		}
 	}
 	if err := c.migrate(f, migrations); err != nil {
@@ -73,7 +76,12 @@ func (c *conn) run(ctx context.Context, f *file, migrations []string, sql string
 	}
 	f.migratedPages, f.adds = f.grownPages(), false
 	c.sqlite.SetLastInsertRowID(f.lastRowID)
-	return c.transact(sql, args)
+	if result, err = c.transact(sql, args); err != nil {
+		return result, err
+	}
+	tidied, err := c.suspects.tidy()
+	c.wrote = c.wrote || tidied
+	return result, err
 }
 
 func (c *conn) open() (err error) {
@@ -99,6 +107,7 @@ func (c *conn) open() (err error) {
 
 func (c *conn) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
 	c.dropped = c.dropped || action == sqlite3.AUTH_DROP_TABLE || action == sqlite3.AUTH_DROP_VTABLE
+	c.suspects.observe(action, first)
 	why := refusal(action, first, second, schema)
 	if action == sqlite3.AUTH_PRAGMA && c.forgetsViolations(first, second) {
 		why = "FOREIGN KEY constraint failed: defer_foreign_keys must stay on while one is broken"
@@ -141,7 +150,7 @@ func (c *conn) begin(sql string, args []any) (Result, error) {
 		return Result{}, err
 	}
 	c.guarded = true
-	result, err := runScript(c.sqlite, sql, args, &c.handle.adds)
+	result, err := runScript(c.sqlite, sql, args, &c.handle.adds, c.suspects.clear)
 	c.guarded = false
 	if err != nil && c.refused != "" {
 		return result, errors.New(c.refused)

@@ -1,8 +1,6 @@
 package actorsql
 
 import (
-	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -88,40 +86,6 @@ func TestAValueFillsAFieldExactlyOrIsRefused(t *testing.T) {
 			}
 			if to.Kind() == reflect.Slice && to.Type().Elem().Kind() != reflect.Uint8 || !reflect.DeepEqual(to.Convert(reflect.TypeOf(value)).Interface(), value) {
 				t.Errorf("%#v reads as %#v", value, to)
-			}
-		}
-	}
-}
-
-func TestAnIndexIsRebuiltIfAnotherBuildMayHaveRoundedIt(t *testing.T) {
-	wantRebuilt(t, map[string]bool{"pow(v, 2)": true, "v * v": false})
-}
-
-// Only TypeScript's build matches a blob with a pattern.
-func TestAnIndexIsRebuiltIfAnotherBuildMayHaveMatchedOtherRows(t *testing.T) {
-	knownbug.Expect(t, "like-index-misses-blobs", "from another build: true: <nil>")
-	wantRebuilt(t, map[string]bool{"2.25 * (v like '1%')": true})
-}
-
-func wantRebuilt(t *testing.T, expressions map[string]bool) {
-	for expression, rebuilt := range expressions {
-		keys, run := newFailingKeys(t)
-		if err := run(100, "alter table t add g as ("+expression+`); create index "i""" on t(g); insert into t values (1.5)`); err != nil {
-			t.Fatal(err)
-		}
-		exact := binary.BigEndian.AppendUint64(nil, math.Float64bits(2.25))
-		var indexKey string
-		for key, page := range keys.values {
-			if at := bytes.Index(page, exact); at >= 0 {
-				indexKey, page[at+7] = key, 1
-			}
-		}
-		for _, other := range []bool{false, true} {
-			if other {
-				keys.values[headerKey][3] = 'w'
-			}
-			if err := run(100, "select 1"); err != nil || bytes.Contains(keys.values[indexKey], exact) != (rebuilt && other) {
-				t.Errorf("an index on %s, from another build: %t: %v", expression, other, err)
 			}
 		}
 	}

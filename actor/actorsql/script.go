@@ -29,7 +29,8 @@ func startingWith(words string) *regexp.Regexp {
 }
 
 // runScript runs each statement to its end. It sets adds if one does more than read and delete.
-func runScript(db *sqlite3.Conn, sql string, args []any, adds *bool) (result Result, _ error) {
+// It calls prepared, unless that is nil, just before it runs each.
+func runScript(db *sqlite3.Conn, sql string, args []any, adds *bool, prepared func() error) (result Result, _ error) {
 	given := len(args)
 	result.Rows = [][]any{}
 	for sql != "" {
@@ -44,8 +45,13 @@ func runScript(db *sqlite3.Conn, sql string, args []any, adds *bool) (result Res
 		*adds = *adds || !stmt.ReadOnly() && !deletes.MatchString(text)
 		count, counts := stmt.BindCount(), !stmt.ReadOnly() && changesRows.MatchString(text)
 		if count > len(args) {
+			err = fmt.Errorf("the SQL has more parameters than its %d arguments", given)
+		} else if prepared != nil {
+			err = prepared()
+		}
+		if err != nil {
 			_ = stmt.Close() // it has not run
-			return result, fmt.Errorf("the SQL has more parameters than its %d arguments", given)
+			return result, err
 		}
 		if result.Columns, result.Rows, err = runStatement(stmt, args[:count]); err != nil {
 			return result, err

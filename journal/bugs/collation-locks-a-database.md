@@ -6,6 +6,6 @@
 
 **Fix.** TypeScript passes over an index that it cannot compile. Its table can be read, and can be written once the index is dropped: [the rest is open](language-change-locks-a-table.md). Go has every function and collation that an index can use in TypeScript.
 
-**What is left.** `EXPLAIN` compiles an unknown function. So an index on both `pow` and a function that only Go has is rebuilt, which fails, and then so does every statement. That follows from [the same failure with `LIKE`](like-index-misses-blobs.md), and has no test.
+**What was left.** `EXPLAIN` compiles an unknown function. So an index on both `pow` and a function that only Go has was rebuilt, which failed, and then so did every statement. Since [the fix for `LIKE`](like-index-misses-blobs.md), that locks only its table.
 
 **Test.** "an index that only Go's build can fill locks no other table, and can be dropped", in `sqlite.test.ts`.

@@ -9,6 +9,6 @@
 **What lost.** A longer header, which earlier hosts refuse. One implementation of those functions for both builds, which would spoil the indexes that either has filled already.
 To rebuild also when the stamp names no build: an upgrade alone would then lock a database whose index is too large for one call. So write once with this release before a change of language, or add a migration with `REINDEX`.
 
-**Tests.** `TestAnIndexIsRebuiltIfAnotherBuildMayHaveRoundedIt`, and its twin in `sqlite.test.ts`.
+**Tests.** `other_build.txt`, which both SDKs run. The rebuild now [waits for a statement that uses the table](like-index-misses-blobs.md).
 
 **Cost.** A stamp has 8 random bytes, and not 12. After a change of build, even a read rewrites such indexes, and fails if they pass a call's limits. Go hosts on different processors count as different builds.

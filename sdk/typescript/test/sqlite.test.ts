@@ -8,6 +8,7 @@ import { type Database, type SqlArgument, type SqlResult, sqlite } from "@berth/
 import { TestCluster } from "@berth/sdk/testing";
 import type { Bytes } from "../src/core/bytes.js";
 import { DATABASE } from "../src/core/cache.js";
+import { readKey } from "../src/core/keys.js";
 import { ActorContext } from "../src/host/context.js";
 import { DatabaseFile } from "../src/sqlite/file.js";
 import { memoryUsed } from "../src/sqlite/library.js";
@@ -511,6 +512,40 @@ test("an index is rebuilt if another build may have rounded it", async () => {
     }
   }
 });
+
+/** Runs a paragraph of other_build.txt. */
+async function changeBuild(story: string, expect: "expect" | "expectAwaited"): Promise<void> {
+  const [s, db] = [subject(), patient()];
+  for (const line of story.split("\n")) {
+    const [sql, want] = line.trim().split(" => ") as [string, string?];
+    if (want) await s[expect](db, sql, want);
+    if (sql !== "another build") continue;
+    await s.handle((c) => {
+      const turn = ActorContext.turnOf(c);
+      const schema = readKey(turn, `${DATABASE}\0\0\0\0` as Bytes) as Bytes;
+      turn.write(`${DATABASE}\0\0\0\0` as Bytes, schema.replaceAll("n/*<", "    ").replaceAll(">*/", "   ") as Bytes);
+      turn.write(DATABASE, `bldx${(readKey(turn, DATABASE) as Bytes).slice(4)}` as Bytes);
+    });
+  }
+}
+
+test("an index is rebuilt if another build may have filled it wrongly", async () => {
+  const text = readFileSync(new URL("../../../../actor/actorsql/testdata/other_build.txt", import.meta.url), "utf8");
+  for (const story of text.split("\n\n")) {
+    await changeBuild(story, "expect");
+    await changeBuild(story, "expectAwaited");
+  }
+});
+
+test("an index that rounds and that only Go's build can fill locks only its table", () =>
+  changeBuild(
+    `create table t(n, v); create index i on t(n/*<pow(v, 2) || soundex(v)>*/); insert into t values (7, 1); create table u(a) => []
+    another build
+    select count(*) from u => [[0]]
+    select * from t => !the table t cannot be used until its index i
+    drop index i; select * from t => [[7,1]]`,
+    "expect",
+  ));
 
 test("an index that only Go's build can fill locks no other table, and can be dropped", async () => {
   for (const [made, stored, error] of [

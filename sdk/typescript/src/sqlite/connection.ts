@@ -1,6 +1,6 @@
 // The twin of actor/actorsql/conn.go.
 
-import { rebuildIndexes } from "./build.js";
+import { Actions, Suspects } from "./build.js";
 import { addExtensions } from "./extensions.js";
 import { refusal } from "./guard.js";
 import { capi, check, loaded, native, OUT, type Pointer, wasm } from "./library.js";
@@ -45,7 +45,9 @@ export interface Work {
 }
 
 /** Set while the program's SQL runs. */
-let guard: { readonly overdue: () => boolean; refused?: string; abandonAt?: number } | undefined;
+let guard:
+  | { readonly overdue: () => boolean; refused?: string; abandonAt?: number; actions: Actions | undefined }
+  | undefined;
 /** The migration that is running has come to a statement that drops a table. */
 let dropped = false;
 
@@ -65,14 +67,21 @@ void loaded.then(() => {
   native.countdown.value = POLL_EVERY;
   authorize = wasm.installFunction("i(pipppp)", (db: Pointer, action: number, ...details: Pointer[]) => {
     dropped ||= action === capi.SQLITE_DROP_TABLE || action === capi.SQLITE_DROP_VTABLE;
-    const why = guard && refusal(db, action, (which) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "");
+    const detail = (which: number) => wasm.cstrToJs(details[which] as Pointer)?.toLowerCase() ?? "";
+    if (guard?.actions) observe(guard.actions, action, detail(0));
+    const why = guard && refusal(db, action, detail);
     if (!guard || !why) return capi.SQLITE_OK;
     guard.refused = why;
     return capi.SQLITE_DENY;
   });
 });
 
-const REBUILDING = "rebuilding an index that another build of SQLite has filled";
+function observe(actions: Actions, action: number, subject: string): void {
+  const uses: number[] = [capi.SQLITE_READ, capi.SQLITE_INSERT, capi.SQLITE_UPDATE, capi.SQLITE_DELETE];
+  if (uses.includes(action)) actions.uses.add(subject);
+  if (action === capi.SQLITE_DROP_TABLE) actions.drops.add(subject);
+  actions.checksAll ||= action === capi.SQLITE_PRAGMA && subject === "integrity_check";
+}
 
 /** Says in an error what was being done, since that is not the statement which the program gave. */
 function naming(what: string, run: () => void): void {
@@ -87,6 +96,7 @@ function naming(what: string, run: () => void): void {
 export class Connection {
   #db: Pointer = 0;
   #wrote = false;
+  readonly #suspects = new Suspects((sql, ...args) => runScript(this.#db, sql, args).rows);
 
   /** Leaves the writes of one `exec` in its file. */
   run(work: Work): { result: SqlResult; wrote: boolean } {
@@ -94,15 +104,13 @@ export class Connection {
       this.#wrote = false;
       if (!this.#db) {
         this.#open(work.file);
-        if (work.file.state.otherBuild) {
-          const read = (sql: string) => this.#runGuarded({ ...work, sql, args: [] });
-          naming(REBUILDING, () => rebuildIndexes(read, (sql) => this.#transact({ ...work, sql, args: [] })));
-        }
+        this.#wrote = this.#suspects.open(work.file.state.otherBuild ?? false);
       }
       if (work.file.state.migrations < work.migrations.length) this.#migrate(work);
       Object.assign(work.file.state, { migratedPages: work.file.state.pages, adds: false });
       native.sqlite3_set_last_insert_rowid(this.#db, work.file.state.lastRowId);
-      return { result: this.#transact(work), wrote: this.#wrote };
+      const result = this.#transact(work);
+      return { result, wrote: this.#suspects.tidy() || this.#wrote };
     });
   }
 
@@ -181,12 +189,20 @@ export class Connection {
   }
 
   #runGuarded({ sql, args, overdue, file: { state } }: Work): SqlResult {
-    guard = { overdue };
+    const suspects = this.#suspects;
+    guard = { overdue, actions: suspects.listed ? new Actions() : undefined };
     try {
       return runScript(this.#db, sql, args, {
         // SQLite counts instructions for each statement, so it would never ask during a script of short ones.
         between() {
           if (overdue()) throw interrupted();
+        },
+        prepared() {
+          if (!guard?.actions) return;
+          const { actions } = guard;
+          guard.actions = undefined;
+          suspects.clear(actions);
+          guard.actions = new Actions();
         },
         adds() {
           state.adds = true;
@@ -194,7 +210,7 @@ export class Connection {
       });
     } catch (error) {
       if (guard.refused) throw new SqlError(guard.refused, "SQLITE_AUTH");
-      throw error instanceof SqlError && error.code === "SQLITE_INTERRUPT" ? interrupted() : error;
+      throw suspects.explain(error instanceof SqlError && error.code === "SQLITE_INTERRUPT" ? interrupted() : error);
     } finally {
       guard = undefined;
     }

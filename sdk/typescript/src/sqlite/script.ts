@@ -24,6 +24,8 @@ const misuse = (message: string) => new SqlError(message, "SQLITE_MISUSE");
 
 interface Watcher {
   between(): void;
+  /** A statement is about to run. */
+  prepared(): void;
   /** A statement does more than read and delete. */
   adds(): void;
 }
@@ -48,6 +50,7 @@ export function runScript(db: Pointer, sql: string, args: readonly SqlArgument[]
         const count = native.sqlite3_bind_parameter_count(statement);
         if (used + count > args.length) throw misuse(`the SQL has more parameters than its ${args.length} arguments`);
         for (let i = 1; i <= count; i++) check(db, bind(statement, i, args[used++]));
+        watcher?.prepared();
         runStatement(db, statement, result);
         if (CHANGES_ROWS.test(writer)) result.changes += native.sqlite3_changes(db);
       } finally {
