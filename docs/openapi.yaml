@@ -203,6 +203,7 @@ paths:
             Berth-Home: {$ref: "#/components/headers/Berth-Home"}
             Berth-Host: {$ref: "#/components/headers/Berth-Host"}
             Berth-Node-Slow: {$ref: "#/components/headers/Berth-Node-Slow"}
+            Server-Timing: {$ref: "#/components/headers/Server-Timing"}
             Berth-Unsaved: {description: "With `Berth-Attempt: first`, if the call saved nothing. Disregard this answer if you have sent a repeat meanwhile.", schema: {type: boolean}}
             X-Accel-Buffering: {description: "With server-sent events, so that a proxy passes each on at once.", schema: {type: string, const: "no"}}
           content:
@@ -937,6 +938,11 @@ components:
     Berth-Host:
       description: The name of the process that ran the call. Empty if the actor was destroyed before its saved reply got out.
       schema: {type: string}
+    Server-Timing:
+      description: |
+        Where a call's time went, in milliseconds: `gateway`, `network`, `queue`, `handler`, `save`, and their `total`. See operations/monitoring.md.
+        A call that fails has it too, unless its request or its token is refused before it reaches a gateway.
+      schema: {type: string}
 
   responses:
     Connected:
@@ -1006,6 +1012,7 @@ components:
         Berth-Generation: {$ref: "#/components/headers/Berth-Generation"}
         Berth-Home: {$ref: "#/components/headers/Berth-Home"}
         Berth-Host: {$ref: "#/components/headers/Berth-Host"}
+        Server-Timing: {$ref: "#/components/headers/Server-Timing"}
         Www-Authenticate:
           description: With 401.
           schema: {type: string, enum: [Bearer]}

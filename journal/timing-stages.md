@@ -35,6 +35,12 @@ A call that is not timed pays for a few comparisons, and allocates nothing more.
 | A read in the host | 1,631 to 2,143 | 1,605 to 2,140 | 2 and 2 |
 | A write in the host | 5,629 to 6,548 | 5,922 to 6,394 | 13 and 13 |
 
+## `Server-Timing`
+
+Every call over HTTP is timed, so there the host is not asked. A full `Timing` would have it allocate for each call, and TypeScript's generated codec leaves that message to the slow library.
+The gateway divides the call by what every reply says anyway. That gained one number, `handler_us`, since the first thing that a user wants to know is whether the time was their own code's or a wait behind other calls.
+The header has five parts and not the report's fifteen: a user can act on "the network", but not on which queue it was in.
+
 ## The rest of the table
 
 - **The limit** comes from TCP echoes inside each datacenter, in the same seconds. They run in a process of their own. In the generator's, an echo would wait behind the load's goroutines, which would raise the limit and flatter Berth.

@@ -59,7 +59,7 @@ func (g *Gateway) sendEarly(r *request, candidate *wire.Binding) {
 	}
 	r.lastSeq++
 	m := g.callMessage(r, r.lastSeq, candidate.Id)
-	m.Version = candidate.Version
+	m.Version, m.Timing = candidate.Version, r.timingForGateway()
 	if !g.transmit(node, m) {
 		return
 	}

@@ -6,6 +6,24 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// timingForHost returns the Timing for an attempt that goes to a host, which is nil unless the caller wants every stage.
+func (r *request) timingForHost() *wire.Timing {
+	if r.Timing == nil || r.Timing.Brief {
+		return nil
+	}
+	return wire.NewTiming()
+}
+
+// timingForGateway returns the Timing for an attempt that is forwarded.
+func (r *request) timingForGateway() *wire.Timing {
+	if r.Timing == nil {
+		return nil
+	}
+	t := wire.NewTiming()
+	t.Brief = r.Timing.Brief
+	return t
+}
+
 // attemptStages says where the time of one attempt at a timed call went, given its reply and its round trip.
 func attemptStages(from wire.Addr, m *wire.Reply, trip time.Duration) *wire.Timing {
 	t := m.Timing
@@ -17,6 +35,8 @@ func attemptStages(from wire.Addr, m *wire.Reply, trip time.Duration) *wire.Timi
 		}
 	}
 	if from.IsHost() {
+		t.HandlerUs = min(m.HandlerUs, t.HostUs)
+		t.HostUs -= t.HandlerUs
 		t.Received(&t.HostQueuesUs)
 		t.HostLinkUs += t.Unexplained(trip)
 	} else {

@@ -25,6 +25,11 @@ func TestATimedCallSaysWhereItsTimeWent(t *testing.T) {
 			&wire.Reply{HeldUs: 2500, SavingUs: 2000},
 			&wire.Timing{CallerQueueUs: 70, GatewayUs: 3000, HostLinkUs: 7499, HostUs: 501, OtherSavesUs: 2000, HostQueuesUs: 1, QueuedUs: 1},
 		},
+		"a caller that spares the host": {
+			&wire.Timing{Brief: true},
+			&wire.Reply{HeldUs: 2500, SavingUs: 2000, HandlerUs: 300},
+			&wire.Timing{GatewayUs: 3000, HostLinkUs: 7499, HostUs: 201, HandlerUs: 300, OtherSavesUs: 2000, HostQueuesUs: 1, QueuedUs: 1},
+		},
 		"a caller that did not ask": {nil, &wire.Reply{Timing: wire.NewTiming()}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -34,7 +39,7 @@ func TestATimedCallSaysWhereItsTimeWent(t *testing.T) {
 			s.wait(3 * time.Millisecond)
 			s.leaderAnswers(runs(x, host1, 1))
 			sent := takeSent[*wire.Request](s, host1)
-			if (sent.Timing != nil) != (c.asked != nil) {
+			if (sent.Timing != nil) != (c.asked != nil && !c.asked.Brief) {
 				t.Errorf("the host was sent %v for a caller's %v", sent.Timing, c.asked)
 			}
 			s.wait(10 * time.Millisecond)

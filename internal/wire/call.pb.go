@@ -683,6 +683,8 @@ type Reply struct {
 	HeldUs uint32 `protobuf:"varint,14,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
 	// Host to gateway: the part of that in which the result waited for a Save. At least 1 if it did.
 	SavingUs uint32 `protobuf:"varint,15,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`
+	// Host to gateway: the part in which its handler ran, if that did.
+	HandlerUs uint32 `protobuf:"varint,19,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	// Gateway to client: the gateway is in lasting overload, and more of this namespace's requests are queued than it needs.
 	// A client that then sends less is spared refusals.
 	Congested bool `protobuf:"varint,55,opt,name=congested,proto3" json:"congested,omitempty"`
@@ -817,6 +819,13 @@ func (x *Reply) GetSavingUs() uint32 {
 	return 0
 }
 
+func (x *Reply) GetHandlerUs() uint32 {
+	if x != nil {
+		return x.HandlerUs
+	}
+	return 0
+}
+
 func (x *Reply) GetCongested() bool {
 	if x != nil {
 		return x.Congested
@@ -879,8 +888,9 @@ type Timing struct {
 	ForwardLinkUs uint32 `protobuf:"varint,3,opt,name=forward_link_us,json=forwardLinkUs,proto3" json:"forward_link_us,omitempty"`
 	// To the host, and back.
 	HostLinkUs uint32 `protobuf:"varint,4,opt,name=host_link_us,json=hostLinkUs,proto3" json:"host_link_us,omitempty"`
-	// In the host: the wait for the actor's state and for its turn, and the handler.
-	HostUs uint32 `protobuf:"varint,5,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
+	// In the host: the wait for the actor's state and for its turn. And the handler, if the host does not give Reply.handler_us.
+	HostUs    uint32 `protobuf:"varint,5,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
+	HandlerUs uint32 `protobuf:"varint,12,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	// The wait for Saves that the next three do not explain. That is for the actor's earlier Save, or for all if the host times none.
 	OtherSavesUs uint32 `protobuf:"varint,6,opt,name=other_saves_us,json=otherSavesUs,proto3" json:"other_saves_us,omitempty"`
 	// The call's Save to the shard's leader, and Saved back.
@@ -891,6 +901,8 @@ type Timing struct {
 	// In the send queues of nodes, and of the actor's host.
 	NodeQueuesUs uint32 `protobuf:"varint,10,opt,name=node_queues_us,json=nodeQueuesUs,proto3" json:"node_queues_us,omitempty"`
 	HostQueuesUs uint32 `protobuf:"varint,11,opt,name=host_queues_us,json=hostQueuesUs,proto3" json:"host_queues_us,omitempty"`
+	// In a request: the host is not to be asked. What every reply says will do, and costs it nothing more.
+	Brief bool `protobuf:"varint,13,opt,name=brief,proto3" json:"brief,omitempty"`
 	// How long the message that carries this waited in its sender's queue. That is known only after it has been encoded, so the
 	// connection adds it to the encoded bytes, which it finds from the message's end. So this too must stay the last field.
 	QueuedUs      uint32 `protobuf:"fixed32,15,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
@@ -963,6 +975,13 @@ func (x *Timing) GetHostUs() uint32 {
 	return 0
 }
 
+func (x *Timing) GetHandlerUs() uint32 {
+	if x != nil {
+		return x.HandlerUs
+	}
+	return 0
+}
+
 func (x *Timing) GetOtherSavesUs() uint32 {
 	if x != nil {
 		return x.OtherSavesUs
@@ -1003,6 +1022,13 @@ func (x *Timing) GetHostQueuesUs() uint32 {
 		return x.HostQueuesUs
 	}
 	return 0
+}
+
+func (x *Timing) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 func (x *Timing) GetQueuedUs() uint32 {
@@ -1681,7 +1707,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xa6\x04\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xc5\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1698,7 +1724,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\abinding\x18\n" +
 	" \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x17\n" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
-	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x1c\n" +
+	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x1d\n" +
+	"\n" +
+	"handler_us\x18\x13 \x01(\rR\thandlerUs\x12\x1c\n" +
 	"\tcongested\x187 \x01(\bR\tcongested\x12\x1d\n" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12\x16\n" +
@@ -1708,7 +1736,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"replicated\x18\x11 \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
 	"\tlast_save\x18\x12 \x01(\fR\blastSave\x12)\n" +
-	"\x06timing\x18\xfa\x01 \x01(\v2\x10.berth.v1.TimingR\x06timingJ\x04\b\x10\x10\x11\"\x9b\x03\n" +
+	"\x06timing\x18\xfa\x01 \x01(\v2\x10.berth.v1.TimingR\x06timingJ\x04\b\x10\x10\x11\"\xd0\x03\n" +
 	"\x06Timing\x12&\n" +
 	"\x0fcaller_queue_us\x18\x01 \x01(\rR\rcallerQueueUs\x12\x1d\n" +
 	"\n" +
@@ -1716,7 +1744,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x0fforward_link_us\x18\x03 \x01(\rR\rforwardLinkUs\x12 \n" +
 	"\fhost_link_us\x18\x04 \x01(\rR\n" +
 	"hostLinkUs\x12\x17\n" +
-	"\ahost_us\x18\x05 \x01(\rR\x06hostUs\x12$\n" +
+	"\ahost_us\x18\x05 \x01(\rR\x06hostUs\x12\x1d\n" +
+	"\n" +
+	"handler_us\x18\f \x01(\rR\thandlerUs\x12$\n" +
 	"\x0eother_saves_us\x18\x06 \x01(\rR\fotherSavesUs\x12 \n" +
 	"\fsave_link_us\x18\a \x01(\rR\n" +
 	"saveLinkUs\x12\x19\n" +
@@ -1724,7 +1754,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tcommit_us\x18\t \x01(\rR\bcommitUs\x12$\n" +
 	"\x0enode_queues_us\x18\n" +
 	" \x01(\rR\fnodeQueuesUs\x12$\n" +
-	"\x0ehost_queues_us\x18\v \x01(\rR\fhostQueuesUs\x12\x1b\n" +
+	"\x0ehost_queues_us\x18\v \x01(\rR\fhostQueuesUs\x12\x14\n" +
+	"\x05brief\x18\r \x01(\bR\x05brief\x12\x1b\n" +
 	"\tqueued_us\x18\x0f \x01(\aR\bqueuedUs\"\xd2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +

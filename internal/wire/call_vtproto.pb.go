@@ -160,6 +160,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Binding = m.Binding.CloneVT()
 	r.HeldUs = m.HeldUs
 	r.SavingUs = m.SavingUs
+	r.HandlerUs = m.HandlerUs
 	r.Congested = m.Congested
 	r.FirstLife = m.FirstLife
 	r.Opened = m.Opened
@@ -197,12 +198,14 @@ func (m *Timing) CloneVT() *Timing {
 	r.ForwardLinkUs = m.ForwardLinkUs
 	r.HostLinkUs = m.HostLinkUs
 	r.HostUs = m.HostUs
+	r.HandlerUs = m.HandlerUs
 	r.OtherSavesUs = m.OtherSavesUs
 	r.SaveLinkUs = m.SaveLinkUs
 	r.InboxUs = m.InboxUs
 	r.CommitUs = m.CommitUs
 	r.NodeQueuesUs = m.NodeQueuesUs
 	r.HostQueuesUs = m.HostQueuesUs
+	r.Brief = m.Brief
 	r.QueuedUs = m.QueuedUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -938,6 +941,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.HandlerUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlerUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.LastSave) > 0 {
 		i -= len(m.LastSave)
 		copy(dAtA[i:], m.LastSave)
@@ -1080,6 +1090,21 @@ func (m *Timing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.QueuedUs))
 		i--
 		dAtA[i] = 0x7d
+	}
+	if m.Brief {
+		i--
+		if m.Brief {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.HandlerUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlerUs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.HostQueuesUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostQueuesUs))
@@ -1955,6 +1980,9 @@ func (m *Reply) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HandlerUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandlerUs))
+	}
 	if m.Opened {
 		n += 3
 	}
@@ -2013,6 +2041,12 @@ func (m *Timing) SizeVT() (n int) {
 	}
 	if m.HostQueuesUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostQueuesUs))
+	}
+	if m.HandlerUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandlerUs))
+	}
+	if m.Brief {
+		n += 2
 	}
 	if m.QueuedUs != 0 {
 		n += 5
@@ -3938,6 +3972,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.LastSave = []byte{}
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlerUs", wireType)
+			}
+			m.HandlerUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandlerUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Opened", wireType)
@@ -4313,6 +4366,45 @@ func (m *Timing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlerUs", wireType)
+			}
+			m.HandlerUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandlerUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Brief", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Brief = bool(v != 0)
 		case 15:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueuedUs", wireType)

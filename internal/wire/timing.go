@@ -16,7 +16,7 @@ func (t *Timing) Received(queue *uint32) {
 func (t *Timing) Unexplained(whole time.Duration) uint32 {
 	rest := int64(Microseconds(whole))
 	for _, stage := range [...]uint32{
-		t.CallerQueueUs, t.GatewayUs, t.ForwardLinkUs, t.HostLinkUs, t.HostUs, t.OtherSavesUs,
+		t.CallerQueueUs, t.GatewayUs, t.ForwardLinkUs, t.HostLinkUs, t.HostUs, t.HandlerUs, t.OtherSavesUs,
 		t.SaveLinkUs, t.InboxUs, t.CommitUs, t.NodeQueuesUs, t.HostQueuesUs,
 	} {
 		rest -= int64(stage)

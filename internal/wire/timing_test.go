@@ -46,10 +46,13 @@ func TestTheQueuedFieldIsFoundAmongUnknownOnes(t *testing.T) {
 func TestEveryStageExplainsSomeTime(t *testing.T) {
 	timing := NewTiming()
 	fields := timing.ProtoReflect().Descriptor().Fields()
+	var stages uint32
 	for i := range fields.Len() {
-		timing.ProtoReflect().Set(fields.Get(i), protoreflect.ValueOfUint32(1))
+		if field := fields.Get(i); field.Kind() == protoreflect.Uint32Kind { // the wait in a queue is no stage until it has been received
+			timing.ProtoReflect().Set(field, protoreflect.ValueOfUint32(1))
+			stages++
+		}
 	}
-	stages := uint32(fields.Len() - 1) // the wait in a queue is no stage until it has been received
 	if got, want := timing.Unexplained(time.Millisecond), Microseconds(time.Millisecond)-stages; got != want {
 		t.Errorf("%d µs are unexplained, want %d", got, want)
 	}

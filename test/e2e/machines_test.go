@@ -57,7 +57,7 @@ func checkStages(t *testing.T, stages *report.Stages) {
 	for _, stage := range stages.Writes.Stages {
 		took[stage.Name], sum = stage.TypicalMS, sum+stage.TypicalMS
 	}
-	for _, name := range []string{"client_link", "host_link", "save_link", "inbox", "commit", "node_queues", "host_queues"} {
+	for _, name := range []string{"client_link", "host_link", "handler", "save_link", "inbox", "commit", "node_queues", "host_queues"} {
 		if took[name] == 0 {
 			t.Errorf("no time of a write went to %s: %v", name, took)
 		}

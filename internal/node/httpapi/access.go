@@ -19,7 +19,7 @@ const (
 	// maxEchoed bounds a header that the response repeats. A proxy may take 4 KiB of headers for a failure of the node.
 	maxEchoed = 1 << 10
 
-	exposedHeaders = "Berth-Actor-Id, Berth-Durability, Berth-Generation, Berth-Home, Berth-Host, Berth-Node-Slow, Berth-Unsaved, Retry-After"
+	exposedHeaders = "Berth-Actor-Id, Berth-Durability, Berth-Generation, Berth-Home, Berth-Host, Berth-Node-Slow, Berth-Unsaved, Retry-After, Server-Timing"
 )
 
 // admit returns the Pass of a caller who has a route's right to the target. If there is none, it has answered.

@@ -145,6 +145,9 @@ func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, o
 	if h.backend.Slow() {
 		setHeader(w, "Berth-Node-Slow", "true")
 	}
+	if op == wire.Op_CALL {
+		req.Timing = briefTiming
+	}
 	if op == wire.Op_CALL && wantsStream(r.Header) {
 		h.serveStream(w, r, req, t.pass)
 		return

@@ -135,6 +135,9 @@ func TestRequests(t *testing.T) {
 		if c.want.IdempotencyKey != "" {
 			new(auth.Pass).Confine(c.want)
 		}
+		if c.want.Op == wire.Op_CALL {
+			c.want.Timing = &wire.Timing{Brief: true}
+		}
 		if c.want.Key = key; !proto.Equal(b.got, c.want) {
 			t.Errorf("%s: got %v, want %v", c.line, b.got, c.want)
 		}

@@ -92,6 +92,9 @@ func setActorHeaders(w http.ResponseWriter, reply *wire.Reply) {
 
 func respond(w http.ResponseWriter, op wire.Op, reply *wire.Reply) {
 	setActorHeaders(w, reply)
+	if op == wire.Op_CALL {
+		setServerTiming(w, reply.Timing)
+	}
 	if op == wire.Op_CALL && (reply.Error == nil || reply.Replicated) {
 		setHeader(w, headerDurability, reply.Durability())
 	}

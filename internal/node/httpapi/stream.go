@@ -83,6 +83,7 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 	if parts != nil || reply.Error.GetCode() == wire.CodePartsLost {
 		if err := useTicket(); err != nil {
 			setActorHeaders(w, reply)
+			setServerTiming(w, reply.Timing)
 			refuse(w, &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Maybe: true}) // another copy may have run
 			return
 		}
@@ -135,6 +136,7 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 			p := problemOf(part.Error)
 			p.StreamOpened = true
 			setActorHeaders(w, reply)
+			setServerTiming(w, reply.Timing)
 			refuseWith(w, p)
 			return
 		}
@@ -203,6 +205,7 @@ func (e *eventWriter) flush(alive bool) {
 func (e *eventWriter) write(text []byte) {
 	if !e.begun && e.opening != nil {
 		setActorHeaders(e.w, e.opening)
+		setServerTiming(e.w, e.opening.Timing)
 		setHeader(e.w, headerDurability, e.opening.Durability())
 	}
 	if !e.begun {

@@ -83,6 +83,9 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 		if err != nil {
 			reply = &wire.Reply{Error: plan.Unanswered(wire.CodeUnavailable, err.Error())}
 		}
+		if f, ok := operation.(*flight); ok && f.TimesBerthCall() {
+			f.BerthAttemptTimed(reply.Timing)
+		}
 		result, failure := outcome(reply)
 		recordAttempt(operation, client.Attempt{Number: number, Node: node, Op: client.Op(req.Op), Sent: sent}, result, failure, true)
 		if err != nil && ctx.Err() != nil {
@@ -172,6 +175,7 @@ func parseReply(op wire.Op, resp *http.Response, body []byte) (*wire.Reply, erro
 	reply := &wire.Reply{Id: resp.Header.Get("Berth-Actor-Id"), Home: resp.Header.Get("Berth-Home")}
 	failed := resp.StatusCode >= http.StatusMultipleChoices
 	if op == wire.Op_CALL && !failed {
+		reply.Timing = parseServerTiming(resp.Header.Get("Server-Timing"))
 		reply.Body, reply.Replicated = body, resp.Header.Get("Berth-Durability") == wire.DurabilityReplicated
 		return reply, nil
 	}

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -66,6 +68,31 @@ func (f *flight) TimesBerthCall() bool { return f.sample != nil }
 
 // BerthAttemptTimed implements wire.CallTimer.
 func (f *flight) BerthAttemptTimed(t *wire.Timing) { f.sample.timing = t }
+
+// parseServerTiming returns nil for the empty header of an older node.
+func parseServerTiming(header string) *wire.Timing {
+	if header == "" {
+		return nil
+	}
+	t := new(wire.Timing)
+	for metric := range strings.SplitSeq(header, ", ") {
+		name, text, _ := strings.Cut(metric, ";dur=")
+		ms, _ := strconv.ParseFloat(text, 64) // what cannot be read counts as the client's link
+		switch us := uint32(math.Round(ms * 1000)); name {
+		case "gateway":
+			t.GatewayUs = us
+		case "network":
+			t.HostLinkUs = us
+		case "queue":
+			t.HostUs = us
+		case "handler":
+			t.HandlerUs = us
+		case "save":
+			t.OtherSavesUs = us
+		}
+	}
+	return t
+}
 
 // attempted does nothing for a call that is not followed.
 func (s *sample) attempted(a client.Attempt) {

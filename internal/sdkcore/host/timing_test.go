@@ -37,7 +37,7 @@ func TestATimedWriteTellsItsOwnSaveFromAnEarlierOne(t *testing.T) {
 	want := &wire.Timing{
 		HostUs: 1000, OtherSavesUs: 4001, SaveLinkUs: 2301, InboxUs: 1000, CommitUs: 6000, NodeQueuesUs: 530, HostQueuesUs: 200, QueuedUs: 1,
 	}
-	if !proto.Equal(s.reply.Timing, want) {
-		t.Errorf("got %v, want %v", s.reply.Timing, want)
+	if !proto.Equal(s.reply.Timing, want) || s.reply.HandlerUs != 1001 {
+		t.Errorf("got %v and a handler of %d µs, want %v and 1001", s.reply.Timing, s.reply.HandlerUs, want)
 	}
 }

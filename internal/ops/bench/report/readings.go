@@ -63,7 +63,8 @@ var stages = [...]struct{ name, description string }{
 	{"gateway", "in the gateway"},
 	{"forward_link", "to another gateway, and back"},
 	{"host_link", "node to host, and back"},
-	{"host", "in the host"},
+	{"host", "in the host, until its turn"},
+	{"handler", "the handler"},
 	{"other_saves", "waiting for other Saves"},
 	{"save_link", "its Save to the leader, and back"},
 	{"inbox", "in the leader's inbox"},
@@ -77,6 +78,7 @@ func (c *SampledCall) SetStages(sent, lastSent time.Duration, t *wire.Timing) {
 	t.Received(&t.NodeQueuesUs)
 	c.Timed, c.StagesUS = true, [...]uint32{
 		wire.Microseconds(sent - c.Due), wire.Microseconds(lastSent - sent), t.CallerQueueUs, t.Unexplained(c.Due + c.Wait - lastSent),
-		t.GatewayUs, t.ForwardLinkUs, t.HostLinkUs, t.HostUs, t.OtherSavesUs, t.SaveLinkUs, t.InboxUs, t.CommitUs, t.NodeQueuesUs, t.HostQueuesUs,
+		t.GatewayUs, t.ForwardLinkUs, t.HostLinkUs, t.HostUs, t.HandlerUs,
+		t.OtherSavesUs, t.SaveLinkUs, t.InboxUs, t.CommitUs, t.NodeQueuesUs, t.HostQueuesUs,
 	}
 }

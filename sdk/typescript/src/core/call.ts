@@ -53,6 +53,8 @@ export class Call {
   awaits = 0;
   /** Since when it has waited for that, if it had to. */
   savingSince: number | undefined;
+  /** How long its handler ran, if that did. */
+  ran: number | undefined;
 
   constructor(
     /** The first attempt. */

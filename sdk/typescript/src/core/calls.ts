@@ -311,6 +311,7 @@ export class Calls {
     const { shard } = this.#actor;
     const reply = answer(shard.host, this.#actor, attempt, outcome, maybe, now);
     if (released?.savingSince !== undefined) reply.savingUs = microseconds(now - released.savingSince);
+    if (released?.ran !== undefined) reply.handlerUs = microseconds(released.ran);
     if (released && (!reply.error || released.failedForGood)) reply.unsaved = !released.wrote && !released.fenced;
     if (released && reply.error) reply.error.endsDoubt = released.fenced && released.canEndDoubt;
     if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";

@@ -24,11 +24,13 @@ export class Pace {
     return now - (this.#began || now);
   }
 
-  end(now: number): void {
+  /** Returns how long the handler has taken. */
+  end(now: number): number {
     this.#since ??= this.#began;
     this.#before = this.#last;
     this.#last = now - this.#began;
     this.#ended = now;
+    return this.#last;
   }
 
   /**

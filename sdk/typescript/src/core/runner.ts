@@ -421,7 +421,7 @@ export class Runner {
 
   #end(turn: Turn, failure: Failure | undefined, now = this.#actor.shard.host.now()): void {
     this.#turn = undefined;
-    if (turn.call) this.#actor.calls.pace.end(now);
+    if (turn.call) turn.call.ran = this.#actor.calls.pace.end(now);
     this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
     if (!this.#heldFor) this.#actor.pages?.cache.release();
