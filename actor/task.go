@@ -71,7 +71,7 @@ type terminal struct{ error }
 
 func (t terminal) Unwrap() []error { return []error{t.error, ErrBadRequest} }
 
-// Task is one run of a task. It is safe for concurrent use, so goroutines may run steps side by side.
+// Task is one run of a task. It is safe for concurrent use. [All] runs steps side by side.
 //
 // As a [context.Context], it is done once the task has been cancelled, or is to go on elsewhere or later.
 // Every step then returns [context.Canceled], and nothing that the run does takes effect.

@@ -26,3 +26,18 @@ A goroutine that by itself takes longer than its lead to act on a failure is sti
 If it holds the second failure until the first is asked for, the deployed task never goes on. If it ever lets it go, a slower goroutine comes after it. The same holds once the first has been returned: its goroutine may be slow to act, or may have acted and ended.
 A dump of the goroutines does not tell a timer that the run depends on from one that it does not. To notice afterwards that the run asks for a step which the first never took comes in time, but that is also what a renamed step does, and that is promised to run.
 So longer waits would only move the bound, and every task that has handled a failure would pay them at each resume. The guide's remedy needs no timing.
+
+## `actor.All`
+
+Go now has a way that needs no timing, and the guide teaches only that. `All` waits for every branch, and returns the first failure by position. Each branch's outcome is saved, so the result is the same in every run.
+
+| What lost | Why |
+|---|---|
+| To return at the first failure, and cancel the rest | Which is first is the race. |
+| To return once every earlier branch has succeeded | The error would be the same in every run, but not which of the later branches' results the task can see and undo. |
+| To refuse steps that overlap outside `All`, and delete the timers | It would end the bug, but fail tasks that wait for all their goroutines and are right today, some of them in the middle of a run that began before the deploy. |
+
+So the timers stay for programs with their own goroutines, and so does the known issue. Inside `All` they only delay a failure's return.
+A branch's panic is passed to the caller's goroutine, where it fails the run or the try. In a goroutine of the program's own it ends the host.
+
+**The tests.** `TestAllGivesEveryRunTheSameFailure` is the expected failure's scenario, with either branch slow. It has a mutant.
