@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/net/limit"
-	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -13,7 +12,7 @@ const (
 	// maxWaiting bounds one sender's frames at one leader. Heartbeats may go as far again, so that Saves cannot cost a lease.
 	maxWaiting = 1 << 15
 	// Nobody's frame waits behind more than this many of any other sender's.
-	maxAhead = 4 * shard.MaxTurn
+	maxAhead = 4 * maxTaken
 	// maxWaitingBytes bounds one namespace's hosts' frames at all of a node's leaders together, until the node's budget replaces it.
 	maxWaitingBytes = 256 << 20
 	// A frame takes about this much more memory than its Size.

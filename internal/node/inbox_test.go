@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -34,7 +33,7 @@ func fromAHost(t *testing.T, m wire.Message) wire.Frame {
 
 func drainInbox(in *inbox) (all []letter) {
 	for in.length > 0 {
-		all = in.take(all, shard.MaxTurn)
+		all = in.take(all, maxTaken)
 	}
 	return all
 }
@@ -104,7 +103,7 @@ func TestAnInboxKeepsEachSendersOrderAndWithNoBacklogEverybodys(t *testing.T) {
 		for i := range each * len(from) {
 			in.put(from[i/7%len(from)], letter{Frame: wire.Frame{Body: &wire.Save{Seq: uint64(i + 1)}}})
 			if i%1000 == 999 {
-				got = in.take(got, shard.MaxTurn)
+				got = in.take(got, maxTaken)
 			}
 		}
 		if got = append(got, drainInbox(in)...); len(got) != each*len(from) {
@@ -122,13 +121,13 @@ func TestAnInboxKeepsEachSendersOrderAndWithNoBacklogEverybodys(t *testing.T) {
 }
 
 func TestAnInboxAllocatesNothingOnceWarm(t *testing.T) {
-	from, in, taken := newSenders(1).hostsOf("a"), new(inbox), make([]letter, 0, shard.MaxTurn)
+	from, in, taken := newSenders(1).hostsOf("a"), new(inbox), make([]letter, 0, maxTaken)
 	m := letter{Frame: wire.Frame{Size: 200, Body: new(wire.Save)}}
 	if allocations := testing.AllocsPerRun(100, func() {
-		for range shard.MaxTurn {
+		for range maxTaken {
 			in.put(from, m)
 		}
-		in.take(taken, shard.MaxTurn)
+		in.take(taken, maxTaken)
 	}); allocations > 0 {
 		t.Fatalf("a turn takes %v allocations", allocations)
 	}

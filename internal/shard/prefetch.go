@@ -6,7 +6,8 @@ import (
 )
 
 // Expect says that a frame is about to be received, among many. After the last, call Prefetch.
-func (l *Leader) Expect(f wire.Frame) {
+// It reports whether enough reads have gathered for one Prefetch.
+func (l *Leader) Expect(f wire.Frame) (enough bool) {
 	switch m := f.Body.(type) {
 	case *wire.Read:
 		l.expectKey(m.Key, false)
@@ -15,6 +16,7 @@ func (l *Leader) Expect(f wire.Frame) {
 	default:
 		l.holder.Expect(m)
 	}
+	return l.t.WantsEnough()
 }
 
 func (l *Leader) expectKey(key string, routed bool) {

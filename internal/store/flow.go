@@ -19,9 +19,11 @@ import (
 // commits slow down only if the leader or both followers are slow. (retain.go has the one exception.)
 
 const (
-	// A link may hold as many entries as it has lately delivered in linkDelay, so a heartbeat waits no longer than that.
+	// A link may hold as many entries as it has lately delivered in one round trip and linkDelay, so a heartbeat waits no longer than linkDelay.
 	// A node that is catching up would keep the link full, and gets only queueTarget.
 	linkDelay = 25 * time.Millisecond
+	// longestTrip bounds what one round trip counts for. The other node may have been paused.
+	longestTrip = 150 * time.Millisecond
 	// paceRetry is how soon the driver calls settle again while something waits for a pacer.
 	paceRetry = 2 * time.Millisecond
 )
@@ -92,6 +94,7 @@ type flow struct {
 	sent, delivered uint64
 	deliveredAtTick uint64
 	window          uint64 // what a fast link has earned, beyond limits.windowBytes
+	trip            roundTrip
 	pacer           pacer  // at the other node's intake
 	queued          bool   // some replica may have appends waiting
 	turn            int    // the shard that sends first when there is room
@@ -102,9 +105,31 @@ type flow struct {
 	catchingUp bool       // the other node is
 }
 
-func (f *flow) hear(report flowReport) {
+// roundTrip is how long entries take to be reported as delivered, while they do not queue behind each other. That includes
+// the waits of both nodes' loops. A window that left it out would stop growing on a long or a busy path, however wide.
+type roundTrip struct {
+	average time.Duration
+	// One append is timed at a time.
+	end    uint64 // the total that had been sent with it, or 0
+	sentAt time.Duration
+}
+
+func (t *roundTrip) sent(now time.Duration, total uint64) {
+	if t.end == 0 {
+		t.end, t.sentAt = total, now
+	}
+}
+
+func (t *roundTrip) delivered(now time.Duration, total uint64) {
+	if t.end != 0 && total >= t.end {
+		t.end, t.average = 0, (3*t.average+min(now-t.sentAt, longestTrip))/4
+	}
+}
+
+func (f *flow) hear(now time.Duration, report flowReport) {
 	// A node that has just restarted is told a total from its earlier process.
 	f.delivered = max(f.delivered, min(report.received, f.sent))
+	f.trip.delivered(now, f.delivered)
 	f.received, f.pacer.pace, f.catchingUp = report.sent, report.intake, report.catchingUp
 }
 
@@ -113,7 +138,8 @@ func (f *flow) tick() {
 	if f.catchingUp {
 		delay = queueTarget
 	}
-	f.window, f.deliveredAtTick = (f.delivered-f.deliveredAtTick)/uint64(tickInterval/delay), f.delivered
+	f.window = (f.delivered - f.deliveredAtTick) * uint64(f.trip.average+delay) / uint64(tickInterval)
+	f.deliveredAtTick = f.delivered
 }
 
 func (n *node) hasRoom(f *flow) bool {
@@ -251,6 +277,10 @@ func (r *replica) transmit(p *peer, m *pb.Message) {
 	for _, e := range m.Entries {
 		f.sent += uint64(len(e.Data))
 		f.pacer.spend(uint64(len(e.Data)))
+	}
+	// An append that is timed behind a full window would take the window's own queue for the path, and widen it without end.
+	if queued := f.sent - f.delivered; queued > 0 && queued <= r.node.windowBytes/2 {
+		f.trip.sent(r.node.Now(), f.sent)
 	}
 }
 

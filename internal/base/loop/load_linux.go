@@ -26,17 +26,14 @@ func readUsage() (u usage) {
 	defer func() { _ = stat.Close() }()
 	var allowed unix.CPUSet
 	if unix.SchedGetaffinity(0, &allowed) == nil {
-		u.idle, u.cores = idleTime(stat, &allowed)
+		u.idle, u.stolen, u.cores = idleTime(stat, &allowed)
 	}
 	return u
 }
 
 // idleTime adds up some cores' lines of /proc/stat. Time given to niced processes counts as idle, since they yield it.
-// Stolen time is taken off: a virtual core that has been woken counts as idle until the hypervisor runs it, so a machine that
-// is seconds behind can look a fifth idle.
-func idleTime(stat io.Reader, allowed *unix.CPUSet) (idle time.Duration, cores int) {
+func idleTime(stat io.Reader, allowed *unix.CPUSet) (idle, stolen time.Duration, cores int) {
 	const nice, asleep, waitingForDisk, steal = 2, 4, 5, 8
-	var stolen time.Duration
 	for lines := bufio.NewScanner(stat); lines.Scan(); {
 		fields := strings.Fields(lines.Text())
 		if len(fields) <= waitingForDisk || !strings.HasPrefix(fields[0], "cpu") {
@@ -56,7 +53,7 @@ func idleTime(stat io.Reader, allowed *unix.CPUSet) (idle time.Duration, cores i
 		}
 	}
 	if idle == 0 { // some sandboxes show only zeros
-		return 0, 0
+		return 0, 0, 0
 	}
-	return idle - stolen, cores
+	return idle, stolen, cores
 }

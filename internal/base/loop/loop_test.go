@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,8 @@ func keepBusy(t *testing.T, share float64) {
 	l := process()
 	l.pacer.load.sampling.Lock()
 	t.Cleanup(l.pacer.load.sampling.Unlock)
-	l.pacer.load.average.Store(math.Float64bits(share))
+	l.pacer.load.taken.set(share)
+	l.pacer.load.computing.set(share)
 
 	var traffic sync.WaitGroup
 	t.Cleanup(traffic.Wait)
@@ -141,26 +141,4 @@ func TestWorkThatIsStuckOnEveryCoreHoldsUpNothing(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestEarlierStagesGoFirst(t *testing.T) {
-	l, tasks := &loop{helpAt: 1 << 62, passEnd: 1 << 62}, []*Task{{Stage: Sync}, {Stage: Send}, {Stage: Work}, {Stage: Handle}, {Stage: Work}}
-	l.free = len(tasks) // so that nobody is hired
-	for _, task := range tasks {
-		l.enqueue(task)
-	}
-	for _, want := range []int{2, 4, 3, 1, 0} {
-		if got, _ := l.next(noStage); got != tasks[want] {
-			t.Fatalf("got a task of stage %d in place of task %d", got.Stage, want)
-		}
-	}
-}
-
-func TestHandlersDoNotHoldUpSendsBeyondAPass(t *testing.T) {
-	l, send := &loop{helpAt: 1 << 62, free: 2}, &Task{Stage: Send} // its pass ended long ago
-	l.enqueue(&Task{Stage: Handle})
-	l.enqueue(send)
-	if got, _ := l.next(noStage); got != send {
-		t.Fatalf("got a task of stage %d", got.Stage)
-	}
 }

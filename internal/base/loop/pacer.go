@@ -22,6 +22,7 @@ type pacer struct {
 	windowEnd           time.Duration
 	passes, usualPasses int64 // in this window, and in recent ones
 	tempo               tempo
+	crowded             bool // it batches, and another worker would find no core
 }
 
 func (p *pacer) interval() time.Duration { return time.Duration(p.current.Load()) }
@@ -33,6 +34,7 @@ func (p *pacer) endWindow(now time.Duration) {
 	frames, passes := p.frames.Swap(0)*int64(window)/elapsed, p.passes*int64(window)/elapsed
 	p.windowEnd, p.passes, p.usualPasses = now+window, 0, (3*p.usualPasses+passes)/4
 	p.current.Store(int64(p.choose(now, frames)))
+	p.crowded = p.batching() && p.load.computing.get() >= ampleCores
 }
 
 // choose returns the interval for the next window.

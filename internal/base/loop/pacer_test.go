@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"math"
 	"testing"
 	"time"
 )
@@ -15,7 +14,7 @@ func shareAfter(l *load, samples int, idle, own float64, processors int) float64
 		u.own += time.Duration(own * float64(sampleEvery))
 		l.add(u, processors)
 	}
-	return math.Float64frombits(l.average.Load())
+	return l.taken.get()
 }
 
 func TestTheIntervalFollowsTheShortageOfCores(t *testing.T) {
@@ -37,10 +36,29 @@ func TestTheIntervalFollowsTheShortageOfCores(t *testing.T) {
 	}
 }
 
+// A node on a machine that loses a quarter of its time to other guests batches, but must still use the cores that are idle.
+func TestStolenTimeMakesCoresShortButNotCrowded(t *testing.T) {
+	for _, c := range []struct {
+		idle, stolen time.Duration // of 8 cores
+		crowded      bool
+	}{{2, 2, false}, {0, 1, true}} {
+		var p pacer
+		p.load.sampling.Lock()
+		for range 20 {
+			u := p.load.last
+			p.load.add(usage{at: u.at + sampleEvery, idle: u.idle + c.idle*sampleEvery, stolen: u.stolen + c.stolen*sampleEvery, cores: 8}, 8)
+		}
+		p.frames.Store(2 * busyFrames)
+		if p.endWindow(0); !p.batching() || p.crowded != c.crowded {
+			t.Errorf("with %d cores idle and %d stolen, batching is %t and crowded is %t", c.idle, c.stolen, p.batching(), p.crowded)
+		}
+	}
+}
+
 func TestAProcessWithFewFramesNeverWaits(t *testing.T) {
 	var p pacer
 	p.load.sampling.Lock()
-	p.load.average.Store(math.Float64bits(1))
+	p.load.taken.set(1)
 	for i, frames := range []int64{busyFrames / 2, 2 * busyFrames, busyFrames / 2} {
 		p.frames.Store(frames)
 		if p.endWindow(time.Duration(i) * window); (p.interval() > 0) != (frames > busyFrames) {
@@ -57,7 +75,7 @@ func TestCallersWhoWaitAreNotSlowedToSpareCores(t *testing.T) {
 	for i := range time.Duration(windows) {
 		speed := float64(roundTrip) / float64(roundTrip+p.interval())
 		total += speed
-		p.load.average.Store(math.Float64bits(0.76))
+		p.load.taken.set(0.76)
 		p.frames.Store(int64(speed * unslowed))
 		p.endWindow(i * window)
 	}

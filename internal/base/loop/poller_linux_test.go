@@ -2,7 +2,6 @@ package loop
 
 import (
 	"errors"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -64,6 +63,31 @@ func TestEndlessWorkStarvesNothing(t *testing.T) {
 	})
 }
 
+// A link may have more to read at every turn, and writers more to write.
+func TestEndlessInputAndOutputStarveNothing(t *testing.T) {
+	atEachPace(t, func(*testing.T) {
+		var over atomic.Bool
+		defer over.Store(true)
+		for _, stage := range []Stage{Link, Send} {
+			for range 4 * max(2, process().cores) {
+				task := &Task{Stage: stage}
+				task.Do = func() {
+					if !over.Load() {
+						task.Wake()
+					}
+				}
+				task.Wake()
+			}
+		}
+		var ran sync.WaitGroup
+		for stage := range stages {
+			ran.Add(1)
+			(&Task{Stage: stage, Do: ran.Done}).Wake()
+		}
+		ran.Wait()
+	})
+}
+
 // The poller here has no loop, and its timer is never set, so only the eager socket can end the wait.
 func TestAnEagerSocketWakesASleeperInAnInterval(t *testing.T) {
 	for _, inKernel := range []bool{false, true} {
@@ -108,7 +132,8 @@ func TestNoPacketIsMissedAsThePaceChanges(t *testing.T) {
 		share float64
 		pause time.Duration
 	}{{0, 0}, {1, 0}, {1, window / 2}, {0.76, 0}, {0, window / 2}} {
-		l.pacer.load.average.Store(math.Float64bits(phase.share))
+		l.pacer.load.taken.set(phase.share)
+		l.pacer.load.computing.set(phase.share)
 		for began := time.Now(); time.Since(began) < 15*window; time.Sleep(phase.pause) {
 			must(unix.Write(pair[1], []byte("x")))
 			_, err := unix.Read(pair[1], make([]byte, 1))
@@ -128,15 +153,15 @@ func TestOnlyAllowedCoresCountAsIdle(t *testing.T) {
 	allowed.Set(1)
 	allowed.Set(2)
 	const stat = "cpu  9 9 9 9 9 9\ncpu0 9 9 9 9 9 9\ncpu1 9 1 9 20 300 9\ncpu2 9 0 9 4000 0 9\nintr 1 2 3 4 5 6\n"
-	if idle, cores := idleTime(strings.NewReader(stat), &allowed); idle != 4321*jiffy || cores != 2 {
+	if idle, _, cores := idleTime(strings.NewReader(stat), &allowed); idle != 4321*jiffy || cores != 2 {
 		t.Errorf("%d cores were idle for %v", cores, idle)
 	}
 }
 
-func TestStolenTimeIsNotIdle(t *testing.T) {
+func TestStolenTimeIsCountedApart(t *testing.T) {
 	var allowed unix.CPUSet
 	allowed.Set(0)
-	if idle, _ := idleTime(strings.NewReader("cpu0 9 0 9 50 0 9 9 20 0 0\n"), &allowed); idle != 30*jiffy {
-		t.Errorf("it was idle for %v", idle)
+	if idle, stolen, _ := idleTime(strings.NewReader("cpu0 9 0 9 50 0 9 9 20 0 0\n"), &allowed); idle != 50*jiffy || stolen != 20*jiffy {
+		t.Errorf("it was idle for %v, and lost %v", idle, stolen)
 	}
 }

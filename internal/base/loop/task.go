@@ -1,16 +1,25 @@
 package loop
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
-// Stage says when in a pass a task runs. A later stage waits until the earlier ones have nothing to do, and so gathers what they made.
-// Send and Sync wait no longer than longestPass for that.
+// Turn is about the longest that a task should compute. One that has more to do then wakes itself, and returns.
+const Turn = time.Millisecond
+
+// Stage says when in a pass a task runs (schedule.go).
 type Stage uint8
 
 const (
 	// Work is for tasks that only compute, or that seldom wait.
 	Work Stage = iota
+	// Link is for reading a socket that brings votes, leases and acknowledgements. It goes before all else.
+	Link
 	// Handle is for users' code, which may block for as long as it likes.
 	Handle
+	// Gather is for a task that collects what many others have made, as the store does.
+	Gather
 	// Send is for writing to a socket.
 	Send
 	// Sync is for waiting for the disk.
@@ -26,14 +35,13 @@ func (s Stage) mayBlock() bool { return s == Handle || s == Sync }
 type Task struct {
 	Stage Stage
 	Do    func()
-	// First puts it at the start of each pass while cores are short, since it may bring something urgent.
-	First bool
 
 	state atomic.Uint32
 
 	// These are under the loop's lock.
-	listed, hurried bool
-	previous, next  *Task
+	hurried        bool
+	queue          *queue // nil unless it waits in one
+	previous, next *Task
 }
 
 // The bits of a task's state.
@@ -45,7 +53,7 @@ const (
 // Wake has Do called soon, and after whatever the caller has done so far. It does not block, and may be called from any goroutine.
 func (t *Task) Wake() {
 	if t.state.Or(woken) == 0 {
-		process().enqueue(t)
+		process().enqueue(t, t.Stage)
 	}
 }
 
@@ -58,54 +66,38 @@ func (t *Task) Hurry() {
 func (t *Task) run() {
 	t.state.Swap(running)
 	t.Do()
-	if t.state.And(woken)&woken != 0 {
-		process().enqueue(t)
+	switch {
+	case t.state.And(woken)&woken == 0:
+	case t.Stage == Link: // with endless input it would keep every other task waiting
+		process().enqueue(t, Send)
+	default:
+		process().enqueue(t, t.Stage)
 	}
 }
 
 // queue is a list of tasks, oldest first.
 type queue struct{ head, tail *Task }
 
-func (q *queue) push(t *Task) { q.take(&queue{t, t}) }
-
-// take moves all of another queue to the end of this one.
-func (q *queue) take(other *queue) {
-	switch {
-	case other.head == nil:
-		return
-	case q.head == nil:
-		q.head = other.head
-	default:
-		q.tail.next, other.head.previous = other.head, q.tail
+func (q *queue) push(t *Task) {
+	if t.queue, t.previous = q, q.tail; q.head == nil {
+		q.head = t
+	} else {
+		q.tail.next = t
 	}
-	q.tail, *other = other.tail, queue{}
+	q.tail = t
 }
 
-func (q *queue) pop() *Task {
-	t := q.head
-	if t != nil {
-		q.trim(t)
-		t.unlink()
-	}
-	return t
-}
-
-// trim moves either end of the queue off a task, which may be in another queue.
-func (q *queue) trim(t *Task) {
-	if q.head == t {
-		q.head = t.next
-	}
-	if q.tail == t {
-		q.tail = t.previous
-	}
-}
-
+// unlink takes a task out of its queue.
 func (t *Task) unlink() {
-	if t.previous != nil {
+	if t.previous == nil {
+		t.queue.head = t.next
+	} else {
 		t.previous.next = t.next
 	}
-	if t.next != nil {
+	if t.next == nil {
+		t.queue.tail = t.previous
+	} else {
 		t.next.previous = t.previous
 	}
-	t.previous, t.next = nil, nil
+	t.queue, t.previous, t.next = nil, nil, nil
 }

@@ -54,7 +54,7 @@ func TestQueuesStayWithinTheirPoolAndRefuseOnlyPayloads(t *testing.T) {
 	pool := limit.PoolOf(size)
 	share, queued := pool.NewShare(), 0
 	for range conns {
-		c := &Conn{woken: true} // it has no driver, so nothing leaves
+		c := &Conn{driver: new(plainDriver)} // which does not run, so nothing leaves
 		c.ChargeQueueTo(share)
 		for range 10 {
 			c.Send(request(1, 256<<10))
@@ -75,10 +75,9 @@ func TestQueuesStayWithinTheirPoolAndRefuseOnlyPayloads(t *testing.T) {
 // The chunks before it leave the connection with buffers that are charged for, and each new attempt at the snapshot does so again.
 func TestTheLargestValueLeavesAConnectionThatHasNoBacklog(t *testing.T) {
 	const smallestPool = 32 << 20
-	c := &Conn{} // the test is its driver
+	c := &Conn{driver: new(plainDriver)} // which does not run: the test does its work
 	c.ChargeQueueTo(limit.PoolOf(smallestPool).NewShare())
 	send := func(bytes int) bool {
-		c.woken = true
 		return c.Send(wire.Frame{Body: &wire.Replication{Bulk: true, Data: make([]byte, bytes)}})
 	}
 	write := func() {

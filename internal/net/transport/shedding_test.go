@@ -17,7 +17,8 @@ import (
 // mute is a driver that leaves what is sent in the connection's queue.
 type mute struct{ driver }
 
-func (mute) wake() {}
+func (mute) wake()  {}
+func (mute) hurry() {}
 
 func TestOnlyTheLargeCallsAreRefusedHoweverTheyAreCut(t *testing.T) {
 	const room = 4 << 20

@@ -2,14 +2,18 @@ package lead
 
 import "slices"
 
-// fewestPrefetched is how many reads are worth waking other threads for.
-const fewestPrefetched = 16
+const (
+	// fewestPrefetched is how many reads are worth waking other threads for.
+	fewestPrefetched = 16
+	// enoughPrefetched take about a turn, unless they wait for the disk.
+	enoughPrefetched = 128
+)
 
 // prefetch is records that were read together, ahead of need. A new leader has nothing cached and a second's calls waiting,
 // and would spend most of its one thread on their reads.
 type prefetch struct {
 	wanted  []string
-	fetched map[string]fetched // until the next Flush, or a write of that key
+	fetched map[string]fetched // until the next Prefetch, a write of that key, or the commit of an Erase
 }
 
 type fetched struct {
@@ -25,11 +29,14 @@ func (t *Term) Want(table Table, key string) {
 	}
 }
 
+// WantsEnough reports whether it is time to call Prefetch.
+func (t *Term) WantsEnough() bool { return len(t.wanted) >= enoughPrefetched }
+
 // Prefetch reads all that is wanted, side by side.
 func (t *Term) Prefetch() {
 	slices.Sort(t.wanted)
 	keys := slices.Compact(t.wanted)
-	if t.wanted = nil; len(keys) < fewestPrefetched {
+	if t.wanted, t.fetched = nil, nil; len(keys) < fewestPrefetched {
 		return
 	}
 	found := make([]fetched, len(keys))

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -32,8 +33,13 @@ func (d disk) Get(key []byte) ([]byte, bool) {
 }
 
 func (d disk) write(op kv.Op, key, value []byte) {
-	if d.values[string(key)] = value; op == kv.Delete {
+	switch op {
+	case kv.Put:
+		d.values[string(key)] = value
+	case kv.Delete:
 		delete(d.values, string(key))
+	case kv.DeleteRange:
+		maps.DeleteFunc(d.values, func(k string, _ []byte) bool { return string(key) <= k && k < string(value) })
 	}
 }
 
@@ -248,6 +254,18 @@ func TestAPrefetchedRecordNeverHidesAWrite(t *testing.T) {
 	s.reads("before", 1)
 	s.reads("after", 2)
 	s.reads("a", 0)
+
+	for _, key := range strings.Fields("before after a b c d e f g h i j k l m n o p") {
+		s.Want(Placements, key)
+	}
+	s.Prefetch()
+	s.Erase(Placements, "b", "c")
+	s.propose()
+	if err := s.proposed[len(s.proposed)-1].Each(s.disk.write); err != nil {
+		t.Fatal(err)
+	}
+	s.Committed()
+	s.reads("before", 0)
 }
 
 // After a loss of data, other nodes ignore reports in the old life, since they have seen higher terms in it.

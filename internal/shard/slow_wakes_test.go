@@ -7,29 +7,11 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/event"
+	"berth.dev/berth/internal/base/loop"
 	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/wire"
 )
-
-func TestTurnSizeFollowsTheCostOfAFrame(t *testing.T) {
-	var size TurnSize
-	for _, step := range []struct {
-		perFrame time.Duration
-		want     int
-	}{
-		{10 * time.Microsecond, MaxTurn},
-		{time.Millisecond, 25},
-		{time.Second, minTurn},
-		{10 * time.Microsecond, 2 * minTurn},
-		{10 * time.Microsecond, 4 * minTurn},
-	} {
-		size.Observe(size.Frames(), time.Duration(size.Frames())*step.perFrame)
-		if size.Frames() != step.want {
-			t.Fatalf("after frames of %v each, a turn has %d, want %d", step.perFrame, size.Frames(), step.want)
-		}
-	}
-}
 
 // slowWakes is a real gateway in front of a real leader, which takes its frames in turns as a node does.
 // Every call needs an Ask, and each Ask holds the leader up as a read from the disk would.
@@ -39,7 +21,6 @@ type slowWakes struct {
 	mesh    *mesh.Mesh
 	perAsk  time.Duration
 
-	size     TurnSize
 	inbox    []queuedAsk
 	turnEnds time.Duration
 	answers  []wire.Message // that leave when the turn ends
@@ -101,14 +82,16 @@ func (w *slowWakes) takeTurn() {
 	}
 	w.answers = nil
 
-	l, frames := w.leaders[0], min(len(w.inbox), w.size.Frames())
+	l, frames := w.leaders[0], len(w.inbox)
+	if w.perAsk > 0 {
+		frames = min(frames, 1+int(loop.Turn/w.perAsk))
+	}
 	for _, m := range w.inbox[:frames] {
 		l.Waited(w.now, m.Body, w.now-m.at)
 		l.Receive(w.now, m.Frame)
 	}
 	l.Settle(w.now)
 	took := time.Duration(frames) * w.perAsk
-	w.size.Observe(frames, took)
 	w.inbox, w.turnEnds = w.inbox[frames:], w.now+took
 }
 
