@@ -120,6 +120,24 @@ func TestAHomeAbroadIsToldThatACallWasAdmittedBefore(t *testing.T) {
 	}
 }
 
+func TestACallThatIsDelayedOnALinkIsNotRepeated(t *testing.T) {
+	remote := &wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}}
+	s := newStage(t)
+	s.pass(time.Second, 1)
+	s.submit(call())
+	s.leaderAnswers(remote)
+	first := takeSent[*wire.Request](s, nodeThere)
+	for range 4 {
+		if s.pass(time.Second, 1); len(s.sent) > 0 {
+			t.Fatalf("it sent %v", s.sent[0])
+		}
+		s.g.Receive(s.now, wire.Frame{From: nodeThere, Body: &wire.Delayed{Seq: first.Seq}})
+	}
+	s.pass(timeoutRemote+100*ms, 1) // the notices stop, and no reply comes
+	s.leaderAnswers(remote)
+	takeSent[*wire.Request](s, nodeThere)
+}
+
 func TestAHomeGivesBackAForwardedCallThatIsOnlyRefused(t *testing.T) {
 	for _, limit := range []time.Duration{700 * ms, 3 * time.Second} {
 		s := newStage(t)

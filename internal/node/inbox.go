@@ -2,14 +2,14 @@ package node
 
 import (
 	"sync"
-	"time"
 
 	"berth.dev/berth/internal/net/limit"
+	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/wire"
 )
 
 const (
-	// maxWaiting bounds one sender's frames at one leader. Heartbeats may go as far again, so that Saves cannot cost a lease.
+	// maxWaiting bounds one sender's frames at one leader. Those that keep a lease may go as far again, so that Saves cannot cost one.
 	maxWaiting = 1 << 15
 	// Nobody's frame waits behind more than this many of any other sender's.
 	maxAhead = 4 * maxTaken
@@ -17,13 +17,12 @@ const (
 	maxWaitingBytes = 256 << 20
 	// A frame takes about this much more memory than its Size.
 	frameOverhead = 256
-	// A Renew and its Grant may each wait this long before a failover lease is in danger.
-	leasePatience = time.Second
 )
 
 // sender is whose frames count together at a node: those of one namespace's hosts, or those of all nodes.
 type sender struct {
-	lines []line // by shard, each under that leader's lock
+	lines      []line // by shard, each under that leader's lock
+	leaseLines []line // likewise
 	// Hosts have the first two. Nodes have only the last, so that no vote is dropped for lack of memory.
 	work, heartbeats, bulk *limit.Share
 	// methods is what its hosts have announced, for as long as they are connected.
@@ -40,12 +39,13 @@ type senders struct {
 
 func newSenders(shards int) *senders {
 	pool := limit.NewPool(maxWaitingBytes)
-	return &senders{nodes: sender{lines: make([]line, shards), bulk: pool.NewShare()}, pool: pool, methods: new(limit.Pool)}
+	return &senders{nodes: sender{lines: make([]line, shards), leaseLines: make([]line, shards), bulk: pool.NewShare()}, pool: pool, methods: new(limit.Pool)}
 }
 
 func (s *senders) hostsOf(namespace string) *sender {
 	from, _ := s.hosts.LoadOrStore(namespace, &sender{
-		lines: make([]line, len(s.nodes.lines)), work: s.pool.NewShare(), heartbeats: s.pool.NewShare(), methods: s.methods.NewShare(),
+		lines: make([]line, len(s.nodes.lines)), leaseLines: make([]line, len(s.nodes.lines)),
+		work: s.pool.NewShare(), heartbeats: s.pool.NewShare(), methods: s.methods.NewShare(),
 	})
 	return from.(*sender)
 }
@@ -53,79 +53,75 @@ func (s *senders) hostsOf(namespace string) *sender {
 // weigh estimates the memory of a host's frame. A heartbeat that was given the methods of an earlier one has that one's Size too.
 func weigh(f wire.Frame) int { return frameOverhead + int(f.Size) }
 
-// line is one sender's letters in one inbox.
+// line is one sender's letters in one fairQueue.
 type line struct {
-	ahead  int   // how many are in the inbox's own queue: at most maxAhead
+	ahead  int   // how many are in that queue's own: at most maxAhead
 	behind queue // the rest, of which one moves up each time that one of those is taken
 }
 
 func (l *line) len() int { return l.ahead + l.behind.len() }
 
-// inbox holds a leader's letters in the order in which they came, except that a sender with
-// a backlog takes turns with the others. Each sender's own keep their order, but see overtakes. Its owner locks it.
+// inbox holds a leader's letters. Those that keep a lease have a queue of their own: see agenda. Its owner locks it.
 type inbox struct {
-	shard  wire.Shard
-	next   queue
-	length int
-	leases line // the letters that overtake
+	shard         wire.Shard
+	calls, leases fairQueue
 }
 
-// overtakes reports whether a node's letter is about a lease, and passes the others. Claims from abroad come at the pace of the quickest
-// majority, so they can bury a slower leader for as long as they last. Its actors would then fail over though nothing had failed.
-// It waits its turn while it can, since a Grant that passes the feed extends no freshness lease.
-func (in *inbox) overtakes(m letter) bool {
-	switch m.Body.(type) {
-	case *wire.Renew, *wire.Grant:
-		return m.line.len() >= maxWaiting || in.length > 0 && m.at-in.next.first().at >= leasePatience
-	}
-	return false
-}
+func (in *inbox) len() int { return in.calls.length + in.leases.length }
 
 // put reports whether the sender had room for a letter.
 func (in *inbox) put(from *sender, m letter) bool {
+	q, room := &in.calls, maxWaiting
 	m.line, m.share = &from.lines[in.shard], from.work
-	room := maxWaiting
-	_, heartbeat := m.Body.(*wire.Heartbeat)
-	witness, _ := m.Body.(*wire.Witness) // a host's heartbeats stop counting unless its answer to a beat gets through
-	if heartbeat || witness.GetKept() != 0 {
+	if shard.KeepsALease(m.Body) {
 		room, m.share = 2*maxWaiting, from.heartbeats
+		// A host's last heartbeat ends its session, and so must follow its last Saves.
+		if heartbeat, _ := m.Body.(*wire.Heartbeat); !heartbeat.GetGone() {
+			q, m.line = &in.leases, &from.leaseLines[in.shard]
+		}
 	}
 	if from.bulk != nil && m.Bulk() {
 		m.share, m.Size = from.bulk, uint32(m.Body.SizeVT())
 	}
-	if from.bulk != nil && in.overtakes(m) {
-		m.line = &in.leases
-	}
-	if m.line.len() >= room {
-		return false
-	}
+	return m.line.len() < room && q.put(m)
+}
+
+// fairQueue holds letters in the order in which they came, except that a sender with
+// a backlog takes turns with the others. Each sender's own keep their order.
+type fairQueue struct {
+	next   queue
+	length int
+}
+
+// put reports whether there was memory for a letter.
+func (q *fairQueue) put(m letter) bool {
 	if m.share != nil {
 		if m.weight = weigh(m.Frame); !m.share.Take(m.weight) {
 			return false
 		}
 	}
-	if in.length++; m.line.ahead < maxAhead {
+	if q.length++; m.line.ahead < maxAhead {
 		m.line.ahead++
-		in.next.push(m)
+		q.next.push(m)
 	} else {
 		m.line.behind.push(m)
 	}
 	return true
 }
 
-// take appends one turn's letters to taken, up to the given number.
-func (in *inbox) take(taken []letter, most int) []letter {
-	for range min(in.length, most) {
-		m := in.next.pop()
+// take appends letters to taken, until that has maxTaken.
+func (q *fairQueue) take(taken []letter) []letter {
+	for range min(q.length, maxTaken-len(taken)) {
+		m := q.next.pop()
 		if m.line.behind.len() > 0 {
-			in.next.push(m.line.behind.pop())
+			q.next.push(m.line.behind.pop())
 		} else {
 			m.line.ahead--
 		}
 		if m.share != nil {
 			m.share.Return(m.weight)
 		}
-		in.length--
+		q.length--
 		taken = append(taken, m)
 	}
 	return taken
@@ -138,8 +134,6 @@ type queue struct {
 }
 
 func (q *queue) len() int { return len(q.letters) - q.popped }
-
-func (q *queue) first() *letter { return &q.letters[q.popped] }
 
 func (q *queue) push(m letter) { q.letters = append(q.letters, m) }
 

@@ -31,9 +31,13 @@ func fromAHost(t *testing.T, m wire.Message) wire.Frame {
 	return f
 }
 
-func drainInbox(in *inbox) (all []letter) {
-	for in.length > 0 {
-		all = in.take(all, maxTaken)
+// drainInbox returns the letters in the order in which a leader would handle them, at a time.
+func drainInbox(in *inbox, now time.Duration) (all []letter) {
+	var a agenda
+	for a.fill(in); a.len() > 0; a.fill(in) {
+		m, _ := a.next(now, true)
+		all = append(all, m)
+		a.tidy()
 	}
 	return all
 }
@@ -49,11 +53,11 @@ func TestAFloodOfSavesCrowdsOutNobodyElse(t *testing.T) {
 	if !in.put(all.hostsOf("evil"), letter{Frame: wire.Frame{Body: &wire.Witness{Kept: 1}}}) {
 		t.Fatal("its answer to a beat was refused, without which its heartbeats stop counting")
 	}
-	load, renew := new(wire.Load), new(wire.Renew)
-	if !in.put(all.hostsOf("modest"), letter{Frame: wire.Frame{Body: load}}) || !in.put(&all.nodes, letter{Frame: wire.Frame{Body: renew}}) {
+	load, claim := new(wire.Load), new(wire.Consensus)
+	if !in.put(all.hostsOf("modest"), letter{Frame: wire.Frame{Body: load}}) || !in.put(&all.nodes, letter{Frame: wire.Frame{Body: claim}}) {
 		t.Fatal("another's frame was refused")
 	}
-	if ahead := slices.IndexFunc(drainInbox(in), func(m letter) bool { return m.Body == renew }); ahead != maxAhead+1 {
+	if ahead := slices.IndexFunc(drainInbox(in, 0), func(m letter) bool { return m.Body == claim }); ahead != maxAhead+3 {
 		t.Fatalf("another's frame waited behind %d", ahead)
 	}
 }
@@ -86,8 +90,8 @@ func TestWhatHostsHaveWaitingIsBoundedInBytes(t *testing.T) {
 				!inboxes[0].put(all.hostsOf("modest"), letter{Frame: wire.Frame{Size: 64 << 10, Body: new(wire.Save)}}) {
 				t.Fatal("a heartbeat, or a modest tenant's Save, was refused")
 			}
-			drainInbox(inboxes[0])
-			drainInbox(inboxes[1])
+			drainInbox(inboxes[0], 0)
+			drainInbox(inboxes[1], 0)
 			if again := flood(inboxes[0], all.hostsOf("evil"), c.frame); again != first {
 				t.Fatalf("there was room for %d, and now for %d", first, again)
 			}
@@ -103,10 +107,10 @@ func TestAnInboxKeepsEachSendersOrderAndWithNoBacklogEverybodys(t *testing.T) {
 		for i := range each * len(from) {
 			in.put(from[i/7%len(from)], letter{Frame: wire.Frame{Body: &wire.Save{Seq: uint64(i + 1)}}})
 			if i%1000 == 999 {
-				got = in.take(got, maxTaken)
+				got = append(got, in.calls.take(nil)...)
 			}
 		}
-		if got = append(got, drainInbox(in)...); len(got) != each*len(from) {
+		if got = append(got, drainInbox(in, 0)...); len(got) != each*len(from) {
 			t.Fatalf("%d of %d came out", len(got), each*len(from))
 		}
 		last := map[*line]uint64{}
@@ -127,7 +131,7 @@ func TestAnInboxAllocatesNothingOnceWarm(t *testing.T) {
 		for range maxTaken {
 			in.put(from, m)
 		}
-		in.take(taken, maxTaken)
+		in.calls.take(taken)
 	}); allocations > 0 {
 		t.Fatalf("a turn takes %v allocations", allocations)
 	}
@@ -141,20 +145,31 @@ func TestAHeartbeatsMethodsAreWeighedOnce(t *testing.T) {
 }
 
 func TestAFloodOfClaimsCostsNoLease(t *testing.T) {
+	const cameAt = time.Second
 	for _, c := range []struct {
 		claims int
-		after  time.Duration
+		waited time.Duration
 		ahead  int
-	}{{maxWaiting, 0, maxAhead}, {maxWaiting / 2, leasePatience, maxAhead}, {maxWaiting / 2, leasePatience / 2, maxWaiting / 2}} {
-		for _, lease := range []wire.Message{new(wire.Renew), new(wire.Grant)} {
+	}{{maxWaiting, wire.ControlPatience, 0}, {maxAhead, wire.ControlPatience, 0}, {maxAhead, wire.ControlPatience / 2, maxAhead}} {
+		for _, lease := range []wire.Message{new(wire.Renew), new(wire.Grant), new(wire.Heartbeat), &wire.Witness{Kept: 1}} {
 			all, in := newSenders(1), new(inbox)
 			for range c.claims {
 				in.put(&all.nodes, letter{Frame: wire.Frame{Body: new(wire.Consensus)}})
 			}
-			in.put(&all.nodes, letter{Frame: wire.Frame{Body: lease}, at: c.after})
-			if ahead := slices.IndexFunc(drainInbox(in), func(m letter) bool { return m.Body == lease }); ahead != c.ahead {
-				t.Errorf("a %T that came %v after %d claims had place %d, and not %d", lease, c.after, c.claims, ahead, c.ahead)
+			in.put(&all.nodes, letter{Frame: wire.Frame{Body: lease}, at: cameAt})
+			in.put(&all.nodes, letter{Frame: wire.Frame{Body: new(wire.Consensus)}, at: cameAt + 1})
+			if ahead := slices.IndexFunc(drainInbox(in, cameAt+c.waited), func(m letter) bool { return m.Body == lease }); ahead != c.ahead {
+				t.Errorf("a %T that had waited %v behind %d claims had place %d, and not %d", lease, c.waited, c.claims, ahead, c.ahead)
 			}
 		}
+	}
+}
+
+func TestAHostsLastHeartbeatFollowsItsSaves(t *testing.T) {
+	from, in, gone := newSenders(1).hostsOf("a"), new(inbox), &wire.Heartbeat{Gone: true}
+	saves := flood(in, from, wire.Frame{Body: new(wire.Save)})
+	in.put(from, letter{Frame: wire.Frame{Body: gone}, at: 1})
+	if ahead := slices.IndexFunc(drainInbox(in, time.Minute), func(m letter) bool { return m.Body == gone }); ahead != saves {
+		t.Errorf("it had place %d, behind %d Saves", ahead, saves)
 	}
 }

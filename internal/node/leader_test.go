@@ -126,7 +126,7 @@ func TestATermThatEndsAtAnyReadLeavesNothingBehind(t *testing.T) {
 		l.notify(store.Event{Kind: store.Committed, Term: 1})
 		l.notify(store.Event{Kind: store.Deposed, Term: 1})
 		l.takeTurn()
-		if l.broken || l.term.Load() != 0 || l.uncommitted.Held() != 0 || l.inboxLength()+len(l.taken) != 0 || !l.turn.TryLock() {
+		if l.broken || l.term.Load() != 0 || l.uncommitted.Held() != 0 || l.inboxLength()+l.agenda.len() != 0 || !l.turn.TryLock() {
 			t.Fatalf("left behind, after the term ended at read %d: %+v", reads, l)
 		}
 	}

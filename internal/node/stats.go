@@ -35,7 +35,7 @@ func (l *leader) publishStats(now time.Duration) {
 func (l *leader) inboxLength() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.inbox.length
+	return l.inbox.len()
 }
 
 func (n *node) gatewayStats() (sum gateway.Stats) {

@@ -48,7 +48,7 @@ func (n *node) recheckLink(other wire.Addr, conn *transport.Conn) {
 // Whoever relays that is trusted with it, as every node is with the calls that it takes.
 func needsSeal(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Request, *wire.Reply, *wire.Part, *wire.Flow, *wire.Follow, *wire.Push, *wire.Tail, *wire.Tailed, *wire.Sealed:
+	case *wire.Request, *wire.Reply, *wire.Part, *wire.Flow, *wire.Follow, *wire.Push, *wire.Tail, *wire.Tailed, *wire.Delayed, *wire.Sealed:
 		return false
 	}
 	return true
@@ -71,7 +71,7 @@ func (n *node) handOver(next wire.Addr, f wire.Frame) bool {
 
 // seal signs a frame. Its deadline is repeated outside the signature, where each connection on its way can translate it.
 func seal(credentials *pki.Credentials, f wire.Frame) (_ *wire.Sealed, err error) {
-	sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Bulk: f.Bulk(), Datacenters: uint32(f.Within())}
+	sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Bulk: f.Bulk(), Class: uint32(f.Class()), Datacenters: uint32(f.Within())}
 	if deadline := wire.ClockReading(f.Body); deadline != nil {
 		sealed.Deadline = *deadline
 	}

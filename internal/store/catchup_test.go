@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"berth.dev/berth/internal/base/kv"
@@ -231,6 +232,24 @@ func TestBurstOnASlowLinkCausesNoElection(t *testing.T) {
 	}
 	if elections > 0 || s.marks["carried a term over"] > len(s.ledgers)*len(s.machines) {
 		t.Fatalf("there were %d elections", elections)
+	}
+}
+
+// One entry takes the link three seconds.
+func TestALargeEntryOnASlowLinkCausesNoElection(t *testing.T) {
+	s, l := settled(t)
+	s.bandwidth[[2]int{a, b}], s.bandwidth[[2]int{a, c}], s.hasClasses = 256, 256, true
+	s.flushAtOnce()
+	term := s.machines[a].node.replicas[0].hard.Term
+	if !l.pad("padding", 256*30*stepsPerTick, 1) {
+		t.Fatal("nothing was proposed")
+	}
+	end := s.machines[a].node.replicas[0].log.End().Index + 1
+	s.until("the entry is applied everywhere", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.node.replicas[0].applied.Index < end })
+	})
+	if now := s.machines[a].node.replicas[0].hard.Term; now != term {
+		t.Errorf("the term has gone from %d to %d", term, now)
 	}
 }
 

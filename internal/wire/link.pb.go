@@ -91,6 +91,8 @@ type Hello struct {
 	// Nodes only: the cluster's identity, and whether this is the pair's connection for bulk transfers.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Bulk    bool   `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// Nodes only: the dialler takes frames in fragments, and out of order between classes. See internal/wire/class.go.
+	TakesClasses bool `protobuf:"varint,7,opt,name=takes_classes,json=takesClasses,proto3" json:"takes_classes,omitempty"`
 	// Nodes only: the dialler wants no link, only to swap rosters. It may be new to the other, or removed and not know it.
 	Roster *Roster `protobuf:"bytes,90,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Nodes only: a number that the dialler drew when its process started. See internal/node/occupant.go.
@@ -177,6 +179,13 @@ func (x *Hello) GetBulk() bool {
 	return false
 }
 
+func (x *Hello) GetTakesClasses() bool {
+	if x != nil {
+		return x.TakesClasses
+	}
+	return false
+}
+
 func (x *Hello) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
@@ -235,6 +244,8 @@ type Welcome struct {
 	Code string `protobuf:"bytes,70,opt,name=code,proto3" json:"code,omitempty"`
 	// The newest protocol that both speak. Neither sends anything of a later one.
 	Protocol uint32 `protobuf:"varint,80,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// To a node: as in Hello.
+	TakesClasses bool `protobuf:"varint,8,opt,name=takes_classes,json=takesClasses,proto3" json:"takes_classes,omitempty"`
 	// In answer to Hello: see Hello.sent_at.
 	SentAt        int64 `protobuf:"varint,6,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -353,6 +364,13 @@ func (x *Welcome) GetProtocol() uint32 {
 		return x.Protocol
 	}
 	return 0
+}
+
+func (x *Welcome) GetTakesClasses() bool {
+	if x != nil {
+		return x.TakesClasses
+	}
+	return false
 }
 
 func (x *Welcome) GetSentAt() int64 {
@@ -952,6 +970,8 @@ type Sealed struct {
 	Bulk      bool     `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// The deadline of an Ask inside. It is outside the signature, since each hop translates it to its own clock.
 	Deadline int64 `protobuf:"varint,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The class of the frame inside. See internal/wire/class.go.
+	Class uint32 `protobuf:"varint,7,opt,name=class,proto3" json:"class,omitempty"`
 	// The datacenters that may relay the frame inside, or 0 if any may.
 	Datacenters   uint32 `protobuf:"varint,6,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1023,6 +1043,13 @@ func (x *Sealed) GetDeadline() int64 {
 	return 0
 }
 
+func (x *Sealed) GetClass() uint32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
 func (x *Sealed) GetDatacenters() uint32 {
 	if x != nil {
 		return x.Datacenters
@@ -1036,7 +1063,9 @@ type Replication struct {
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Bulk  bool                   `protobuf:"varint,2,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// It has an append or an acknowledgement that should be read at once.
-	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// It has only heartbeats and votes, which may pass the appends before it.
+	Control       bool `protobuf:"varint,4,opt,name=control,proto3" json:"control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,18 +1121,73 @@ func (x *Replication) GetUrgent() bool {
 	return false
 }
 
+func (x *Replication) GetControl() bool {
+	if x != nil {
+		return x.Control
+	}
+	return false
+}
+
+// Delayed tells a gateway that an attempt at a call, or its reply, is large and is waiting its turn on a link. The gateway then does
+// not repeat the attempt, which would only add to that queue. It is sent again for as long as the wait lasts.
+type Delayed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the Request.
+	Seq           uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delayed) Reset() {
+	*x = Delayed{}
+	mi := &file_berth_v1_link_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delayed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delayed) ProtoMessage() {}
+
+func (x *Delayed) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delayed.ProtoReflect.Descriptor instead.
+func (*Delayed) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Delayed) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 var File_berth_v1_link_proto protoreflect.FileDescriptor
 
 const file_berth_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xa2\x03\n" +
+	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xc7\x03\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12'\n" +
 	"\x0foldest_protocol\x18P \x01(\rR\x0eoldestProtocol\x12(\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x14.berth.v1.Hello.RoleR\x04role\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\x06R\x04addr\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x12\n" +
-	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12(\n" +
+	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12#\n" +
+	"\rtakes_classes\x18\a \x01(\bR\ftakesClasses\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x18\n" +
 	"\aprocess\x18[ \x01(\x06R\aprocess\x12.\n" +
 	"\bversions\x18\\ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x14\n" +
@@ -1115,7 +1199,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x01\x12\b\n" +
 	"\x04HOST\x10\x02\x12\b\n" +
 	"\x04NODE\x10\x03\x12\a\n" +
-	"\x03WEB\x10\x1e\"\xf2\x02\n" +
+	"\x03WEB\x10\x1e\"\x97\x03\n" +
 	"\aWelcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\x06R\x04addr\x12\x1e\n" +
@@ -1130,7 +1214,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\aprocess\x18[ \x01(\x06R\aprocess\x12.\n" +
 	"\bversions\x18\\ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x12\n" +
 	"\x04code\x18F \x01(\tR\x04code\x12\x1a\n" +
-	"\bprotocol\x18P \x01(\rR\bprotocol\x12\x17\n" +
+	"\bprotocol\x18P \x01(\rR\bprotocol\x12#\n" +
+	"\rtakes_classes\x18\b \x01(\bR\ftakesClasses\x12\x17\n" +
 	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"P\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\rR\x06newest\x12\x14\n" +
@@ -1177,18 +1262,22 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
-	"\x04sync\x18\x03 \x01(\x03R\x04sync\"\xa4\x01\n" +
+	"\x04sync\x18\x03 \x01(\x03R\x04sync\"\xba\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bdeadline\x18\x05 \x01(\x03R\bdeadline\x12 \n" +
-	"\vdatacenters\x18\x06 \x01(\rR\vdatacenters\"M\n" +
+	"\bdeadline\x18\x05 \x01(\x03R\bdeadline\x12\x14\n" +
+	"\x05class\x18\a \x01(\rR\x05class\x12 \n" +
+	"\vdatacenters\x18\x06 \x01(\rR\vdatacenters\"g\n" +
 	"\vReplication\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04bulk\x18\x02 \x01(\bR\x04bulk\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgentB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12\x18\n" +
+	"\acontrol\x18\x04 \x01(\bR\acontrol\"\x1b\n" +
+	"\aDelayed\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seqB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_link_proto_rawDescOnce sync.Once
@@ -1203,7 +1292,7 @@ func file_berth_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_berth_v1_link_proto_goTypes = []any{
 	(Hello_Role)(0),     // 0: berth.v1.Hello.Role
 	(*Hello)(nil),       // 1: berth.v1.Hello
@@ -1218,16 +1307,17 @@ var file_berth_v1_link_proto_goTypes = []any{
 	(*Health)(nil),      // 10: berth.v1.Health
 	(*Sealed)(nil),      // 11: berth.v1.Sealed
 	(*Replication)(nil), // 12: berth.v1.Replication
-	nil,                 // 13: berth.v1.Origins.ShardsEntry
-	(*Roster)(nil),      // 14: berth.v1.Roster
+	(*Delayed)(nil),     // 13: berth.v1.Delayed
+	nil,                 // 14: berth.v1.Origins.ShardsEntry
+	(*Roster)(nil),      // 15: berth.v1.Roster
 }
 var file_berth_v1_link_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
-	14, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
+	15, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
 	3,  // 2: berth.v1.Hello.versions:type_name -> berth.v1.Versions
-	14, // 3: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
+	15, // 3: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
 	3,  // 4: berth.v1.Welcome.versions:type_name -> berth.v1.Versions
-	13, // 5: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
+	14, // 5: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
 	5,  // 6: berth.v1.Origins.superseded:type_name -> berth.v1.Process
 	5,  // 7: berth.v1.Origins.linked:type_name -> berth.v1.Process
 	10, // 8: berth.v1.Status.health:type_name -> berth.v1.Health
@@ -1253,7 +1343,7 @@ func file_berth_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_link_proto_rawDesc), len(file_berth_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

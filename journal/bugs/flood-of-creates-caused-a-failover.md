@@ -7,7 +7,7 @@ It had failed over during setup, which has no faults, and makes 300,000 actors a
 A claim needs no vote from the slowest datacenter, so nothing slows the others' claims when that one falls behind. All nodes' frames shared one line of 32,768 there, and the Grants of its failover lease waited in it, or were dropped.
 A home that is heard but has had no lease for 6 s is failed over, as it must be in a cut in one direction.
 
-**Fix.** A Renew or a Grant takes a line of its own once the common one is full, or a second long. It does not always, since a Grant that passes the feed extends no freshness lease.
+**Fix.** A Renew or a Grant takes a line of its own once the common one is full, or a second long. It did not always, since a Grant that passed the feed extended no freshness lease. Now it does, and [they pass after 20 ms](../classes-on-a-link.md).
 Each failover is now logged with its shard, home and reason, as is a home's stopping for lack of its lease.
 
 **A second cause.** It happened again on 144 machines, where ten shards of one node committed nothing for 17 s, probably because two disks stalled under setup's writes. That failover was right, and the benchmark was wrong to assume that its actors stay where it made them.

@@ -57,6 +57,7 @@ func dial(ctx context.Context, address string, config *tls.Config, hello *wire.H
 	}
 	hello = proto.CloneOf(hello) // one Hello may serve many dials at once
 	hello.Protocol, hello.OldestProtocol = wire.Protocol, max(hello.OldestProtocol, wire.OldestProtocol)
+	hello.TakesClasses = hello.Role == wire.Hello_NODE
 
 	c := newConn(raw, tls.Client, config)
 	var welcome *wire.Welcome
@@ -95,6 +96,7 @@ func (c *Conn) sayHello(hello *wire.Hello) (*wire.Welcome, error) {
 		return nil, &Refusal{welcome.Code, welcome.Error}
 	}
 	c.protocol, c.peer = welcome.Protocol, pki.Peer(c.TLS())
+	c.hasClasses = hello.TakesClasses && welcome.TakesClasses
 	if due := time.Duration(hello.SentAt) + greetTimeout; clock.Now() > due && hello.Role != wire.Hello_WEB {
 		err = c.correctClocks(welcome, due)
 	}

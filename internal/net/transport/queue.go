@@ -19,6 +19,7 @@ type queueAccount struct {
 	share   *limit.Share // nil if they are charged to nothing
 	charged int
 	spare   int // the capacity of the buffer that the driver is writing, or last wrote
+	apart   int // the bytes of background frames, which have buffers of their own
 	// overdrawn means that the queue grew for a frame that may not be refused. Other frames must not use the room that this
 	// made, or the two kinds together could make it grow for ever.
 	overdrawn bool
@@ -35,7 +36,7 @@ func (c *Conn) ChargeQueueTo(share *limit.Share) {
 }
 
 // owed is the charge for a queue of the given capacity. Buffers that any connection needs are free.
-func (a *queueAccount) owed(capacity int) int { return max(0, capacity+a.spare-limit.Small) }
+func (a *queueAccount) owed(capacity int) int { return max(0, capacity+a.spare+a.apart-limit.Small) }
 
 // grown is the capacity that follows one which has become too small. Doubling keeps a large backlog from being copied
 // many times over, but room that is charged for is added more sparingly.
@@ -65,6 +66,21 @@ func (a *queueAccount) afford(capacity int, f wire.Frame) bool {
 		a.settle(capacity)
 	}
 	return true
+}
+
+// affordApart is afford for a background frame of some length.
+func (a *queueAccount) affordApart(length, capacity int, f wire.Frame) bool {
+	a.apart += length
+	if !a.afford(capacity, f) {
+		a.apart -= length
+		return false
+	}
+	return true
+}
+
+func (a *queueAccount) releaseApart(length, capacity int) {
+	a.apart -= length
+	a.settle(capacity)
 }
 
 // settle makes the charge what is owed for a queue of the given capacity.

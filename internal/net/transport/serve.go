@@ -103,7 +103,8 @@ func (c *Conn) answerHello(admit func(*wire.Hello, tls.ConnectionState) (*wire.W
 	}
 	welcome = welcome.CloneVT() // one may serve many diallers at once
 	welcome.Protocol, welcome.SentAt = protocol, int64(clock.Now())
-	c.protocol = protocol
+	welcome.TakesClasses = hello.Role == wire.Hello_NODE && hello.TakesClasses
+	c.protocol, c.hasClasses = protocol, welcome.TakesClasses
 	return hello, c.writeGreeting(welcome)
 }
 

@@ -63,6 +63,7 @@ func (d *Directory) onFeed(from *peer, m *wire.Feed) {
 		if f.aheadFrom <= *applied {
 			*applied = max(*applied, f.aheadTo)
 		}
+		d.extendLease(from)
 		if m.Pulled && progressed {
 			f.pullingUntil = 0
 			d.catchUp(from)

@@ -15,8 +15,11 @@ import (
 // are paced instead, since in a burst they would hold up every small write in the next home's log.
 const (
 	copyBytesPerSecond = 64 << 20 // of all a shard's moves together
-	// A move may always have one page unanswered, and more while all moves together have fewer than this.
-	copyWindow = 48
+	// A move may always have one page unanswered, and more while all moves together have fewer than their window.
+	// That starts wide, so that a short move takes few round trips. After copyHorizon it is leastCopyWindow more than were answered in
+	// that time, so that a narrow link has no more queued than it can deliver before the frames are too old.
+	leastCopyWindow, mostCopyWindow = 8, 48
+	copyHorizon                     = 500 * time.Millisecond
 )
 
 // outgoing is a stopped actor's state on its way to the next home.
@@ -61,6 +64,20 @@ type copier struct {
 	unanswered int       // pages
 	freeAt     time.Duration
 	timer      timer.Timer
+	busySince  time.Duration                                   // some page has been unanswered
+	answeredAt [mostCopyWindow - leastCopyWindow]time.Duration // the last pages, newest first
+}
+
+func (k *copier) noteAnswer(now time.Duration) {
+	k.unanswered--
+	copy(k.answeredAt[1:], k.answeredAt[:])
+	k.answeredAt[0] = now
+}
+
+// hasRoom reports whether the window allows another page.
+func (k *copier) hasRoom(now time.Duration) bool {
+	beyond := k.unanswered - leastCopyWindow
+	return beyond < 0 || beyond < len(k.answeredAt) && max(k.busySince, k.answeredAt[beyond]) > now-copyHorizon
 }
 
 // startCopy uses up a generation to name the copy, so that no two attempts at a move share one.
@@ -126,7 +143,7 @@ func (h *Home) pump() {
 			h.t.Timers.Set(&k.timer, k.freeAt)
 			return
 		}
-		i := slices.IndexFunc(k.queue, func(c *change) bool { return k.unanswered < copyWindow || len(c.copy.unanswered) == 0 })
+		i := slices.IndexFunc(k.queue, func(c *change) bool { return k.hasRoom(h.t.Now) || len(c.copy.unanswered) == 0 })
 		if i < 0 {
 			return
 		}
@@ -154,6 +171,9 @@ func (h *Home) sendPage(c *change) {
 	}
 	if len(out.unanswered) == 0 {
 		h.enter(c, c.stage)
+	}
+	if k.unanswered == 0 {
+		k.busySince = h.t.Now
 	}
 	out.unanswered, k.unanswered = append(out.unanswered, page), k.unanswered+1
 	k.freeAt = max(k.freeAt, h.t.Now) + time.Duration(page.SizeVT())*time.Second/copyBytesPerSecond
@@ -200,7 +220,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 		return
 	}
 	out.unanswered, out.beat = slices.Delete(out.unanswered, i, i+1), max(out.beat, m.Beat)
-	h.copier.unanswered--
+	h.copier.noteAnswer(h.t.Now)
 	if len(out.unanswered) > 0 || out.unread() {
 		h.enter(c, c.stage)
 		if slices.ContainsFunc(out.overdue, answered) {

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	// maxTaken is how many letters of each kind a leader has out of its inbox at a time.
+	maxTaken = 256
+	// So many calls are a backlog, whose reads are worth making side by side.
+	backlog = 64
+)
+
+// agenda is the letters that a leader has taken from its inbox, and says which is next. Only that leader's turns use it.
+//
+// Letters go in the order in which they came, but one that keeps a lease passes the calls once it has waited for wire.ControlPatience.
+// Claims from abroad come at the pace of the quickest majority, so they can bury a slower leader for as long as they last.
+// Its hosts would then lose their actors, and its actors fail over, though nothing had failed.
+type agenda struct {
+	calls, leases []letter
+	// These count from the start of those.
+	doneCalls, doneLeases, prefetched int
+}
+
+func (a *agenda) len() int { return len(a.calls) - a.doneCalls + len(a.leases) - a.doneLeases }
+
+// fill begins a turn.
+func (a *agenda) fill(in *inbox) {
+	a.calls, a.leases = in.calls.take(a.calls), in.leases.take(a.leases)
+}
+
+// next returns a letter, if there is one. Unless mayPass is set it keeps to their order, so that a flood of heartbeats starves no call.
+func (a *agenda) next(now time.Duration, mayPass bool) (_ letter, ok bool) {
+	calls, leases := a.calls[a.doneCalls:], a.leases[a.doneLeases:]
+	switch {
+	case len(leases) > 0 && (len(calls) == 0 || leases[0].at <= calls[0].at || mayPass && now-leases[0].at >= wire.ControlPatience):
+		a.doneLeases++
+		return leases[0], true
+	case len(calls) > 0:
+		a.doneCalls++
+		return calls[0], true
+	}
+	return letter{}, false
+}
+
+// prefetch gives read the next calls, if there is a backlog and their records have yet to be read. That returns for how many it has done so.
+func (a *agenda) prefetch(read func([]letter) int) {
+	if len(a.calls) >= backlog && a.prefetched <= a.doneCalls && a.doneCalls < len(a.calls) {
+		a.prefetched = a.doneCalls + read(a.calls[a.doneCalls:])
+	}
+}
+
+// dropAll counts every letter as done.
+func (a *agenda) dropAll() { a.doneCalls, a.doneLeases = len(a.calls), len(a.leases) }
+
+// tidy ends a turn. It lets go of the letters that are done.
+func (a *agenda) tidy() {
+	*a = agenda{
+		calls: slices.Delete(a.calls, 0, a.doneCalls), leases: slices.Delete(a.leases, 0, a.doneLeases),
+		prefetched: max(0, a.prefetched-a.doneCalls),
+	}
+}
