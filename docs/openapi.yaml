@@ -555,6 +555,37 @@ paths:
                   cluster_version: {type: integer}
                   unconfirmed: {type: array, items: {type: string}, description: The nodes that have yet to say that they know. They learn it by themselves.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/backup/discard:
+    post:
+      operationId: discardCopies
+      summary: Erase the copies of actors that one shard of a datacenter has set aside
+      tags: [operator]
+      description: For `berth backup discard`. Such a copy may be all that is left of some answered writes. It needs `berth upgrade finish`, and is safe to repeat.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [datacenter, shard, older_than_ms]
+              properties:
+                datacenter: {type: string}
+                shard: {type: integer}
+                older_than_ms: {type: integer, description: Only those that were set aside at least so long ago.}
+                namespace: {type: string, description: "Only this one's. The default is those of all."}
+                from: {type: string, description: "The last answer's `next`."}
+      responses:
+        "200":
+          description: These are erased.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [copies, bytes, next]
+                properties:
+                  copies: {type: integer}
+                  bytes: {type: integer}
+                  next: {type: string, description: "Unless it is empty, the shard has more to look at. Ask again with this as `from`."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/backup:
     post:
       operationId: backup
@@ -1224,6 +1255,14 @@ components:
                 description: Degraded if a problem is about it or it reaches no majority, unreachable if none of its nodes answered, and lost if an operator has declared that.
               voter: {type: boolean, description: "It counts toward the majority that a create, destroy or move needs."}
               joining: {type: boolean, description: "It has been added, and some shard has yet to hear it serve."}
+              set_aside:
+                type: object
+                description: If it keeps copies that may have writes which their actors lack. Only `berth backup discard` erases them.
+                required: [copies, bytes, counting]
+                properties:
+                  copies: {type: integer}
+                  bytes: {type: integer, description: Of their states.}
+                  counting: {type: boolean, description: Some shard has yet to give its whole count.}
               evacuation:
                 type: object
                 description: From when an operator asks for one until it is cancelled.

@@ -32,6 +32,12 @@ type backupCmd struct {
 		Folders []string `arg:"" name:"folder" help:"One that a node has set aside, or the data folder of a node that is stopped."`
 		To      string   `required:"" placeholder:"DIR" help:"Where to write the backups, one for each shard."`
 	} `cmd:"" help:"Make backups from a node's files, with no cluster."`
+	Discard struct {
+		Datacenter string        `arg:"" predictor:"dc" help:"The datacenter that has set them aside."`
+		OlderThan  time.Duration `required:"" placeholder:"DURATION" help:"Only those that were set aside at least so long ago. Give the time since you salvaged them, or 0s for all."`
+		Namespace  string        `short:"n" help:"Only this namespace's. Default: those of all."`
+		Yes        bool          `help:"Do not ask for confirmation."`
+	} `cmd:"" help:"Erase the copies of actors that a datacenter has set aside. They may have writes that their actors lack, so salvage them first."`
 }
 
 func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
@@ -41,6 +47,8 @@ func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
 		return s.Verify(c.Verify.File)
 	case command.Selected().Name == "salvage":
 		return s.Salvage(ctx, c.Salvage.Folders, c.Salvage.To)
+	case command.Selected().Name == "discard":
+		return s.End(c.discard(ctx, s))
 	case c.Take.Rate <= 0:
 		return errNoRate
 	case c.Take.Round < 0 || c.Take.Round > maxRound:
@@ -48,6 +56,18 @@ func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
 	}
 	options := backup.Options{Round: c.Take.Round}
 	return s.End(s.Backup(ctx, c.Take.File, c.Take.Rate, options))
+}
+
+func (c *backupCmd) discard(ctx context.Context, s *cli.Session) error {
+	const risk = "This cannot be undone. A copy that %[1]s has set aside may be all that is left of some answered writes."
+	d := c.Discard
+	if d.OlderThan < 0 || d.OlderThan > maxRound/2 {
+		return errors.New("--older-than must be between 0 and 50 years")
+	}
+	if err := (&vouchFlags{Yes: d.Yes}).confirm(d.Datacenter, risk); err != nil {
+		return err
+	}
+	return s.Discard(ctx, d.Datacenter, d.Namespace, d.OlderThan)
 }
 
 type restoreCmd struct {

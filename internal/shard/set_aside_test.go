@@ -44,7 +44,7 @@ func TestAMoveFromOldDisksSetsTheNewerCopyAside(t *testing.T) {
 	}
 }
 
-func TestOffErasesACopyThatIsSetAsideOnlyOnceAListHasFailedForIt(t *testing.T) {
+func TestOnlyADiscardErasesACopyThatIsSetAside(t *testing.T) {
 	s := newLocalStage(t)
 	standby := s.goBackUnwitnessed(func() { s.put("two") })
 	if err := s.backupStage.moveTo(s.anyBut()); err != nil {
@@ -56,8 +56,7 @@ func TestOffErasesACopyThatIsSetAsideOnlyOnceAListHasFailedForIt(t *testing.T) {
 	for _, step := range []struct {
 		on   bool
 		list uint32
-		kept int
-	}{{false, 0, 1}, {true, 0, 1}, {false, others, 1}, {true, others, 1}, {false, others, 0}} {
+	}{{false, 0}, {true, 0}, {false, others}, {true, others}, {false, others}} {
 		s.standbyVersion++
 		settings := wire.NewStandbySettings(&wire.Namespace{
 			Name: "default", Standby: wire.ChooseStandby(step.on), StandbyVersion: s.standbyVersion, Datacenters: step.list,
@@ -65,33 +64,12 @@ func TestOffErasesACopyThatIsSetAsideOnlyOnceAListHasFailedForIt(t *testing.T) {
 		for dc := range s.standby {
 			s.standby[dc] = settings
 		}
-		if s.run(2 * prologue); s.setAside() != step.kept {
+		if s.run(2 * prologue); s.setAside() != 1 {
 			t.Fatalf("%d copies are set aside after %+v", s.setAside(), step)
 		}
 	}
-}
-
-func TestAQuickOffAndOnErasesACopyThatAListHasFailedFor(t *testing.T) {
-	knownbug.Expect(t, "off-and-on-leaves-list-blocked", "1 copies are set aside")
-	s := newLocalStage(t)
-	standby := s.goBackUnwitnessed(func() { s.put("two") })
-	if err := s.backupStage.moveTo(s.anyBut()); err != nil {
-		t.Fatal(err)
-	}
-	s.cut[standby] = false
-	s.run(6 * prologue)
-	for range 2 { // the first sets the list, and the second has had an "off" before it
-		settings := wire.NewStandbySettings(&wire.Namespace{
-			Name: "default", Standby: wire.ChooseStandby(true), StandbyVersion: s.standbyVersion, Datacenters: uint32(1<<len(fiveNames)-1) &^ (1 << standby),
-		})
-		for dc := range s.standby {
-			s.standby[dc] = settings
-		}
-		s.run(2 * prologue)
-		s.standbyVersion += 2
-	}
-	if s.setAside() != 0 {
-		t.Fatalf("%d copies are set aside", s.setAside())
+	if answer := s.ask(standby, &wire.Discard{Seq: 1}).(*wire.Discarded); answer.Copies != 1 || s.setAside() != 0 {
+		t.Fatalf("a discard is answered with {%v}, and leaves %d copies", answer, s.setAside())
 	}
 }
 

@@ -24,6 +24,7 @@ type Stats struct {
 	CopiedWithin []*wire.CopiedWithin
 	Closure      *wire.Closure
 	Evacuation   *wire.EvacuationReport
+	SetAside     *wire.SetAsideReport
 	Residency    *wire.ResidencyReport
 	Standby      *wire.StandbyReport // nil if no namespace is copied
 }
@@ -39,6 +40,7 @@ func (l *Leader) Stats() *Stats {
 	stats.Failovers = l.dir.Failover.Report()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
+	stats.SetAside = l.holder.SetAside()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if !settings.Known() && l.t.SavedStandby != nil {

@@ -1129,6 +1129,7 @@ type LeaderReport struct {
 	// Set only in a datacenter that is closed.
 	Evacuation    *EvacuationReport `protobuf:"bytes,241,opt,name=evacuation,proto3" json:"evacuation,omitempty"`
 	Failovers     []*FailoverReport `protobuf:"bytes,260,rep,name=failovers,proto3" json:"failovers,omitempty"`
+	SetAside      *SetAsideReport   `protobuf:"bytes,230,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1290,76 @@ func (x *LeaderReport) GetFailovers() []*FailoverReport {
 	return nil
 }
 
+func (x *LeaderReport) GetSetAside() *SetAsideReport {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+// SetAsideReport counts the copies that a shard has set aside. See CopySetAside.
+type SetAsideReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Copies uint64                 `protobuf:"varint,1,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Of their states.
+	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// This leader has yet to look at every record.
+	Counting      bool `protobuf:"varint,3,opt,name=counting,proto3" json:"counting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAsideReport) Reset() {
+	*x = SetAsideReport{}
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAsideReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAsideReport) ProtoMessage() {}
+
+func (x *SetAsideReport) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAsideReport.ProtoReflect.Descriptor instead.
+func (*SetAsideReport) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetAsideReport) GetCopies() uint64 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *SetAsideReport) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SetAsideReport) GetCounting() bool {
+	if x != nil {
+		return x.Counting
+	}
+	return false
+}
+
 // StandbyReport says how far a shard's standby is behind.
 type StandbyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1315,7 +1386,7 @@ type StandbyReport struct {
 
 func (x *StandbyReport) Reset() {
 	*x = StandbyReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1398,7 @@ func (x *StandbyReport) String() string {
 func (*StandbyReport) ProtoMessage() {}
 
 func (x *StandbyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1411,7 @@ func (x *StandbyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyReport.ProtoReflect.Descriptor instead.
 func (*StandbyReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StandbyReport) GetChosen() bool {
@@ -1438,7 +1509,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1521,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1534,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -1564,7 +1635,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[16]
+	mi := &file_berth_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1647,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[16]
+	mi := &file_berth_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1660,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tally) GetOp() Op {
@@ -1646,7 +1717,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[17]
+	mi := &file_berth_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1729,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[17]
+	mi := &file_berth_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1742,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1754,7 +1825,7 @@ type CopiedWithin struct {
 
 func (x *CopiedWithin) Reset() {
 	*x = CopiedWithin{}
-	mi := &file_berth_v1_admin_proto_msgTypes[18]
+	mi := &file_berth_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1837,7 @@ func (x *CopiedWithin) String() string {
 func (*CopiedWithin) ProtoMessage() {}
 
 func (x *CopiedWithin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[18]
+	mi := &file_berth_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1850,7 @@ func (x *CopiedWithin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedWithin.ProtoReflect.Descriptor instead.
 func (*CopiedWithin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopiedWithin) GetDatacenters() uint32 {
@@ -1809,7 +1880,7 @@ type ResidencyReport struct {
 
 func (x *ResidencyReport) Reset() {
 	*x = ResidencyReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[19]
+	mi := &file_berth_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1892,7 @@ func (x *ResidencyReport) String() string {
 func (*ResidencyReport) ProtoMessage() {}
 
 func (x *ResidencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[19]
+	mi := &file_berth_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1905,7 @@ func (x *ResidencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResidencyReport.ProtoReflect.Descriptor instead.
 func (*ResidencyReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResidencyReport) GetSum() uint64 {
@@ -1865,7 +1936,7 @@ type Outside struct {
 
 func (x *Outside) Reset() {
 	*x = Outside{}
-	mi := &file_berth_v1_admin_proto_msgTypes[20]
+	mi := &file_berth_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1948,7 @@ func (x *Outside) String() string {
 func (*Outside) ProtoMessage() {}
 
 func (x *Outside) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[20]
+	mi := &file_berth_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1961,7 @@ func (x *Outside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outside.ProtoReflect.Descriptor instead.
 func (*Outside) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outside) GetNamespace() string {
@@ -1945,7 +2016,7 @@ type FailoverReport struct {
 
 func (x *FailoverReport) Reset() {
 	*x = FailoverReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[21]
+	mi := &file_berth_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2028,7 @@ func (x *FailoverReport) String() string {
 func (*FailoverReport) ProtoMessage() {}
 
 func (x *FailoverReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[21]
+	mi := &file_berth_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2041,7 @@ func (x *FailoverReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverReport.ProtoReflect.Descriptor instead.
 func (*FailoverReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FailoverReport) GetHome() uint32 {
@@ -2132,7 +2203,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xd1\x05\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x89\x06\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -2154,7 +2225,12 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"evacuation\x18\xf1\x01 \x01(\v2\x1a.berth.v1.EvacuationReportR\n" +
 	"evacuation\x127\n" +
-	"\tfailovers\x18\x84\x02 \x03(\v2\x18.berth.v1.FailoverReportR\tfailovers\"\xa2\x02\n" +
+	"\tfailovers\x18\x84\x02 \x03(\v2\x18.berth.v1.FailoverReportR\tfailovers\x126\n" +
+	"\tset_aside\x18\xe6\x01 \x01(\v2\x18.berth.v1.SetAsideReportR\bsetAside\"Z\n" +
+	"\x0eSetAsideReport\x12\x16\n" +
+	"\x06copies\x18\x01 \x01(\x04R\x06copies\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bcounting\x18\x03 \x01(\bR\bcounting\"\xa2\x02\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -2235,7 +2311,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),             // 0: berth.v1.List
 	(*Listed)(nil),           // 1: berth.v1.Listed
@@ -2251,63 +2327,65 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*NamespaceTraffic)(nil), // 11: berth.v1.NamespaceTraffic
 	(*LinkReport)(nil),       // 12: berth.v1.LinkReport
 	(*LeaderReport)(nil),     // 13: berth.v1.LeaderReport
-	(*StandbyReport)(nil),    // 14: berth.v1.StandbyReport
-	(*HostReport)(nil),       // 15: berth.v1.HostReport
-	(*Tally)(nil),            // 16: berth.v1.Tally
-	(*Omens)(nil),            // 17: berth.v1.Omens
-	(*CopiedWithin)(nil),     // 18: berth.v1.CopiedWithin
-	(*ResidencyReport)(nil),  // 19: berth.v1.ResidencyReport
-	(*Outside)(nil),          // 20: berth.v1.Outside
-	(*FailoverReport)(nil),   // 21: berth.v1.FailoverReport
-	(*Error)(nil),            // 22: berth.v1.Error
-	(*Entry)(nil),            // 23: berth.v1.Entry
-	(*InspectedTask)(nil),    // 24: berth.v1.InspectedTask
-	(*Members)(nil),          // 25: berth.v1.Members
-	(*Versions)(nil),         // 26: berth.v1.Versions
-	(*Loss)(nil),             // 27: berth.v1.Loss
-	(*Suspect)(nil),          // 28: berth.v1.Suspect
-	(*Voting)(nil),           // 29: berth.v1.Voting
-	(*Closure)(nil),          // 30: berth.v1.Closure
-	(*EvacuationReport)(nil), // 31: berth.v1.EvacuationReport
-	(Op)(0),                  // 32: berth.v1.Op
-	(*Failover)(nil),         // 33: berth.v1.Failover
+	(*SetAsideReport)(nil),   // 14: berth.v1.SetAsideReport
+	(*StandbyReport)(nil),    // 15: berth.v1.StandbyReport
+	(*HostReport)(nil),       // 16: berth.v1.HostReport
+	(*Tally)(nil),            // 17: berth.v1.Tally
+	(*Omens)(nil),            // 18: berth.v1.Omens
+	(*CopiedWithin)(nil),     // 19: berth.v1.CopiedWithin
+	(*ResidencyReport)(nil),  // 20: berth.v1.ResidencyReport
+	(*Outside)(nil),          // 21: berth.v1.Outside
+	(*FailoverReport)(nil),   // 22: berth.v1.FailoverReport
+	(*Error)(nil),            // 23: berth.v1.Error
+	(*Entry)(nil),            // 24: berth.v1.Entry
+	(*InspectedTask)(nil),    // 25: berth.v1.InspectedTask
+	(*Members)(nil),          // 26: berth.v1.Members
+	(*Versions)(nil),         // 27: berth.v1.Versions
+	(*Loss)(nil),             // 28: berth.v1.Loss
+	(*Suspect)(nil),          // 29: berth.v1.Suspect
+	(*Voting)(nil),           // 30: berth.v1.Voting
+	(*Closure)(nil),          // 31: berth.v1.Closure
+	(*EvacuationReport)(nil), // 32: berth.v1.EvacuationReport
+	(Op)(0),                  // 33: berth.v1.Op
+	(*Failover)(nil),         // 34: berth.v1.Failover
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	22, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	23, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	22, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	23, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	24, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
-	23, // 5: berth.v1.Inspected.alarms:type_name -> berth.v1.Entry
+	23, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	24, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	25, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
+	24, // 5: berth.v1.Inspected.alarms:type_name -> berth.v1.Entry
 	12, // 6: berth.v1.Report.links:type_name -> berth.v1.LinkReport
 	13, // 7: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	15, // 8: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	16, // 9: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	16, // 8: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	17, // 9: berth.v1.Report.tallies:type_name -> berth.v1.Tally
 	11, // 10: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	25, // 11: berth.v1.Report.members:type_name -> berth.v1.Members
-	17, // 12: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	26, // 11: berth.v1.Report.members:type_name -> berth.v1.Members
+	18, // 12: berth.v1.Report.omens:type_name -> berth.v1.Omens
 	8,  // 13: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	26, // 14: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	27, // 14: berth.v1.Report.versions:type_name -> berth.v1.Versions
 	9,  // 15: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
 	10, // 16: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
 	10, // 17: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	27, // 18: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	28, // 19: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
-	14, // 20: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
-	19, // 21: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
-	18, // 22: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
-	29, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
-	30, // 24: berth.v1.LeaderReport.closure:type_name -> berth.v1.Closure
-	31, // 25: berth.v1.LeaderReport.evacuation:type_name -> berth.v1.EvacuationReport
-	21, // 26: berth.v1.LeaderReport.failovers:type_name -> berth.v1.FailoverReport
-	32, // 27: berth.v1.Tally.op:type_name -> berth.v1.Op
-	20, // 28: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	33, // 29: berth.v1.FailoverReport.last:type_name -> berth.v1.Failover
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 18: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	29, // 19: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	15, // 20: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
+	20, // 21: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
+	19, // 22: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
+	30, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
+	31, // 24: berth.v1.LeaderReport.closure:type_name -> berth.v1.Closure
+	32, // 25: berth.v1.LeaderReport.evacuation:type_name -> berth.v1.EvacuationReport
+	22, // 26: berth.v1.LeaderReport.failovers:type_name -> berth.v1.FailoverReport
+	14, // 27: berth.v1.LeaderReport.set_aside:type_name -> berth.v1.SetAsideReport
+	33, // 28: berth.v1.Tally.op:type_name -> berth.v1.Op
+	21, // 29: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	34, // 30: berth.v1.FailoverReport.last:type_name -> berth.v1.Failover
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -2329,7 +2407,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

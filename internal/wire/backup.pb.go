@@ -1828,6 +1828,156 @@ func (x *Held) GetRenews() bool {
 	return false
 }
 
+// Discard has a shard erase the copies that it has set aside, among a page of its records. From cluster version 4.
+type Discard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Or empty for all.
+	Namespace string `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// Only those that were set aside at least so long ago.
+	OlderThanMs uint64 `protobuf:"varint,3,opt,name=older_than_ms,json=olderThanMs,proto3" json:"older_than_ms,omitempty"`
+	// The key at which the page starts.
+	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Discard) Reset() {
+	*x = Discard{}
+	mi := &file_berth_v1_backup_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Discard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Discard) ProtoMessage() {}
+
+func (x *Discard) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_backup_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Discard.ProtoReflect.Descriptor instead.
+func (*Discard) Descriptor() ([]byte, []int) {
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Discard) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Discard) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Discard) GetOlderThanMs() uint64 {
+	if x != nil {
+		return x.OlderThanMs
+	}
+	return 0
+}
+
+func (x *Discard) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+// Discarded answers a Discard, once that has committed.
+type Discarded struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Seq    uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Error  *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Copies uint64                 `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	Bytes  uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Where the next page starts, or empty after the last.
+	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Discarded) Reset() {
+	*x = Discarded{}
+	mi := &file_berth_v1_backup_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Discarded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Discarded) ProtoMessage() {}
+
+func (x *Discarded) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_backup_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Discarded.ProtoReflect.Descriptor instead.
+func (*Discarded) Descriptor() ([]byte, []int) {
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Discarded) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Discarded) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Discarded) GetCopies() uint64 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *Discarded) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Discarded) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 var File_berth_v1_backup_proto protoreflect.FileDescriptor
 
 const file_berth_v1_backup_proto_rawDesc = "" +
@@ -2011,7 +2161,18 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\adecided\x18\x03 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
 	"\x05lives\x18\x04 \x03(\rR\x05lives\x12)\n" +
 	"\x10afresh_elsewhere\x18\x05 \x01(\bR\x0fafreshElsewhere\x12\x16\n" +
-	"\x06renews\x18\x06 \x01(\bR\x06renewsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x06renews\x18\x06 \x01(\bR\x06renews\"q\n" +
+	"\aDiscard\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\"\n" +
+	"\rolder_than_ms\x18\x03 \x01(\x04R\volderThanMs\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\"\x86\x01\n" +
+	"\tDiscarded\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
+	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x16\n" +
+	"\x06copies\x18\x03 \x01(\x04R\x06copies\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\tR\x04nextB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_backup_proto_rawDescOnce sync.Once
@@ -2026,7 +2187,7 @@ func file_berth_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_berth_v1_backup_proto_goTypes = []any{
 	(Verdict_Kind)(0),     // 0: berth.v1.Verdict.Kind
 	(*BackupHeader)(nil),  // 1: berth.v1.BackupHeader
@@ -2046,48 +2207,51 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*Gap)(nil),           // 15: berth.v1.Gap
 	(*Hold)(nil),          // 16: berth.v1.Hold
 	(*Held)(nil),          // 17: berth.v1.Held
-	(*Stay)(nil),          // 18: berth.v1.Stay
-	(*Entry)(nil),         // 19: berth.v1.Entry
-	(*Error)(nil),         // 20: berth.v1.Error
-	(*SkippedBeats)(nil),  // 21: berth.v1.SkippedBeats
-	(*Binding)(nil),       // 22: berth.v1.Binding
+	(*Discard)(nil),       // 18: berth.v1.Discard
+	(*Discarded)(nil),     // 19: berth.v1.Discarded
+	(*Stay)(nil),          // 20: berth.v1.Stay
+	(*Entry)(nil),         // 21: berth.v1.Entry
+	(*Error)(nil),         // 22: berth.v1.Error
+	(*SkippedBeats)(nil),  // 23: berth.v1.SkippedBeats
+	(*Binding)(nil),       // 24: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
 	3,  // 1: berth.v1.Bundle.omitted:type_name -> berth.v1.Omission
 	4,  // 2: berth.v1.Bundle.elsewhere:type_name -> berth.v1.Location
 	5,  // 3: berth.v1.Bundle.blank:type_name -> berth.v1.ActorState
-	18, // 4: berth.v1.Location.stays:type_name -> berth.v1.Stay
-	19, // 5: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
-	18, // 6: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
+	20, // 4: berth.v1.Location.stays:type_name -> berth.v1.Stay
+	21, // 5: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
+	20, // 6: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
 	6,  // 7: berth.v1.ActorState.revision:type_name -> berth.v1.Revision
 	4,  // 8: berth.v1.Backup.wanted:type_name -> berth.v1.Location
 	8,  // 9: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
-	20, // 10: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	21, // 11: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
+	22, // 10: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	23, // 11: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
 	1,  // 12: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
 	11, // 13: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	19, // 14: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	18, // 15: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	21, // 14: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	20, // 15: berth.v1.Piece.stays:type_name -> berth.v1.Stay
 	6,  // 16: berth.v1.Piece.revision:type_name -> berth.v1.Revision
-	20, // 17: berth.v1.Restored.error:type_name -> berth.v1.Error
+	22, // 17: berth.v1.Restored.error:type_name -> berth.v1.Error
 	13, // 18: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
 	0,  // 19: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	20, // 20: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	22, // 20: berth.v1.Verdict.error:type_name -> berth.v1.Error
 	6,  // 21: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
 	6,  // 22: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
 	6,  // 23: berth.v1.Restoration.recovered_from:type_name -> berth.v1.Revision
 	15, // 24: berth.v1.Restoration.earlier_gaps:type_name -> berth.v1.Gap
 	6,  // 25: berth.v1.Gap.from:type_name -> berth.v1.Revision
 	6,  // 26: berth.v1.Gap.to:type_name -> berth.v1.Revision
-	22, // 27: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	20, // 28: berth.v1.Held.error:type_name -> berth.v1.Error
-	22, // 29: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	24, // 27: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	22, // 28: berth.v1.Held.error:type_name -> berth.v1.Error
+	24, // 29: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	22, // 30: berth.v1.Discarded.error:type_name -> berth.v1.Error
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }
@@ -2105,7 +2269,7 @@ func file_berth_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_backup_proto_rawDesc), len(file_berth_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

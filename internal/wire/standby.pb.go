@@ -891,7 +891,8 @@ func (x *CopyRecord) GetAncestors() []*Revision {
 	return nil
 }
 
-// CopySetAside is a copy that gave way to a state which may lack some of its writes. Only `berth backup salvage` reads it.
+// CopySetAside is a copy that gave way to a state which may lack some of its writes. Only `berth backup salvage` reads it,
+// and it is kept until its actor ends or an operator discards it.
 type CopySetAside struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the CopyRecord that it had.
@@ -899,9 +900,9 @@ type CopySetAside struct {
 	Revision      *Revision   `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	CompleteUntil uint64      `protobuf:"varint,3,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	Traits        *CopyTraits `protobuf:"bytes,4,opt,name=traits,proto3" json:"traits,omitempty"`
-	// The holder's age in milliseconds at which to erase it.
+	// The holder's age in milliseconds when it was set aside, plus 7 days. Release 0.3.0 erases it then.
 	Expires uint64 `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
-	// It has kept its namespace's list of datacenters from being met while the standby was on, so the operator has been told of it.
+	// Only release 0.3.0 sets or reads this.
 	BlocksList bool `protobuf:"varint,6,opt,name=blocks_list,json=blocksList,proto3" json:"blocks_list,omitempty"`
 	// It is the home's own state, and not all of it has been copied here. The home still has the whole.
 	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`

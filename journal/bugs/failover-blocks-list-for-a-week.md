@@ -22,3 +22,5 @@ It showed in two runs of five, and in none of three before that fix or of two on
 **Tests.** `TestAFailoverSetsAsideNoWriteThatWasNeverAnswered` and `TestAMoveAfterACleanRestartSetsNothingAsideThoughTheStandbyIsAway` show the first two forms, and are expected to fail.
 
 An outside test also met it, in three runs of three, when actors that fail over were moved amid cuts or kills, with no calls. The cause of that form was not found, and no test shows it.
+
+Since 0.4.0 such copies [do not expire](set-aside-copy-expires.md), so the list waits until an operator discards them.

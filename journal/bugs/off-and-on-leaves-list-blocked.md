@@ -1,6 +1,6 @@
 # Turning the standby off and on did not free a list of datacenters
 
-**This bug is open.** Found by an outside test of the operator's tools. 0.2.0 does not have it, since its "off" erased every copy.
+Found by an outside test of the operator's tools. 0.2.0 does not have it, since its "off" erased every copy.
 
 **How it showed.** A list failed for copies that were set aside. The standby was turned off and on, as the error advises, and the list failed again.
 
@@ -9,6 +9,6 @@
 **Built, tested and taken out.** The namespace's record kept the version of its last "off", each copy kept the version at which it was first in a list's way, and it was erased once the first was the later. `--standby off` counted though the standby was off already, by a new field of the admin API.
 The test below passed, and so did both forms on a cluster. But a repeated `--standby off`, as any script would give, then erased what may be an only copy. That is too much to pay for a list that waits.
 
-**Left to try.** A command that does nothing but discard those copies, and names them. Meanwhile the manual gives the order of steps that works.
+**Fix.** An "off" erases no such copy any more. [`berth backup discard`](set-aside-copy-expires.md) does that and nothing else, whatever the setting is.
 
-**Test.** `TestAQuickOffAndOnErasesACopyThatAListHasFailedFor` shows the second form, and is expected to fail.
+**Test.** `TestOnlyADiscardErasesACopyThatIsSetAside`.

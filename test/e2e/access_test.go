@@ -73,6 +73,7 @@ var whoMayUseARoute = map[string]string{
 	"POST /v1/admin/restore":                                   operators,
 	"POST /v1/admin/restore/hold":                              operators,
 	"POST /v1/admin/restore/release":                           operators,
+	"POST /v1/admin/backup/discard":                            operators,
 	"POST /v1/admin/upgrade/finish":                            operators,
 	"POST /v1/admin/vouch":                                     operators,
 	"POST /v1/admin/datacenters":                               operators,

@@ -97,6 +97,9 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{400, "POST /v1/admin/vouch", `{"name": "eu-west", "cut_off": true}`, nil},
 		{200, "POST /v1/admin/upgrade/finish", "", nil},
 		{400, "POST /v1/admin/upgrade/finish", `{"force": true}`, nil},
+		{200, "POST /v1/admin/backup/discard", `{"datacenter": "eu-west", "shard": 0, "older_than_ms": 0}`, nil},
+		{400, "POST /v1/admin/backup/discard", `{"datacenter": "eu-west", "shard": 0}`, nil},
+		{400, "POST /v1/admin/backup/discard", `{"datacenter": "eu-west", "shard": 256, "older_than_ms": 0}`, nil},
 		{400, "POST /v1/admin/nodes", `{"name": "us-east-second", "address": "127.0.0.1:1"}`, nil},
 		{400, "DELETE /v1/admin/nodes/us-east-node-1", "", nil},
 		{400, "POST /v1/admin/datacenters", `{"name": "us-east", "nodes": []}`, nil},
@@ -316,14 +319,20 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	})
 	time.Sleep(3 * time.Second) // watermarks are sent once a second
 	w.isolate(standby)
+	fetch("POST", w.processes("node", standby)[0].URL+listing+"/failover-counter/k/call/add", "", "Berth-Timeout-Ms", "500") // a write that is never copied
 	untilStatusHas("copied_until")
 	untilStatusHas("cause")
+	w.until("the actor answers elsewhere", func() bool {
+		status, _ := a.try(node, "POST "+listing+"/failover-counter/k/call/add", "")
+		return status == 200
+	})
 	w.until("it says that it has stopped that actor", func() bool {
 		return strings.Contains(string(a.expect(200, w.processes("node", standby)[0].URL, "GET /v1/admin/status", "")), `"stopped_shards"`)
 	})
 	a.expect(200, node, "PUT "+namespaces+"/copied", `{"standby": "on"}`)
 	untilStatusHas("seeded_percent")
 	w.must(w.Heal(w.ctx))
+	untilStatusHas("set_aside")
 	w.until("the standby is turned off", func() bool {
 		out, err := w.berth("", "namespace", "set", "default", "--standby", "off")
 		if err != nil && !strings.Contains(out, standby+" does not answer") { // its links take a moment to come back

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/ops/dev"
 )
 
 // This follows "Writes that were set aside" in the runbook. An operator's word is wrong, since one disk is old, and so the
@@ -88,4 +89,43 @@ func TestWritesThatWereSetAsideCanBeRestored(t *testing.T) {
 		w.must(os.RemoveAll(folder))
 	}
 	w.until(fmt.Sprint("the status forgets ", folders), func() bool { return !w.reports(usEast, "set them aside") })
+}
+
+// The home saves a write in a cut, which is never copied or answered. It cannot know that later, so it keeps that state.
+func TestACopyThatAFailoverSetAsideIsCountedAndDiscarded(t *testing.T) {
+	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 2, HostsPerDC: 1, Standby: new(true)})
+	here, there := &story{world: w, kind: "failover-counter", dc: usEast}, &story{world: w, kind: "failover-counter", dc: euWest}
+	here.call("k", "add?home=us-east", "", `{"count":1}`)
+	w.isolate(usEast)
+	if a := here.try("k", "add", "", "Berth-Timeout-Ms", "1000"); a.Status == http.StatusOK {
+		t.Fatalf("a home that is cut off answers %s", a.Body)
+	}
+	there.call("k", "add", "", `{"count":2}`)
+	w.must(w.Heal(w.ctx))
+	counted := func(copies uint64) func() bool {
+		return func() bool {
+			s := w.status(euWest)
+			kept := s.Named(usEast).SetAside
+			return len(s.Problems) == 0 && (kept == nil && copies == 0 || kept != nil && kept.Copies == copies && kept.Bytes > 0 && !kept.Counting)
+		}
+	}
+	w.until("the status counts the copy", counted(1))
+	if out := w.run(0, "status"); !strings.Contains(out, "us-east keeps copies that it has set aside: 1,") {
+		t.Errorf("the status does not tell of it:\n%s", out)
+	}
+
+	for _, mistake := range []string{"us-east", "mars --older-than 0s", "us-east --older-than 0s -n nobody", "us-east --older-than=-1s"} {
+		if code, out, _ := w.try("backup discard --yes " + mistake); code == 0 {
+			t.Errorf("a discard of %s says: %s", mistake, out)
+		}
+	}
+	for _, step := range []struct{ args, erased string }{
+		{"eu-west --older-than 0s", ": 0,"}, {"us-east --older-than 1h", ": 0,"}, {"us-east --older-than 0s -n default", ": 1,"},
+	} {
+		if out := w.run(0, "backup discard --yes --dc eu-west "+step.args); !strings.Contains(out, step.erased) {
+			t.Fatalf("a discard of %s says: %s", step.args, out)
+		}
+	}
+	w.until("the status counts none", counted(0))
+	there.call("k", "add", "", `{"count":3}`)
 }

@@ -115,7 +115,7 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Evacuating, *wire.Canvass, *wire.Scrub, *wire.Erased:
+		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Evacuating, *wire.Canvass, *wire.Scrub, *wire.Erased, *wire.Discarded:
 		return true
 	}
 	return false

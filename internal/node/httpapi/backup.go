@@ -20,6 +20,7 @@ type Backups interface {
 	Backup(context.Context, *wire.Backup) (*wire.BackedUp, *wire.Error)
 	Restore(context.Context, *wire.Restore) (*wire.Restored, *wire.Error)
 	Hold(ctx context.Context, on, afresh bool, only string) *wire.Error
+	Discard(ctx context.Context, dc string, shard int, _ *wire.Discard) (*wire.Discarded, *wire.Error)
 }
 
 func (h *handler) serveBackup(w http.ResponseWriter, r *http.Request, _ target) {

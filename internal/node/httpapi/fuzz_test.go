@@ -55,6 +55,10 @@ func (b *hostileBackend) Hold(context.Context, bool, bool, string) *wire.Error {
 	return b.refuse(operated)
 }
 
+func (b *hostileBackend) Discard(context.Context, string, int, *wire.Discard) (*wire.Discarded, *wire.Error) {
+	return nil, b.refuse(operated)
+}
+
 func (b *hostileBackend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error) {
 	return nil, b.refuse(operated)
 }

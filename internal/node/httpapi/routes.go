@@ -48,6 +48,7 @@ var routes = slices.Concat([]route{
 	on("POST "+VouchPath, auth.Operate, (*handler).serveVouch),
 	on("POST "+FinishUpgradePath, auth.Operate, (*handler).serveFinishUpgrade),
 	on("POST "+BackupPath, auth.Operate, (*handler).serveBackup),
+	on("POST "+DiscardPath, auth.Operate, (*handler).serveDiscard),
 	on("POST "+RestorePath, auth.Operate, (*handler).serveRestore),
 	on("POST "+HoldPath, auth.Operate, holds(true)),
 	on("POST "+ReleasePath, auth.Operate, holds(false)),

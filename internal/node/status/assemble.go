@@ -33,7 +33,7 @@ func Assemble(c *cluster.Cluster, self wire.Addr, now time.Time, reports map[wir
 		a.Datacenters = append(a.Datacenters, Datacenter{Name: a.dcName(dc), State: a.stateOf(dc), Rebalancing: a.reached(dc) && a.rebalancing(dc)})
 		a.Datacenters[dc].Voter, a.Datacenters[dc].Joining = a.votes(dc), a.joining(dc)
 		a.Datacenters[dc].CopiedUntil, a.Datacenters[dc].Standby = a.copiedUntil(dc), a.standby(dc)
-		a.Datacenters[dc].Evacuation = a.evacuation(dc)
+		a.Datacenters[dc].Evacuation, a.Datacenters[dc].SetAside = a.evacuation(dc), a.setAside(dc)
 		a.Datacenters[dc].Failover = a.failover(dc)
 		for other := dc + 1; int(other) < len(c.Datacenters); other++ {
 			a.Links = append(a.Links, a.link(dc, other))

@@ -6,6 +6,28 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// SetAside counts a datacenter's copies that may have writes which their actors lack.
+// They are no problem, since a failover that loses nothing also leaves some.
+type SetAside struct {
+	Copies uint64 `json:"copies"`
+	Bytes  uint64 `json:"bytes"`
+	// Counting says that some shard has yet to give its whole count.
+	Counting bool `json:"counting"`
+}
+
+// setAside returns nil if no shard has found one.
+func (a *assembly) setAside(dc wire.DC) *SetAside {
+	all := new(SetAside)
+	for _, leader := range latestLeaders(a.cluster, dc, a.reports) {
+		r := leader.GetSetAside()
+		all.Copies, all.Bytes, all.Counting = all.Copies+r.GetCopies(), all.Bytes+r.GetBytes(), all.Counting || r == nil || r.Counting
+	}
+	if all.Copies == 0 {
+		return nil
+	}
+	return all
+}
+
 // diagnoseSetAside names the folders that may hold the only copy of some writes, for as long as they are there.
 func (a *assembly) diagnoseSetAside(node wire.Addr, warnings *wire.Omens) {
 	name, dc := a.cluster.Node(node).Name, a.dcName(node.DC())

@@ -86,6 +86,8 @@ type Datacenter struct {
 	CopiedUntil time.Time `json:"copied_until,omitzero"`
 	// Standby is not set if it is silent, or copies no namespace.
 	Standby *Standby `json:"standby,omitempty"`
+	// SetAside is set if it keeps copies that only an operator erases.
+	SetAside *SetAside `json:"set_aside,omitempty"`
 }
 
 // Link joins two datacenters, and is Up, Cut or Unknown.

@@ -37,7 +37,7 @@ func (s *Session) Evacuate(ctx context.Context, dc string) error {
 		fmt.Fprintf(s.Notes, "It keeps %d copies that no other datacenter may hold. While it is off, their actors' replicated calls fail.\n", last.CopiesKept)
 	}
 	if last.CopiesSetAside > 0 {
-		fmt.Fprintf(s.Notes, "It keeps %d copies that were set aside, for 7 days, and until `berth restore release` if a loss has been reported. `berth backup salvage` reads them from its disks.\n", last.CopiesSetAside)
+		fmt.Fprintf(s.Notes, "It keeps %d copies that were set aside. `berth backup salvage` reads them from its disks, and `berth backup discard` erases them.\n", last.CopiesSetAside)
 	}
 	return nil
 }

@@ -93,9 +93,6 @@ func behindFailovers(b *wire.Binding, losses []uint32) (met []uint32) {
 // Unreleased reports whether an operator has yet to release one of an actor's Losses.
 func (h Holds) Unreleased(b *wire.Binding) bool { return !h.Decided.Releases(h.Losses(b)) }
 
-// AnyReportUnreleased reports whether an operator has yet to release a loss that some datacenter has reported in this shard.
-func (h Holds) AnyReportUnreleased() bool { return !h.Decided.Releases(h.reported) }
-
 // Cover reports whether an actor that has lost its state must not start afresh.
 func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Unreleased(b) }
 

@@ -149,8 +149,7 @@ func (s *search) wants(table lead.Table, value []byte) bool {
 		lead.Decode(value, &r)
 		if len(r.SetAside) > 0 {
 			s.obstruct("a copy is set aside, because it may have writes that its actor lacks. " +
-				"It is kept for 7 days, and until `berth restore release` if a loss has been reported. " +
-				"`berth backup salvage` reads it, and turning the standby off erases it")
+				"`berth backup salvage` reads it, and `berth backup discard` erases it")
 		}
 		return r.HasState() || r.Transfer != nil || len(r.SetAside) > 0
 	}

@@ -17,5 +17,6 @@
 // holder.go applies deltas, and hold_pages.go those that come in pages. hold_records.go has the record of each copy,
 // hold_coverage.go the watermarks that date them, and hold_find.go the answers to a recovery. hold_spare.go keeps and releases
 // the copies of a holder that is not the standby, and hold_sweep.go visits all records in the background.
-// hold_own.go sets aside a home's own state that a recovery replaces. release.go is the home's part in releasing.
+// hold_own.go sets aside a home's own state that a recovery replaces, and hold_aside.go counts and discards what is set aside.
+// release.go is the home's part in releasing.
 package standby

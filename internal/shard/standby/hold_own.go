@@ -52,7 +52,8 @@ func (d *Displaced) Step() (done bool) {
 	var entries []*wire.Entry
 	entries, d.from = h.states.Page(states.Of(b), d.from, wire.PageBytes)
 	h.states.Write(states.Copy{ID: b.Id, Number: old.Copy}, slices.DeleteFunc(entries, func(e *wire.Entry) bool { return !states.Copied(e.Key) })...)
-	old.Partial, old.Expires = d.from != nil, h.records.age()+uint64(SetAsideFor.Milliseconds())
+	old.Partial = d.from != nil
+	h.records.stamp(old)
 	h.records.put(b.Key, r)
 	return !old.Partial
 }

@@ -1,10 +1,8 @@
 package standby
 
 import (
-	"slices"
 	"time"
 
-	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -25,10 +23,10 @@ const (
 // is to be done, so a new leader needs no list of it.
 type sweeper struct {
 	t        *lead.Term
-	dir      *directory.Directory
 	records  *records
 	journals *journals
 	spares   *spares
+	tally    setAsideTally
 
 	settings  *wire.StandbySettings // when the pass began
 	next      string                // empty between passes
@@ -42,11 +40,11 @@ func (s *sweeper) step() {
 		return
 	}
 	if s.next == "" && changed {
-		s.settings, s.hurry = s.t.StandbySettings(), 1
+		s.settings, s.hurry = s.t.StandbySettings(), max(1, s.hurry)
 	}
 	var keys []string
 	s.next = s.records.scan(s.next, MaxSpares, func(key string, r *wire.CopyRecord) {
-		if s.newlyOff(key, r) || s.listChanged(key, r) || s.spares.spare(key, r) || r.Transfer != nil || slices.ContainsFunc(r.SetAside, s.expired) {
+		if s.tally.visit(r); s.spares.spare(key, r) || r.Transfer != nil {
 			keys = append(keys, key)
 		}
 	})
@@ -55,10 +53,11 @@ func (s *sweeper) step() {
 			s.tend(key, r)
 		}
 	}
-	if len(keys) >= much {
-		s.hurry = 2
+	if len(keys) >= much || s.records.setAsideChanged { // which only a whole pass can count
+		s.hurry, s.records.setAsideChanged = 2, false
 	}
 	if s.next == "" {
+		s.tally.endPass()
 		s.restUntil, s.hurry = s.t.Now+minRest, max(0, s.hurry-1)
 	} else if s.hurry == 0 {
 		s.restUntil = s.t.Now + (idleRest+(time.Duration(s.t.Shard)+time.Duration(s.t.DC()))%5)*sweepEvery
@@ -72,42 +71,7 @@ func turnedOff(t *lead.Term, key string, r *wire.CopyRecord) bool {
 	return setting.Known && !setting.On && setting.Version >= r.Setting
 }
 
-// expired is false while a loss awaits its release, since the copy may be all that is left of the writes which that took.
-// Any datacenter's loss counts: the actor may have moved since, and the copy does not say which home it came from.
-func (s *sweeper) expired(old *wire.CopySetAside) bool {
-	return old.Expires <= s.records.age() && !s.dir.Holds().AnyReportUnreleased()
-}
-
-// newlyOff reports whether a record has yet to be tidied since then.
-func (s *sweeper) newlyOff(key string, r *wire.CopyRecord) bool {
-	return turnedOff(s.t, key, r) && r.Setting < s.t.StandbyOf(wire.NamespaceOf(key)).Version
-}
-
-func (s *sweeper) unlisted(key string) bool {
-	return !s.t.StandbyOf(wire.NamespaceOf(key)).Within.Allows(s.t.DC())
-}
-
-// listChanged reports whether some wire.CopySetAside.BlocksList is out of date.
-func (s *sweeper) listChanged(key string, r *wire.CopyRecord) bool {
-	return slices.ContainsFunc(r.SetAside, func(old *wire.CopySetAside) bool {
-		return s.t.StandbyOf(wire.NamespaceOf(key)).On && old.BlocksList != s.unlisted(key)
-	})
-}
-
 func (s *sweeper) tend(key string, r *wire.CopyRecord) {
-	if s.listChanged(key, r) {
-		for _, old := range r.SetAside {
-			old.BlocksList = s.unlisted(key)
-		}
-		s.records.put(key, r)
-	}
-	// Those that are set aside may be all that is left of some writes. So an "off" erases only the ones that a list has failed for,
-	// whose error says so. The copy itself waits for its home's release.
-	if s.newlyOff(key, r) {
-		s.records.dropSetAside(r, (*wire.CopySetAside).GetBlocksList)
-		r.Setting = s.t.StandbyOf(wire.NamespaceOf(key)).Version
-		s.records.put(key, r)
-	}
 	if s.spares.spare(key, r) {
 		s.spares.suspect(key)
 	}
@@ -117,9 +81,6 @@ func (s *sweeper) tend(key string, r *wire.CopyRecord) {
 	abandoned := r.Transfer != nil && !r.Transfer.Applying && (s.records.since(r.Transfer.HeardAt) >= abandonedAfter || turnedOff(s.t, key, r))
 	if abandoned {
 		s.records.dropTransfer(r)
-	}
-	if abandoned || slices.ContainsFunc(r.SetAside, s.expired) {
-		s.records.dropSetAside(r, s.expired)
 		s.records.put(key, r)
 	}
 }

@@ -287,12 +287,12 @@ func TestAReleaseFromBeforeAMoveLeavesTheOldHomeItsCopy(t *testing.T) {
 	r.holds(last, "ua=1")
 }
 
-func TestACopyThatMayHaveLostWritesIsSetAsideForAWeek(t *testing.T) {
+func TestACopyThatMayHaveLostWritesIsSetAsideAndNeverExpires(t *testing.T) {
 	r := newHolderRig(t)
 	r.expect(taken, r.delta(nil, r.at(1, 5), "ua=5"))
 	r.expect(taken, r.delta(nil, r.at(1e9, 1), "ua=2"))
 	r.release(r.at(2e9, 1), r.frame.Beat+1)
-	r.pass(SetAsideFor-time.Hour, 4)
+	r.pass(100*earlierExpiry, 12)
 
 	var got []string
 	for _, old := range r.records.get(heldKey).SetAside {
@@ -302,37 +302,7 @@ func TestACopyThatMayHaveLostWritesIsSetAsideForAWeek(t *testing.T) {
 	if want := "Save 5 has 5 up to 1000, Save 1 has 2 up to 1000"; strings.Join(got, ", ") != want {
 		t.Fatalf("set aside: %q, want %q", got, want)
 	}
-	r.pass(2*time.Hour, 4)
-	r.stores(0)
-}
-
-func TestACopyThatIsSetAsideIsKeptUntilEveryReportedLossIsReleased(t *testing.T) {
-	for name, loser := range map[string]wire.DC{"the home": homeDC, "a former home": thirdDC, "the holder": holderDC} {
-		t.Run(name, func(t *testing.T) {
-			r := newHolderRig(t)
-			r.expect(taken, r.delta(nil, r.at(1, 5), "ua=5"))
-			r.expect(taken, r.delta(nil, r.at(1e9, 1), "ua=2"))
-			if loser == holderDC {
-				r.t.Progress.LossReportedIn = 3
-				r.t.SaveProgress()
-			} else {
-				r.dir.Bulletins.NoteLoss(loser, 3)
-			}
-			release := func(life uint32) {
-				r.dir.Hold(&wire.Hold{Decided: &wire.Binding{
-					Key: "/hold", Version: uint64(life), Destroyed: true, ReleasedLives: wire.WithLife(nil, loser, life),
-				}}, 0, func(*wire.Held) {})
-			}
-			release(2) // of an earlier loss
-			r.commit()
-			r.elect()
-			r.pass(3*SetAsideFor, 12)
-			r.stores(2)
-			release(3)
-			r.pass(time.Hour, 4)
-			r.stores(1)
-		})
-	}
+	r.stores(2)
 }
 
 func TestNoCopyThatIsSetAsideMakesWayForLaterOnes(t *testing.T) {
