@@ -610,8 +610,10 @@ type DiskLimit struct {
 	// The detail of the error.
 	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// For this many nanoseconds from now, also refuse a hook that writes more than `hook_writes` bytes and does not shrink its actor.
-	HookPause     int64 `protobuf:"varint,160,opt,name=hook_pause,json=hookPause,proto3" json:"hook_pause,omitempty"`
-	HookWrites    int64 `protobuf:"varint,161,opt,name=hook_writes,json=hookWrites,proto3" json:"hook_writes,omitempty"`
+	HookPause  int64 `protobuf:"varint,160,opt,name=hook_pause,json=hookPause,proto3" json:"hook_pause,omitempty"`
+	HookWrites int64 `protobuf:"varint,161,opt,name=hook_writes,json=hookWrites,proto3" json:"hook_writes,omitempty"`
+	// There is still room for the marks of answers, with only the shortest replies.
+	TakesMarks    bool `protobuf:"varint,230,opt,name=takes_marks,json=takesMarks,proto3" json:"takes_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *DiskLimit) GetHookWrites() int64 {
 		return x.HookWrites
 	}
 	return 0
+}
+
+func (x *DiskLimit) GetTakesMarks() bool {
+	if x != nil {
+		return x.TakesMarks
+	}
+	return false
 }
 
 // Order is a home's word about one generation of one actor.
@@ -2320,7 +2329,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\thook_room\x18N \x01(\x03R\bhookRoom\x12)\n" +
 	"\x10lazy_actor_bytes\x18\x8c\x01 \x01(\x03R\x0elazyActorBytes\x12 \n" +
 	"\vwrite_pause\x18\xbe\x01 \x01(\x03R\n" +
-	"writePause\"\xb5\x01\n" +
+	"writePause\"\xd7\x01\n" +
 	"\tDiskLimit\x12\x1b\n" +
 	"\tno_growth\x18\x01 \x01(\bR\bnoGrowth\x12\x1b\n" +
 	"\tno_writes\x18\x02 \x01(\bR\bnoWrites\x12\x14\n" +
@@ -2329,7 +2338,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"hook_pause\x18\xa0\x01 \x01(\x03R\thookPause\x12 \n" +
 	"\vhook_writes\x18\xa1\x01 \x01(\x03R\n" +
-	"hookWrites\"\xe0\x01\n" +
+	"hookWrites\x12 \n" +
+	"\vtakes_marks\x18\xe6\x01 \x01(\bR\n" +
+	"takesMarks\"\xe0\x01\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.berth.v1.Order.KindR\x04kind\x12\x10\n" +

@@ -141,6 +141,7 @@ func (m *DiskLimit) CloneVT() *DiskLimit {
 	r.Detail = m.Detail
 	r.HookPause = m.HookPause
 	r.HookWrites = m.HookWrites
+	r.TakesMarks = m.TakesMarks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1080,6 +1081,18 @@ func (m *DiskLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakesMarks {
+		i--
+		if m.TakesMarks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.HookWrites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HookWrites))
@@ -2705,6 +2718,9 @@ func (m *DiskLimit) SizeVT() (n int) {
 	}
 	if m.HookWrites != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HookWrites))
+	}
+	if m.TakesMarks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4473,6 +4489,26 @@ func (m *DiskLimit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesMarks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesMarks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

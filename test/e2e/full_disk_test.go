@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/ops/dev"
 )
 
 // homeDocument keeps a checkpoint of itself when it falls asleep after a read.
@@ -97,4 +99,40 @@ func TestFullDisksLeaveEveryActorReadable(t *testing.T) {
 		t.Errorf("a move away fails: %d %s", a.Status, a.Body)
 	}
 	t.Logf("the homes refused a Save %d times", w.events("refused a Save for lack of disk space"))
+}
+
+func TestARepeatOfACallThatChangedNothingOnAFullDiskWritesNothingOnAnotherHost(t *testing.T) {
+	w, languages := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1}), buildProbes(t)
+	var stories []*story
+	for i, l := range languages {
+		s := &story{world: w, kind: l.name, dc: usEast, next: languages[1-i]}
+		s.first = s.host(l, usEast)
+		s.serves(s.first, usEast, "k")
+		s.call("k", "get", "", "")
+		stories = append(stories, s)
+	}
+	node := w.processes("node", usEast)
+	w.limitDisks(node, 448)
+	ballast := filepath.Join(node[0].Data, "store", "state", "ballast") // a file with no data in it takes the room
+	w.must(errors.Join(os.WriteFile(ballast, nil, 0o600), os.Truncate(ballast, 200<<20)))
+	cancel := func(s *story) answer { return s.ask("POST", "k/call/forget", `"tea"`, "once") }
+	for _, s := range stories {
+		w.until("writes are refused", func() bool {
+			a := s.try("k", "add", "")
+			return a.Code == "disk_full" && strings.Contains(a.Body, "only reads")
+		})
+		if a := cancel(s); a.Status != http.StatusOK {
+			t.Fatalf("a call that changes nothing got %d %s", a.Status, a.Body)
+		}
+	}
+
+	w.must(os.Remove(ballast))
+	for _, s := range stories {
+		w.until("writes are taken", func() bool { return s.try("k", "remind", `{"name": "tea", "ms": 3600000}`).Status == http.StatusOK })
+		next := s.host(s.next, usEast)
+		s.first.stop()
+		s.serves(next, usEast, "k")
+		s.expectFrom(next, cancel(s))
+		s.call("k", "alarms", "", `"tea;"`)
+	}
 }

@@ -82,19 +82,31 @@ func (s *Shard) recallAnswer(c *Call) bool {
 	return remembered
 }
 
-// markAnswer follows a success. Reads must go on while room is short, so those leave no mark.
+// roomForAnswers is receiptRoom, lowered on a short disk to allow only marks, or nothing once the home has no room for those.
+func (s *Shard) roomForAnswers(a *actor) int {
+	switch q := s.quotas[wire.NamespaceOf(a.key)]; {
+	case !s.shortOfRoom(a):
+		return s.receiptRoom(a)
+	case q.disk.GetTakesMarks():
+		return min(s.receiptRoom(a), roomForMarks)
+	}
+	return 0
+}
+
+// markAnswer follows a success. Reads must go on when there is no room, so those leave no mark.
 // What is not saved goes to RecentAnswers.
 func (s *Shard) markAnswer(c *Call, reply []byte, called bool) {
 	a := c.actor
 	if c.effect || !c.hasCallersKey() || s.wasAnswered(c) {
 		return
 	}
-	if c.answerUnsaved = s.shortOfRoom(a) || s.receiptRoom(a) < roomForMarks; c.answerUnsaved {
+	room := s.roomForAnswers(a)
+	if c.answerUnsaved = room < roomForMarks; c.answerUnsaved {
 		return
 	}
 	mark, without := answerMarks(c.Request.IdempotencyKey)
 	savesLong := called && a.size.Receipts < maxCallersReplies
-	if len(reply) > maxKeptReply && !savesLong || len(reply) > maxCallersReply || len(reply) > longestKeptReply && s.receiptRoom(a) < roomForReplies {
+	if len(reply) > maxKeptReply && !savesLong || len(reply) > maxCallersReply || len(reply) > longestKeptReply && room < roomForReplies {
 		mark, reply, c.answerUnsaved = without, nil, true
 	}
 	a.work.backlog.addReceipt(&Call{Request: &wire.Request{IdempotencyKey: mark, KeepReceipt: true}, reply: reply}, reply)

@@ -114,6 +114,37 @@ func TestReadsLeaveHalfOfTheRoomForReceiptsToWrites(t *testing.T) {
 	}
 }
 
+func TestAFullDiskKeepsTheMarkOfAnAnswerForAnotherHost(t *testing.T) {
+	for first, want := range map[string]string{"sold out": "#2 sold out", strings.Repeat("x", 900): "#2 idempotency_key_reused"} {
+		s := awakeStory(t)
+		buy := func(disk *wire.DiskLimit) {
+			s.shard.learnQuotas(&wire.Quota{Namespace: "default", ActorBytes: 1 << 20, Room: 1 << 20, ReceiptRoom: 100, Disk: disk})
+			m := s.request("order")
+			m.KeepReceipt = true
+			s.hear(nodeA, m)
+		}
+		buy(&wire.DiskLimit{NoGrowth: true, NoWrites: true, TakesMarks: true})
+		if s.finish(first); s.save != nil {
+			s.ack()
+		}
+		s.restartElsewhere()
+		buy(nil)
+		s.finish("bought", "stock=0")
+		s.renew()
+		s.want("run order", want)
+	}
+}
+
+func TestAReadGoesOnUnmarkedOnceAFullDiskHasNoRoomForMarks(t *testing.T) {
+	s := awakeStory(t)
+	s.shard.learnQuotas(&wire.Quota{Namespace: "default", ReceiptRoom: 100, Disk: &wire.DiskLimit{NoGrowth: true, NoWrites: true}})
+	m := s.request("poll")
+	m.KeepReceipt = true
+	s.hear(nodeA, m)
+	s.finish("busy")
+	s.want("run poll", "#1 busy")
+}
+
 func TestARepeatedReadThatCallsAnOlderHostGetsItsFirstReply(t *testing.T) {
 	repeatBesideAnOlderHost(t, strings.Repeat("long", 500), true)
 }

@@ -46,6 +46,7 @@ type audited struct {
 	untilNext     int64  // bytes taken on trust
 	actors        []*wire.Binding
 	space         spaceUse
+	marks         markUse
 }
 
 // maxAudits bounds the actors of one namespace that wait to be measured.

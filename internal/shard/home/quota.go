@@ -46,6 +46,9 @@ func (h *Home) quota(namespace string) *wire.Quota {
 	if space == nil {
 		return q
 	}
+	if q.Disk != nil {
+		q.Disk.TakesMarks = h.takesMarks(h.audited(namespace), space)
+	}
 	if space.RefusesGrowth() {
 		limitHooks(q, roomWithin(h.tolerance(space), use.grown))
 	}

@@ -133,6 +133,7 @@ func (h *Home) chargeSpace(a *actor, m *wire.Save, size wire.Size) {
 			cost -= credit
 			a.creditFullAt = max(a.creditFullAt, h.t.Now) + time.Duration(credit)*time.Second/fenceRate
 		}
+		a.tenant.marks.charge(space, m)
 		use.debt += float64(cost)
 		use.grown = max(0, use.grown+refusedGrowth(space, a.size, size))
 	}
@@ -140,11 +141,15 @@ func (h *Home) chargeSpace(a *actor, m *wire.Save, size wire.Size) {
 
 // fenceCredit returns how many bytes of a Save its namespace need not pay for. One that changes the actor's state gets none.
 func (h *Home) fenceCredit(a *actor, m *wire.Save) int64 {
-	isState := func(e *wire.Entry) bool { return e.Key[0] != wire.ReceiptPrefix && e.Key[0] != wire.AgeKey }
-	if m.Outbox != nil || slices.ContainsFunc(m.Entries, isState) {
+	if !onlyReceipts(m) {
 		return 0
 	}
 	return fenceBurst - int64(max(0, a.creditFullAt-h.t.Now)*fenceRate/time.Second)
+}
+
+func onlyReceipts(m *wire.Save) bool {
+	isState := func(e *wire.Entry) bool { return e.Key[0] != wire.ReceiptPrefix && e.Key[0] != wire.AgeKey }
+	return m.Outbox == nil && !slices.ContainsFunc(m.Entries, isState)
 }
 
 // spaceCost returns the bytes that a Save writes, less a credit for shrinking its actor, so that deletes cost nothing.

@@ -421,6 +421,37 @@ test("reads leave half of the room for receipts to writes", async () => {
   deepEqual(saved, ["a reply", "a mark", "a mark", "nothing"]);
 });
 
+test("a full disk keeps the mark of an answer for another host, for as long as it has room for that", async () => {
+  const got: string[] = [];
+  for (const [first, takesMarks] of [
+    ["sold out", true],
+    ["x".repeat(900), true],
+    ["sold out", false],
+  ] as const) {
+    let inStock = false;
+    const kind = actor({
+      name: "job",
+      state: { sold: 0 },
+      methods: { buy: (c) => (inStock ? ++c.state.sold : first) },
+    });
+    const [full, other] = [new Story(kind), new Story(kind)];
+    await full.lease();
+    await full.state([]);
+    const disk = { noGrowth: true, noWrites: true, takesMarks };
+    full.shard.quotas.learn(create(wire.QuotaSchema, { namespace: "default", receiptRoom: 100, disk }), full.time);
+    await full.call("buy", { keepReceipt: true, idempotencyKey: "order" });
+    inStock = true;
+    await other.lease();
+    await other.state(full.saves.flatMap((save) => save.entries));
+    await other.call("buy", { keepReceipt: true, idempotencyKey: "order" });
+    const saved = full.saves.at(-1)?.receiptBytes ?? 0n;
+    const mark = saved > 900n ? "a long mark" : saved > 0n ? "a short mark" : "no mark";
+    got.push(`${mark}, and the repeat ${other.saves.length > 0 ? "writes" : "does not write"}`);
+  }
+  const marked = "a short mark, and the repeat does not write";
+  deepEqual(got, [marked, marked, "no mark, and the repeat writes"]);
+});
+
 test("a repeat of a call that changed nothing writes nothing, though room is short", async () => {
   let inStock = false;
   const s = new Story(

@@ -58,15 +58,22 @@ export function recallAnswer(actor: Actor, call: Call): boolean {
   return reply !== undefined;
 }
 
+/** The room for receipts, lowered on a short disk to allow only marks, or nothing once the home has no room for those. */
+function roomForAnswers({ key, storage, shard: { quotas } }: Actor): number {
+  const room = Math.min(storage.receiptRoom, quotas.receiptRoom(key));
+  if (!quotas.shortOfRoom(key)) return room;
+  return quotas.takesMarks(key) ? Math.min(room, ROOM_FOR_MARKS) : 0;
+}
+
 /**
- * Follows a success that wrote nothing. Reads must go on while room is short, so those leave no mark.
+ * Follows a success that wrote nothing. Reads must go on when there is no room, so those leave no mark.
  * What is not saved goes to RecentAnswers.
  */
 export function markAnswer(actor: Actor, call: Call, reply: Uint8Array): void {
-  const { storage, shard } = actor;
+  const { storage } = actor;
   if (!hasCallersKey(call) || wasAnswered(actor, call)) return;
-  const room = Math.min(storage.receiptRoom, shard.quotas.receiptRoom(actor.key));
-  call.answerUnsaved = room < ROOM_FOR_MARKS || shard.quotas.shortOfRoom(actor.key);
+  const room = roomForAnswers(actor);
+  call.answerUnsaved = room < ROOM_FOR_MARKS;
   if (call.answerUnsaved) return;
   const mark = markOf(call.idempotencyKey);
   const savesLong = call.called && (storage.receipts?.bytes ?? 0) < MAX_CALLERS_REPLIES;

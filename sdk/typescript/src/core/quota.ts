@@ -169,7 +169,12 @@ export class Quotas {
     return quota !== undefined && (quota.disk !== undefined || quota.receiptsFull);
   }
 
-  /** How much of that room is left, in percent. */
+  /** Whether its disk is short, but has room for the marks of answers. */
+  takesMarks(key: string): boolean {
+    return this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota.disk?.takesMarks ?? false;
+  }
+
+  /** How much of the room for receipts is left, in percent. */
   receiptRoom(key: string): number {
     return this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota.receiptRoom ?? 100;
   }
