@@ -404,7 +404,7 @@ func (w *oldWorld) declareLostOnceSilent(dc string) {
 // An upgrade does not wait for a lost datacenter. If that was only cut off, it returns with the old binary, and must still stop.
 func TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade(t *testing.T) {
 	fromEachRelease(t, func(t *testing.T, r releases.Release) {
-		if r != releases.Last() { // the next test tells a node of an earlier one
+		if r == releases.First() { // which the next test covers
 			soak(t)
 		}
 		returnAfterAnUpgrade(t, r, func(*oldWorld) {})
