@@ -1356,6 +1356,8 @@ components:
         state: {type: string, enum: [ready, waiting, slow, unreachable]}
         standing: {type: string, enum: [active, leaving]}
         replicas: {type: integer, description: How many shards it holds.}
+        speed: {type: number, description: "From 0.01 to 1, beside the other nodes of its datacenter."}
+        cost: {type: number, description: What the shards that it leads and holds cost it. Leaders are placed so as to even out cost over speed.}
         waiting: {type: string, description: Why it is not ready.}
         version: {type: string, description: "Its release and commit, as `berth --version` prints them."}
         started: {type: string, format: date-time}

@@ -1,6 +1,8 @@
 # Slow nodes and hosts
 <!-- topic: Speed -->
 
+Since release 0.4.0, [leaders are placed by cost over speed](placing-leaders.md), which replaces the probation and the handovers below. The rule for hosts stands.
+
 ## The problem
 
 Berth knew two states of a node: heard, or silent for about a second. One that stalled for 200 ms at a time was always heard, so it kept its shards,

@@ -2,48 +2,77 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/balance"
+	"berth.dev/berth/internal/cluster/health"
 	"berth.dev/berth/internal/wire"
 )
 
-const (
-	balanceEvery = 100 * time.Millisecond
-	// restTime is left between moves, unless a shard is a replica short. It also lets news of one reach every node before the next.
-	restTime = time.Second
-)
+const balanceEvery = 100 * time.Millisecond
+
+// balanced is what the balancer last found, for the metrics and the status.
+type balanced struct {
+	cost    float64
+	pending bool
+}
 
 // balancer makes the moves that package balance asks of this node, and sees leaving nodes out.
 type balancer struct {
 	*node
-	members   []*wire.Members
-	current   bool // those are not stale
-	changedAt time.Duration
-	silence   map[wire.Addr]time.Duration // counted in surveys, so that a pause of this node is nobody's fault
+	members []*wire.Members
+	current bool                        // those are not stale
+	silence map[wire.Addr]time.Duration // counted in surveys, so that a pause of this node is nobody's fault
 }
 
 func (n *node) balance(ctx context.Context, quit func(error)) {
-	b := balancer{node: n, silence: map[wire.Addr]time.Duration{}}
+	b, rule := balancer{node: n, silence: map[wire.Addr]time.Duration{}}, balance.New(n.self)
 	wakeup.Repeat(ctx, balanceEvery, func() {
 		b.current = n.store.MembersAreCurrent() // first, or it could speak of newer members than these
-		now, members := clock.Now(), n.store.Members()
-		if !slices.Equal(members, b.members) {
-			b.members, b.changedAt = members, now
-		}
-		nodes, rested := b.survey(), now-b.changedAt >= restTime
-		led := func(shard wire.Shard) bool { return n.view.Load().Leader(n.self.DC(), shard) != 0 }
-		if move, ok := balance.Next(nodes, members, led); ok && (rested || move.Urgent) {
+		b.members = n.store.Members()
+		now := clock.Now()
+		if move, ok := rule.Step(now, b.withSpeeds(b.survey()), b.shards()); ok {
 			n.store.Reseat(move.Shard, move.Members)
 		}
-		if rested && (b.current || n.store.Ready() == nil) { // or else its members may be old; a full disk is never ready
+		n.balanced.Store(&balanced{rule.Cost(), rule.Pending()})
+		if rule.Rested(now) && (b.current || n.store.Ready() == nil) { // or else its members may be old; a full disk is never ready
 			b.seeOut(quit)
 		}
 	})
+}
+
+// withSpeeds adds what says how well each node would lead.
+func (b *balancer) withSpeeds(nodes []balance.Node) []balance.Node {
+	worst := health.WorstLinked(b.nodes().NodesOf(b.self.DC()), b.hostsHeardBy)
+	for i, n := range nodes {
+		nodes[i].Told, nodes[i].MissesHosts = b.healthOf(n.Addr), n.Addr == worst
+	}
+	return nodes
+}
+
+// shards says who holds and leads each shard, and how much work its leader has done.
+func (b *balancer) shards() (shards []balance.Shard) {
+	view := b.view.Load()
+	for i, m := range b.members {
+		s := balance.Shard{Members: m, Leader: view.Leader(b.self.DC(), wire.Shard(i))}
+		if s.Leader == b.self {
+			s.Work = b.workFor(wire.Shard(i))
+		} else if l := b.links()[s.Leader]; l != nil {
+			if work := l.status.Load().GetWork(); i < len(work) {
+				s.Work = work[i]
+			}
+		}
+		shards = append(shards, s)
+	}
+	return shards
+}
+
+// workFor counts what this node has done for a shard. That includes its gateway, since clients follow the leader.
+func (n *node) workFor(shard wire.Shard) uint64 {
+	return n.lanes[shard].work.Load() + n.leaders[shard].work.Load()
 }
 
 // survey says what each of this datacenter's nodes is good for.

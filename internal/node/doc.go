@@ -10,7 +10,7 @@
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames. heartbeat.go takes hosts' heartbeats.
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
-//   - The other nodes: dial.go, occupant.go, outdated.go, roster.go, reach.go, balance.go, health.go. clients.go tells clients who leads.
+//   - The other nodes: dial.go, occupant.go, outdated.go, roster.go, reach.go, balance.go, health.go, contention_linux.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and stats.go for /metrics; report.go and warnings.go for the status;
 //     traffic.go for who is busiest; eventlog.go for the log. operator.go has the advice of /readyz, and takes an operator's vouch.
 //
@@ -35,7 +35,7 @@
 // The roster lists every node that there has been. A datacenter's first shard puts its changes in order
 // (shard/amend.go). From there it is gossip, which only grows (cluster/roster.go, roster.go), and a node tells its
 // hosts and clients. Which nodes hold a shard, its members, is a separate matter that only its datacenter knows. Each
-// node works out the next move from those (cluster/balance/balance.go),
+// node works out the next move from those (cluster/balance/balancer.go),
 // and the shard's leader makes it: a learner, a fourth voter, and then one voter fewer (store/swap.go). A dead node's
 // replicas are moved in the same way. A new node gets no replica until every datacenter knows of it, since a shard that
 // recovers from old disks must know which nodes to hear from (reach.go).

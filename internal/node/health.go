@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
@@ -20,38 +20,73 @@ const healthEvery = 100 * time.Millisecond
 // errSlow is wrapped by an error from Ready while the node is slow.
 var errSlow = errors.New("the node is much slower than the others of its datacenter")
 
-// syncTotals counts the writes of the log, and the nanoseconds that they took.
-type syncTotals struct{ count, took atomic.Int64 }
+// syncTotals sums up the writes of the log.
+type syncTotals struct {
+	mu sync.Mutex
+	health.Syncs
+}
 
 func (n *node) noteSync(took time.Duration) {
 	n.metrics.syncs.Observe(took.Seconds())
-	n.syncs.count.Add(1)
-	n.syncs.took.Add(int64(took))
+	n.syncs.mu.Lock()
+	defer n.syncs.mu.Unlock()
+	n.syncs.Add(took)
+}
+
+// healthSampler takes the readings by which the mesh works out this node's speed.
+type healthSampler struct {
+	*node
+	contention contention
+	readings   health.Readings
 }
 
 // watchHealth has the mesh judge this node, and tells the store which of the datacenter's nodes are slow.
 func (n *node) watchHealth(ctx context.Context) {
+	sampler, due := healthSampler{node: n}, time.Duration(0)
 	wakeup.Repeat(ctx, healthEvery, func() {
 		// A node that is catching up writes far more than its peers, so it is not compared with them until it has had its shards back.
-		if n.store.Settled() {
-			n.measureHealth()
+		if now := clock.Now(); now >= due && n.store.Settled() {
+			due = now + health.SampleEvery - healthEvery/2
+			sampler.sample()
 		}
 		n.acceptCopyOnceReady()
-		n.store.SetSlow(n.poorLeaders())
+		n.store.SetSlow(n.view.Load().SlowNeighbours())
 	})
 }
 
-func (n *node) measureHealth() {
-	wasSlow := n.Slow()
-	totals := health.Totals{Stalled: arrival.Stalled(), Syncs: n.syncs.count.Load(), Syncing: time.Duration(n.syncs.took.Load())}
-	n.tellMesh(func(m *mesh.Mesh) { m.Measure(clock.Now(), totals) })
-	switch err := n.slowness(); {
+func (s *healthSampler) sample() {
+	r := &s.readings
+	r.Stalled, r.Unseated, r.RoundTrips = arrival.Stalled(), s.store.Unseated(), map[wire.Addr]time.Duration{}
+	if wakeup.Busy() {
+		r.Computed, r.Denied = s.contention.read()
+	}
+	s.syncs.mu.Lock()
+	r.Syncs = s.syncs.Syncs
+	s.syncs.mu.Unlock()
+	for other, l := range s.links() {
+		if conn := l.main.Load(); conn != nil && other.DC() == s.self.DC() {
+			r.RoundTrips[other] = conn.TakeWorstRoundTrip()
+		}
+	}
+
+	wasSlow := s.Slow()
+	s.tellMesh(func(m *mesh.Mesh) { m.Measure(clock.Now(), *r) })
+	switch err := s.slowness(); {
 	case err != nil && !wasSlow:
-		n.log.Warn("handing this node's shards to others until it is well", "because", err)
+		s.log.Warn("sending callers to other nodes until this one is well", "because", err)
 	case err == nil && wasSlow:
-		n.log.Info("this node is no longer slow")
+		s.log.Info("this node is no longer slow")
 	}
 }
+
+// healthOf returns how a node says that it is doing, or nil.
+func (n *node) healthOf(node wire.Addr) *wire.Health {
+	n.meshMu.Lock()
+	defer n.meshMu.Unlock()
+	return n.mesh.Health(node)
+}
+
+func (n *node) speed() float64 { return health.Speed(n.healthOf(n.self)) }
 
 // Slow implements httpapi.Backend.
 func (n *node) Slow() bool { return n.view.Load().SlowReason() != "" }

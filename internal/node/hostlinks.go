@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
@@ -54,23 +53,20 @@ func (n *node) hostsHeardBy(other wire.Addr) *wire.HeardHosts {
 	return nil
 }
 
-// statusFor adds this node's hosts to a Status, if it is for a node of the same datacenter.
+// statusFor adds this node's hosts and work to a Status, if it is for a node of the same datacenter.
 func (n *node) statusFor(other wire.Addr, l *link, status *wire.Status) *wire.Status {
 	if other.DC() != n.self.DC() {
 		return status
 	}
 	status = status.CloneVT()
 	status.Hosts = n.hostLinks.Load().For(l.status.Load().GetHosts())
-	return status
-}
-
-// poorLeaders lists the datacenter's nodes that should lead only what no other can.
-func (n *node) poorLeaders() []wire.Addr {
-	poor := n.view.Load().SlowNeighbours()
-	if worst := health.WorstLinked(n.nodes().NodesOf(n.self.DC()), n.hostsHeardBy); worst != 0 {
-		return append(slices.Clone(poor), worst)
+	status.Work = make([]uint64, len(status.Leads))
+	for shard, term := range status.Leads {
+		if term != 0 {
+			status.Work[shard] = n.workFor(wire.Shard(shard))
+		}
 	}
-	return poor
+	return status
 }
 
 // suspension implements lead.Config.Suspension. A host that is missed is as good as kept out: it is alive, and has no session.

@@ -236,6 +236,8 @@ func (s scraper) machine(p page) {
 	p.metric("berth_certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires.")(float64(s.credentials.Expires().Unix()))
 	p.metric("berth_ready", "Whether /readyz succeeds.")(one(s.Ready() == nil))
 	p.metric("berth_slow", "Whether this node is avoided for being much slower than the others of its datacenter.")(one(s.Slow()))
+	p.metric("berth_speed", "This node's speed beside the others of its datacenter. It is 1 unless the node is or has lately been worse.")(s.speed())
+	p.metric("berth_cost", "What its shards cost this node. Leaders are placed so as to even out cost over speed.")(s.balanced.Load().cost)
 	p.metric("berth_stalled_seconds_total", "Time for which this process was kept from running.")(arrival.Stalled().Seconds())
 	p.metric("berth_disk_full", "Whether this node takes no entries for lack of room, so that its shards go on without it.")(one(errors.Is(s.store.Ready(), store.ErrFull)))
 	p.metric("berth_disk_bytes", "The size of this node's files.")(float64(s.store.DiskBytes()))

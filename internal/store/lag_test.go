@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/base/kv"
-	"berth.dev/berth/internal/wire"
 )
 
 // neverReadyWithout fails the test if a machine is ready before it has applied what has been committed so far.
@@ -182,7 +181,7 @@ func TestEveryNodeMayBeSentASnapshotOfADifferentShard(t *testing.T) {
 	onlyLag()
 
 	// A follower that lags has applied nothing of a new leader's term.
-	s.machines[a].node.slowNodes = []wire.Addr{addr(a)}
+	s.prefer(c, a, b)
 	s.until("c leads a's shard", func() bool { return s.ledgers[a].leader() == c })
 	s.run(2 * pollTicks)
 	onlyLag()

@@ -55,7 +55,10 @@ func (r *replica) leap(to raftlog.Members) {
 	if to.At.Before(r.hard.Members.At) || to == r.hard.Members { // Raft had them ready
 		return
 	}
-	r.stepDown()
+	// A leader with a slow disk hears of its own change from a follower. A new order of the voters changes no quorum, and is not worth an election.
+	if ownChange := r.leading() && to.At.Term == r.hard.Term; !ownChange || !to.Reorders(r.hard.Members) {
+		r.stepDown()
+	}
 	r.adopt(to)
 }
 

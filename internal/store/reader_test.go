@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/base/kv"
-	"berth.dev/berth/internal/wire"
 )
 
 // A leader hears of its end only between turns, and its replica meanwhile applies what the next one commits.
@@ -41,7 +41,9 @@ func TestATermsReaderShowsNothingOfALaterTerm(t *testing.T) {
 		}
 
 		old := r.stores[first.machine].Load()
-		old.SetSlow([]wire.Addr{addr(first.machine)})
+		members := old.Members()[0].CloneVT()
+		slices.Reverse(members.Voters)
+		old.Reseat(0, members)
 		time.Sleep(5 * time.Second)
 		second := r.commit(0, first, put("key", "second"))
 		if second.Term == first.Term {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -137,7 +138,7 @@ func (r *replica) tickThrottle() {
 		}
 		before, standing := p.periodTotal, p.standingLag
 		p.periodTotal, p.standingLag = 0, math.MaxUint64
-		if !p.fit(pr) || r.node.slow(p.addr) {
+		if !p.fit(pr) || slices.Contains(r.node.slowNodes, p.addr) {
 			return
 		}
 		lag := r.log.BytesAfter(pr.Match)

@@ -126,7 +126,7 @@ func (s *Store) takeTurn() {
 		s.willing.Store(n.willing())
 		s.noRoom.Store(n.noRoomForReplica())
 		s.publishSpace()
-		s.stats.Store(&stats{n.lags(), n.snapshots})
+		s.stats.Store(&stats{n.lags(), n.snapshots, n.unseated})
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}
 	if n.stopped() {

@@ -1,24 +1,27 @@
 package store
 
 import (
+	"math"
 	"testing"
-
-	"berth.dev/berth/internal/wire"
 )
 
-func (s *sim) setSlow(machines ...int) {
-	var nodes []wire.Addr
-	for _, i := range machines {
-		nodes = append(nodes, addr(i))
-	}
+// setSlow runs every node's balancer from now on, with some nodes slow.
+func (s *sim) setSlow(machines ...int) { storeBalance(s, -1, machines...) }
+
+// prefer asks whichever node leads shard 0 to put its voters in an order.
+func (s *sim) prefer(machines ...int) {
 	for _, m := range s.machines {
 		if m.node != nil {
-			m.node.slowNodes = nodes
+			want := m.node.members()[0]
+			for place, machine := range machines {
+				want.Voters[place] = uint32(addr(machine))
+			}
+			m.node.reseat(0, want)
 		}
 	}
 }
 
-func TestSlowNodeLeadsNothingUntilItIsWell(t *testing.T) {
+func TestSlowNodeLeadsNothingUntilItIsPreferredAgain(t *testing.T) {
 	s, l := settled(t)
 	s.setSlow(a)
 	if ticks := s.until("another leads", func() bool { return l.leader() > a }); ticks > handoverTicks {
@@ -30,7 +33,11 @@ func TestSlowNodeLeadsNothingUntilItIsWell(t *testing.T) {
 		t.Fatal("a slow node was handed its shard back")
 	}
 	s.setSlow()
+	s.prefer(a, b, c)
 	s.until("a leads", func() bool { return l.leader() == a })
+	if n := s.machines[a].node.unseated; n != 0 {
+		t.Fatalf("a gave its shard away, and counts %d that it lost", n)
+	}
 }
 
 func TestSlowNodeIsTheLastChoiceOfSuccessor(t *testing.T) {
@@ -39,12 +46,53 @@ func TestSlowNodeIsTheLastChoiceOfSuccessor(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			s, l := settled(t)
 			s.setSlow(slow)
+			s.run(steadyTicks)
 			s.machines[a].node.stop()
 			s.until("another leads", func() bool { return l.leader() > a })
 			if l.leader() != other {
 				t.Fatal("the shard was handed to a slow node")
 			}
 		})
+	}
+}
+
+// The followers apply the change before the leader has synced it, and tell it so.
+func TestALeaderWithASlowDiskReordersItsVotersWithoutAnElection(t *testing.T) {
+	s, l := settled(t)
+	elections := l.elections
+	s.machines[a].stall[logLane] = s.now + (stallTicks-1)*stepsPerTick
+	s.prefer(a, c, b)
+	s.run(steadyTicks)
+	if m := s.members(0); m.Voters[1] != addr(c) || l.elections != elections {
+		t.Fatalf("the voters are %v, after %d elections", m.Voting(), l.elections-elections)
+	}
+}
+
+func TestANodeCountsTheShardsThatItLoses(t *testing.T) {
+	s, l := settled(t)
+	s.isolate(a)
+	s.until("another leads", func() bool { return l.leader() > a })
+	clear(s.cut)
+	s.until("a leads", func() bool { return l.leader() == a })
+	for i, want := range []int{1, 0, 0} {
+		if got := s.machines[i].node.unseated; got != want {
+			t.Errorf("node %d counts %d lost shards; want %d", i, got, want)
+		}
+	}
+}
+
+func TestSlowLeaderHandsOverWhileALearnerIsFilled(t *testing.T) {
+	s, l := withSpares(t, 4)
+	l.grow(200)
+	for lane := importLane; lane < laneCount; lane++ {
+		s.machines[d].stall[lane] = math.MaxInt
+	}
+	l.reseat(l.terms[0], addr(c), addr(d))
+	s.until("d is a learner", func() bool { return s.members(0).Learner == addr(d) })
+	s.setSlow(a)
+	s.run(steadyTicks)
+	if m := s.members(0); l.leader() != b || m.Learner != addr(d) || m.Voters[2] != addr(c) {
+		t.Fatalf("node %d leads, and the members are %+v", l.leader(), m)
 	}
 }
 
@@ -83,6 +131,8 @@ func TestAFollowerThatIsBehindIsNoFasterSuccessor(t *testing.T) {
 	t.Parallel()
 	behind := func(t *testing.T) (*sim, *ledger) {
 		s, l := settled(t)
+		s.prefer(a, c, b)
+		s.run(2)
 		s.machines[c].stall[logLane] = s.now + 4*handoverTicks*stepsPerTick
 		l.write(3)
 		s.run(2)
@@ -92,7 +142,7 @@ func TestAFollowerThatIsBehindIsNoFasterSuccessor(t *testing.T) {
 		s, l := behind(t)
 		term := l.latest
 		s.setSlow(a, b)
-		for range handoverTicks {
+		for range 2 * handoverTicks {
 			s.run(1)
 			if l.leader() != a || l.latest != term {
 				t.Fatal("the shard stopped for a follower that is behind")

@@ -27,6 +27,7 @@ type SnapshotCounts struct {
 type stats struct {
 	lags      map[wire.Addr]Lag
 	snapshots SnapshotCounts
+	unseated  int
 }
 
 // Lag returns a peer's, as of the last tick.
@@ -34,6 +35,9 @@ func (s *Store) Lag(peer wire.Addr) Lag { return s.stats.Load().lags[peer] }
 
 // Snapshots returns the counts as of the last tick.
 func (s *Store) Snapshots() SnapshotCounts { return s.stats.Load().snapshots }
+
+// Unseated counts the times that another node has taken a shard which this one led, and was the preferred leader of.
+func (s *Store) Unseated() int { return s.stats.Load().unseated }
 
 func (n *node) lags() map[wire.Addr]Lag {
 	lags := map[wire.Addr]Lag{}

@@ -2,34 +2,49 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/wire"
 )
 
 // storeBalance does at each tick what every node's balancer does. A node is fit if its store is willing, as in node.fit.
-func storeBalance(s *sim, dead int) {
+func storeBalance(s *sim, dead int, slow ...int) {
+	balancers := map[int]*balance.Balancer{}
 	s.afterStep = func() {
 		if s.now%stepsPerTick != 0 {
 			return
 		}
 		var nodes []balance.Node
 		for _, m := range s.machines {
-			node := balance.Node{Addr: addr(m.index), Health: balance.Unfit}
+			node := balance.Node{Addr: addr(m.index), Health: balance.Unfit, Told: &wire.Health{Speed: 1}}
+			if slices.Contains(slow, m.index) {
+				node.Told.Speed = 0.1
+			}
 			if m.index == dead {
 				node.Health = balance.Dead
-			} else if m.node.willing() {
+			} else if m.node != nil && m.node.willing() {
 				node.Health, node.NoRoom = balance.Fit, m.node.noRoomForReplica()
 			}
 			nodes = append(nodes, node)
 		}
-		led := func(shard wire.Shard) bool { return s.ledgers[shard].leader() >= 0 }
 		for _, m := range s.machines {
 			if m.node == nil {
 				continue
 			}
-			if move, ok := balance.Next(nodes, m.node.members(), led); ok {
+			var shards []balance.Shard
+			for shard, members := range m.node.members() {
+				shards = append(shards, balance.Shard{Members: members})
+				if leader := s.ledgers[shard].leader(); leader >= 0 {
+					shards[shard].Leader = addr(leader)
+				}
+			}
+			if balancers[m.index] == nil {
+				balancers[m.index] = balance.New(addr(m.index))
+			}
+			if move, ok := balancers[m.index].Step(time.Duration(s.now/stepsPerTick)*tickInterval, nodes, shards); ok {
 				m.node.reseat(move.Shard, move.Members)
 			}
 		}
@@ -109,18 +124,16 @@ func TestAVoterWithNoRoomToReturnIsNoLearnerUntilItHasRoom(t *testing.T) {
 func TestAMoveFinishesWhileAVoterIsSlow(t *testing.T) {
 	t.Parallel()
 	for name, story := range map[string]struct {
-		slow []wire.Addr
+		slow []int
 		full bool // b's disk
 	}{
-		"control: one node is slow":     {slow: []wire.Addr{addr(a)}},
-		"two of five are slow":          {slow: []wire.Addr{addr(a), addr(b)}},
-		"one is slow, and another full": {slow: []wire.Addr{addr(a)}, full: true},
+		"control: one node is slow":     {slow: []int{a}},
+		"two of five are slow":          {slow: []int{a, b}},
+		"one is slow, and another full": {slow: []int{a}, full: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, l := withSpares(t, 5)
-			for _, m := range s.machines {
-				m.node.slowNodes = story.slow
-			}
+			s.setSlow(story.slow...)
 			if story.full {
 				s.setFree(b, minFree-1)
 			}

@@ -580,11 +580,15 @@ type Report struct {
 	// The reason is that one of its replicas needs a snapshot, and its disk has no room for that.
 	NoRoomForSnapshot bool `protobuf:"varint,14,opt,name=no_room_for_snapshot,json=noRoomForSnapshot,proto3" json:"no_room_for_snapshot,omitempty"`
 	// The reason is that it is much slower than the other nodes of its datacenter.
-	Slow      bool            `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
-	DiskBytes uint64          `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Links     []*LinkReport   `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
-	Leaders   []*LeaderReport `protobuf:"bytes,9,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	Hosts     []*HostReport   `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Slow bool `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
+	// What its datacenter's leaders are placed by, and whether it expects a replica or a leader to move. See internal/cluster/balance.
+	Speed       float32         `protobuf:"fixed32,51,opt,name=speed,proto3" json:"speed,omitempty"`
+	Cost        float32         `protobuf:"fixed32,52,opt,name=cost,proto3" json:"cost,omitempty"`
+	Rebalancing bool            `protobuf:"varint,53,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	DiskBytes   uint64          `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Links       []*LinkReport   `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
+	Leaders     []*LeaderReport `protobuf:"bytes,9,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	Hosts       []*HostReport   `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// The namespaces whose hosts, or whose hosts' kinds, were too many to list in full.
 	Abridged      []string `protobuf:"bytes,15,rep,name=abridged,proto3" json:"abridged,omitempty"`
 	Tallies       []*Tally `protobuf:"bytes,11,rep,name=tallies,proto3" json:"tallies,omitempty"`
@@ -687,6 +691,27 @@ func (x *Report) GetNoRoomForSnapshot() bool {
 func (x *Report) GetSlow() bool {
 	if x != nil {
 		return x.Slow
+	}
+	return false
+}
+
+func (x *Report) GetSpeed() float32 {
+	if x != nil {
+		return x.Speed
+	}
+	return 0
+}
+
+func (x *Report) GetCost() float32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *Report) GetRebalancing() bool {
+	if x != nil {
+		return x.Rebalancing
 	}
 	return false
 }
@@ -2085,7 +2110,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05Vouch\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03off\x18\x02 \x03(\rR\x03off\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xe3\x06\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xaf\a\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -2095,7 +2120,10 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"storeWaits\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12/\n" +
 	"\x14no_room_for_snapshot\x18\x0e \x01(\bR\x11noRoomForSnapshot\x12\x12\n" +
-	"\x04slow\x182 \x01(\bR\x04slow\x12\x1d\n" +
+	"\x04slow\x182 \x01(\bR\x04slow\x12\x14\n" +
+	"\x05speed\x183 \x01(\x02R\x05speed\x12\x12\n" +
+	"\x04cost\x184 \x01(\x02R\x04cost\x12 \n" +
+	"\vrebalancing\x185 \x01(\bR\vrebalancing\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12*\n" +
 	"\x05links\x18\b \x03(\v2\x14.berth.v1.LinkReportR\x05links\x120\n" +

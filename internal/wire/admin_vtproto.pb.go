@@ -224,6 +224,9 @@ func (m *Report) CloneVT() *Report {
 	r.DiskFull = m.DiskFull
 	r.NoRoomForSnapshot = m.NoRoomForSnapshot
 	r.Slow = m.Slow
+	r.Speed = m.Speed
+	r.Cost = m.Cost
+	r.Rebalancing = m.Rebalancing
 	r.DiskBytes = m.DiskBytes
 	r.FastDecisions = m.FastDecisions
 	r.SlowDecisions = m.SlowDecisions
@@ -1318,6 +1321,34 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Rebalancing {
+		i--
+		if m.Rebalancing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Cost != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Cost))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa5
+	}
+	if m.Speed != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Speed))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9d
 	}
 	if m.Slow {
 		i--
@@ -2905,6 +2936,15 @@ func (m *Report) SizeVT() (n int) {
 		}
 	}
 	if m.Slow {
+		n += 3
+	}
+	if m.Speed != 0 {
+		n += 6
+	}
+	if m.Cost != 0 {
+		n += 6
+	}
+	if m.Rebalancing {
 		n += 3
 	}
 	if m.Memory != nil {
@@ -5180,6 +5220,48 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 51:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Speed", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Speed = float32(math.Float32frombits(v))
+		case 52:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cost", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Cost = float32(math.Float32frombits(v))
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebalancing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rebalancing = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Memory", wireType)

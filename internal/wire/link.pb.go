@@ -713,7 +713,9 @@ type Status struct {
 	// Its data folder is a copy, made while its datacenter was the sole voter. See internal/node/copied.go.
 	Copied bool `protobuf:"varint,211,opt,name=copied,proto3" json:"copied,omitempty"`
 	// Only for nodes of the sender's datacenter.
-	Hosts         *HeardHosts `protobuf:"bytes,220,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts *HeardHosts `protobuf:"bytes,220,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// Also only for those: for each shard that the sender leads, a running count of the work that it has done for it.
+	Work          []uint64 `protobuf:"varint,221,rep,packed,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +834,13 @@ func (x *Status) GetHosts() *HeardHosts {
 	return nil
 }
 
+func (x *Status) GetWork() []uint64 {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
 // HeardHosts says which hosts a node hears, so that another can tell a dead link from a dead host. See internal/cluster/health.
 type HeardHosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -902,8 +911,15 @@ type Health struct {
 	// It is much worse than the other nodes of its datacenter, and should be avoided.
 	Slow bool `protobuf:"varint,1,opt,name=slow,proto3" json:"slow,omitempty"`
 	// Peaks, in nanoseconds: how much of each second its process was paused, and how long a write of its log took.
-	Stalled       int64 `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Sync          int64 `protobuf:"varint,3,opt,name=sync,proto3" json:"sync,omitempty"`
+	Stalled int64 `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Sync    int64 `protobuf:"varint,3,opt,name=sync,proto3" json:"sync,omitempty"`
+	// More peaks, or 0 if it cannot tell: the round trip of its best link to a neighbour, and how long a second of computing took.
+	RoundTrip int64 `protobuf:"varint,4,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	Computing int64 `protobuf:"varint,5,opt,name=computing,proto3" json:"computing,omitempty"`
+	// A fading count of its incidents: single long delays, and shards that it lost.
+	Incidents float32 `protobuf:"fixed32,6,opt,name=incidents,proto3" json:"incidents,omitempty"`
+	// Above 0, and 1 if it is as good as its neighbours and has been for a while. Releases up to 0.3.0 send none.
+	Speed         float32 `protobuf:"fixed32,7,opt,name=speed,proto3" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +971,34 @@ func (x *Health) GetStalled() int64 {
 func (x *Health) GetSync() int64 {
 	if x != nil {
 		return x.Sync
+	}
+	return 0
+}
+
+func (x *Health) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *Health) GetComputing() int64 {
+	if x != nil {
+		return x.Computing
+	}
+	return 0
+}
+
+func (x *Health) GetIncidents() float32 {
+	if x != nil {
+		return x.Incidents
+	}
+	return 0
+}
+
+func (x *Health) GetSpeed() float32 {
+	if x != nil {
+		return x.Speed
 	}
 	return 0
 }
@@ -1240,7 +1284,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\xe8\x02\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xfd\x02\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12%\n" +
 	"\x0ehears_by_index\x18\xd2\x01 \x03(\rR\fhearsByIndex\x12\x14\n" +
@@ -1253,16 +1297,22 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06health\x182 \x01(\v2\x10.berth.v1.HealthR\x06health\x12.\n" +
 	"\bversions\x18_ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x17\n" +
 	"\x06copied\x18\xd3\x01 \x01(\bR\x06copied\x12+\n" +
-	"\x05hosts\x18\xdc\x01 \x01(\v2\x14.berth.v1.HeardHostsR\x05hosts\"J\n" +
+	"\x05hosts\x18\xdc\x01 \x01(\v2\x14.berth.v1.HeardHostsR\x05hosts\x12\x13\n" +
+	"\x04work\x18\xdd\x01 \x03(\x04R\x04work\"J\n" +
 	"\n" +
 	"HeardHosts\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\rR\x06missed\x12\x12\n" +
-	"\x04list\x18\x03 \x03(\x06R\x04list\"J\n" +
+	"\x04list\x18\x03 \x03(\x06R\x04list\"\xbb\x01\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
-	"\x04sync\x18\x03 \x01(\x03R\x04sync\"\xba\x01\n" +
+	"\x04sync\x18\x03 \x01(\x03R\x04sync\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x04 \x01(\x03R\troundTrip\x12\x1c\n" +
+	"\tcomputing\x18\x05 \x01(\x03R\tcomputing\x12\x1c\n" +
+	"\tincidents\x18\x06 \x01(\x02R\tincidents\x12\x14\n" +
+	"\x05speed\x18\a \x01(\x02R\x05speed\"\xba\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +

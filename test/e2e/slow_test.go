@@ -25,13 +25,14 @@ func TestSlowNodesAndHostsAreAvoided(t *testing.T) {
 	w.must(w.Slow(w.ctx, victim.Name, 200*time.Millisecond))
 	w.until("the slow node leads nothing, and says why", func() bool {
 		s := w.status(usEast)
-		return !leads(s) && slices.ContainsFunc(s.Nodes, func(n status.Node) bool { return n.Name == victim.Name && n.State == status.Slow })
+		return !leads(s) && slices.ContainsFunc(s.Nodes, func(n status.Node) bool { return n.Name == victim.Name && n.State == status.Slow && n.Speed < 0.5 })
 	})
 	w.until("it sends callers elsewhere, and still serves them", func() bool {
 		a := fetch("PUT", victim.URL+"/v1/namespaces/default/actors/counter/k", "")
 		return a.Status == http.StatusOK && a.Header.Get("Berth-Node-Slow") != "" &&
 			strings.Contains(fetch("GET", victim.URL+"/readyz", "").Body, "much slower") &&
-			strings.Contains(fetch("GET", victim.URL+"/metrics", "").Body, "\nberth_slow 1\n")
+			strings.Contains(fetch("GET", victim.URL+"/metrics", "").Body, "\nberth_slow 1\n") &&
+			strings.Contains(fetch("GET", victim.URL+"/metrics", "").Body, "\nberth_speed 0.")
 	})
 	counters.add(usEast)
 	w.each(w.Resume, victim)
@@ -54,4 +55,27 @@ func TestSlowNodesAndHostsAreAvoided(t *testing.T) {
 
 	w.until("the node has its shards back", func() bool { return leads(w.status(usEast)) })
 	counters.add(usEast)
+}
+
+// Each of three nodes holds every shard, so one busy actor adds to the cost of all. Two of them can only have heard of it.
+func TestTrafficAddsToEveryReplicasCost(t *testing.T) {
+	w := start(t, 3)
+	w.ready(w.processes("node", usEast)...)
+	count := 0
+	w.until("every node costs more than its idle shards would", func() bool {
+		for range 50 {
+			count++
+			w.add(usEast, "busy", count)
+		}
+		s := w.status(usEast)
+		return !slices.ContainsFunc(s.Nodes, func(n status.Node) bool {
+			idle := 0.2 * float64(n.Replicas)
+			for _, shard := range s.Shards {
+				if shard.Replicas[0] == n.Name {
+					idle++
+				}
+			}
+			return n.DC == usEast && n.Cost < idle+0.015
+		})
+	})
 }

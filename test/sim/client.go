@@ -13,7 +13,7 @@ import (
 const (
 	watchEvery = 100 * time.Millisecond
 	maxSilence = 750 * time.Millisecond
-	maxShards  = 2
+	maxShards  = 12
 )
 
 // client is all the callers of one datacenter. It never fails, since it keeps the record.

@@ -25,6 +25,7 @@ type leader struct {
 	inbox  []wire.Frame
 	events []func(now time.Duration)
 	roused bool
+	work   uint64        // see balance.Shard
 	probed *wire.Binding // while probeHolders asks it
 	alarm  timer.Timer
 
@@ -98,6 +99,7 @@ func (l *leader) duringTerm(work func()) {
 func (l *leader) receive(now time.Duration, frames []wire.Frame) {
 	n := l.node
 	l.core.Regroup(n.cluster)
+	l.work += uint64(len(frames))
 	for _, f := range frames {
 		if n.pressure == memory.Exhausted && f.Payload() {
 			continue

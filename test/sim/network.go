@@ -157,7 +157,7 @@ func (w *world) delay(from, to *process) time.Duration {
 	if w.network.slow > 0 {
 		d *= 2
 	}
-	return d + w.upTo(localDelay+d/16)
+	return d + w.upTo(localDelay+d/16) + from.linkDelay + to.linkDelay
 }
 
 func (w *world) carry(from, to *process, encoded []byte, f wire.Frame) {

@@ -26,7 +26,8 @@ type node struct {
 	joined   bool // its replicas have heard from both of their peers since it started
 
 	busyUntil time.Duration // see serve
-	totals    health.Totals
+	readings  health.Readings
+	sampledAt time.Duration
 	tickedAt  time.Duration
 	pressure  memory.Pressure
 	learnsAt  time.Duration // see standbySettings
@@ -100,9 +101,21 @@ func (n *node) tick() {
 
 // measureHealth counts a late tick as a stall. The model of the store has no way to hand a shard over, so it is not told.
 func (n *node) measureHealth() {
-	n.totals.Stalled += max(0, n.clock()-n.tickedAt-nodeTick)
+	n.readings.Stalled += max(0, n.clock()-n.tickedAt-nodeTick)
 	n.tickedAt = n.clock()
-	n.mesh.Measure(n.clock(), n.totals)
+	if n.clock()-n.sampledAt < health.SampleEvery-nodeTick/2 {
+		return
+	}
+	n.sampledAt, n.readings.RoundTrips = n.clock(), map[wire.Addr]time.Duration{}
+	for _, peer := range n.dc.nodes {
+		if peer != n && n.connected(peer.process) {
+			n.readings.RoundTrips[peer.addr] = localDelay + 2*(n.linkDelay+peer.linkDelay)
+		}
+	}
+	if n.store != nil {
+		n.readings.Unseated = n.store.Unseated()
+	}
+	n.mesh.Measure(n.clock(), n.readings)
 	if n.store != nil {
 		n.store.SetSlow(n.mesh.View().SlowNeighbours())
 	}

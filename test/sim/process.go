@@ -35,6 +35,7 @@ type process struct {
 
 	origin, gain time.Duration // of its clock
 	wallError    time.Duration
+	linkDelay    time.Duration // added to whatever it sends or is sent
 
 	state   state
 	silent  time.Duration // since when, unless it is running

@@ -21,11 +21,8 @@ import (
 // model in store.go. Such a seed has 3 to 6 datacenters, and faults of single disks. Other seeds keep their course.
 const storeSeeds = 1 << 45
 
-// These are as in package node.
-const (
-	balanceRest = time.Second // between two moves of replicas
-	reachEvery  = 200 * time.Millisecond
-)
+// reachEvery is as in package node.
+const reachEvery = 200 * time.Millisecond
 
 // machine is what outlives a node's process.
 type machine struct {
@@ -48,10 +45,10 @@ type nodeStore struct {
 	vouchedUntil time.Duration          // an operator's word is passed on to its leaders
 	settling     bool
 
-	linked    []bool          // by node of this datacenter: whether there is a connection
-	silences  []time.Duration // and for how many ticks' time it has been out of reach
-	members   []*wire.Members
-	changedAt time.Duration
+	linked   []bool          // by node of this datacenter: whether there is a connection
+	silences []time.Duration // and for how many ticks' time it has been out of reach
+	members  []*wire.Members
+	balancer *balance.Balancer
 }
 
 // replica is what the simulator knows of one shard on one node.
@@ -89,7 +86,7 @@ func (n *node) openStore() {
 	w, index := n.w, n.addr.Index()
 	s := &nodeStore{
 		node: n, machine: n.dc.machines[index], startedAt: w.now, busyUntil: map[bool]time.Duration{},
-		linked: make([]bool, firstHost), silences: make([]time.Duration, firstHost),
+		linked: make([]bool, firstHost), silences: make([]time.Duration, firstHost), balancer: balance.New(n.addr),
 	}
 	for range w.plan.shards {
 		s.replicas = append(s.replicas, replica{proposed: map[store.Position]*proposal{}})
@@ -140,8 +137,7 @@ func (s *nodeStore) schedule(bulk bool, finish func()) {
 	w.after(s.busyUntil[bulk]-w.now, func() {
 		s.do(func() {
 			if !bulk {
-				s.totals.Syncs++
-				s.totals.Syncing += takes
+				s.readings.Syncs.Add(takes)
 			}
 			finish()
 			s.settleSoon()
@@ -240,15 +236,13 @@ func (s *nodeStore) hungUp(peer wire.Addr) {
 // watchReach tells the store whether other datacenters are in reach.
 func (s *nodeStore) watchReach() { s.SetInReach(s.mesh.View().ReachesMajority()) }
 
-// balance moves replicas off dead nodes, and evens them out.
+// balance moves replicas off dead nodes, evens them out, and places leaders.
 func (s *nodeStore) balance() {
 	if len(s.dc.nodes) == 1 {
 		return
 	}
-	view, members := s.mesh.View(), s.Members()
-	if !slices.EqualFunc(members, s.members, func(a, b *wire.Members) bool { return a.Term == b.Term && a.Index == b.Index }) {
-		s.members, s.changedAt = members, s.w.now
-	}
+	view := s.mesh.View()
+	s.members = s.Members()
 	var nodes []balance.Node
 	for _, addr := range s.cluster.NodesOf(s.dc.index) {
 		i, peer := addr.Index(), s.w.node(addr)
@@ -265,10 +259,17 @@ func (s *nodeStore) balance() {
 		case view.Via(peer.addr) == peer.addr && peer.state != dead && peer.store.Willing() && peer.introduced() && !slices.Contains(view.SlowNeighbours(), peer.addr):
 			health = balance.Fit
 		}
-		nodes = append(nodes, balance.Node{Addr: peer.addr, Health: health, NoRoom: health == balance.Fit && peer.store.NoRoomForReplica()})
+		nodes = append(nodes, balance.Node{Addr: peer.addr, Health: health, Told: s.mesh.Health(addr), NoRoom: health == balance.Fit && peer.store.NoRoomForReplica()})
 	}
-	move, ok := balance.Next(nodes, members, func(shard wire.Shard) bool { return view.Leader(s.dc.index, shard) != 0 })
-	if ok && (move.Urgent || s.w.now-s.changedAt >= balanceRest) {
+	var shards []balance.Shard
+	for shard, m := range s.members {
+		known := balance.Shard{Members: m, Leader: view.Leader(s.dc.index, wire.Shard(shard))}
+		if known.Leader != 0 {
+			known.Work = s.w.node(known.Leader).leaders[shard].work
+		}
+		shards = append(shards, known)
+	}
+	if move, ok := s.balancer.Step(s.w.now, nodes, shards); ok {
 		s.Reseat(move.Shard, move.Members)
 	}
 }

@@ -100,7 +100,7 @@ func (n *node) introduced() bool {
 
 // seeOut ends the departure of each leaving node that holds no replica any more.
 func (s *nodeStore) seeOut() {
-	if !s.w.turnover.used || s.w.now-s.changedAt < balanceRest || s.Ready() != nil {
+	if !s.w.turnover.used || !s.balancer.Rested(s.w.now) || s.Ready() != nil {
 		return
 	}
 	for _, addr := range balance.Drained(s.cluster, s.dc.index, s.members) {

@@ -2,11 +2,12 @@
 //
 // Every node works that out from what it knows, and acts only if it leads that shard. It is pure, and no move
 // is relied on for safety: nodes that disagree only make two moves at once, or one that is undone.
-// It also says when a new node may be given replicas, and when a leaving one may go (roster.go).
+// Replicas are evened out by their count (balance.go), and leaders by their cost over each node's speed (leaders.go).
+// A Balancer follows what those cost, and paces the moves (balancer.go).
+// The package also says when a new node may be given replicas, and when a leaving one may go (roster.go).
 package balance
 
 import (
-	"cmp"
 	"slices"
 
 	"berth.dev/berth/internal/wire"
@@ -29,13 +30,17 @@ type Node struct {
 	Health Health
 	// NoRoom is true of a node that can take no more replicas. It may still be fit, so that it is relieved of those that it has.
 	NoRoom bool
+	// Told is what it says of its speed, or nil if it is not heard or has only just started.
+	Told *wire.Health
+	// MissesHosts is true of the node that should lead nothing, because of dead links to hosts.
+	MissesHosts bool
 }
 
 // Move is the members that a shard's leader is to ask its store for.
 type Move struct {
 	Shard   wire.Shard
 	Members *wire.Members
-	// Urgent is true of a shard that is a replica short.
+	// Urgent is true of a shard that is a replica short, or whose leader is far slower than the next.
 	Urgent bool
 }
 
@@ -47,10 +52,10 @@ func Has(m *wire.Members, node wire.Addr) bool {
 	return wire.Addr(m.Learner) == node || slices.Contains(m.Voters, uint32(node))
 }
 
-// Next returns the one move that matters most, unless one is under way or none is needed.
+// NextReplica returns the one move of a replica that matters most, unless one is under way or none is needed.
 // A shard that has no leader can neither make a move nor end one, and does not hold up the others.
-func Next(nodes []Node, shards []*wire.Members, led func(wire.Shard) bool) (Move, bool) {
-	s := survey{shards: shards, health: map[uint32]Health{}, holds: map[uint32]int{}, leads: map[uint32]int{}}
+func NextReplica(nodes []Node, shards []*wire.Members, led func(wire.Shard) bool) (Move, bool) {
+	s := survey{shards: shards, health: map[uint32]Health{}, holds: map[uint32]int{}}
 	for _, n := range nodes {
 		if s.health[uint32(n.Addr)] = n.Health; n.Health == Fit {
 			s.fit = append(s.fit, uint32(n.Addr))
@@ -60,7 +65,6 @@ func Next(nodes []Node, shards []*wire.Members, led func(wire.Shard) bool) (Move
 		}
 	}
 	for shard, m := range shards {
-		s.leads[m.Voters[0]]++
 		for _, voter := range m.Voters {
 			if s.holds[voter]++; !slices.ContainsFunc(nodes, func(n Node) bool { return n.Addr == wire.Addr(voter) }) {
 				s.health[voter] = Dead // it was removed before it heard of this
@@ -73,19 +77,16 @@ func Next(nodes []Node, shards []*wire.Members, led func(wire.Shard) bool) (Move
 			s.free = append(s.free, wire.Shard(shard))
 		}
 	}
-	if move, ok := s.moveReplica(); ok {
-		return move, true
-	}
-	return s.moveLeader()
+	return s.moveReplica()
 }
 
 type survey struct {
-	shards       []*wire.Members
-	free         []wire.Shard
-	fit          []uint32
-	withRoom     []uint32 // of the fit
-	health       map[uint32]Health
-	holds, leads map[uint32]int
+	shards   []*wire.Members
+	free     []wire.Shard
+	fit      []uint32
+	withRoom []uint32 // of the fit
+	health   map[uint32]Health
+	holds    map[uint32]int
 }
 
 // moveReplica empties the dead, and then the leaving, and then evens out the fit.
@@ -121,34 +122,4 @@ func (s *survey) moveReplica() (move Move, found bool) {
 // sound reports whether a shard can spare a replica for a moment.
 func (s *survey) sound(m *wire.Members) bool {
 	return !slices.ContainsFunc(m.Voters, func(voter uint32) bool { return s.health[voter] != Fit })
-}
-
-// moveLeader passes a shard from a node that is to lead many towards one that is to lead few. If those two
-// have no shard in common, it is passed along a chain of others, from the far end.
-func (s *survey) moveLeader() (Move, bool) {
-	busiest := slices.SortedStableFunc(slices.Values(s.fit), func(a, b uint32) int { return cmp.Compare(s.leads[b], s.leads[a]) })
-	for _, first := range busiest {
-		if s.leads[first] < s.leads[busiest[len(busiest)-1]]+2 {
-			break
-		}
-		for reached, i := []uint32{first}, 0; i < len(reached); i++ {
-			for _, shard := range s.free {
-				m := s.shards[shard]
-				if m.Voters[0] != reached[i] || !s.sound(m) {
-					continue
-				}
-				for place, to := range m.Voters {
-					if s.leads[to]+2 <= s.leads[first] {
-						voters := slices.Clone(m.Voters)
-						voters[0], voters[place] = to, voters[0]
-						return Move{Shard: shard, Members: &wire.Members{Term: m.Term, Index: m.Index, Voters: voters}}, true
-					}
-					if !slices.Contains(reached, to) {
-						reached = append(reached, to)
-					}
-				}
-			}
-		}
-	}
-	return Move{}, false
 }

@@ -1,9 +1,11 @@
 package balance
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/wire"
@@ -12,15 +14,32 @@ import (
 type datacenter struct {
 	nodes  []Node
 	shards []*wire.Members
+
+	// These are for run.
+	now       time.Duration
+	balancers map[wire.Addr]*Balancer
+	rates     map[int]float64 // work a second, by shard
+	work      map[int]uint64
+	standIns  map[int]wire.Addr // that lead in place of the first voter
+	moves     []moved
 }
 
-func founded(nodes int) *datacenter {
-	d := new(datacenter)
+// moved is a move that was made.
+type moved struct {
+	Move
+	at     time.Duration
+	leader bool // the first voter changed
+}
+
+func founded(nodes int) *datacenter { return foundedWith(nodes, cluster.DefaultShards(nodes)) }
+
+func foundedWith(nodes, shards int) *datacenter {
+	d := &datacenter{balancers: map[wire.Addr]*Balancer{}, rates: map[int]float64{}, work: map[int]uint64{}, standIns: map[int]wire.Addr{}}
 	c := &cluster.Cluster{Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, nodes)}}}
 	for range nodes {
 		d.add()
 	}
-	for shard := range cluster.DefaultShards(nodes) {
+	for shard := range shards {
 		m := new(wire.Members)
 		for _, node := range c.Replicas(0, wire.Shard(shard)) {
 			m.Voters = append(m.Voters, uint32(node))
@@ -30,22 +49,63 @@ func founded(nodes int) *datacenter {
 	return d
 }
 
-func (d *datacenter) add() { d.nodes = append(d.nodes, Node{Addr: wire.NodeAddr(0, len(d.nodes))}) }
+func (d *datacenter) add() {
+	d.nodes = append(d.nodes, Node{Addr: wire.NodeAddr(0, len(d.nodes)), Told: &wire.Health{Speed: 1}})
+}
 
 func allLed(wire.Shard) bool { return true }
+
+const step = 100 * time.Millisecond
+
+// run has every node's Balancer make its moves, which take no time.
+func (d *datacenter) run(length time.Duration) { d.runBy(step, length) }
+
+func (d *datacenter) runBy(step, length time.Duration) {
+	for range length / step {
+		d.now += step
+		shards := make([]Shard, len(d.shards))
+		for i, m := range d.shards {
+			d.work[i] += uint64(d.rates[i] * step.Seconds())
+			shards[i] = Shard{Members: m, Leader: cmp.Or(d.standIns[i], wire.Addr(m.Voters[0])), Work: d.work[i]}
+		}
+		for _, n := range d.nodes {
+			if d.balancers[n.Addr] == nil {
+				d.balancers[n.Addr] = New(n.Addr)
+			}
+			if move, ok := d.balancers[n.Addr].Step(d.now, d.nodes, shards); ok {
+				d.make(move)
+			}
+		}
+	}
+}
+
+func (d *datacenter) make(move Move) {
+	m, before := move.Members.CloneVT(), d.shards[move.Shard]
+	if m.Learner != 0 {
+		m.Voters[2], m.Learner = m.Learner, 0
+	}
+	m.Index++
+	d.shards[move.Shard], d.moves = m, append(d.moves, moved{move, d.now, m.Voters[0] != before.Voters[0]})
+	if m.Voters[0] != before.Voters[0] {
+		delete(d.standIns, int(move.Shard))
+	}
+}
 
 // settle makes moves until none is left, and counts those of replicas and of leaders.
 func (d *datacenter) settle(t *testing.T) (replicas, leaders int) {
 	t.Helper()
-	for move, ok := Next(d.nodes, d.shards, allLed); ok; move, ok = Next(d.nodes, d.shards, allLed) {
-		if m := move.Members; m.Learner != 0 {
-			m.Voters[2], m.Learner = m.Learner, 0
-			replicas++
-		} else {
-			leaders++
-		}
-		if d.shards[move.Shard] = move.Members; replicas+leaders > 10*len(d.shards) {
+	d.moves = nil
+	for before := -1; before != len(d.moves); {
+		before = len(d.moves)
+		if d.runBy(Rest, 2*Rest); len(d.moves) > 10*len(d.shards) {
 			t.Fatal("the moves do not end")
+		}
+	}
+	for _, move := range d.moves {
+		if move.Members.Learner != 0 {
+			replicas++
+		} else if move.leader {
+			leaders++
 		}
 	}
 	return replicas, leaders
@@ -65,8 +125,9 @@ func (d *datacenter) share(node Node) (holds, leads int) {
 
 func TestNewClusterIsLeftAlone(t *testing.T) {
 	for _, nodes := range []int{1, 3, 4, 5, 12, 16} {
-		if replicas, leaders := founded(nodes).settle(t); replicas+leaders > 0 {
-			t.Errorf("%d nodes: %d replicas and %d leaders moved", nodes, replicas, leaders)
+		d := founded(nodes)
+		if d.settle(t); len(d.moves) > 0 {
+			t.Errorf("%d nodes: %d moves were made", nodes, len(d.moves))
 		}
 	}
 }
@@ -106,18 +167,18 @@ func TestSharesEvenOut(t *testing.T) {
 
 func TestWhatHoldsUpAMove(t *testing.T) {
 	d := founded(4)
-	if d.nodes[0].Health = Unfit; func() bool { _, ok := Next(d.nodes, d.shards, allLed); return ok }() {
+	if d.nodes[0].Health = Unfit; func() bool { _, ok := NextReplica(d.nodes, d.shards, allLed); return ok }() {
 		t.Error("a node that has only just gone lost a replica")
 	}
 	d.nodes[0].Health = Dead
-	first, _ := Next(d.nodes, d.shards, allLed)
+	first, _ := NextReplica(d.nodes, d.shards, allLed)
 	if d.shards[first.Shard] = first.Members; !first.Urgent {
 		t.Error("a rebuild is not urgent")
 	}
-	if _, ok := Next(d.nodes, d.shards, allLed); ok {
+	if _, ok := NextReplica(d.nodes, d.shards, allLed); ok {
 		t.Error("two moves are under way")
 	}
-	if _, ok := Next(d.nodes, d.shards, func(s wire.Shard) bool { return s != first.Shard }); !ok {
+	if _, ok := NextReplica(d.nodes, d.shards, func(s wire.Shard) bool { return s != first.Shard }); !ok {
 		t.Error("a shard with no leader holds up the others")
 	}
 }

@@ -1,180 +1,168 @@
-// Package health decides whether a node or a host is slow: running, but so much worse than its peers that they should do its work.
+// Package health says how fast a node is beside the others of its datacenter, and whether a host is slow.
 //
-// A process is slow if a measure of it has been bad in several recent samples, and is several times worse than that of most
-// of its peers. Nothing is judged by a fixed limit alone. So a datacenter that is overloaded throughout moves no leaders, and only
-// a minority can be slow, which keeps the extra load on the others from spreading the condition.
-//
+// Nothing is judged by a fixed limit alone, so a datacenter that is overloaded throughout moves no leaders.
 // The package is pure. Nothing that it says is relied on for safety, and a slow process still does whatever no other can.
 //
-// # A slow node or host
+// # A node's speed
 //
-// Twice a second a node samples how long its process was paused (net/arrival/stall.go), and how long its log took to
-// sync. It tells the others, and declares itself slow if it has been three times worse than most of its datacenter in
-// several recent samples (health.go: Judge). So only a minority can be slow, and a load that all nodes share moves
-// nothing. A slow node hands its shards over (store/leader.go: tickLeader), and is the last choice of clients, relays
-// and gateways abroad. It keeps its replicas, and is used again after a probation.
+// Twice a second a node samples four measures (measure.go): how long its process was paused, how long its threads waited
+// for a core, how long its log took to sync, and the round trip of its best link to a neighbour. It tells the others
+// its recent peaks, and compares itself with the median of theirs. Its speed is 1 while it is about as good in every
+// measure, and otherwise falls with the worst of them. Leaders are placed by it (cluster/balance/leaders.go).
+//
+// Speed falls within two seconds, and recovers slowly, since a node that has given its shards away looks better than it is.
+// Trouble that is too brief for the measures counts as an incident, and so does a shard that the node loses to an election.
+// Incidents that recur lower the speed too, and make it recover more slowly (memory.go).
+//
+// A node whose measures are very bad at present calls itself slow, if most of its datacenter is far faster. It is then
+// not ready, and is the last choice of clients, relays and gateways abroad.
+//
+// # A slow host
 //
 // A node also times each host's echoes of its pings (node/heartbeat.go). A home gives no actor to a host that is three
 // times slower than the median of its kind, if there is another (shard/home/choose.go: draw).
 package health
 
 import (
-	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
 )
 
 const (
-	sampleEvery = 500 * time.Millisecond
-	// slowFactor is how many times worse than its peers a process must be.
-	slowFactor = 3
-	// A slow node is held to limits that are this many times stricter, so that one which is near a limit does not go back and forth.
-	hysteresis = 2
+	// SampleEvery is how often a Monitor should be given Readings.
+	SampleEvery = 500 * time.Millisecond
 
-	// A slow node must be well for a whole probation before it is used again. Each relapse doubles that.
-	firstProbation, maxProbation = 10 * time.Second, 320 * time.Second
-	// forgetAfter is how long after a recovery trouble counts as a relapse.
-	forgetAfter = 10 * time.Minute
+	// LeastSpeed is that of a node which should lead only what no other can.
+	LeastSpeed = 0.01
+	// A node calls itself slow below the first of these speeds, until it is above the second.
+	slowBelow, wellAbove = 0.25, 0.7
 )
 
-// Totals are a node's running counts. They never fall.
-type Totals struct {
+// Readings are what a node observes of itself. All but RoundTrips are running totals.
+type Readings struct {
 	// Stalled is how long the process has been kept from running.
 	Stalled time.Duration
-	// Syncs counts the finished writes of the log, and Syncing is how long they took.
-	Syncs   int64
-	Syncing time.Duration
+	// Computed is the CPU time that it has had, and Denied how long it waited for a core meanwhile.
+	Computed, Denied time.Duration
+	// Syncs are the finished writes of the log.
+	Syncs Syncs
+	// Unseated counts the shards that it was meant to lead, and lost to another node.
+	Unseated int
+	// RoundTrips has the longest since the last Readings, or 0, for each neighbour to which it has a link.
+	RoundTrips map[wire.Addr]time.Duration
 }
 
-// measure is one way in which a node can be slow.
-type measure struct {
-	// floor is the level below which callers gain too little to be worth an election.
-	floor time.Duration
-	// peakOf returns a peer's level, if it has one.
-	peakOf  func(*wire.Health) (_ time.Duration, known bool)
-	symptom string
-
-	window Window
-	level  Level
+// Syncs sums up writes of the log.
+type Syncs struct {
+	count   int64
+	took    time.Duration
+	squares float64 // of their seconds
 }
 
-// Monitor judges the node that it runs in. Only that node can tell its own pauses from the network's.
+// Add counts one write.
+func (s *Syncs) Add(took time.Duration) {
+	s.count, s.took, s.squares = s.count+1, s.took+took, s.squares+took.Seconds()*took.Seconds()
+}
+
+// since returns how long a write took in a period, or 0 if there was none. The mean would hide one long write among hundreds
+// of quick ones, though all commits wait for it. So that counts for the share of the period that it filled.
+func (s Syncs) since(before Syncs, period time.Duration) time.Duration {
+	mean := (s.took - before.took) / time.Duration(max(1, s.count-before.count))
+	return max(mean, time.Duration((s.squares-before.squares)/period.Seconds()*float64(time.Second)))
+}
+
+// Monitor judges the node that it runs in. Only that node can tell its own pauses and links from those of another.
 type Monitor struct {
-	self         wire.Addr
-	stalls, sync measure
+	stalls, computing, sync, link measure
+	links                         map[wire.Addr]Window
+	memory                        memory
 
-	sampled   bool
 	samples   int
 	sampledAt time.Duration
-	totals    Totals
-
-	reason    string        // empty unless the node is slow
-	probation time.Duration // 0 if it has never been
-	badAt     time.Duration // when it was last worse than its peers
+	last      *Readings
+	reason    string // empty unless the node is slow
 }
 
 // NewMonitor returns a Monitor that has no samples.
-func NewMonitor(self wire.Addr) *Monitor {
+func NewMonitor() *Monitor {
 	return &Monitor{
-		self: self,
-		stalls: measure{
-			floor: 150 * time.Millisecond, symptom: "its process is paused for %v of each second",
-			peakOf: func(h *wire.Health) (time.Duration, bool) { return time.Duration(h.Stalled), true },
-		},
-		sync: measure{
-			floor: 10 * time.Millisecond, symptom: "its disk takes %v to sync the log",
-			// A node that writes nothing does not show that its disk would do better.
-			peakOf: func(h *wire.Health) (time.Duration, bool) { return time.Duration(h.Sync), h.Sync > 0 },
-		},
+		stalls: measure{kind: stalls}, computing: measure{kind: computing}, sync: measure{kind: syncing}, link: measure{kind: linking},
+		memory: memory{speed: 1, halfLife: leastHalfLife},
 	}
 }
 
-// Sample takes the node's totals. Call it several times a second.
-func (m *Monitor) Sample(now time.Duration, totals Totals) {
-	elapsed := now - m.sampledAt
-	if m.sampled && elapsed < sampleEvery {
+// Sample takes the node's readings, and the last word of each other node of its datacenter, or nil for one that it does not hear.
+func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
+	before, period := m.last, now-m.sampledAt
+	if m.last, m.sampledAt = &r, now; before == nil || period <= 0 {
 		return
 	}
-	if m.sampled {
-		share := min(1, float64(totals.Stalled-m.totals.Stalled)/float64(elapsed))
-		m.stalls.level = m.stalls.window.Add(time.Duration(share * float64(time.Second)))
-		syncs := max(1, totals.Syncs-m.totals.Syncs)
-		m.sync.level = m.sync.window.Add((totals.Syncing - m.totals.Syncing) / time.Duration(syncs))
-		m.samples++
-	}
-	m.sampled, m.sampledAt, m.totals = true, now, totals
-}
+	m.samples++
+	m.stalls.add(min(time.Second, perSecond(r.Stalled-before.Stalled, period)))
+	m.computing.add(timeToCompute(r.Computed-before.Computed, r.Denied-before.Denied, period))
+	m.sync.add(r.Syncs.since(before.Syncs, period))
+	m.sampleLinks(r.RoundTrips)
 
-// Peer is another node of the datacenter, and what it last said of itself.
-type Peer struct {
-	Addr   wire.Addr
-	Health *wire.Health
-}
-
-// Judge decides whether the node is slow. Its datacenter has the given number of nodes, of which peers are those that it hears.
-func (m *Monitor) Judge(now time.Duration, nodes int, peers []Peer) {
-	var well []*wire.Health
-	slowBefore := 0 // the slow peers that have precedence over this node
-	for _, p := range peers {
-		switch {
-		case p.Health == nil: // it has just started
-		case !p.Health.Slow:
-			well = append(well, p.Health)
-		case p.Addr < m.self:
-			slowBefore++
+	seen := observation{speed: 1, ceiling: 1, unseated: r.Unseated > before.Unseated}
+	worst, slight := &m.stalls, negligible(peers)
+	for _, measure := range []*measure{&m.stalls, &m.computing, &m.sync, &m.link} {
+		typical := measure.typical(peers)
+		standard := measure.standard(typical, period, m.memory.troubled())
+		if typical == never { // a peer's restart is not this node's recovery
+			typical = standard
 		}
-	}
-	switch {
-	case m.reason == "":
-		m.judgeWellNode(now, nodes, well)
-	case 2*(slowBefore+1) >= nodes:
-		m.reason = "" // several declared themselves slow before they heard of each other, and are no minority
-	default:
-		m.judgeSlowNode(now, well)
-	}
-}
-
-func (m *Monitor) judgeWellNode(now time.Duration, nodes int, well []*wire.Health) {
-	for _, measure := range []*measure{&m.stalls, &m.sync} {
-		if 2*measure.countBetter(well, 1) <= nodes {
-			continue
+		if speed := measure.speedBeside(typical, slight); speed < seen.speed {
+			worst, seen.speed = measure, speed
 		}
-		if m.probation == 0 || now-m.badAt > m.probation+forgetAfter {
-			m.probation = firstProbation
-		} else {
-			m.probation = min(2*m.probation, maxProbation)
-		}
-		m.reason, m.badAt = fmt.Sprintf(measure.symptom, measure.level.Sustained.Round(time.Millisecond)), now
-		return
+		seen.ceiling = min(seen.ceiling, measure.speedBeside(standard, slight))
+		seen.spike = seen.spike || measure.spiked(typical)
 	}
-}
+	seen.peersIncidents, _ = median(peers, func(h *wire.Health) (float64, bool) { return float64(h.Incidents), true })
+	m.memory.observe(period, seen)
 
-// judgeSlowNode asks for no majority of the datacenter, or else a peer that restarts would count as this node's recovery.
-// If the others become as bad as this node, perhaps under its share of the load, it does recover, and takes that share back.
-func (m *Monitor) judgeSlowNode(now time.Duration, well []*wire.Health) {
-	better := max(m.stalls.countBetter(well, hysteresis), m.sync.countBetter(well, hysteresis))
-	if better > 0 && 2*better >= len(well) {
-		m.badAt = now
-	}
-	if now-m.badAt >= m.probation {
+	switch slow := m.reason != ""; {
+	case seen.speed > wellAbove || !m.mostAreFaster(peers, slow):
 		m.reason = ""
+	case !slow && seen.speed < slowBelow:
+		m.reason = worst.describe()
 	}
 }
 
-// countBetter counts the peers that are far better than this node. Strictness divides the limits.
-func (m *measure) countBetter(peers []*wire.Health, strictness time.Duration) (better int) {
-	own := m.level.Sustained * strictness
-	if own <= m.floor {
-		return 0
+// sampleLinks goes by the best link. A commit needs only one follower, and a bad link to one peer may be that peer's fault.
+func (m *Monitor) sampleLinks(roundTrips map[wire.Addr]time.Duration) {
+	windows := make(map[wire.Addr]Window, len(roundTrips))
+	m.link.latest, m.link.level = 0, Level{}
+	for _, peer := range slices.Sorted(maps.Keys(roundTrips)) {
+		window := m.links[peer]
+		if trip := roundTrips[peer]; trip > 0 {
+			window.Add(trip)
+		}
+		if level := window.level(); level.Sustained > 0 && (m.link.level == Level{} || level.Sustained < m.link.level.Sustained) {
+			m.link.level = level
+		}
+		windows[peer] = window
+	}
+	if m.links = windows; len(roundTrips) > 0 {
+		m.link.latest = slices.Min(slices.Collect(maps.Values(roundTrips)))
+	}
+}
+
+// mostAreFaster keeps slow nodes a minority, since a load balancer drops them. For a node that is slow already a silent peer
+// counts as faster, or else that peer's restart would pass for this node's recovery.
+func (m *Monitor) mostAreFaster(peers []*wire.Health, slow bool) bool {
+	faster, factor := 0, 2.0
+	if slow {
+		factor = 1 / wellAbove
 	}
 	for _, peer := range peers {
-		peak, known := m.peakOf(peer)
-		if known && peak < own/slowFactor {
-			better++
+		if peer == nil && slow || peer != nil && Speed(peer) > factor*m.memory.speed {
+			faster++
 		}
 	}
-	return better
+	return 2*faster > len(peers)+1
 }
 
 // Reason says why the node is slow. It is empty if the node is not.
@@ -186,5 +174,21 @@ func (m *Monitor) Health() *wire.Health {
 	if m.samples < sustainedRank {
 		return nil
 	}
-	return &wire.Health{Slow: m.reason != "", Stalled: int64(m.stalls.level.Peak), Sync: int64(m.sync.level.Peak)}
+	return &wire.Health{
+		Slow: m.reason != "", Speed: float32(m.memory.speed), Incidents: float32(m.memory.incidents),
+		Stalled: int64(m.stalls.level.Peak), Computing: int64(m.computing.level.Peak),
+		Sync: int64(m.sync.level.Peak), RoundTrip: int64(m.link.level.Peak),
+	}
+}
+
+// Speed returns the speed that a node has told. One that tells none, as release 0.3.0 does, is either slow or not.
+func Speed(h *wire.Health) float64 {
+	switch {
+	case h.GetSpeed() > 0:
+		return min(1, max(LeastSpeed, float64(h.Speed)))
+	case h.GetSlow():
+		return LeastSpeed
+	default:
+		return 1
+	}
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// slowFactor is how many times worse than its peers a slow host is.
+const slowFactor = 3
+
 // MinHostRoundTrip is the sustained round trip up to which no host is slow, whatever its peers do.
 const MinHostRoundTrip = 15 * time.Millisecond
 

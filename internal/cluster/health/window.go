@@ -31,6 +31,10 @@ type Level struct {
 func (w *Window) Add(sample time.Duration) Level {
 	w.samples[w.next] = sample
 	w.next = (w.next + 1) % windowSamples
+	return w.level()
+}
+
+func (w *Window) level() Level {
 	sorted := w.samples
 	slices.Sort(sorted[:])
 	return Level{Sustained: sorted[windowSamples-sustainedRank], Peak: sorted[windowSamples-peakRank]}

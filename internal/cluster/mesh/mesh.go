@@ -69,7 +69,7 @@ type group struct {
 // New returns a Mesh that has heard nobody yet.
 func New(c *cluster.Cluster, self wire.Addr, now time.Duration) *Mesh {
 	m := &Mesh{
-		self: self, health: health.NewMonitor(self), leaderlessSince: map[group]time.Duration{},
+		self: self, health: health.NewMonitor(), leaderlessSince: map[group]time.Duration{},
 		leads: make([]uint64, c.Shards), reached: slices.Repeat([]time.Duration{now}, len(c.Datacenters)),
 	}
 	m.Regroup(c)
@@ -115,18 +115,24 @@ func (m *Mesh) Lead(shard wire.Shard, term uint64) {
 	m.stale = true
 }
 
-// Measure takes this node's totals several times a second, and decides whether the node is slow.
-func (m *Mesh) Measure(now time.Duration, totals health.Totals) {
-	nodes := m.cluster.NodesOf(m.self.DC())
-	var peers []health.Peer
-	for _, node := range nodes {
-		if l := m.links.of(node); l.heard() {
-			peers = append(peers, health.Peer{Addr: node, Health: l.status.Health})
+// Measure takes this node's readings every health.SampleEvery, and works out its speed.
+func (m *Mesh) Measure(now time.Duration, readings health.Readings) {
+	var peers []*wire.Health
+	for _, node := range m.cluster.NodesOf(m.self.DC()) {
+		if node != m.self {
+			peers = append(peers, m.Health(node))
 		}
 	}
-	m.health.Sample(now, totals)
-	m.health.Judge(now, len(nodes), peers)
+	m.health.Sample(now, readings, peers)
 	m.stale = m.stale || m.health.Reason() != m.view.slowReason
+}
+
+// Health returns how a node says that it is doing, or nil if it is not heard or has only just started.
+func (m *Mesh) Health(node wire.Addr) *wire.Health {
+	if node == m.self {
+		return m.health.Health()
+	}
+	return m.links.of(node).status.GetHealth()
 }
 
 // slow reports whether a node says that it is slow.

@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -148,6 +149,7 @@ func (a *assembly) node(addr wire.Addr) Node {
 		n.State = Waiting
 	}
 	n.Version, n.Started, n.DiskBytes = releaseOf(report), time.UnixMilli(report.StartedUnixMs).UTC(), report.DiskBytes
+	n.Speed, n.Cost = hundredths(report.Speed), hundredths(report.Cost)
 	n.Memory = memoryOf(report.Memory)
 	n.Decisions, n.Operations = &Decisions{report.FastDecisions, report.SlowDecisions}, map[string]Operation{}
 	for _, tally := range report.Tallies {
@@ -159,6 +161,8 @@ func (a *assembly) node(addr wire.Addr) Node {
 	}
 	return n
 }
+
+func hundredths(x float32) float64 { return math.Round(float64(x)*100) / 100 }
 
 func (a *assembly) shard(dc wire.DC, number wire.Shard) Shard {
 	replicas := a.voters(dc, number)

@@ -51,7 +51,7 @@ func (a *assembly) rebalancing(dc wire.DC) bool {
 	var nodes []balance.Node
 	for _, addr := range a.cluster.NodesOf(dc) {
 		node := balance.Node{Addr: addr}
-		if a.cluster.Node(addr).Standing == cluster.Leaving {
+		if a.cluster.Node(addr).Standing == cluster.Leaving || a.reports[addr].GetRebalancing() {
 			return true
 		} else if !a.answered(addr) || a.reports[addr].DiskFull {
 			node.Health = balance.Unfit
@@ -62,7 +62,7 @@ func (a *assembly) rebalancing(dc wire.DC) bool {
 	for shard := range a.cluster.Shards {
 		shards = append(shards, a.members(dc, wire.Shard(shard)))
 	}
-	_, next := balance.Next(nodes, shards, func(wire.Shard) bool { return true })
+	_, next := balance.NextReplica(nodes, shards, func(wire.Shard) bool { return true })
 	return next || slices.ContainsFunc(shards, balance.Moving)
 }
 

@@ -304,7 +304,7 @@ func (a *assembly) diagnoseNodes(dc wire.DC) {
 			a.report(Error, a.dcName(dc), notReady, roomAdvice(report.Omens))
 		case report.Slow:
 			a.report(Warning, a.dcName(dc), notReady,
-				"See what else uses its machine's CPU, memory or disk. The other nodes lead its shards until it has been well for a while.")
+				"See what else uses its machine's CPU, memory, disk or network. The other nodes lead its shards until it has been well for a while.")
 		case a.blamed[name]:
 		case report.StoreWaits && !a.anyLeaderless(dc):
 			a.report(Warning, a.dcName(dc), notReady, passes)

@@ -103,6 +103,8 @@ type Node struct {
 	State      string               `json:"state"`
 	Standing   string               `json:"standing"`
 	Replicas   int                  `json:"replicas"`
+	Speed      float64              `json:"speed,omitempty"`
+	Cost       float64              `json:"cost,omitempty"`
 	Waiting    string               `json:"waiting,omitempty"`
 	Version    string               `json:"version,omitempty"`
 	Started    time.Time            `json:"started,omitzero"`

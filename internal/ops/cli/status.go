@@ -134,14 +134,18 @@ func links(s *status.Status) table {
 }
 
 func nodes(s *status.Status) table {
-	t := table{{"NODE", "STATE", "LEADS", "UP", "DISK", "VERSION", "WAITING"}}
+	t := table{{"NODE", "STATE", "LEADS", "SPEED", "COST", "UP", "DISK", "VERSION", "WAITING"}}
 	for _, n := range s.Nodes {
 		if n.State == status.Unreachable {
-			t.add(n.Name, n.State, "?", "?", "?", "?", "")
+			t.add(n.Name, n.State, "?", "?", "?", "?", "?", "?", "")
 			continue
 		}
 		leads := count(s.Shards, func(s status.Shard) bool { return s.Leader == n.Name })
-		t.add(n.Name, n.State, leads, s.Time.Sub(n.Started).Round(time.Second), size(n.DiskBytes), n.Version, n.Waiting)
+		var speed, cost any = n.Speed, n.Cost
+		if n.Speed == 0 { // its release tells neither
+			speed, cost = "-", "-"
+		}
+		t.add(n.Name, n.State, leads, speed, cost, s.Time.Sub(n.Started).Round(time.Second), size(n.DiskBytes), n.Version, n.Waiting)
 	}
 	return t
 }

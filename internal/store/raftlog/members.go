@@ -62,6 +62,14 @@ func (m Members) With(places []wire.Addr, learner wire.Addr) Members {
 	return next
 }
 
+// Reorders reports whether m has the same nodes as other, in the same roles.
+func (m Members) Reorders(other Members) bool {
+	slices.Sort(m.Voters[:])
+	slices.Sort(other.Voters[:])
+	m.At = other.At
+	return m == other
+}
+
 // Valid reports whether there is a voter, no node has two roles, and an absent node has one of three places.
 func (m Members) Valid() bool {
 	for i, voter := range m.Voters {

@@ -1,0 +1,233 @@
+package balance
+
+import (
+	"cmp"
+	"slices"
+
+	"berth.dev/berth/internal/cluster/health"
+	"berth.dev/berth/internal/wire"
+)
+
+// A shard's cost is 1, plus what its traffic adds. A node's cost is that of the shards that it leads, and a part of that of each
+// which it holds. Its load is its cost over its speed. A leader moves if that lowers the load of the node that it leaves, and
+// raises no other's as high. The first of a shard's voters is the only record of where its leader belongs.
+
+const (
+	// followShare is what holding a shard costs, beside leading it. So a node at a third of the others' speed leads nothing.
+	followShare = 0.2
+	// A move must gain half of an idle shard's cost, and trafficMargin of what traffic costs the node that it relieves.
+	// Quiet shards are thus evened out exactly, and the noise in the traffic of busy ones moves nothing.
+	idleMargin, trafficMargin = 0.5, 0.1
+	// A node is far slower than another if it has under this share of its speed.
+	farSlower = 0.5
+)
+
+// weighed is a shard, and what a Balancer has learned of it.
+type weighed struct {
+	Shard
+	number  wire.Shard
+	traffic float64 // what that adds to its cost
+	recent  bool    // its leader has lately been moved
+}
+
+// seat is a node in a placement.
+type seat struct {
+	Node
+	speed         float64
+	cost, traffic float64
+	owns          []*weighed
+}
+
+func (s *seat) loadWith(added float64) float64 { return (s.cost + added) / s.speed }
+
+// worthMoving returns the load below which a move from this node must leave every other that it touches.
+func (s *seat) worthMoving() float64 { return s.loadWith(-max(idleMargin, trafficMargin*s.traffic)) }
+
+// takes reports whether the node may be given a shard. One that has only just started has yet to show its speed.
+func (s *seat) takes() bool { return s.Health == Fit && s.Told != nil }
+
+// away reports whether the node cannot lead at present, though nothing is known against it. It keeps its place for its return.
+func (s *seat) away() bool { return s.Health != Fit && s.speed >= farSlower }
+
+// placement is where a datacenter's leaders belong, and what they cost.
+type placement struct {
+	seats  []*seat
+	byAddr map[uint32]*seat
+	// byCount is set while some node runs release 0.3.0 or older. That evens out the count of leaders among the nodes that are
+	// not slow, and would undo any move that was made for another reason.
+	byCount bool
+}
+
+func place(nodes []Node, shards []weighed) *placement {
+	p := &placement{byAddr: make(map[uint32]*seat, len(nodes))}
+	p.byCount = slices.ContainsFunc(nodes, func(n Node) bool { return n.Told != nil && n.Told.Speed == 0 })
+	for _, n := range nodes {
+		s := &seat{Node: n, speed: health.Speed(n.Told)}
+		if p.byCount {
+			s.speed = health.Speed(&wire.Health{Slow: n.Told.GetSlow()})
+		}
+		if n.MissesHosts {
+			s.speed = health.LeastSpeed
+		}
+		p.seats, p.byAddr[uint32(n.Addr)] = append(p.seats, s), s
+	}
+	for i := range shards {
+		shard := &shards[i]
+		for _, voter := range shard.Members.Voters {
+			p.charge(p.seat(voter), shard, followShare)
+		}
+		owner := p.seat(shard.Members.Voters[0])
+		if owner.away() && shard.Leader != 0 {
+			owner = p.seat(uint32(shard.Leader))
+		}
+		p.charge(owner, shard, 1)
+		owner.owns = append(owner.owns, shard)
+	}
+	return p
+}
+
+// seat takes a node that is not listed for dead: it was removed before it heard of some move.
+func (p *placement) seat(node uint32) *seat {
+	if s := p.byAddr[node]; s != nil {
+		return s
+	}
+	return &seat{Node: Node{Addr: wire.Addr(node), Health: Dead}, speed: 1}
+}
+
+func (p *placement) cost(shard *weighed) float64 {
+	if p.byCount {
+		return 1
+	}
+	return 1 + shard.traffic
+}
+
+func (p *placement) charge(s *seat, shard *weighed, share float64) {
+	s.cost, s.traffic = s.cost+share*p.cost(shard), s.traffic+share*(p.cost(shard)-1)
+}
+
+// handover is one shard's way from one node to another.
+type handover struct {
+	shard    *weighed
+	from, to *seat
+}
+
+func (h handover) urgent() bool { return h.from.speed < farSlower*h.to.speed }
+
+// move swaps the two nodes' places, which leaves a replica that is being moved in the last.
+func (h handover) move() Move {
+	m := h.shard.Members.CloneVT()
+	place := slices.Index(m.Voters, uint32(h.to.Addr))
+	m.Voters[0], m.Voters[place] = m.Voters[place], m.Voters[0]
+	return Move{Shard: h.shard.number, Members: m, Urgent: h.urgent()}
+}
+
+// handovers lists where a node's shards could go.
+func (p *placement) handovers(from *seat) (all []handover) {
+	for _, shard := range from.owns {
+		m := shard.Members
+		if shard.Leader == 0 || len(m.Voters) != 3 {
+			continue
+		}
+		for place, voter := range m.Voters {
+			going := m.Learner != 0 && m.Absent == 0 && place == len(m.Voters)-1
+			if to := p.seat(voter); to != from && to.takes() && place > 0 && voter != m.Absent && !going {
+				all = append(all, handover{shard, from, to})
+			}
+		}
+	}
+	return all
+}
+
+// best returns the allowed handover that gains most for its first node, if any gains enough. One whose second node leads the shard
+// already needs no election, and so comes first. A shard that has lately been moved comes last, since its caches are still cold.
+func (p *placement) best(among []handover, limit float64, allowed func(handover) bool) (best handover, found bool) {
+	var least []float64
+	for _, h := range among {
+		cost := p.cost(h.shard)
+		raised := h.to.loadWith(cost)
+		score := []float64{one(h.shard.Leader != h.to.Addr), one(h.shard.recent), max(h.from.loadWith(-cost), raised), raised}
+		if raised < limit && allowed(h) && (!found || slices.Compare(score, least) < 0) {
+			best, least, found = h, score, true
+		}
+	}
+	return best, found
+}
+
+// relieve returns the next handover for the most loaded node that has one.
+func (p *placement) relieve(allowed func(handover) bool) (handover, bool) {
+	var busiest []*seat
+	lightest := -1.0
+	for _, s := range p.seats {
+		if load := s.loadWith(1); s.takes() && (lightest < 0 || load < lightest) {
+			lightest = load
+		}
+	}
+	for _, s := range p.seats {
+		if lightest >= 0 && lightest < s.worthMoving() { // which spares a balanced datacenter the search
+			busiest = append(busiest, s)
+		}
+	}
+	slices.SortStableFunc(busiest, func(a, b *seat) int { return cmp.Compare(b.loadWith(0), a.loadWith(0)) })
+	for _, first := range busiest {
+		if h, ok := p.chain(first, allowed); ok {
+			return h, true
+		}
+	}
+	return handover{}, false
+}
+
+// chain finds a way to relieve a node. If no node that has room holds one of its shards, others each take one and pass one on.
+// It returns the last of those handovers, which makes room for the one before.
+func (p *placement) chain(first *seat, allowed func(handover) bool) (handover, bool) {
+	limit := first.worthMoving()
+	taken := map[*seat]float64{first: 0} // the cost of the shard that each node would be given
+	for reached, i := []*seat{first}, 0; i < len(reached); i++ {
+		from := reached[i]
+		ways := slices.DeleteFunc(p.handovers(from), func(h handover) bool {
+			return from != first && from.loadWith(taken[from]-p.cost(h.shard)) >= limit
+		})
+		if h, ok := p.best(ways, limit, allowed); ok {
+			return h, true
+		}
+		for _, h := range ways {
+			if _, seen := taken[h.to]; !seen && allowed(h) {
+				taken[h.to], reached = p.cost(h.shard), append(reached, h.to)
+			}
+		}
+	}
+	return handover{}, false
+}
+
+// spreadSuccessors reorders the followers of one of a node's shards. The second voter takes over if the leader dies or stops,
+// so each follower should be second in a share of them that suits its speed.
+func (p *placement) spreadSuccessors(leader *seat) (Move, bool) {
+	seconds := map[uint32]float64{}
+	var own []*weighed
+	for _, shard := range leader.owns {
+		if m := shard.Members; len(m.Voters) == 3 && wire.Addr(m.Voters[0]) == leader.Addr {
+			own = append(own, shard)
+			seconds[m.Voters[1]]++
+		}
+	}
+	for _, shard := range own {
+		m := shard.Members
+		second, third := p.seat(m.Voters[1]), p.seat(m.Voters[2])
+		crowded := seconds[m.Voters[1]]/second.speed > successorTolerance*(seconds[m.Voters[2]]+1)/third.speed
+		if crowded && third.takes() && shard.Leader == leader.Addr && m.Learner == 0 && m.Absent == 0 {
+			m = m.CloneVT()
+			m.Voters[1], m.Voters[2] = m.Voters[2], m.Voters[1]
+			return Move{Shard: shard.number, Members: m}, true
+		}
+	}
+	return Move{}, false
+}
+
+// successorTolerance keeps a small change of speed from reordering followers.
+const successorTolerance = 1.4
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,74 @@
+# Placing leaders by cost over speed
+<!-- topic: Speed -->
+
+## The problem
+
+Release 0.3.0 knew two kinds of node, [slow and not](slow-nodes.md). On 35 machines of which a sixth had half of their cores stolen, that made things worse:
+
+- A slow node gave all its shards to one neighbour, since ties in the choice of a successor were broken by `shard%2`, and a node's shards are four apart. Leaders went from 4, 4, 4, 4 to 8, 4, 4, 0, and the neighbour refused calls.
+- With no shards the node looked well, or the loaded others looked as bad. It then took all four back at once.
+- A node that was half as fast as the others, and not a third, kept everything.
+- A bad link counted for nothing. With 50 ms added to one node's round trips, a third of all writes took 200 ms for as long as that lasted.
+- A node that lost its network for 2 s in every 8 got its shards back each time: 72 elections in 75 s.
+
+## The design
+
+Each node tells its neighbours one number, its *speed* (`internal/cluster/health`), and a running count of the work of each shard that it leads.
+Every node runs one pure rule on those (`internal/cluster/balance/leaders.go`): move a leader if that lowers its node's cost over speed, and raises no other's as high.
+The shard's leader records a move by putting another voter first, and the store hands over at its next tick. The store no longer chooses between slow and fast.
+
+| Choice | The option that lost, and why |
+|---|---|
+| A node works out its own speed. | Peers could remember each other's silences, which would also catch a node that keeps crashing. But a peer that restarts forgets, and nodes that disagree undo each other's moves. |
+| Speed is relative to the median of the peers, taking the worse of two middle values. | Against the best peer, two bad disks of three would send ten shards to one node, whose commits must still wait for one of the two. |
+| Four measures, of which the worst counts. | A product would count one pause three times, since it also shows in syncs and round trips. |
+| The wait for a core comes from the kernel's counts of queueing and steal. | The detector of pauses misses anything under 20 ms, and stolen time comes in shorter pieces. CPU time alone says nothing, since batching keeps it level. |
+| A link is judged by the node's best one. | With the worst, or the mean, a node's bad link lowers all its neighbours' speeds too. |
+| A long sync counts for the share of time that it fills. | The mean turns one write of 300 ms among 200 quick ones into 2.5 ms. |
+| An outage is a shard that the node was meant to lead, and lost. | Thresholds for silences, pauses and hung writes would each need tuning, and would fire on every node when a whole machine pauses. |
+| `/readyz` goes by the present measures, and not by the memory. | A rolling restart would wait for minutes on a node that is well again. |
+| An idle shard costs 1, and a move must gain half of that, or a tenth of the node's traffic. | A tenth of the whole cost would leave 12 shards a node at 11 and 13. No margin would follow noise. |
+| The first voter stays the record, and a node that restarts gets its shards back together. | If the rule handed them back, a restarted node would be ready before its hosts had dialled it, and a rollout would go on too soon. |
+| While any neighbour tells no speed, only counts are evened out. | Release 0.3.0 does that, and would undo anything else every second. |
+
+The limits were chosen, and then checked against the runs below. They were not searched.
+
+## What went wrong on the way
+
+**A standard that sticks.** A node that has given its shards away must not count as well merely because the others now stall under them. The first version held a troubled node to its peers' old level, and let its speed *fall* by that too.
+When all four nodes were overloaded at once, the first to dip stayed at 0.3 to 0.6 for the whole run, though it was paused for 210 ms of each second and the others for 650. Leaders went to 0, 8, 8, 0, and 21% of calls failed.
+Now the old standard only holds back a recovery, and a node that is clearly better than its peers is let off.
+
+**Noise in a measure that did not matter.** A sync of 6 ms against the others' 3 cost one node a third of its speed and two shards, while commits took 50 ms. A delay under a third of the peers' own round trip and sync now counts for nothing.
+
+**Recovery by a half-life is fastest at its start.** A flapping node went from 0.27 to 0.51 between two bouts, and was given a shard: 15 elections, where 8 are needed. After a relapse, recovery now begins only after a calm.
+
+**A leader with a slow disk deposed itself.** Its followers applied the new order of voters before it did, and told it. The store took that for news from elsewhere, stepped down, won again, and had forgotten whom it had chosen. The simulator's stuttering disk found it.
+A leader now takes its own reordering without an election, since no quorum changes.
+
+## Measurements
+
+All are from one shared machine, with 10 to 60% of its time stolen, so only runs that were made side by side can be compared.
+
+Three nodes take 200 writes a second, and one is in trouble. The figures are from 15 s after it began, in one run each.
+
+| Trouble | p99 in 0.3.0 | p99 now | Elections now |
+|---|---|---|---|
+| 50 ms more on each round trip | 200 ms | 8 ms | 4 |
+| No network for 2 s in every 8 | 570 ms, and 72 elections | 12 ms | 15 |
+| 5% of packets lost | not run | 9 ms | 8 |
+| One sync of 300 ms every 3 s | not run | 10 ms | 4 |
+
+`workloads/uneven-steady.json` gives four nodes 0.17 of a core each, and freezes one for half of the time.
+
+| Calls a second | 0.3.0: leaders; failed from 8 s on | Now |
+|---|---|---|
+| 8,000 | 8, 4, 4, 0; 2.2% | 5, 5, 6, 0; none |
+| 9,000 | not run | 6, 5, 5, 0; none. Before the fix for noise, 1.0% and 7.7% |
+| 11,000 | 10% and 23% | not run since the first version |
+
+## What is left
+
+- Placement cannot make room. With one node of four lost, the other three must carry the load, and on that day's machine they could carry about 9,000 calls a second.
+- A node that keeps crashing starts each time with a clean record.
+- A shard can go only to the two other nodes that hold it, so a spread may take one more move, of another shard.
