@@ -68,6 +68,17 @@ func TestALeaderWithASlowDiskReordersItsVotersWithoutAnElection(t *testing.T) {
 	}
 }
 
+func TestALeaderThatHearsNobodyIsSoonReplaced(t *testing.T) {
+	s, l := settled(t)
+	s.cut[[2]int{b, a}], s.cut[[2]int{c, a}] = true, true
+	ticks := s.until("another leads", func() bool { return s.machines[b].node.replicas[0].elected+s.machines[c].node.replicas[0].elected != 0 })
+	if ticks > deafTicks+electionTicks+3 {
+		t.Fatalf("the followers stayed loyal for %d ticks", ticks)
+	}
+	clear(s.cut)
+	l.write(5)
+}
+
 func TestANodeCountsTheShardsThatItLoses(t *testing.T) {
 	s, l := settled(t)
 	s.isolate(a)
