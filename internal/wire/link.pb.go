@@ -919,7 +919,9 @@ type Health struct {
 	// A fading count of its incidents: single long delays, and shards that it lost.
 	Incidents float32 `protobuf:"fixed32,6,opt,name=incidents,proto3" json:"incidents,omitempty"`
 	// Above 0, and 1 if it is as good as its neighbours and has been for a while. Releases up to 0.3.0 send none.
-	Speed         float32 `protobuf:"fixed32,7,opt,name=speed,proto3" json:"speed,omitempty"`
+	Speed float32 `protobuf:"fixed32,7,opt,name=speed,proto3" json:"speed,omitempty"`
+	// It has been slow for so long that its replicas should go to others.
+	Lasting       bool `protobuf:"varint,8,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *Health) GetSpeed() float32 {
 		return x.Speed
 	}
 	return 0
+}
+
+func (x *Health) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
 }
 
 // Sealed is a frame on its way through a datacenter that is neither its sender's nor its receiver's.
@@ -1303,7 +1312,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"HeardHosts\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\rR\x06missed\x12\x12\n" +
-	"\x04list\x18\x03 \x03(\x06R\x04list\"\xbb\x01\n" +
+	"\x04list\x18\x03 \x03(\x06R\x04list\"\xd5\x01\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
@@ -1312,7 +1321,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"round_trip\x18\x04 \x01(\x03R\troundTrip\x12\x1c\n" +
 	"\tcomputing\x18\x05 \x01(\x03R\tcomputing\x12\x1c\n" +
 	"\tincidents\x18\x06 \x01(\x02R\tincidents\x12\x14\n" +
-	"\x05speed\x18\a \x01(\x02R\x05speed\"\xba\x01\n" +
+	"\x05speed\x18\a \x01(\x02R\x05speed\x12\x18\n" +
+	"\alasting\x18\b \x01(\bR\alasting\"\xba\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +

@@ -20,7 +20,7 @@ type Health int
 const (
 	Fit     Health = iota
 	Unfit          // it is starting, out of room or has just fallen silent: it keeps what it has, and gets nothing more
-	Leaving        // an operator is removing it
+	Leaving        // an operator is removing it, or it has long been slow
 	Dead           // it has been silent for too long
 )
 

@@ -82,6 +82,13 @@ func (b *Balancer) next(now time.Duration, nodes []Node, p *placement) (Move, bo
 		lately := s.Leader != wire.Addr(s.Members.Voters[0]) && now-b.displacedAt[i] < recentFor
 		waits = waits || s.Leader != 0 && Moving(s.Members) || lately && p.seat(s.Members.Voters[0]).away()
 	}
+	// A node that stays slow is emptied, or else the loss of another would make commits wait for it. An old node would not join in.
+	nodes = slices.Clone(nodes)
+	for i, n := range nodes {
+		if n.Health == Unfit && n.Told.GetLasting() && !p.byCount {
+			nodes[i].Health = Leaving
+		}
+	}
 	if move, ok := NextReplica(nodes, members, func(s wire.Shard) bool { return b.shards[s].Leader != 0 }); ok || waits {
 		return move, ok
 	}

@@ -254,3 +254,20 @@ func TestAVoterThatIsToGoIsGivenNothing(t *testing.T) {
 		t.Fatalf("%v was chosen", wire.Addr(d.moves[0].Members.Voters[0]))
 	}
 }
+
+func TestReplicasLeaveANodeThatStaysSlowAndComeBack(t *testing.T) {
+	d := founded(5)
+	d.nodes[0].Health, d.nodes[0].Told = Unfit, &wire.Health{Speed: 0.1, Slow: true}
+	if replicas, _ := d.settle(t); replicas > 0 {
+		t.Fatalf("%d replicas left a node that has only just become slow", replicas)
+	}
+	d.nodes[0].Told.Lasting = true
+	if replicas, _ := d.settle(t); replicas > 14 || HoldsAny(d.shards, d.nodes[0].Addr) {
+		t.Fatalf("%d replicas moved; want the 12 of the node that stays slow", replicas)
+	}
+	d.nodes[0].Health, d.nodes[0].Told = Fit, &wire.Health{Speed: 1}
+	d.settle(t)
+	if holds, leads := d.share(d.nodes[0]); holds != 12 || leads != 4 {
+		t.Fatalf("once it is well it holds %d shards and leads %d", holds, leads)
+	}
+}

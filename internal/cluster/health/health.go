@@ -15,7 +15,7 @@
 // Incidents that recur lower the speed too, and make it recover more slowly (memory.go).
 //
 // A node whose measures are very bad at present calls itself slow, if most of its datacenter is far faster. It is then
-// not ready, and is the last choice of clients, relays and gateways abroad.
+// not ready, and is the last choice of clients, relays and gateways abroad. After ten minutes its replicas leave it too.
 //
 // # A slow host
 //
@@ -39,6 +39,8 @@ const (
 	LeastSpeed = 0.01
 	// A node calls itself slow below the first of these speeds, until it is above the second.
 	slowBelow, wellAbove = 0.25, 0.7
+	// lastingSlowness is how long a node must have been slow for its replicas to be worth copying elsewhere.
+	lastingSlowness = 10 * time.Minute
 )
 
 // Readings are what a node observes of itself. All but RoundTrips are running totals.
@@ -84,6 +86,7 @@ type Monitor struct {
 	sampledAt time.Duration
 	last      *Readings
 	reason    string // empty unless the node is slow
+	slowSince time.Duration
 }
 
 // NewMonitor returns a Monitor that has no samples.
@@ -127,7 +130,7 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 	case seen.speed > wellAbove || !m.mostAreFaster(peers, slow):
 		m.reason = ""
 	case !slow && seen.speed < slowBelow:
-		m.reason = worst.describe()
+		m.reason, m.slowSince = worst.describe(), now
 	}
 }
 
@@ -176,6 +179,7 @@ func (m *Monitor) Health() *wire.Health {
 	}
 	return &wire.Health{
 		Slow: m.reason != "", Speed: float32(m.memory.speed), Incidents: float32(m.memory.incidents),
+		Lasting: m.reason != "" && m.sampledAt-m.slowSince >= lastingSlowness,
 		Stalled: int64(m.stalls.level.Peak), Computing: int64(m.computing.level.Peak),
 		Sync: int64(m.sync.level.Peak), RoundTrip: int64(m.link.level.Peak),
 	}

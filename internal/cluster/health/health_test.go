@@ -134,9 +134,14 @@ func TestOneBadMachineIsSlowUntilItIsWell(t *testing.T) {
 			strike(d.machines[1])
 			d.run(2500 * ms)
 			d.want(t, "after 2.5 s", 1)
-			d.run(10 * time.Minute)
-			d.wantSpeeds(t, "after 10 minutes", 1, 0.1, 1)
 			m := d.machines[1]
+			if d.run(9 * time.Minute); m.Health().Lasting {
+				t.Fatal("its replicas are to leave after only 9 minutes")
+			}
+			if d.run(time.Minute); !m.Health().Lasting {
+				t.Fatal("its replicas are to stay after 10 minutes")
+			}
+			d.wantSpeeds(t, "after 10 minutes", 1, 0.1, 1)
 			m.paused, m.denied, m.sync, m.link = 0, 0, ms, 0
 			if took := d.timeToRecover(); took < 8*time.Second || took > 20*time.Second || d.changes != 2 {
 				t.Fatalf("it recovered after %v, with %d changes in all", took, d.changes)
