@@ -43,7 +43,11 @@ type healthSampler struct {
 // watchHealth has the mesh judge this node, and tells the store which of the datacenter's nodes are slow.
 func (n *node) watchHealth(ctx context.Context) {
 	sampler, due := healthSampler{node: n}, time.Duration(0)
+	watches := make([]turnWatch, len(n.leaders))
 	wakeup.Repeat(ctx, healthEvery, func() {
+		for shard, l := range n.leaders {
+			watches[shard].check(l)
+		}
 		// A node that is catching up writes far more than its peers, so it is not compared with them until it has had its shards back.
 		if now := clock.Now(); now >= due && n.store.Settled() {
 			due = now + health.SampleEvery - healthEvery/2
@@ -52,6 +56,26 @@ func (n *node) watchHealth(ctx context.Context) {
 		n.acceptCopyOnceReady()
 		n.store.SetSlow(n.view.Load().SlowNeighbours())
 	})
+}
+
+// turnWatch has the store give a shard away while its leader hangs in a turn.
+type turnWatch struct {
+	health.TurnWatch
+	hung bool
+}
+
+func (w *turnWatch) check(l *leader) {
+	turn := l.turns.Load()
+	if turn%2 == 0 {
+		turn = 0
+	}
+	if hung := w.Check(turn, healthEvery); hung != w.hung {
+		w.hung = hung
+		l.node.store.SetHung(l.shard, hung)
+		if hung {
+			l.node.log.Warn("a shard's leader is stuck, and the shard is offered to another node", "shard", l.shard)
+		}
+	}
 }
 
 func (s *healthSampler) sample() {

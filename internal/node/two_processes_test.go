@@ -205,6 +205,11 @@ func reservePort(t testing.TB) (net.Listener, error) {
 
 // startTwoOfThree runs two nodes of a datacenter. It returns the third's configuration, and a listener at its address.
 func startTwoOfThree(t *testing.T, adjust ...func(*cluster.Config)) (*cluster.Config, net.Listener) {
+	return startOfThree(t, 2, []string{"b", "c"}, slog.New(slog.DiscardHandler), adjust...)
+}
+
+// startOfThree runs the first few of a datacenter's three nodes. The other datacenters have one each, which does not run.
+func startOfThree(t *testing.T, running int, others []string, log *slog.Logger, adjust ...func(*cluster.Config)) (*cluster.Config, net.Listener) {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -218,9 +223,10 @@ func startTwoOfThree(t *testing.T, adjust ...func(*cluster.Config)) (*cluster.Co
 		reserved = append(reserved, l)
 		return l.Addr().String()
 	}
-	plan := provision.Plan{Shards: 1, Datacenters: []provision.PlannedDatacenter{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
-	for _, dc := range []int{0, 0, 0, 1, 2} {
-		plan.Datacenters[dc].Nodes = append(plan.Datacenters[dc].Nodes, provision.PlannedNode{Address: reserve(), HTTP: reserve()})
+	node := func() provision.PlannedNode { return provision.PlannedNode{Address: reserve(), HTTP: reserve()} }
+	plan := provision.Plan{Shards: 1, Datacenters: []provision.PlannedDatacenter{{Name: "a", Nodes: []provision.PlannedNode{node(), node(), node()}}}}
+	for _, name := range others {
+		plan.Datacenters = append(plan.Datacenters, provision.PlannedDatacenter{Name: name, Nodes: []provision.PlannedNode{node()}})
 	}
 	dir := filepath.Join(t.TempDir(), "cluster")
 	_, err := plan.Init(dir)
@@ -235,11 +241,11 @@ func startTwoOfThree(t *testing.T, adjust ...func(*cluster.Config)) (*cluster.Co
 	}
 	var nodes sync.WaitGroup
 	t.Cleanup(nodes.Wait) // before their folder is removed
-	for i := range 2 {
+	for i := range running {
 		cfg := load(i)
 		must(errors.Join(Create(cfg), reserved[2*i].Close(), reserved[2*i+1].Close()))
 		nodes.Go(func() {
-			if err := Run(t.Context(), cfg, slog.New(slog.DiscardHandler)); err != nil {
+			if err := Run(t.Context(), cfg, log); err != nil {
 				t.Error(err)
 			}
 		})

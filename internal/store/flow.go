@@ -271,7 +271,7 @@ func (r *replica) transmit(p *peer, m *pb.Message) {
 		panic(fmt.Sprintf("store: shard %d was about to send entries that it has not read", r.shard))
 	}
 	urgent := r.urgent && len(m.Entries) > 0
-	r.tell(r.node.packetFor(p.packet, m.Type), raftItem).addRaft(m, r.node.willing() && !r.node.state.Full(), urgent)
+	r.tell(r.node.packetFor(p.packet, m.Type), raftItem).addRaft(m, r.willing() && !r.node.state.Full(), urgent)
 	p.packet.message.Urgent = p.packet.message.Urgent || urgent
 	f := &p.packet.flow
 	for _, e := range m.Entries {

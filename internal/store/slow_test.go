@@ -79,6 +79,21 @@ func TestALeaderThatHearsNobodyIsSoonReplaced(t *testing.T) {
 	l.write(5)
 }
 
+func TestAHungLeadersShardIsLedElsewhereUntilItIsFree(t *testing.T) {
+	s, l := settled(t)
+	r := s.machines[a].node.replicas[0]
+	r.hung = true
+	if ticks := s.until("another leads", func() bool { return l.leader() > a }); ticks > handoverTicks {
+		t.Fatalf("the handover took %d ticks", ticks)
+	}
+	term := l.latest
+	if s.run(3 * steadyTicks); l.latest != term || s.ready(a) {
+		t.Fatal("a hung leader was handed its shard back, or its node is ready")
+	}
+	r.hung = false
+	s.until("a leads", func() bool { return l.leader() == a })
+}
+
 func TestANodeCountsTheShardsThatItLoses(t *testing.T) {
 	s, l := settled(t)
 	s.isolate(a)
