@@ -263,6 +263,22 @@ func TestSpeedComesBackMoreSlowlyAfterEachRelapse(t *testing.T) {
 	}
 }
 
+func TestSpeedSettlesThoughStolenCoresComeAndGo(t *testing.T) {
+	d := newDatacenter(4)
+	recoveries := 0
+	for range 20 {
+		d.machines[0].denied = 0.6
+		d.run(10 * time.Second)
+		d.machines[0].denied = 0
+		if d.run(30 * time.Second); d.machines[0].speed() > 0.9 {
+			recoveries++
+		}
+	}
+	if recoveries > 2 || d.least < 0.5 {
+		t.Fatalf("it had its speed back after %d of 20 bouts, and its least was %.2f", recoveries, d.least)
+	}
+}
+
 func TestANodeThatKeepsLosingItsShardsLosesSpeed(t *testing.T) {
 	d := newDatacenter(3)
 	loseShards := func() {

@@ -6,8 +6,12 @@ import (
 )
 
 const (
-	// Lost speed comes back with a half-life between these. It doubles for each relapse, and what that adds must first pass with no sign of trouble.
+	// Lost speed comes back with a half-life between these. It grows with each relapse, and with incidents that are not forgiven.
+	// What it has above the least must first pass with no incident.
 	leastHalfLife, mostHalfLife = 5 * time.Second, 40 * time.Second
+
+	// dipHalfLife is how fast it is forgotten that the speed has dipped.
+	dipHalfLife = 2 * time.Minute
 
 	// An incident counts for spikeWeight if it is one long delay, and for outageWeight if the node lost a shard or half of its speed.
 	// The count may be outageWeight above the peers' at no cost, so any node is forgiven one outage.
@@ -34,6 +38,7 @@ type memory struct {
 	speed     float64
 	halfLife  time.Duration
 	incidents float64
+	dips      float64 // a fading count of the times that the node has become troubled
 
 	weight  float64       // of the incident that is under way, or 0
 	calmFor time.Duration // since its last sign
@@ -42,12 +47,16 @@ type memory struct {
 func (m *memory) troubled() bool { return m.speed < troubledBelow }
 
 func (m *memory) observe(period time.Duration, o observation) {
-	m.incidents *= fade(period, incidentHalfLife)
+	m.incidents, m.dips = m.incidents*fade(period, incidentHalfLife), m.dips*fade(period, dipHalfLife)
 	recovered := 1 - (1-m.speed)*fade(period, m.halfLife)
 	if m.calmFor < m.halfLife-leastHalfLife {
 		recovered = m.speed
 	} else if recovered >= restoredAt {
 		recovered = 1
+	}
+	if !m.troubled() && o.speed < troubledBelow {
+		m.dips++
+		m.halfLife = m.halfLifeWith(0)
 	}
 	m.speed = min(o.speed, max(m.speed, min(recovered, o.ceiling)))
 
@@ -71,5 +80,11 @@ func (m *memory) note(weight, peersIncidents float64) {
 	forgiven := outageWeight + incidentTolerance*peersIncidents
 	excess := max(0, m.incidents-forgiven)
 	m.speed = max(LeastSpeed, min(m.speed, math.Pow(forgiven/(forgiven+excess), 2)))
-	m.halfLife = time.Duration(min(float64(mostHalfLife), float64(leastHalfLife)*math.Exp2(excess/2)))
+	m.halfLife = m.halfLifeWith(excess)
+}
+
+// halfLifeWith takes the incidents that are not forgiven. Stolen cores come and go, and each dip costs two elections for a shard.
+func (m *memory) halfLifeWith(excess float64) time.Duration {
+	doublings := max(excess/2, 2*(math.Round(m.dips)-1))
+	return time.Duration(min(float64(mostHalfLife), float64(leastHalfLife)*math.Exp2(doublings)))
 }
