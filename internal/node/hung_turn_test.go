@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// hangingLog blocks the first leader that is elected in a datacenter, in the turn in which it logs that.
+// hangingLog blocks each leader that is elected, in the turn in which it logs that.
 type hangingLog struct {
 	slog.Handler
 	elections *atomic.Int64
@@ -17,7 +17,8 @@ type hangingLog struct {
 func (hangingLog) Enabled(context.Context, slog.Level) bool { return true }
 
 func (h hangingLog) Handle(_ context.Context, r slog.Record) error {
-	if r.Message == "leading" && h.elections.Add(1) == 1 {
+	if r.Message == "leading" {
+		h.elections.Add(1)
 		<-h.release
 	}
 	return nil
@@ -26,7 +27,7 @@ func (h hangingLog) Handle(_ context.Context, r slog.Record) error {
 func TestALeaderThatHangsInATurnGivesUpItsShard(t *testing.T) {
 	log := hangingLog{slog.DiscardHandler, new(atomic.Int64), t.Context().Done()}
 	startOfThree(t, 3, nil, slog.New(log))
-	if !soon(func() bool { return log.elections.Load() >= 2 }) {
-		t.Fatalf("the shard has had %d leaders, of which the first hangs", log.elections.Load())
+	if !soon(func() bool { return log.elections.Load() >= 3 }) {
+		t.Fatalf("the shard has had %d leaders, and each of three nodes should have had its turn", log.elections.Load())
 	}
 }

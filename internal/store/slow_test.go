@@ -164,10 +164,10 @@ func TestAFollowerThatIsBehindIsNoFasterSuccessor(t *testing.T) {
 		s.run(2)
 		return s, l
 	}
-	t.Run("a slow leader stays", func(t *testing.T) {
+	t.Run("a leader that has chosen it waits", func(t *testing.T) {
 		s, l := behind(t)
 		term := l.latest
-		s.setSlow(a, b)
+		s.prefer(c, a, b)
 		for range 2 * handoverTicks {
 			s.run(1)
 			if l.leader() != a || l.latest != term {

@@ -90,7 +90,7 @@ func (m *measure) standard(typical, period time.Duration, troubled bool) time.Du
 // A node that is three times worse than its peers thus has a quarter of their speed, which is too little to lead anything.
 func (m *measure) speedBeside(standard, negligible time.Duration) float64 {
 	allowed := max(float64(m.floor), float64(negligible), m.tolerance*float64(standard))
-	return max(LeastSpeed, math.Pow(allowed/max(allowed, float64(m.level.Sustained)), 2))
+	return max(LeastSpeed, square(allowed/max(allowed, float64(m.level.Sustained))))
 }
 
 func (m *measure) spiked(typical time.Duration) bool {
@@ -125,6 +125,8 @@ func negligible(peers []*wire.Health) time.Duration {
 	commit, _ := median(peers, func(h *wire.Health) (time.Duration, bool) { return time.Duration(h.RoundTrip + h.Sync), true })
 	return commit / 3
 }
+
+func square(x float64) float64 { return x * x }
 
 func perSecond(amount, period time.Duration) time.Duration {
 	return time.Duration(float64(amount) / period.Seconds())

@@ -79,7 +79,7 @@ func (m *memory) note(weight, peersIncidents float64) {
 	m.incidents, m.weight = m.incidents+weight-m.weight, weight
 	forgiven := outageWeight + incidentTolerance*peersIncidents
 	excess := max(0, m.incidents-forgiven)
-	m.speed = max(LeastSpeed, min(m.speed, math.Pow(forgiven/(forgiven+excess), 2)))
+	m.speed = max(LeastSpeed, min(m.speed, square(forgiven/(forgiven+excess))))
 	m.halfLife = m.halfLifeWith(excess)
 }
 
