@@ -4,6 +4,7 @@ import "berth.dev/berth/internal/wire"
 
 // onFailover repeats the requests that wait for a home whose failover lease has ended. Asking for an orphan gives it a new home.
 func (g *Gateway) onFailover(home wire.DC) {
+	g.routes.dropFailedOver(home)
 	for _, number := range g.pending.numbers() {
 		r := g.pending.get(number)
 		if r == nil || !r.mayFailOver || home == g.Self.DC() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -21,6 +22,7 @@ type route struct {
 	home        wire.DC
 	woke        bool // the question that it answers woke the actor
 	mayFailOver bool
+	failovers   uint8 // of its home, when it was cached
 	version     uint64
 	host        wire.Addr // 0 if the home is abroad
 	generation  uint64
@@ -32,7 +34,8 @@ type route struct {
 // A key that was taken for another would have its calls sent to that one's host, which may be another namespace's.
 type routes struct {
 	fresh, old map[uint64]route
-	dead       map[wire.Addr]bool // hosts whose routes are not to be followed
+	dead       map[wire.Addr]bool           // hosts whose routes are not to be followed
+	failovers  [quorum.MaxDatacenters]uint8 // by home. A count that wraps costs a call a repeat
 	turnAt     time.Duration
 	bytes      int // see Config.RouteBytes
 }
@@ -45,12 +48,12 @@ func (c *routes) get(key string) (route, bool) {
 			c.keep(hash, r)
 		}
 	}
-	return r, ok && r.check == wire.HashKey(key) && !c.dead[r.host]
+	return r, ok && r.check == wire.HashKey(key) && !c.dead[r.host] && (!r.mayFailOver || r.failovers == c.failovers[r.home])
 }
 
 func (c *routes) put(key string, r route) {
 	delete(c.dead, r.host) // it has come back
-	r.check = wire.HashKey(key)
+	r.check, r.failovers = wire.HashKey(key), c.failovers[r.home]
 	c.keep(wire.SecretHash(key), r)
 }
 
@@ -75,6 +78,10 @@ func (c *routes) dropHost(host wire.Addr) {
 	}
 	c.dead[host] = true
 }
+
+// dropFailedOver drops the routes to the actors that have just failed over from a home. A call that followed one would wait
+// a second for that home before it asked again.
+func (c *routes) dropFailedOver(home wire.DC) { c.failovers[home]++ }
 
 func (c *routes) age(now time.Duration) {
 	if now >= c.turnAt {

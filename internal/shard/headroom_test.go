@@ -2,9 +2,11 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -73,18 +75,18 @@ func TestOtherOrphansDoNotKeepOneThatFailsOverWaiting(t *testing.T) {
 	s.run(receiptsExpire)
 	l := s.leaders[caller]
 	for i := range 2000 {
-		l.home.Recovery.MayAdopt(fmt.Sprint("default/local/", i))
+		l.home.Recovery.MayAdopt(&wire.Binding{Key: fmt.Sprint("default/local/", i)})
 	}
 	admitted := 0
 	for i := range 2000 {
-		if l.home.Recovery.MayAdopt(fmt.Sprint(kind, "a", i)) {
+		if l.home.Recovery.MayAdopt(&wire.Binding{Key: fmt.Sprint(kind, "a", i), FailoverLease: 1}) {
 			admitted++
 		}
 	}
 	if admitted < 32 || admitted > 200 {
 		t.Errorf("%d actors that fail over were adopted beside a flood of others", admitted)
 	}
-	if l.home.Recovery.MayAdopt("default/local/late") {
+	if l.home.Recovery.MayAdopt(&wire.Binding{Key: "default/local/late"}) {
 		t.Error("the others have gained places too")
 	}
 }
@@ -115,5 +117,113 @@ func TestTheSweepWaitsWhileWritesQueue(t *testing.T) {
 	wait = 0
 	if s.run(5 * time.Second); adopted() != orphans {
 		t.Errorf("only %d were adopted once there was room", adopted())
+	}
+}
+
+// callFrom makes one attempt at a call, and does not wait for its answer.
+func (s *failoverStage) callFrom(caller wire.DC, key string) {
+	s.send(wire.Frame{From: wire.NodeAddr(caller, gatewayNode), To: wire.LeaderAddr(caller), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key}})
+}
+
+// The calls are in a datacenter that holds no copy, so the holder knows of them only by their adoptions.
+func TestTheSweepWaitsForTheCallersOfAFailover(t *testing.T) {
+	const actors, called = 300, 200
+	s := newFailoverStage(t)
+	for i := range actors {
+		s.create(fmt.Sprint(kind, i), []*wire.Entry{{Key: []byte("u")}})
+	}
+	s.create(kind+"due", []*wire.Entry{{Key: []byte(wire.DueKey), Value: []byte(lead.Number(s.wall() + 30_000))}})
+	s.run(copyTime)
+	holder := s.standbyOf(dcA)
+	caller := s.anyBut(dcA, holder)
+	s.cut[dcA] = true
+	s.awaitEnding(5 * time.Second)
+	next := 0
+	callFor := func(d time.Duration) (swept int) {
+		for end := s.now + d; s.now < end; s.run(100 * time.Millisecond) {
+			s.callFrom(caller, fmt.Sprint(kind, next))
+			next++
+		}
+		for i := called; i < actors; i++ {
+			if s.leaders[holder].dir.Binding(fmt.Sprint(kind, i)).Home != dcA {
+				swept++
+			}
+		}
+		return swept
+	}
+	if swept := callFor(8 * time.Second); swept > 10 {
+		t.Errorf("%d actors that nobody had called were adopted during the callers' rush", swept)
+	}
+	if s.leaders[holder].dir.Binding(kind+"due").Home == dcA {
+		t.Error("an actor whose alarm is due has waited too")
+	}
+	if swept := callFor(5 * time.Second); swept != actors-called {
+		t.Errorf("calls that never end have kept the sweep from all but %d actors", swept)
+	}
+}
+
+// A and its standby hold each other's copies. The standby dies, and A adopts its actors as they are called.
+func TestCopyingAwakeActorsAgainMakesWayForAFailover(t *testing.T) {
+	const awake, orphans = 1500, 40
+	s := newFailoverStage(t)
+	lost := s.standbyOf(dcA)
+	for i := range awake {
+		s.create(fmt.Sprint(kind, i), []*wire.Entry{{Key: []byte("u")}})
+	}
+	for i := range orphans {
+		s.ask(lost, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, "lost", i), Create: true, Home: lost})
+	}
+	s.run(copyTime)
+	copiedAgain := func() (n int) {
+		for i := range awake {
+			if slices.ContainsFunc(s.leaders, func(l *Leader) bool { return l.t.DC() != lost && l.holder.HasCopy(fmt.Sprint(kind, i)) }) {
+				n++
+			}
+		}
+		return n
+	}
+	s.cut[lost] = true
+	s.run(3 * time.Second)
+	for i := range orphans {
+		s.callFrom(dcA, fmt.Sprint(kind, "lost", i))
+		s.run(50 * time.Millisecond)
+	}
+	if home := s.leaders[dcA].dir.Binding(fmt.Sprint(kind, "lost", orphans/2)).Home; home != dcA {
+		t.Fatalf("the story needs a failover, and an actor is in %d", home)
+	}
+	if n := copiedAgain(); n == 0 || n > awake/2 {
+		t.Errorf("%d of %d awake actors were copied again while callers waited for the failover", n, awake)
+	}
+	if s.run(3 * time.Second); copiedAgain() != awake {
+		t.Errorf("only %d were copied again once it was over", copiedAgain())
+	}
+}
+
+func TestEveryActorFailsOverInTimeThoughTheSurvivorsAreBusy(t *testing.T) {
+	const actors = 1000
+	s, wait := newFailoverStage(t), 50*time.Millisecond
+	for i := range actors {
+		s.create(fmt.Sprint(kind, i), []*wire.Entry{{Key: []byte("u")}})
+	}
+	s.run(copyTime)
+	for dc := range wire.DC(len(s.leaders)) {
+		s.queueSaves(dc, &wait)
+	}
+	s.run(prologue)
+	caller, served := s.anyBut(), 0
+	s.cut[dcA] = true
+	for range 40 {
+		for i := range actors {
+			s.callFrom(caller, fmt.Sprint(kind, i))
+		}
+		s.run(250 * time.Millisecond)
+	}
+	for i := range actors {
+		if s.leaders[caller].dir.Binding(fmt.Sprint(kind, i)).Home != dcA {
+			served++
+		}
+	}
+	if served < actors {
+		t.Fatalf("after 10 s, only %d of %d called actors have a new home", served, actors)
 	}
 }

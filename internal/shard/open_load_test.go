@@ -18,8 +18,8 @@ func TestSlowCommitsAloneCauseNoFailover(t *testing.T) {
 	for end := s.now + 15*time.Second; s.now < end; s.run(tick) {
 		s.lastCommit[dcA] = s.now + 3*time.Second
 	}
-	if s.latest().Home != dcA {
-		t.Error("slow commits alone have moved the actor")
+	if s.endedLeases() > 0 {
+		t.Error("slow commits alone have ended the home's lease")
 	}
 }
 

@@ -126,6 +126,16 @@ func (f *Failover) Expected(b *wire.Binding) bool {
 	return home != nil && f.mayEnd(b.Home, wire.NamespaceOf(b.Key)) && f.d.t.Now < f.suspectAt(home)+wire.MaxTimeout
 }
 
+// Beginning reports whether some home's actors are about to fail over, or have just begun to. By the time that it is false,
+// every datacenter has heard of the first adoptions.
+func (f *Failover) Beginning() bool {
+	return slices.ContainsFunc(f.d.peers, func(p *peer) bool {
+		l := f.of(p.dc)
+		return !f.d.hears(p) && f.d.t.Now < f.suspectAt(p)+time.Second &&
+			(l.actorsUnder(l.number()) > 0 || f.Orphans(p.dc) > 0) && f.mayEnd(p.dc, f.tenantsOf(p.dc)...)
+	})
+}
+
 // reviewSuspects tells the others at once of any change, and sets the timer for the next that falls before a Renew.
 func (f *Failover) reviewSuspects() {
 	d, told, next := f.d, f.suspects, f.d.t.Now+renewEvery

@@ -169,7 +169,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
-	if q.Adoptions != nil && !q.Adoptions.MayAdopt(q.Key) {
+	if q.Adoptions != nil && !q.Adoptions.MayAdopt(b) {
 		q.Done(Result{Binding: b, Err: &wire.Error{
 			Code: wire.CodeUnavailable, Detail: "the actor's home is gone, and the actor waits its turn for another", Maybe: q.claimed != "",
 		}})

@@ -69,7 +69,7 @@ type Query struct {
 // AdoptionLimit paces the adoptions that queries cause.
 type AdoptionLimit interface {
 	// MayAdopt reports whether there is room for an orphan, and if so takes it.
-	MayAdopt(key string) bool
+	MayAdopt(orphan *wire.Binding) bool
 }
 
 // Result is the answer to a Query.

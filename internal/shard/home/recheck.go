@@ -17,6 +17,9 @@ const (
 	recheckStep = 20 * time.Millisecond
 	// A step reads at most recheckPage placements, and at most recheckWindow actors wait for their copies.
 	recheckPage, recheckWindow = 1024, 256
+	// Neighbours are each other's standby, so a pass begins just as the lost one's actors fail over, in the datacenter that has
+	// their copies. Its whole states would queue ahead of theirs, for which callers wait. So until that rush is over it has less room.
+	yieldingWindow = 16
 )
 
 type recheck struct {
@@ -53,11 +56,18 @@ func (r *recheck) step() {
 		return
 	}
 	h.t.Timers.Set(&r.timer, h.t.Now+recheckStep)
+	window := recheckWindow
+	if h.Recovery.Rush() {
+		window = yieldingWindow
+	}
+	if r.waiting >= window {
+		return
+	}
 	prefix, from, read := r.left[0]+"/", r.from, 0
 	var placed []string
 	r.from = nil
 	h.t.Scan(lead.Placements, prefix, from, func(key, value []byte) bool {
-		if read++; read > recheckPage || r.waiting+len(placed) >= recheckWindow {
+		if read++; read > recheckPage || r.waiting+len(placed) >= window {
 			r.from = append([]byte{}, key...)
 			return false
 		}

@@ -194,7 +194,6 @@ func (r *Recoverer) choose(j *job) {
 	r.headroom.grow(r.t.Now, r.underWay())
 	r.sweep.found(b.Key, r.t.Now)
 	r.called.found(b.Key, r.t.Now)
-	r.called.ended(b.Key) // or large states would keep small ones waiting. Fetching has a limit of its own
 	own := s.query.Has
 	source, adopted := r.source(b)
 	for _, p := range s.partial {

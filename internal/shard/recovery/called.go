@@ -6,28 +6,97 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Just after a loss nearly every call to the lost home's actors needs an adoption and a recovery, which cost as much as twenty calls.
-// Most of that falls on other datacenters, above all the holder, whose gateways could make room only by refusing their own callers.
-// So callers have a window too. It is more patient than the sweep's, but shrinks before a queue is long enough for a gateway to refuse.
-const calledWindow, calledQueueing = 128, 200 * time.Millisecond
+const (
+	// Just after a loss nearly every call to the lost home's actors needs an adoption and a recovery, which cost as much as twenty calls.
+	// Most of that falls on other datacenters, above all the holder, whose gateways could make room only by refusing their own callers.
+	// So callers have windows too. They are more patient than the sweep's, but shrink before a queue is long enough for a gateway to refuse.
+	calledWindow, calledQueueing = 128, 200 * time.Millisecond
+
+	// The rush that follows a loss is over once no called orphan has been adopted for rushGap. It ends after longestRush in any case,
+	// since rarely used actors go on being called for hours.
+	rushGap, longestRush = time.Second, 10 * time.Second
+)
+
+// called has the orphans that callers have had adopted, until their copies are found.
+type called struct {
+	// The actors that fail over have been promised a time. With a window of their own, a declaration's flood can neither fill nor shrink it.
+	failingOver, others window
+
+	orphanedAt time.Duration // when actors last became orphans
+	rushUntil  time.Duration
+}
+
+func newCalled() called {
+	return called{failingOver: newWindow(calledWindow, calledQueueing), others: newWindow(calledWindow, calledQueueing)}
+}
+
+func (c *called) windows() [2]*window { return [...]*window{&c.failingOver, &c.others} }
+
+func (c *called) underWay() int { return len(c.failingOver.begun) + len(c.others.begun) }
+
+func (c *called) full() bool { return c.failingOver.full() || c.others.full() }
+
+// expectFlood is called when actors become orphans. The trickle since the last loss has grown the windows, and says nothing of a flood.
+func (c *called) expectFlood(now time.Duration) {
+	c.orphanedAt = now
+	for _, w := range c.windows() {
+		w.size = min(w.size, calledWindow)
+	}
+}
+
+// noteAdoption is told of each that the sweep did not begin, whichever datacenter it is for.
+func (c *called) noteAdoption(now time.Duration) { c.rushUntil = now + rushGap }
+
+// found makes room at once, or large states would keep small ones waiting. Fetching has a limit of its own.
+func (c *called) found(key string, now time.Duration) {
+	for _, w := range c.windows() {
+		w.found(key, now)
+	}
+	c.ended(key)
+}
+
+func (c *called) ended(key string) {
+	for _, w := range c.windows() {
+		w.ended(key)
+	}
+}
+
+// expire frees the places of adoptions that have hung, and of recoveries that wait for a datacenter.
+func (c *called) expire(now time.Duration) {
+	for _, w := range c.windows() {
+		for key, work := range w.begun {
+			if now-work.since > adoptionTimeout {
+				w.ended(key)
+			}
+		}
+	}
+}
+
+// Rush reports whether callers are waiting for actors that have just become orphans, or are about to. Other work after a loss makes way meanwhile.
+func (r *Recoverer) Rush() bool {
+	return r.t.Now < min(r.called.rushUntil, r.called.orphanedAt+longestRush) || r.dir.Failover.Beginning()
+}
 
 // MayAdopt implements directory.AdoptionLimit.
-func (r *Recoverer) MayAdopt(key string) bool {
-	limit, ahead := int(r.headroom.limit), len(r.called.begun)
-	failsOver := r.dir.Failover.Home.FailsOver(wire.KindOf(key))
-	if failsOver { // it has been promised a time, and would otherwise wait for as long as a declaration's orphans are called
-		limit, ahead = limit+failoverPlaces, r.called.failingOver
+//
+// Headroom does not hold back an actor that fails over. At its floor it would adopt them more slowly than they are called,
+// so a queue that lasted a second would cost the failover as long as the calls went on.
+func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
+	w, room := &r.called.failingOver, !r.called.failingOver.full()
+	if b.FailoverLease == 0 {
+		// Half of the headroom is always for callers. The sweep keeps its places while it fetches, which may take minutes.
+		ahead := r.called.underWay()
+		w, room = &r.called.others, ahead < r.called.others.size && (!r.noHeadroom() || ahead < int(r.headroom.limit)/2)
 	}
-	// Half is always for callers. The sweep keeps its places while it fetches, which may take minutes.
-	crowded := ahead+len(r.sweep.begun) >= limit && ahead >= limit/2
-	if _, begun := r.called.begun[key]; !begun && (ahead >= r.called.size || crowded) {
+	r.called.noteAdoption(r.t.Now)
+	if _, begun := w.begun[b.Key]; !begun && !room {
 		return false
 	}
-	r.called.begin(key, work{since: r.t.Now, orphan: true, failsOver: failsOver})
+	w.begun[b.Key] = work{since: r.t.Now, orphan: true}
 	return true
 }
 
-func (r *Recoverer) underWay() int { return len(r.called.begun) + len(r.sweep.begun) }
+func (r *Recoverer) underWay() int { return r.called.underWay() + len(r.sweep.begun) }
 
 func (r *Recoverer) noHeadroom() bool { return r.underWay() >= int(r.headroom.limit) }
 
@@ -40,15 +109,6 @@ func (r *Recoverer) watchLoad() {
 	r.noteQueueing(r.t.Queueing)
 	if r.t.CoresAreShort() {
 		r.headroom.shortUntil = r.t.Now + waryFor
-	}
-}
-
-// expireCalled frees the places of adoptions that have hung, and of recoveries that wait for a datacenter.
-func (r *Recoverer) expireCalled() {
-	for key, w := range r.called.begun {
-		if r.t.Now-w.since > adoptionTimeout {
-			r.called.ended(key)
-		}
 	}
 }
 

@@ -14,8 +14,6 @@ const (
 	waryFor, waryGrowth = 3 * time.Second, 0.25
 	// Recovery must end even if the survivors never have room. A flood that finds them busy begins at busyLimit.
 	minLimit, busyLimit = 2, 8
-	// So many more places are only for the kinds that fail over, which have been promised a time.
-	failoverPlaces = 8
 )
 
 // headroom keeps adoptions to what the survivors can do beside their own actors' work. Every datacenter has a part in each, and tells

@@ -10,6 +10,7 @@
 //
 //   - ask.go asks the datacenters, in batches, and chooses among their answers.
 //   - fetch.go brings a copy that did not come with its answer.
+//   - called.go bounds the adoptions that callers cause.
 //   - sweep.go adopts and recovers the actors that nobody calls, as fast as window.go and headroom.go allow.
 //
 // The home writes the copy as a restore would (shard/home/recovered.go). The argument: journal/recovering-from-a-copy.md.
@@ -99,7 +100,7 @@ type Recoverer struct {
 	fetching line
 	pumping  timer.Timer
 	sweep    sweep
-	called   window // the orphans that callers have had adopted, until they are found
+	called   called
 	headroom headroom
 	exposure exposure
 	settings settingsCheck
@@ -141,7 +142,7 @@ type request struct {
 
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
-	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}, called: newWindow(calledWindow, calledQueueing)}
+	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}, called: newCalled()}
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
 	r.headroom.expectFlood(t.Now)
 	r.pumping.Fire = r.pump
@@ -384,6 +385,9 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 		r.t.Timers.Stop(&j.timer)
 		j.fetch.abandon()
 		delete(r.jobs, next.Key)
+	}
+	if _, swept := r.sweep.adopting[next.Key]; !swept && directory.Adoption(next) != nil {
+		r.called.noteAdoption(r.t.Now)
 	}
 	delete(r.sweep.adopting, next.Key)
 	switch {

@@ -137,7 +137,7 @@ func (s *sweep) watch() {
 		s.ownLoss = now.lossLife != 0 && (now.lossLife != s.cause.lossLife || s.cause.sum() != s.saved)
 		first := !s.cause.settings.Known()
 		s.cause = now
-		r.called.size = min(r.called.size, calledWindow) // the trickle after a failover has grown it, and says nothing of a flood
+		r.called.expectFlood(r.t.Now)
 		r.headroom.expectFlood(r.t.Now)
 		if sum := now.sum(); sum != 0 && sum != s.saved {
 			s.phase, s.again, s.pause, s.restTo = resting, true, 0, 0
@@ -145,7 +145,7 @@ func (s *sweep) watch() {
 		}
 	}
 	s.watchOrphans()
-	r.expireCalled()
+	r.called.expire(r.t.Now)
 	r.exposure.watch(r)
 	switch {
 	case s.phase != resting:
@@ -156,7 +156,9 @@ func (s *sweep) watch() {
 	case !s.again && r.Pending() == 0:
 		s.pause, s.declared = 0, r.dir.Declarations()
 		clear(s.quickest) // the next loss changes the round trips
-		clear(r.called.quickest)
+		for _, w := range r.called.windows() {
+			clear(w.quickest)
+		}
 		s.save(s.cause.sum())
 	}
 }
@@ -258,7 +260,7 @@ func (s *sweep) yields() bool {
 	switch {
 	case s.phase == dueOrphans:
 		return r.noHeadroom() && len(s.begun) >= int(r.headroom.limit)/2
-	case r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
+	case r.Rush(), r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
 		return true
 	}
 	return r.called.full() || r.noHeadroom()

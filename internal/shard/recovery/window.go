@@ -9,8 +9,6 @@ const minWindow, maxWindow = 32, 1024
 type window struct {
 	size  int
 	begun map[string]work
-	// failingOver counts those of them that say so.
-	failingOver int
 	// queueing is how much longer than the quickest an actor may take to be adopted and found. That is over some ten queues and
 	// commits, each of which a call to a survivor's own actor may have to share.
 	queueing time.Duration
@@ -19,9 +17,8 @@ type window struct {
 }
 
 type work struct {
-	since     time.Duration
-	orphan    bool
-	failsOver bool
+	since  time.Duration
+	orphan bool
 }
 
 func newWindow(size int, queueing time.Duration) window {
@@ -29,13 +26,6 @@ func newWindow(size int, queueing time.Duration) window {
 }
 
 func (w *window) full() bool { return len(w.begun) >= w.size }
-
-func (w *window) begin(key string, next work) {
-	w.ended(key)
-	if w.begun[key] = next; next.failsOver {
-		w.failingOver++
-	}
-}
 
 // found is told when every datacenter has answered for an actor. Fetching its state is not timed, since that goes by its size.
 func (w *window) found(key string, now time.Duration) {
@@ -58,9 +48,4 @@ func (w *window) found(key string, now time.Duration) {
 }
 
 // ended makes room, if this window began the work on that actor.
-func (w *window) ended(key string) {
-	if w.begun[key].failsOver {
-		w.failingOver--
-	}
-	delete(w.begun, key)
-}
+func (w *window) ended(key string) { delete(w.begun, key) }
