@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -24,7 +23,7 @@ const (
 
 type recheck struct {
 	kinds *ReplicatedKinds
-	timer timer.Timer
+	job   lead.Job
 
 	doubt   uint64   // Standby.Doubt, when the last pass began
 	left    []string // the kinds that are left of that pass
@@ -33,7 +32,8 @@ type recheck struct {
 }
 
 func (r *recheck) open(k *ReplicatedKinds) {
-	r.kinds, r.timer.Fire = k, r.step
+	r.kinds, r.job.Step = k, r.step
+	r.job.Debt = 1 // until it is done, reads rest on one copy
 	k.h.t.Every(lead.ConfirmEvery, r.watch)
 }
 
@@ -46,7 +46,7 @@ func (r *recheck) watch() {
 		r.doubt, r.left = 0, nil
 	} else if doubt != r.doubt && len(r.left) == 0 {
 		r.doubt, r.left, r.from = doubt, slices.Sorted(maps.Keys(k.hosts)), nil
-		r.step()
+		k.h.t.Background(&r.job, 0)
 	}
 }
 
@@ -55,12 +55,12 @@ func (r *recheck) step() {
 	if len(r.left) == 0 {
 		return
 	}
-	h.t.Timers.Set(&r.timer, h.t.Now+recheckStep)
+	h.t.Background(&r.job, recheckStep)
 	window := recheckWindow
 	if h.Recovery.Rush() {
 		window = yieldingWindow
 	}
-	if r.waiting >= window {
+	if r.waiting > window/2 { // even the shortest scan is dear
 		return
 	}
 	prefix, from, read := r.left[0]+"/", r.from, 0

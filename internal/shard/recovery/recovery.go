@@ -11,7 +11,7 @@
 //   - ask.go asks the datacenters, in batches, and chooses among their answers.
 //   - fetch.go brings a copy that did not come with its answer.
 //   - called.go bounds the adoptions that callers cause.
-//   - sweep.go adopts and recovers the actors that nobody calls, as fast as window.go and headroom.go allow.
+//   - sweep.go adopts and recovers the actors that nobody calls, as fast as the node's budget and the other survivors (headroom.go) allow.
 //
 // The home writes the copy as a restore would (shard/home/recovered.go). The argument: journal/recovering-from-a-copy.md.
 package recovery

@@ -1,11 +1,12 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/budget"
 	"berth.dev/berth/internal/base/kv"
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/states"
@@ -19,14 +20,20 @@ import (
 // A pass reads the records of copies three times: for the orphans whose alarms are due, for those that were at work, and for the
 // rest. After a failover alone, the kinds that fail over come first. Then it reads all bindings.
 // Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
+//
+// It runs on the node's budget for background work, which is also charged for writing the states that it recovers.
 const (
 	// Every shard of every survivor makes a pass, and most find nothing. So a page that the loss has not touched is followed by
 	// idleStep, or reading millions of them would delay the survivors' own actors. But no pass is slowed once an actor has been missed,
 	// or after a loss of this home's own, or if the last leader may have left adopted actors unrecovered.
-	sweepStep, idleStep = 10 * time.Millisecond, 250 * time.Millisecond
+	idleStep = 250 * time.Millisecond
+	// A sweep that has to wait looks again after this long.
+	waitStep = 10 * time.Millisecond
+	// Until it is recovered an actor has one copy, so after this long the sweep no longer gives way as much to a node's callers.
+	overdueAfter = 10 * time.Minute
 	// A step reads at most so many records of copies, or bindings. It looks up at most sweepReads by their keys, and so begins on no more.
-	// That takes about a millisecond here, and as long wherever their claims and questions arrive together.
-	sweepPage, sweepReads = 256, 24
+	// That takes about half a millisecond here, and as long wherever their claims and questions arrive together.
+	sweepPage, sweepReads = 256, 12
 	// An alarm counts as due this long before its time, and an actor was at work if it saved this long before its home was lost.
 	dueWithin, workedWithin = time.Minute, 5 * time.Minute
 
@@ -54,6 +61,12 @@ const (
 	otherOrphans
 	allBindings
 )
+
+// position is how far a pass has come.
+type position struct {
+	phase phase
+	next  string // the first key of the next page
+}
 
 // cause is all that can make actors await recovery or adoption, other than a new binding.
 type cause struct {
@@ -83,10 +96,11 @@ func (c cause) sum() uint64 {
 }
 
 type sweep struct {
-	r     *Recoverer
-	timer timer.Timer
+	r   *Recoverer
+	job lead.Job
 
 	cause    cause
+	causedAt time.Duration
 	saved    uint64 // under sweptKey
 	declared uint64 // Directory.Declarations, when no work was last left
 	// ownLoss is set if this home may have lost the state of actors that only a pass over all bindings can find.
@@ -95,8 +109,9 @@ type sweep struct {
 	// orphans that were adopted then, and not yet recovered.
 	inherited bool
 
-	phase phase
-	next  string // the first key of the next page
+	position
+	interrupted position // where to go on once the alarms that are due have been seen to, or else resting
+	nextDue     uint64   // the earliest alarm of an orphan that was not yet due, as in CopyRecord, or 0
 	// A page takes many steps, and is read only once. A scan of a table that is written all the time costs milliseconds, however short.
 	keys     []string
 	bindings []*wire.Binding
@@ -113,11 +128,10 @@ type sweep struct {
 	adopting map[string]time.Duration // those in it that have yet to be adopted
 	reads    int                      // in this step
 	tookAt   time.Duration            // when it last began on an actor
-	yielded  time.Duration            // since it last looked for alarms that are due
 }
 
 func (s *sweep) open(r *Recoverer) {
-	s.r, s.window, s.timer.Fire = r, newWindow(sweepWindow, sweepQueueing), s.step
+	s.r, s.window, s.job.Step = r, newWindow(sweepWindow, sweepQueueing), s.step
 	s.adopting = map[string]time.Duration{}
 	if value, ok := r.t.Read(lead.Progress, sweptKey); ok {
 		s.saved = lead.ParseNumber(value)
@@ -136,7 +150,7 @@ func (s *sweep) watch() {
 	if now != s.cause {
 		s.ownLoss = now.lossLife != 0 && (now.lossLife != s.cause.lossLife || s.cause.sum() != s.saved)
 		first := !s.cause.settings.Known()
-		s.cause = now
+		s.cause, s.causedAt = now, r.t.Now
 		r.called.expectFlood(r.t.Now)
 		r.headroom.expectFlood(r.t.Now)
 		if sum := now.sum(); sum != 0 && sum != s.saved {
@@ -151,8 +165,8 @@ func (s *sweep) watch() {
 	case s.phase != resting:
 	case s.again && r.t.Now >= s.restTo:
 		s.phase, s.next, s.again, s.lastChange = dueOrphans, "", false, map[wire.DC]uint64{}
-		s.keys, s.bindings = nil, nil
-		r.t.Then(func() { r.t.Timers.Set(&s.timer, r.t.Now) }) // a pass sees only what is durable
+		s.keys, s.bindings, s.interrupted, s.nextDue = nil, nil, position{}, 0
+		r.t.Then(func() { r.t.Background(&s.job, 0) }) // a pass sees only what is durable
 	case !s.again && r.Pending() == 0:
 		s.pause, s.declared = 0, r.dir.Declarations()
 		clear(s.quickest) // the next loss changes the round trips
@@ -212,46 +226,51 @@ func (s *sweep) missed() {
 func (s *sweep) step() {
 	t := s.r.t
 	s.expireAdoptions()
-	touched := true
+	s.goBackForAlarms()
+	touched, rest := true, time.Duration(0)
 	s.reads = 0
 	switch {
-	case t.Congested() || s.full() || len(s.r.jobs) > maxJobs/2: // the other half is for callers
-	case s.yields():
-		s.noteYield()
+	case s.phase == resting, s.full(), s.yields(), len(s.r.jobs) > maxJobs/2: // the other half is for callers
+		rest = waitStep
 	case s.phase == allBindings:
 		touched = s.readBindings()
-	case s.phase != resting:
+	default:
 		touched = s.readRecords()
 	}
-	wait := sweepStep
-	if s.phase != dueOrphans { // an alarm is as urgent as a call
-		wait = t.Pace.Stretch(wait)
-	}
 	if !touched && (s.next != "" || len(s.bindings) > 0) && !s.again && !s.inherited && !s.ownLoss {
-		wait = idleStep
+		rest = idleStep
+	}
+	if s.job.Debt = budget.DebtAfter(t.Now-s.causedAt, overdueAfter); s.phase == dueOrphans && touched {
+		s.job.Debt = 1 // an alarm is as urgent as a call
 	}
 	if s.phase != resting || len(s.adopting) > 0 {
-		t.Timers.Set(&s.timer, t.Now+wait)
+		t.Background(&s.job, rest)
+	}
+}
+
+// charge does some of the work of an actor's recovery, and counts it against the sweep's budget if the sweep began that.
+func (s *sweep) charge(j *job, work func()) {
+	if _, swept := s.begun[j.binding.Key]; swept && !j.urgent {
+		s.r.t.Charge(&s.job, work)
+	} else {
+		work()
 	}
 }
 
 // mayGoOn reports whether this step may look at another actor.
-func (s *sweep) mayGoOn() bool {
-	most := sweepReads
-	if s.phase != dueOrphans {
-		most = s.r.t.Pace.Shrink(most)
-	}
-	return !s.full() && !s.yields() && s.reads < most
-}
+func (s *sweep) mayGoOn() bool { return !s.full() && !s.yields() && s.reads < sweepReads }
 
-// noteYield takes a pass that keeps waiting back to its start. It may last for hours, and alarms fall due meanwhile.
-func (s *sweep) noteYield() {
-	if s.phase == dueOrphans || s.phase == resting || s.phase == allBindings {
+// goBackForAlarms interrupts a pass before the next orphan's alarm is due. On busy survivors a pass may last for hours.
+func (s *sweep) goBackForAlarms() {
+	soon := wire.Millis(s.r.t.Wall().Add(dueWithin / 2))
+	if s.phase <= dueOrphans || s.phase == allBindings || s.nextDue == 0 || s.nextDue > soon {
 		return
 	}
-	if s.yielded += s.r.t.Pace.Stretch(sweepStep); s.yielded >= dueWithin/2 {
-		s.phase, s.next, s.keys, s.yielded = dueOrphans, "", nil, 0
+	s.interrupted = position{s.phase, s.next}
+	if len(s.keys) > 0 {
+		s.interrupted.next = s.keys[0]
 	}
+	s.position, s.keys, s.nextDue = position{phase: dueOrphans}, nil, 0
 }
 
 // yields reports whether the sweep leaves the room that there is to callers. An alarm is as urgent as a call.
@@ -294,7 +313,11 @@ func (s *sweep) readRecords() (touched bool) {
 	for ; len(s.keys) > 0 && s.mayGoOn(); s.keys = s.keys[1:] {
 		s.take(s.keys[0])
 	}
-	if s.next == "" && len(s.keys) == 0 {
+	switch {
+	case s.next != "" || len(s.keys) > 0:
+	case s.interrupted.phase != resting:
+		s.position, s.interrupted = s.interrupted, position{}
+	default:
 		if s.phase++; s.phase == leasedOrphans && !s.onlyFailovers() {
 			s.phase++
 		}
@@ -330,7 +353,11 @@ func (s *sweep) onlyFailovers() bool { return s.r.dir.Declarations() == s.declar
 func (s *sweep) comesFirst(record *wire.CopyRecord) bool {
 	if s.phase == dueOrphans {
 		s.lastChange[record.Home] = max(s.lastChange[record.Home], record.ChangedAt)
-		return record.Due != 0 && record.Due < wire.Millis(s.r.t.Wall().Add(dueWithin))
+		if record.Due < wire.Millis(s.r.t.Wall().Add(dueWithin)) {
+			return record.Due != 0
+		}
+		s.nextDue = min(cmp.Or(s.nextDue, record.Due), record.Due)
+		return false
 	}
 	return s.phase > workingOrphans || record.ChangedAt+uint64(workedWithin.Milliseconds()) > s.lastChange[record.Home]
 }
