@@ -47,6 +47,10 @@ func (f *Fault) validate(w *Workload) error {
 		return errors.New("restore goes with a lose of datacenters that an earlier fault has backed up")
 	case f.Do != Throttle && (f.Cores != 0 || f.FreezeS != 0 || f.FrozenShare != 0):
 		return errors.New("only a throttle takes cores, freeze_s and frozen_share")
+	case f.ReconnectS != 0 && f.Do != Lose:
+		return fmt.Errorf("%s takes no reconnect_s", f.Do)
+	case f.ReconnectS != 0 && f.ReconnectS.validate("reconnect_s") != nil:
+		return f.ReconnectS.validate("reconnect_s")
 	case f.Do == Rollback && f.On == OnWorker:
 		return errors.New("a worker has no disk to roll back")
 	case f.Resizes() && f.On != OnServer:

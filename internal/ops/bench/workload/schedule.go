@@ -94,7 +94,7 @@ func (s *schedule) next() (Op, bool) {
 		return op, false
 	}
 	s.number++
-	op.Number = s.number
+	op.Number, op.Origin = s.number, s.w.reconnected(op)
 	if op.Verb.Calls() {
 		op.Write = s.r.Float64() < s.phase.WriteShare
 		op.RequestBytes, op.ReplyBytes = s.payload.draw(s.r), s.payload.draw(s.r)

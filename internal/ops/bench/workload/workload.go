@@ -71,6 +71,8 @@ type Fault struct {
 	Amount float64 `json:"amount,omitempty"`
 	// Restore has the operator of a Lose restore the datacenter's last backup.
 	Restore bool `json:"restore,omitempty"`
+	// ReconnectS is the time within which the users of a Lose's datacenters turn up in others. If it is 0 they never do.
+	ReconnectS Seconds `json:"reconnect_s,omitempty"`
 
 	// Of a Throttle: each machine's cores, the mean length of its random freezes, and how much of the time those take.
 	Cores       float64 `json:"cores,omitempty"`
