@@ -78,17 +78,6 @@ func TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo(t *te
 	}
 }
 
-func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
-	knownbug.Expect(t, "dead-hosts-never-fail-over", "never served")
-	s := newFailoverStage(t)
-	s.run(prologue)
-	for _, h := range s.hosts {
-		h.frozen = h.dc == dcA
-	}
-	s.run(2 * prologue)
-	s.wantServedWithin(time.Minute)
-}
-
 func TestAnActorFailsOverToItsOwnVersionThoughItsHomeWasLeftWithAnOlder(t *testing.T) {
 	s := newUnevenStage(t, true)
 	s.replaceHosts(unfitHosts["older hosts"], dcA, dcC)

@@ -1,11 +1,18 @@
-# Actors do not fail over if only their home's hosts die
+# Actors did not fail over if only their home's hosts died
 
-**This bug is open.** A reading of the documents and the journal found it [written down as a limit](../../docs/reference/failover.md). If only a home's hosts die, its actors do not fail over.
+**Found by** a reading of the documents, where it was written down as a limit.
 
-**Cause.** The home's nodes go on renewing its lease.
+**Cause.** The home's nodes go on renewing its lease, so no other datacenter may take its actors.
 
-**Left to try.** Give the lease up after a time with no host. That needs a rule for how long a deploy may take.
-It would also stop the home's other kinds, which share the lease. An ordinary move would not: the home has the state, and `residency.Keeper.Move` could take an actor that finds no host for, say, 30 s.
-That was not built, because the reference promises that such an actor stays where it is, and nothing would bring it back.
+**Fix.** The home has the state, so it moves the actor itself. When a call or an alarm cannot wake an actor that fails over, and its kind has had no host there for 30 s, the actor goes to the nearest datacenter that has one (`home/stranded.go`, `residency/rescue.go`).
 
-**Test.** `TestAnActorFailsOverIfOnlyItsHomesHostsDie` shows it, and is expected to fail.
+| Other option | Why not |
+|---|---|
+| Give up the lease | All of the home's kinds share it, so those that still have hosts would stop too. And a recovery from a copy does more work than a move, and can vouch for less. |
+| Move every actor of the kind, in the background | Nothing brings an actor back. An outage of a minute would empty the datacenter for good. |
+| Count from an actor's first failed wake | The first caller of each would wait the whole 30 s, however long the hosts had been gone. |
+
+**What it costs.** The time is in the leader's memory, so an election starts it again. A datacenter whose hosts are only too old for an actor keeps it.
+The checker lets such an actor change its home 30 s after a fault has taken all of that home's hosts, and no sooner.
+
+**Tests.** `stranded_test.go` in `internal/shard`, with the mutants `actors_leave_during_a_deploy` and `stranded_actor_goes_to_no_host`.

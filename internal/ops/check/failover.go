@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"berth.dev/berth/internal/wire"
 )
 
 // An actor that fails over gives up two promises, and no others: its home may change with no move, once a fault has struck that home,
@@ -19,7 +21,7 @@ func (f *Fault) silences() DCs {
 	return 0
 }
 
-// appendFailovers lets a key's actor leave each home from the time of a fault there.
+// appendFailovers lets a key's actor leave each home from the time of a fault there, or from when that has long had no host.
 func (k *key) appendFailovers(steps []step) []step {
 	var struck DCs
 	for i := range k.faults {
@@ -28,6 +30,11 @@ func (k *key) appendFailovers(steps []step) []step {
 			steps = append(steps, step{mayRehome, 0, dc, f.Start, f.Start, nil})
 		}
 		struck |= f.silences()
+		if at := f.Start + wire.StrandedAfter; f.AllHosts && f.during(at, at, healing) {
+			for dc := range (f.In &^ f.silences()).all() {
+				steps = append(steps, step{mayRehome, 0, dc, at, at, nil})
+			}
+		}
 	}
 	return steps
 }

@@ -289,3 +289,15 @@ func TestP7(t *testing.T) {
 		disk.and(afresh, fault(kind, 12, 16, usEast)).holds(t, "two disks of three lose it")
 	}
 }
+
+func TestAnActorLeavesAHomeWithNoHostOnlyIfItFailsOverAndHasWaited(t *testing.T) {
+	noHost := func(until float64) script {
+		return script{Actor{ID: a}, Fault{Kind: Kill, Start: seconds(10), End: seconds(until), In: SetOf(usEast), AllHosts: true}}
+	}
+	elsewhere := func(at float64) scripted { return read(at, a, 0).gen(2).in(euWest) }
+
+	noHost(60).and(elsewhere(41).with(FailsOver)).holds(t, "it has had no host for 30 s")
+	noHost(60).and(elsewhere(38).with(FailsOver)).breaks(t, "it leaves sooner", P3)
+	noHost(20).and(elsewhere(41).with(FailsOver)).breaks(t, "the hosts were soon back", P3)
+	noHost(60).and(elsewhere(41)).breaks(t, "its kind does not fail over", P3)
+}

@@ -23,6 +23,8 @@ type Home struct {
 
 	// Failover keeps the actors that fail over to hosts that respect their lease.
 	Failover *FailoverKinds
+	// Stranded has those moved if there are no such hosts left.
+	Stranded *Stranded
 	// Held knows whether any actor has been refused for a loss that is yet to be released.
 	Held HeldActors
 
@@ -150,7 +152,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	}
 	h.programs = programs{h: h, byDigest: map[string]*program{}}
 	h.Replicated = newReplicatedKinds(h)
-	h.Failover = newFailoverKinds(h)
+	h.Failover, h.Stranded = newFailoverKinds(h), newStranded(h)
 	h.Tails = newTails(h)
 	h.working, h.schedules = workingActors{h, map[string]*workingActor{}}, scheduledKinds{h, map[string]int{}}
 	h.pages = newPageReads(h)
@@ -282,6 +284,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		}
 		s, err := h.place(b, last, avoid)
 		if err != nil {
+			h.Stranded.noteUnplaced(b)
 			return Route{}, err
 		}
 		h.t.Note(event.Woke)

@@ -203,6 +203,7 @@ func (all *programs) end(s *session) {
 		h.Replicated.forgetIfDropped(kind)
 		h.mayReturn[kind] = h.t.Now + sessionLength
 	}
+	h.Stranded.noteEnd(p.runs.kinds)
 	all.unlist(p)
 	h.Replicated.count(p, -1)
 	delete(all.byDigest, p.digest)

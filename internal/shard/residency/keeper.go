@@ -3,7 +3,7 @@
 // Creates, moves, adoptions and senders obey a list from the moment that their node knows it. What is left for this package is
 // the past: it saves the list, so that no later leader acts on an earlier one, and then searches until it finds nothing outside.
 // Meanwhile it moves its own actors in, and has its spare copies released. With or without a list, it has the pages of abandoned
-// moves erased (stalled.go).
+// moves erased (stalled.go), and moves the actors that fail over away from a home whose hosts have died (rescue.go).
 //
 // It guarantees that once every shard in every datacenter has reported a list as met, twice in a row, no state is outside it,
 // and none will be. A claim that was made before its proposer knew the list keeps that proposer from reporting, first as a
@@ -60,12 +60,15 @@ type Keeper struct {
 	stalled  stalledArrivals
 	inUse    kindsInUse
 	step     timer.Timer
+
+	stranded []*wire.Binding // see Rescue
+	rescuing timer.Timer
 }
 
 // Open takes up the searches that earlier leaders have not finished.
 func Open(t *lead.Term, dir *directory.Directory) *Keeper {
 	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}, stalled: stalledArrivals{seenAt: t.Now}, inUse: kindsInUse{}}
-	k.step.Fire = k.takeStep
+	k.step.Fire, k.rescuing.Fire = k.takeStep, k.moveStranded
 	for _, namespace := range t.Residencies() {
 		if r := t.Residency(namespace); !r.Met {
 			k.searches = append(k.searches, &search{k: k, namespace: namespace, within: wire.Within(r.Datacenters)})
