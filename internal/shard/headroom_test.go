@@ -227,3 +227,32 @@ func TestEveryActorFailsOverInTimeThoughTheSurvivorsAreBusy(t *testing.T) {
 		t.Fatalf("after 10 s, only %d of %d called actors have a new home", served, actors)
 	}
 }
+
+// No copy reaches A once it is back, so it learns only from the feeds that its actors have left.
+func TestAHomeThatReturnsLearnsOfItsLostActorsAFewAtATime(t *testing.T) {
+	const actors = 400
+	s := newFailoverStage(t)
+	for i := range actors {
+		s.create(fmt.Sprint(kind, i), []*wire.Entry{{Key: []byte("u")}})
+	}
+	s.run(copyTime)
+	s.cut[dcA] = true
+	s.run(10 * time.Second)
+	dir, left, most := s.leaders[dcA].dir, 0, 0
+	changed := dir.Changed
+	dir.Changed = func(was *wire.Record, next *wire.Binding) {
+		if changed(was, next); dir.Owns(was.Binding) && !dir.Owns(next) {
+			left++
+		}
+	}
+	s.withholdCopies()
+	s.cut[dcA] = false
+	for end := s.now + 3*time.Second; s.now < end; {
+		before := left
+		s.run(tick)
+		most = max(most, left-before)
+	}
+	if left < actors || most > 40 {
+		t.Errorf("it has learned that %d of %d actors have left, and of %d at once", left, actors, most)
+	}
+}

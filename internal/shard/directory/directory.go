@@ -44,6 +44,8 @@ type Directory struct {
 	peers          []*peer       // the other datacenters
 	listeningSince time.Duration // when the term began, or its rejoin ended
 
+	pulled lead.Job // learns the pages of their feeds
+
 	cache     lead.Cache
 	filter    filter
 	open      map[string]*version // those in flight, by key

@@ -12,10 +12,12 @@ import (
 // A datacenter's feed lists what it decided, and every change to the actors that it is home to.
 // Entries are pushed as they are made, pulled by whoever missed some, and dropped once all have them.
 const (
-	// A page holds up its shard for one read of the store for each binding in it.
-	pullBytes   = 32 << 10
-	pullTimeout = time.Second
-	trimEvery   = 10 * time.Second
+	pullBytes = 32 << 10
+	// A binding costs its shard a read of the store, or ten if it takes an actor from this home. After a failover most do, and
+	// a whole page would hold up the home's other actors for a tenth of a second. So it is learned in steps of so many.
+	pulledPerStep = 8
+	pullTimeout   = time.Second
+	trimEvery     = 10 * time.Second
 )
 
 // peerFeed is how far this datacenter and a peer have come in each other's feeds.
@@ -23,6 +25,8 @@ type peerFeed struct {
 	// Pushes that arrived beyond a gap and were applied, from one position up to another.
 	aheadFrom, aheadTo uint64
 	pullingUntil       time.Duration
+	// unread is what is left of the page that was pulled last, or nil.
+	unread *wire.Feed
 	// The first position of our feed that the peer may lack.
 	confirmed uint64
 	// We have all that its feed had at this time.
@@ -33,6 +37,7 @@ type peerFeed struct {
 }
 
 func (d *Directory) loadFeed() {
+	d.pulled.Step, d.pulled.Debt = d.learnPulled, 1 // until it has caught up, a get-or-create must ask a majority
 	d.t.Scan(lead.Feed, "", []byte(lead.Number(d.t.Progress.Head)), func(key, _ []byte) bool {
 		d.t.Progress.Head = lead.ParseNumber(key) + 1
 		return true
@@ -47,9 +52,34 @@ func (d *Directory) publish(b *wire.Binding) {
 	d.broadcast(&wire.Feed{Position: position, Bindings: []*wire.Binding{b}})
 }
 
-// onFeed learns every binding at once, in whatever order. Only the position up to which nothing is missing waits for a gap
-// to be filled.
 func (d *Directory) onFeed(from *peer, m *wire.Feed) {
+	if !m.Pulled || len(m.Bindings) <= pulledPerStep {
+		d.applyFeed(from, m)
+	} else if from.feed.unread == nil {
+		from.feed.unread = m
+		d.t.Background(&d.pulled, 0)
+	}
+}
+
+// learnPulled takes a step through each peer's page. To drop the rest of one is like losing its frame.
+func (d *Directory) learnPulled() {
+	for _, p := range d.peers {
+		page := p.feed.unread
+		if p.feed.unread = nil; page == nil || d.lost(p) || !d.Serving() || d.Outdated() {
+			continue
+		}
+		if len(page.Bindings) > pulledPerStep {
+			p.feed.unread = &wire.Feed{Position: page.Position + pulledPerStep, Bindings: page.Bindings[pulledPerStep:], Pulled: true}
+			page = &wire.Feed{Position: page.Position, Bindings: page.Bindings[:pulledPerStep]}
+			d.t.Background(&d.pulled, 0)
+		}
+		d.applyFeed(p, page)
+	}
+}
+
+// applyFeed learns every binding at once, in whatever order. Only the position up to which nothing is missing waits for a gap
+// to be filled.
+func (d *Directory) applyFeed(from *peer, m *wire.Feed) {
 	for _, b := range m.Bindings {
 		d.Learn(b)
 		d.t.FlushIfFull()
@@ -78,7 +108,7 @@ func (d *Directory) onFeed(from *peer, m *wire.Feed) {
 // catchUp pulls the next page of a peer's feed, if its newest Grant showed that some is missing.
 func (d *Directory) catchUp(p *peer) {
 	applied := p.seat.Applied
-	if applied >= p.held.position || d.t.Now < p.feed.pullingUntil {
+	if applied >= p.held.position || d.t.Now < p.feed.pullingUntil || p.feed.unread != nil {
 		return
 	}
 	p.feed.pullingUntil = d.t.Now + pullTimeout
