@@ -24,6 +24,8 @@ type called struct {
 
 	orphanedAt time.Duration // when actors last became orphans
 	rushUntil  time.Duration
+	// crowdedUntil is rushGap after a caller last had to wait its turn. The sweep takes no place meanwhile, however long that lasts.
+	crowdedUntil time.Duration
 }
 
 func newCalled() called {
@@ -33,8 +35,6 @@ func newCalled() called {
 func (c *called) windows() [2]*window { return [...]*window{&c.failingOver, &c.others} }
 
 func (c *called) underWay() int { return len(c.failingOver.begun) + len(c.others.begun) }
-
-func (c *called) full() bool { return c.failingOver.full() || c.others.full() }
 
 // expectFlood is called when actors become orphans. The trickle since the last loss has grown the windows, and says nothing of a flood.
 func (c *called) expectFlood(now time.Duration) {
@@ -90,6 +90,7 @@ func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 	}
 	r.called.noteAdoption(r.t.Now)
 	if _, begun := w.begun[b.Key]; !begun && !room {
+		r.called.crowdedUntil = r.t.Now + rushGap
 		return false
 	}
 	w.begun[b.Key] = work{since: r.t.Now, orphan: true}

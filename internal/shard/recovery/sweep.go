@@ -282,7 +282,7 @@ func (s *sweep) yields() bool {
 	case r.Rush(), r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
 		return true
 	}
-	return r.called.full() || r.noHeadroom()
+	return r.t.Now < r.called.crowdedUntil || r.noHeadroom()
 }
 
 // expireAdoptions gives up on those that have not been decided, since the directory may drop a query without a word.
