@@ -4,7 +4,7 @@
 
 **How it showed.** Calls to kinds that fail over were prompt after 19.8, 5.2 and 14.9 s, against 5.2 to 5.3 s in release 0.2.0. After the declaration 43 to 594 calls timed out, against none.
 
-**Two causes were fixed, and the regression is [still there](#still-open).**
+**Two causes were fixed, and the regression was [still there](#still-open).** It was [traced later](../callers-first-after-a-loss.md).
 
 **Causes.** Neighbours are each other's standby. So the datacenter that holds a lost one's copies, and adopts most of its actors, has usually lost its own standby too, and its sender's queue fills.
 Any work that makes its Saves wait 40 ms then [cuts the adoptions](../recovering-with-no-room.md) of every datacenter that asks it.

@@ -1,0 +1,68 @@
+# Callers first, after a loss
+<!-- topic: The standby copy -->
+
+At a quarter of the peak, with its 10 million actors, a failover [took 12 to 29 s](bugs/slowing-stalls-a-failover.md#still-open). The limit is about 3.7 s: 3.2 s for the lease to end, and then a round trip each to a majority, to the holders and to a second copy.
+Nobody had traced a run of that size.
+
+## How it is measured
+
+`recovery_s` ends with the last period of 10 s in which more than one call in a thousand was held up for a second. The lost home's actors that fail over get about 1,300 calls a second, so **14 slow calls at any time in the next 110 s set the figure.**
+It is a test of stalls as much as of the failover. The actors that wait for the declaration had no figure, and now have `declared_recovery_s`.
+
+## What happens in the first seconds
+
+Neighbours are each other's standby. So one datacenter, the holder, has the lost home's copies and has lost its own standby, and four things begin there within half a second.
+
+| What | Who waits for it | Change |
+|---|---|---|
+| Callers' adoptions | Callers | [Headroom](recovering-with-no-room.md) no longer cuts those of actors that fail over, which have a window of their own. At its floor it allowed 20 to 32 a second for each leader, and 27 arrive. |
+| Calls that follow a cached route to the dead home, just after its lease has ended | Callers, for a second | A route remembers its home's count of failovers, and is void once that rises. |
+| Whole copies of the holder's own awake replicated actors (`home/recheck.go`) | Nobody | 16 at a time for each shard, in place of 256, during the rush. |
+| The sweep for uncalled orphans | Nobody, but for due alarms | It waits out the rush, and then runs on [the node's budget](background-budget.md). It also waits for as long as any caller has to. |
+
+The *rush* begins when a home has been silent for 2.5 s and is likely to fail over. It lasts while called orphans are being adopted anywhere, and for 10 s at most. Every leader learns of every adoption, so that needs no message.
+
+| Other option | Why not |
+|---|---|
+| Start the sweep a fixed 10 s late | An idle cluster would wait for nothing, and its sockets' close hooks with it. |
+| Let the rush begin with the first adoption | We built that first. The recheck starts before the lease ends, and had sent 946 to 1,366 of a test's 1,500 actors by then. The sweep had taken all of another's 300. |
+| Search the route cache for the former home | It takes milliseconds on every gateway, at the worst moment. |
+| Void the hosts' confirmations, so that only called actors are copied again | The first read of each awake replicated actor would wait a round trip. That is several percent of the survivors' calls, and so their p99. It also needs both SDKs. |
+
+**What it costs.** While a failover is under way, a holder's replicated actors may answer reads on one copy for 10 s longer. A flood of calls to actors that fail over is bounded only by its window.
+
+## Figures
+
+These ran in this order on 32 cores that did nothing else, at scale 0.25, with the nodes' folders on one virtual disk. All but the second have a million actors and shorter phases. Times are in seconds.
+
+| Build | Workload | `recovery_s` | Last slow call of the failover itself | `declared_recovery_s` | Survivors' p99 before; failing over; failed over; declared, ms |
+|---|---|---|---|---|---|
+| 0.3.0 | A loss | 5.2 | 5.2 | 8.2 | 21; 118; 31; 142 |
+| New | A loss, with 10 million actors | **79** | under 5 | 20.5 | 33; 169; 172; 128 |
+| 0.3.0 | Users reconnect | 45 | 7 | 24, and 11,548 failures | 89; 288; 60; 360 |
+| New | Users reconnect | 4.8 | 4.8 | 20, and 2,148 failures | 19; 116; 91; 148 |
+| 0.3.0 | A brownout first | 5.2 | 5.2 | 9.1 | 70; 252; 30; 129 |
+| New | A brownout first | 4.2 | 4.2 | 19 | 21; 110; 60; 118 |
+
+**The size does not slow the failover itself.** With 10 million actors it was over within 5 s. Then 295 calls were slow 25 to 31 s after the loss, and 49 at 78 s. The cluster wrote 290 to 520 MB/s, and that disk takes about 450 once a large setup has used its allowance.
+**The last run had 2,185 violations,** and their kind was not printed.
+
+## The old home's return
+
+After a cut of 90 s the old home refused its own actors' calls for 6 s, which breaks P5. That was at scale 0.04, with the whole cluster on four cores of a busy machine, and gave 4,707 violations.
+Its profile shows why. To learn that one of its actors has left costs a home about 300 µs, since it turns the state into a copy. The news comes by two ways, and both brought hundreds at a time, so one frame held the leader for a tenth of a second.
+
+| Way | Share of the leaders' time | Change |
+|---|---|---|
+| Whole copies from the neighbour whose standby it is, each with its binding | A half | That is the sender's backlog. |
+| Pages of the others' feeds | An eighth | A page is learned eight bindings at a time, on the budget. |
+
+The second change alone does not help: the next run had 7,340 violations.
+
+## Calls that were waiting for the declaration
+
+A client that meets a cut [tries twice more](cut.md#what-to-do-with-a-doomed-call), after 2 s and after 7.7 s. So the calls that wait when a loss is declared come back over the next 7 s.
+We tried one more attempt, half way. At scale 0.03 the last of them then came back after about 4 s, but `declared_recovery_s` went from 3.4 to 4.7 s. That is one pair of runs: two more pairs lost most of their cores to other tenants.
+
+It was not kept. Those calls need the same adoptions as new ones, and adoptions are what is short, so a call that comes back sooner only takes another's turn. After a heal it would also raise the flood that the rule is there to prevent.
+It is worth trying again once an adoption is cheap.
