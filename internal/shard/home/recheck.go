@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -17,11 +16,14 @@ const (
 	recheckStep = 20 * time.Millisecond
 	// A step reads at most recheckPage placements, and at most recheckWindow actors wait for their copies.
 	recheckPage, recheckWindow = 1024, 256
+	// Neighbours are each other's standby, so a pass begins just as the lost one's actors fail over, in the datacenter that has
+	// their copies. Its whole states would queue ahead of theirs, for which callers wait. So until that rush is over it has less room.
+	yieldingWindow = 16
 )
 
 type recheck struct {
 	kinds *ReplicatedKinds
-	timer timer.Timer
+	job   lead.Job
 
 	doubt   uint64   // Standby.Doubt, when the last pass began
 	left    []string // the kinds that are left of that pass
@@ -30,7 +32,8 @@ type recheck struct {
 }
 
 func (r *recheck) open(k *ReplicatedKinds) {
-	r.kinds, r.timer.Fire = k, r.step
+	r.kinds, r.job.Step = k, r.step
+	r.job.Debt = 1 // until it is done, reads rest on one copy
 	k.h.t.Every(lead.ConfirmEvery, r.watch)
 }
 
@@ -43,7 +46,7 @@ func (r *recheck) watch() {
 		r.doubt, r.left = 0, nil
 	} else if doubt != r.doubt && len(r.left) == 0 {
 		r.doubt, r.left, r.from = doubt, slices.Sorted(maps.Keys(k.hosts)), nil
-		r.step()
+		k.h.t.Background(&r.job, 0)
 	}
 }
 
@@ -52,12 +55,19 @@ func (r *recheck) step() {
 	if len(r.left) == 0 {
 		return
 	}
-	h.t.Timers.Set(&r.timer, h.t.Now+recheckStep)
+	h.t.Background(&r.job, recheckStep)
+	window := recheckWindow
+	if h.Recovery.Rush() {
+		window = yieldingWindow
+	}
+	if r.waiting > window/2 { // even the shortest scan is dear
+		return
+	}
 	prefix, from, read := r.left[0]+"/", r.from, 0
 	var placed []string
 	r.from = nil
 	h.t.Scan(lead.Placements, prefix, from, func(key, value []byte) bool {
-		if read++; read > recheckPage || r.waiting+len(placed) >= recheckWindow {
+		if read++; read > recheckPage || r.waiting+len(placed) >= window {
 			r.from = append([]byte{}, key...)
 			return false
 		}
