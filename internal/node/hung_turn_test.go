@@ -14,7 +14,8 @@ type hangingLog struct {
 	release   <-chan struct{}
 }
 
-func (hangingLog) Enabled(context.Context, slog.Level) bool { return true }
+// Enabled leaves out the store's line of the same name.
+func (hangingLog) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
 
 func (h hangingLog) Handle(_ context.Context, r slog.Record) error {
 	if r.Message == "leading" {
