@@ -1309,6 +1309,8 @@ components:
                 properties:
                   datacenters: {type: array, items: {type: string}, description: "Usually one, but each shard chooses for itself. Empty if none has been in reach."}
                   lag_seconds: {type: number, description: The age of the oldest write that the standby may lack.}
+                  steady_lag_seconds: {type: number, description: "The same for only the actors that are in no backlog. A cut, an election or a new standby leaves one."}
+                  backlog_actors: {type: integer, description: How many actors are known to be in a backlog. A search may find more.}
                   unknown_shards: {type: integer, description: "How many shards have no leader that gives a figure, which is usually none. They may be any time behind, and `lag_seconds` is then at least 3."}
                   seeded_percent: {type: integer, description: Only while some namespace has yet to be copied in full.}
         links:

@@ -7,6 +7,8 @@ Every committed Save should be in a second datacenter within a second, for at mo
 
 ## What was built
 
+[Two streams](two-streams.md) have since replaced its one queue, and its share of the leader's time.
+
 The sender (`shard/standby/sender.go`) has no log. It keeps a table of the actors that the standby may be behind on, each with its unacknowledged Saves if they fit. Whatever it forgets is found again from the store.
 
 | It has lost | Because | It then |

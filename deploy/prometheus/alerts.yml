@@ -165,6 +165,22 @@ groups:
           summary: The second copy of the state in {{ $labels.dc }} is {{ $value | humanizeDuration }} behind.
           description: If that datacenter is destroyed now, its writes of that time may be lost. `berth status` says whether the standby is out of reach, full, or being seeded.
 
+      - alert: BerthStandbyBacklogStuck
+        expr: max by (dc) (berth_standby_stuck_lag_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The second copy of the state in {{ $labels.dc }} is {{ $value | humanizeDuration }} behind, and is not catching up.
+          description: This does not pass by itself. `berth status` says whether the standby is out of reach or full. If it is neither, a link, CPU or disk is too slow for the writes.
+
+      - alert: BerthStandbySlow
+        expr: max by (dc) (berth_standby_steady_lag_seconds) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: New writes in {{ $labels.dc }} take {{ $value | humanizeDuration }} to reach their standby.
+          description: Writers are being slowed for it. Look for a slow link, or for nodes that are short of CPU or disk at either end.
+
   - name: berth-machines
     rules:
       - alert: BerthWritesRefusedForSpace

@@ -14,11 +14,14 @@ import (
 )
 
 // standbyQueueBytes is one shard's part of the memory for Saves that wait for the standby. It shrinks as the shards grow in
-// number, so that a cut takes no more of a node's memory with 120 of them than with 12. A sender may take as much again for
-// its list of actors, and again for the states that it is reading from the store.
+// number, so that a cut takes no more of a node's memory with 120 of them than with 12. A sender takes at most five times this:
+// two for its steady stream's Saves and actors, and three for its backlog, with the states that it is reading from the store.
 func (n *node) standbyQueueBytes() int {
-	return min(max(int(n.memory.Standby)/3/n.mostShardsLed(), standby.LeastQueueBytes), 16<<20)
+	return min(max(int(n.memory.Standby)/5/n.mostShardsLed(), standby.LeastQueueBytes), 16<<20)
 }
+
+// leastBacklogMs is by how much the whole lag must exceed that of the steady stream to show a backlog. The two are dated differently.
+const leastBacklogMs = 1000
 
 // lagBounds are in seconds. They are closest below the one second within which a write should be copied.
 var lagBounds = [...]float64{.05, .1, .15, .2, .25, .3, .35, .4, .45, .5, .6, .7, .8, .9, 1, 1.25, 1.5, 2, 3, 5, 7.5, 10, 15, 20, 30, 45, 60, 90, 120, 300, 600}
@@ -47,7 +50,7 @@ func (h *lagHistogram) metric() prometheus.Metric {
 }
 
 func (s scraper) standby(p page) {
-	var lag, queued, seeding, unseeded, full float64
+	var lag, steadyLag, backlog, stuckLag, queued, seeding, unseeded, full float64
 	sending := make([]float64, quorum.MaxDatacenters)
 	for _, l := range s.leaders {
 		stats := l.stats.Load()
@@ -56,13 +59,20 @@ func (s scraper) standby(p page) {
 		}
 		r := stats.StandbyAt(clock.Now())
 		lag, queued, full = max(lag, float64(r.LagMs)/1000), queued+float64(r.Queued), full+one(r.NoRoom)
+		steadyLag, backlog = max(steadyLag, float64(r.SteadyLagMs)/1000), backlog+float64(r.BacklogActors)
+		if !r.BacklogShrinks && !r.Seeding && r.LagMs >= r.SteadyLagMs+leastBacklogMs {
+			stuckLag = max(stuckLag, float64(r.LagMs)/1000)
+		}
 		seeding, unseeded = seeding+one(r.Seeding), unseeded+float64(r.KeysToSeed-r.KeysSeeded)
 		for dc := range sending {
 			sending[dc] += one(r.Datacenters&(1<<dc) != 0)
 		}
 	}
 	p.metric("berth_standby_lag_seconds", "The age of the oldest write that a standby may lack, in the shards that this node leads.")(lag)
-	p.metric("berth_standby_queued_actors", "Actors of those shards that are known to be ahead of their copies.")(queued)
+	p.metric("berth_standby_steady_lag_seconds", "The same for only the actors that are in no backlog.")(steadyLag)
+	p.metric("berth_standby_stuck_lag_seconds", "The same for only the shards that have a backlog which is not shrinking, or 0.")(stuckLag)
+	p.metric("berth_standby_backlog_actors", "Actors of those shards that are known to be in a backlog.")(backlog)
+	p.metric("berth_standby_queued_actors", "Actors of those shards that are being sent, or are next.")(queued)
 	p.metric("berth_standby_seeding_shards", "Those shards whose standby has yet to get all of their state once.")(seeding)
 	p.metric("berth_standby_unseeded_keys", "Keys that their seeding has yet to look at.")(unseeded)
 	p.metric("berth_standby_refused_shards", "Those shards whose standby refuses copies for lack of disk space.")(full)

@@ -27,21 +27,3 @@ func TestOneHostsListsDoNotFillALinkBeforeAnUpgradeIsFinished(t *testing.T) {
 		t.Errorf("a node that leads every shard sends a peer %d MiB in a second", all.bytes>>20)
 	}
 }
-
-// A small window stands in for the starved home's slow acknowledgements.
-func TestTheCopyOfSlowedWritersIsAtMostFiveSecondsBehind(t *testing.T) {
-	knownbug.Expect(t, "overload-starves-the-copy", "the lag reached")
-	s := newFloodStage(t)
-	if s.keepWriting(s.savers[:8], 30*time.Second); s.longestLag > 5*time.Second {
-		t.Fatalf("the lag reached %v", s.longestLag)
-	}
-}
-
-// The writers save 8 MB before the sender's first tick, and its window carries 300 KB a second.
-func TestABurstLeavesTheCopyAtMostTenSecondsBehind(t *testing.T) {
-	knownbug.Expect(t, "overload-starves-the-copy", "the lag reached")
-	s := newFloodStage(t)
-	if s.keepWriting(s.savers[:200], 12*time.Second); s.longestLag > 10*time.Second {
-		t.Fatalf("the lag reached %v", s.longestLag)
-	}
-}

@@ -428,6 +428,7 @@ func (s *senderStage) wantAwaitedWithin(limit time.Duration, home wire.DC, key s
 
 // newRefusedActor returns one with so many entries of 64 KiB, for which no datacenter has had room. It is marked, as for a destroy.
 func (s *senderStage) newRefusedActor(entries int, growRoom int64) *saver {
+	s.leaders[0].t.StandbyQueueBytes = 1 << 20 // its Saves do not fit, so it goes in pages
 	w := s.newSaver("a")
 	for _, l := range s.leaders[1:] {
 		space := &wire.Space{Node: "n", Reserve: 400 << 20, GrowRoom: growRoom, WriteRoom: growRoom + 200<<20}

@@ -23,8 +23,7 @@ func (s *senderStage) newSavers(n int) (savers []*saver) {
 	return savers
 }
 
-// Each first Save is copied from the store, of which the usual share of time reads 2,000 a second.
-func TestOverdueSavesGetMoreOfTheLeadersTime(t *testing.T) {
+func TestABurstOfFirstSavesIsSoonCopied(t *testing.T) {
 	s := newSenderStage(t)
 	savers := s.newSavers(6000)
 	s.writeAtOnce(savers)
@@ -113,9 +112,11 @@ func TestSavesThatALostStandbyMissedDoNotHurryTheNextOnesSeeding(t *testing.T) {
 	for s.records(2, lead.Copies) == 0 {
 		s.run(10 * tick)
 	}
-	if s.run(500 * time.Millisecond); s.records(2, lead.Copies) > 1200 {
-		t.Errorf("%d were copied in half a second, which takes more than the usual share of time", s.records(2, lead.Copies))
-	}
 	s.run(2 * time.Second)
+	for _, m := range s.sent {
+		if m.GetBacklogDebt() > 0 {
+			t.Fatalf("the seeding had a debt of %v, and so more than the least share of time", m.GetBacklogDebt())
+		}
+	}
 	s.wantCopied(2, savers...)
 }

@@ -108,14 +108,30 @@ func TestWritersThatHeedNoPauseAreSlowedAndNobodyIsRefused(t *testing.T) {
 	}
 }
 
+// A small window stands in for the slow acknowledgements of a home that is short of CPU.
+func TestTheCopyOfSlowedWritersIsAtMostASecondBehind(t *testing.T) {
+	s := newFloodStage(t)
+	if s.keepWriting(s.savers[:8], 30*time.Second); s.longestLag > time.Second {
+		t.Fatalf("the lag reached %v", s.longestLag)
+	}
+}
+
+// The writers offer 8 MB before the sender's first tick, and its window carries 300 KB a second.
+func TestABurstLeavesTheCopyAtMostASecondBehind(t *testing.T) {
+	s := newFloodStage(t)
+	if s.keepWriting(s.savers[:200], 12*time.Second); s.longestLag > time.Second {
+		t.Fatalf("the lag reached %v", s.longestLag)
+	}
+}
+
 func TestACutLetsGoOfTheSavesThatWaitForTheCopy(t *testing.T) {
 	s := newFloodStage(t)
 	s.keepWriting(s.savers[:200], 6*time.Second)
-	if !s.leaders[0].sender.Delays("default") {
+	if !s.leaders[0].sender.Delays(&wire.Save{Key: s.savers[0].state.Key}) {
 		t.Fatal("no Save waits")
 	}
 	s.loses = isDeltas
-	if s.run(1300 * time.Millisecond); s.leaders[0].sender.Delays("default") {
+	if s.run(1300 * time.Millisecond); s.leaders[0].sender.Delays(&wire.Save{Key: s.savers[0].state.Key}) {
 		t.Fatal("Saves still wait")
 	}
 	for _, w := range s.savers[:200] {

@@ -113,6 +113,8 @@ func (s *stage) hostNamed(t *testing.T, want string) *host {
 
 // transcript writes down what happens on a stage.
 type transcript struct {
+	off bool // its cost grows as the square of the actors
+
 	lines        []line
 	ids          []string
 	outcomeQuery bool                                   // the last question was one
@@ -125,6 +127,9 @@ type line struct {
 }
 
 func (t *transcript) note(now time.Duration, dc wire.DC, event string) {
+	if t.off {
+		return
+	}
 	if event == "a host named no Save" { // the stage's hosts only number theirs
 		return
 	}
@@ -132,6 +137,9 @@ func (t *transcript) note(now time.Duration, dc wire.DC, event string) {
 }
 
 func (t *transcript) frame(now time.Duration, f wire.Frame, lost bool) {
+	if t.off {
+		return
+	}
 	l := line{now, name(f.From), name(f.To), t.describe(f)}
 	if l.text == "" {
 		return

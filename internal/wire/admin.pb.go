@@ -1401,6 +1401,12 @@ type StandbyReport struct {
 	Seeding    bool   `protobuf:"varint,6,opt,name=seeding,proto3" json:"seeding,omitempty"`
 	KeysSeeded uint64 `protobuf:"varint,7,opt,name=keys_seeded,json=keysSeeded,proto3" json:"keys_seeded,omitempty"`
 	KeysToSeed uint64 `protobuf:"varint,8,opt,name=keys_to_seed,json=keysToSeed,proto3" json:"keys_to_seed,omitempty"`
+	// Like lag_ms, but only for the actors whose copies are current. Any greater lag is that of a backlog.
+	SteadyLagMs uint64 `protobuf:"varint,9,opt,name=steady_lag_ms,json=steadyLagMs,proto3" json:"steady_lag_ms,omitempty"`
+	// The actors that are known to be in the backlog. A scan may find more.
+	BacklogActors uint32 `protobuf:"varint,10,opt,name=backlog_actors,json=backlogActors,proto3" json:"backlog_actors,omitempty"`
+	// The backlog has been getting smaller. Release 0.3.0 never says so.
+	BacklogShrinks bool `protobuf:"varint,11,opt,name=backlog_shrinks,json=backlogShrinks,proto3" json:"backlog_shrinks,omitempty"`
 	// A bit for each standby, since namespaces with a list of datacenters may have others than that one.
 	Datacenters uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	// A bit for each datacenter that was known to be lost when the lag was taken, and whose orphans it therefore counts.
@@ -1493,6 +1499,27 @@ func (x *StandbyReport) GetKeysToSeed() uint64 {
 		return x.KeysToSeed
 	}
 	return 0
+}
+
+func (x *StandbyReport) GetSteadyLagMs() uint64 {
+	if x != nil {
+		return x.SteadyLagMs
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetBacklogActors() uint32 {
+	if x != nil {
+		return x.BacklogActors
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetBacklogShrinks() bool {
+	if x != nil {
+		return x.BacklogShrinks
+	}
+	return false
 }
 
 func (x *StandbyReport) GetDatacenters() uint32 {
@@ -2258,7 +2285,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x0eSetAsideReport\x12\x16\n" +
 	"\x06copies\x18\x01 \x01(\x04R\x06copies\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\bcounting\x18\x03 \x01(\bR\bcounting\"\xa2\x02\n" +
+	"\bcounting\x18\x03 \x01(\bR\bcounting\"\x96\x03\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -2271,7 +2298,11 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\vkeys_seeded\x18\a \x01(\x04R\n" +
 	"keysSeeded\x12 \n" +
 	"\fkeys_to_seed\x18\b \x01(\x04R\n" +
-	"keysToSeed\x12 \n" +
+	"keysToSeed\x12\"\n" +
+	"\rsteady_lag_ms\x18\t \x01(\x04R\vsteadyLagMs\x12%\n" +
+	"\x0ebacklog_actors\x18\n" +
+	" \x01(\rR\rbacklogActors\x12'\n" +
+	"\x0fbacklog_shrinks\x18\v \x01(\bR\x0ebacklogShrinks\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\rR\x04lost\"\xc9\x02\n" +
 	"\n" +

@@ -502,6 +502,9 @@ func (m *StandbyReport) CloneVT() *StandbyReport {
 	r.Seeding = m.Seeding
 	r.KeysSeeded = m.KeysSeeded
 	r.KeysToSeed = m.KeysToSeed
+	r.SteadyLagMs = m.SteadyLagMs
+	r.BacklogActors = m.BacklogActors
+	r.BacklogShrinks = m.BacklogShrinks
 	r.Datacenters = m.Datacenters
 	r.Lost = m.Lost
 	if len(m.unknownFields) > 0 {
@@ -2111,6 +2114,26 @@ func (m *StandbyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.BacklogShrinks {
+		i--
+		if m.BacklogShrinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.BacklogActors != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogActors))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.SteadyLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyLagMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.KeysToSeed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysToSeed))
 		i--
@@ -3309,6 +3332,15 @@ func (m *StandbyReport) SizeVT() (n int) {
 	}
 	if m.KeysToSeed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeysToSeed))
+	}
+	if m.SteadyLagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteadyLagMs))
+	}
+	if m.BacklogActors != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogActors))
+	}
+	if m.BacklogShrinks {
+		n += 2
 	}
 	if m.Lost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lost))
@@ -7213,6 +7245,64 @@ func (m *StandbyReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyLagMs", wireType)
+			}
+			m.SteadyLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyLagMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogActors", wireType)
+			}
+			m.BacklogActors = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogActors |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogShrinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BacklogShrinks = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)

@@ -107,6 +107,8 @@ type Deltas struct {
 	FirstLife uint32 `protobuf:"varint,7,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// A caller waits for the answer.
 	Awaited bool `protobuf:"varint,8,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Set if its deltas are of the home's backlog, and so background work: from 0 if that can wait to 1 if it is overdue.
+	BacklogDebt *float32 `protobuf:"fixed32,9,opt,name=backlog_debt,json=backlogDebt,proto3,oneof" json:"backlog_debt,omitempty"`
 	// Callers wait for all of its deltas that write, the holder has said that it has no room, and no other datacenter takes them.
 	LastResort bool `protobuf:"varint,57,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// The datacenters of all its namespaces, as in Namespace. No other may relay it.
@@ -199,6 +201,13 @@ func (x *Deltas) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
+}
+
+func (x *Deltas) GetBacklogDebt() float32 {
+	if x != nil && x.BacklogDebt != nil {
+		return *x.BacklogDebt
+	}
+	return 0
 }
 
 func (x *Deltas) GetLastResort() bool {
@@ -518,7 +527,9 @@ type DeltasAck struct {
 	// The holder is short of disk space, whether or not this frame needed any.
 	NoRoom bool `protobuf:"varint,3,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// As in the frame that it answers.
-	Awaited       bool   `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// For a frame of a backlog: how long it will be until the holder's budget for background work allows more.
+	RestUs        uint32 `protobuf:"varint,5,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
 	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -580,6 +591,13 @@ func (x *DeltasAck) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
+}
+
+func (x *DeltasAck) GetRestUs() uint32 {
+	if x != nil {
+		return x.RestUs
+	}
+	return 0
 }
 
 func (x *DeltasAck) GetDatacenters() uint32 {
@@ -2188,7 +2206,7 @@ var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xeb\x02\n" +
+	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xa4\x03\n" +
 	"\x06Deltas\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12%\n" +
@@ -2200,10 +2218,12 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"watermarks\x12\x1d\n" +
 	"\n" +
 	"first_life\x18\a \x01(\rR\tfirstLife\x12\x18\n" +
-	"\aawaited\x18\b \x01(\bR\aawaited\x12\x1f\n" +
+	"\aawaited\x18\b \x01(\bR\aawaited\x12&\n" +
+	"\fbacklog_debt\x18\t \x01(\x02H\x00R\vbacklogDebt\x88\x01\x01\x12\x1f\n" +
 	"\vlast_resort\x189 \x01(\bR\n" +
 	"lastResort\x12 \n" +
-	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"H\n" +
+	"\vdatacenters\x18\x1e \x01(\rR\vdatacentersB\x0f\n" +
+	"\r_backlog_debt\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x86\x04\n" +
@@ -2230,12 +2250,13 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"stateBytes\x12)\n" +
 	"\x04note\x18\x03 \x01(\v2\x15.berth.v1.RestorationR\x04note\x12,\n" +
 	"\awritten\x18\x04 \x01(\v2\x12.berth.v1.RevisionR\awritten\x12#\n" +
-	"\routlasted_off\x18\x05 \x01(\bR\foutlastedOff\"\xa8\x01\n" +
+	"\routlasted_off\x18\x05 \x01(\bR\foutlastedOff\"\xc1\x01\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
 	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12\x17\n" +
 	"\ano_room\x18\x03 \x01(\bR\x06noRoom\x12\x18\n" +
-	"\aawaited\x18\x04 \x01(\bR\aawaited\x12 \n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\x12\x17\n" +
+	"\arest_us\x18\x05 \x01(\rR\x06restUs\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\xec\x01\n" +
 	"\fDeltaRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x125\n" +
@@ -2496,6 +2517,7 @@ func file_berth_v1_standby_proto_init() {
 	file_berth_v1_binding_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_record_proto_init()
+	file_berth_v1_standby_proto_msgTypes[0].OneofWrappers = []any{}
 	file_berth_v1_standby_proto_msgTypes[11].OneofWrappers = []any{}
 	file_berth_v1_standby_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}

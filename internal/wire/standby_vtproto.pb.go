@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -52,6 +53,10 @@ func (m *Deltas) CloneVT() *Deltas {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Watermarks = tmpContainer
+	}
+	if rhs := m.BacklogDebt; rhs != nil {
+		tmpVal := *rhs
+		r.BacklogDebt = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -153,6 +158,7 @@ func (m *DeltasAck) CloneVT() *DeltasAck {
 	r.Beat = m.Beat
 	r.NoRoom = m.NoRoom
 	r.Awaited = m.Awaited
+	r.RestUs = m.RestUs
 	r.Datacenters = m.Datacenters
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]*DeltaRefusal, len(rhs))
@@ -737,6 +743,12 @@ func (m *Deltas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.BacklogDebt != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.BacklogDebt))))
+		i--
+		dAtA[i] = 0x4d
+	}
 	if m.Awaited {
 		i--
 		if m.Awaited {
@@ -1120,6 +1132,11 @@ func (m *DeltasAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.RestUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Awaited {
 		i--
@@ -2656,6 +2673,9 @@ func (m *Deltas) SizeVT() (n int) {
 	if m.Awaited {
 		n += 2
 	}
+	if m.BacklogDebt != nil {
+		n += 5
+	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
@@ -2795,6 +2815,9 @@ func (m *DeltasAck) SizeVT() (n int) {
 	}
 	if m.Awaited {
 		n += 2
+	}
+	if m.RestUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestUs))
 	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
@@ -3614,6 +3637,18 @@ func (m *Deltas) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogDebt", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.BacklogDebt = &v2
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
@@ -4540,6 +4575,25 @@ func (m *DeltasAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestUs", wireType)
+			}
+			m.RestUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)

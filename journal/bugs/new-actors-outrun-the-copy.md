@@ -20,4 +20,4 @@ While a copy is behind, as after a cut, calls share the leader's thread with up 
 
 ## The test
 
-`TestOverdueSavesGetMoreOfTheLeadersTime`, in `internal/shard`, which fails without the fix.
+`TestABurstOfFirstSavesIsSoonCopied`, in `internal/shard`. [A later design](../two-streams.md) does send a first Save from memory, if the home woke the actor with no state.

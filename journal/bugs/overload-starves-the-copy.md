@@ -54,9 +54,12 @@ Each of these was built, and **all were taken out.**
 
 So the 0.75 s are what tells load from a cut. **Left to try:** begin sooner, but only delay Saves until then, and refuse no call.
 
-**Still open.** What is written before the slowing begins still has to be sent. 200 writers saved 8 MB before the sender's first tick, which a window of 32 KiB takes 30 s to carry. None of the changes helped there.
+**What stayed open.** What is written before the slowing begins still has to be sent. 200 writers saved 8 MB before the sender's first tick, which a window of 32 KiB takes 30 s to carry. None of the changes helped there.
 Only a wait as soon as the queue is full would, and that would stop `local` writes at the start of every cut.
 
 The first case needs eight cores. On five, its lag stayed under 2 s in one run, and the oldest lost write was 0.1 s old. So nothing shows that its 7.4 s had this cause.
 
-**Expected to fail:** `TestTheCopyOfSlowedWritersIsAtMostFiveSecondsBehind` and `TestABurstLeavesTheCopyAtMostTenSecondsBehind`.
+## The fix
+
+[Two streams](../two-streams.md) replaced all of the above. A Save now waits as soon as the queue is full, which can delay `local` writes for up to 0.9 s at the start of a cut, and refuses none.
+In the two tests the lag fell from 8.8 s and 30 s to under a second: `TestTheCopyOfSlowedWritersIsAtMostASecondBehind` and `TestABurstLeavesTheCopyAtMostASecondBehind`, in `internal/shard`.

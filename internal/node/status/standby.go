@@ -20,12 +20,16 @@ type Standby struct {
 	// Datacenters is usually one, but each shard chooses for itself, and for each list of datacenters. It is empty if none has been in reach.
 	Datacenters []string `json:"datacenters"`
 	LagSeconds  float64  `json:"lag_seconds"`
+	// SteadyLagSeconds is the lag of the actors that are in no backlog. BacklogActors are those that are known to be in one.
+	SteadyLagSeconds float64 `json:"steady_lag_seconds"`
+	BacklogActors    int     `json:"backlog_actors"`
 	// UnknownShards have no leader that gives a figure. They may be any time behind, and LagSeconds is then at least unknownLag.
 	UnknownShards int `json:"unknown_shards"`
 	// SeededPercent is set while some namespace has yet to be copied in full.
 	SeededPercent *int `json:"seeded_percent,omitempty"`
 
 	noRoom bool
+	stuck  bool // some shard is far behind, and does not say that its backlog is shrinking
 }
 
 // standby sums up the shards of a datacenter. It returns nil if none of them copies anything.
@@ -57,6 +61,8 @@ func (a *assembly) standby(dc wire.DC) *Standby {
 				s.Datacenters = append(s.Datacenters, a.cluster.Names(wire.Within(r.Datacenters))...)
 			}
 			s.LagSeconds, s.noRoom = max(s.LagSeconds, float64(r.LagMs)/1000), s.noRoom || r.NoRoom
+			s.SteadyLagSeconds, s.BacklogActors = max(s.SteadyLagSeconds, float64(r.SteadyLagMs)/1000), s.BacklogActors+int(r.BacklogActors)
+			s.stuck = s.stuck || r.LagMs >= uint64(worryingLag.Milliseconds()) && !r.BacklogShrinks
 			if lost&^r.Lost != 0 { // its figure is from before it heard, and it may have the only copies
 				s.LagSeconds = max(s.LagSeconds, unknownLag.Seconds())
 			}
@@ -96,7 +102,10 @@ func (a *assembly) diagnoseStandby(dc wire.DC) {
 		a.report(Warning, d.Name, fmt.Sprintf("%s is copying its actors' state to %s, and is %d%% done. Until then some of it may have no second copy.", d.Name, to, *s.SeededPercent),
 			"This ends by itself. If it stands still, look for actors whose recovery waits for a datacenter.")
 	default:
-		a.report(Warning, d.Name, fmt.Sprintf("The copies of %s's actors in %s are %v behind. If %s is destroyed now, its writes of that time may be lost.", d.Name, to, lag, d.Name),
-			"After a cut or an election this passes by itself. If it grows, the link or the standby's disks are too slow for the writes.")
+		advice := fmt.Sprintf("The backlog is shrinking, and has at least %d actors left. The others are %.1f s behind.", s.BacklogActors, s.SteadyLagSeconds)
+		if s.stuck {
+			advice = "The backlog is not shrinking. Look for actors whose recovery waits, a slow link, or nodes that are short of CPU or disk at either end. Fewer writes will help."
+		}
+		a.report(Warning, d.Name, fmt.Sprintf("The copies of %s's actors in %s are up to %v behind. If %s is destroyed now, its writes of that time may be lost.", d.Name, to, lag, d.Name), advice)
 	}
 }

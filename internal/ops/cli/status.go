@@ -108,6 +108,9 @@ func standbyOf(s *status.Standby) string {
 	if s.UnknownShards > 0 {
 		return where + ", lag unknown"
 	}
+	if s.BacklogActors > 0 && s.LagSeconds >= s.SteadyLagSeconds+1 {
+		return fmt.Sprintf("%s, %.1f s behind for a backlog of %d actors, %.1f s for the rest", where, s.LagSeconds, s.BacklogActors, s.SteadyLagSeconds)
+	}
 	return fmt.Sprintf("%s, %.1f s behind", where, s.LagSeconds)
 }
 

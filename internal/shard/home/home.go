@@ -99,6 +99,7 @@ type actor struct {
 	refused    bool   // one could not be taken, so the generation is being ended
 	dropped    bool   // its latest found no room, and will be repeated
 	delayed    bool   // its latest waits for the copy to catch up
+	wokeBlank  bool   // it had never run, and had no state
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
 	beforeSaves states.Known // the number of its state, while saved is 0

@@ -127,6 +127,7 @@ func (h *Home) sendLoads() {
 
 // sendFirstPage sends the state of an actor that has just been started, once its generation is durable.
 func (h *Home) sendFirstPage(a *actor, gateway wire.Addr, blank bool) {
+	a.wokeBlank = blank
 	if a.placedEarly {
 		h.t.Note(event.WokeWithoutCommit)
 	}

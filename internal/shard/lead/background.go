@@ -75,6 +75,9 @@ func (t *Term) Charge(j *Job, work func()) {
 	j.readyAt = max(t.Now+1, t.Budget.Charge(t.Now, &j.account, cost+time.Duration(bytes)*byteCost, j.Debt))
 }
 
+// Rest returns for how long a job's work so far keeps it from doing more.
+func (t *Term) Rest(j *Job) time.Duration { return max(0, j.readyAt-t.Now) }
+
 // jobBytes is what a job has written in one batch, or up to it.
 type jobBytes struct {
 	job   *Job

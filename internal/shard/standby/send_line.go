@@ -4,38 +4,58 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/wire"
 )
 
-// While a namespace is in debt (send_slow.go), its Saves wait in a line before they are written. An actor has one Save in flight
-// and releases nothing without it, so that slows every writer on any host, as a slow disk would.
+// A home can answer writes faster than they are copied, and all that the copy lacks would be lost with the home. So a Save waits
+// in a line, before it is written, while the steady stream has no room for it. An actor has one Save in flight and releases nothing
+// without it, so that slows every writer on any host, as a slow disk would. The line empties once the stream stalls.
 //
-// New callers may come faster than any line moves, and would time out in doubt. So hosts refuse them while it is too long.
+// A Save for the backlog adds no work if its state is small, since that can be sent whole. Those of large states could keep a backlog
+// from ever ending. So if their actors are well behind, they wait in a line of their own while they come at over half of the rate
+// at which it is sent. None waits there for longer than stallAfter, and nobody is refused for that line.
+//
+// New callers may come faster than the steady stream's line moves, and would time out in doubt. So hosts refuse them while it is too long.
 const (
-	// longestLine is in seconds of copying. Even at highestPrice, a Save at its end is written before a call's usual deadline.
-	longestLine = 1
+	// A line must have stood for this long before anyone is refused. That is longer than any which a cut can cause.
+	refuseAfter = time.Second
+	// A pause of the hosts ends this long after the last acknowledgement.
+	pauseFor = 2 * sendEvery
 	// A host sends no more Saves of minBulk or more while bulkWindow of them is unanswered.
 	minBulk, bulkWindow = 32 << 10, 512 << 10
-	// The line empties between a host's windows, however many are to come. So a pause for those lasts this much longer.
-	bulkLingers = 100 * time.Millisecond
+	// The line empties between a host's windows, however many are to come. So it counts as standing for this much longer.
+	lineLingers = 100 * time.Millisecond
+
+	// An actor is well behind after this long. Its Saves may outrun the backlog by the size of the queue, or else by leastGrowth.
+	wellBehind, leastGrowth = 2 * targetLag, 1 << 20
 
 	lineEvery    = 10 * time.Millisecond
 	savesPerStep = 512
 )
 
-// line is one namespace's Saves that wait, oldest first. The home bounds their memory.
+// lineName says whose Saves a line has, and for which stream.
+type lineName struct {
+	namespace string
+	backlog   bool
+}
+
+// line is Saves that wait, oldest first. The home bounds their memory.
 type line struct {
 	waiting []waitingSave
 	total   amount
 	bulk    int // the bytes of those of minBulk or more
 	timer   timer.Timer
+
+	since      time.Duration // it has stood from then on
+	emptiedAt  time.Duration
+	bulkyUntil time.Duration // it had a host's full window of bulky Saves, and any number more may wait on that host
 }
 
 type waitingSave struct {
 	bytes int
+	since time.Duration
 	write func()
 }
-
-func (l *line) tooLong(w *slowing) bool { return l.total.exceeds(w.copied.times(longestLine)) }
 
 func bulkOf(bytes int) int {
 	if bytes < minBulk {
@@ -44,59 +64,92 @@ func bulkOf(bytes int) int {
 	return bytes
 }
 
-// slowed returns a namespace's slowing, and for how long that lasts if nothing more is acknowledged. It returns nil if there is none.
-func (g *Senders) slowed(name string) (*slowing, time.Duration) {
+// lineFor returns the line in which a Save would wait, and reports false if it waits for neither stream.
+func (g *Senders) lineFor(m *wire.Save, bytes int) (_ lineName, waits bool) {
+	name := wire.NamespaceOf(m.Key)
 	s := g.ofNamespace(name)
-	if ns := s.copied[name]; ns != nil && ns.slowing.on && s.main.advancing() > 0 {
-		return &ns.slowing, s.main.advancing()
+	ns := s.copied[name]
+	if ns == nil {
+		return lineName{}, false
 	}
-	return nil, 0
+	if a := s.main.actors[m.Key]; a != nil && a.behind || ns.stale.has(m.Key) {
+		return lineName{name, true}, s.main.growsBacklog(a, m.StateBytes)
+	}
+	return lineName{name, false}, bytes <= s.queueBytes() // no wait would make room for a larger one
 }
 
-func (g *Senders) mustWait(name string) bool {
-	w, _ := g.slowed(name)
-	// A Save that found no place would cost another scan, and one that found no room would have its whole state sent.
-	if s := g.ofNamespace(name); w == nil || !w.inDebt() && s.hasPlace() && !s.main.crowded() {
+// growsBacklog reports whether the Save of an actor in the backlog counts towards its growth. The actor is nil if it is stale.
+// Once one has been well behind it counts until it leaves, or its writers would run free each time that it had nearly caught up.
+func (o *outbound) growsBacklog(a *queued, stateBytes int64) bool {
+	if a != nil && !a.caughtUp() && o.s.t.Now-a.oldest.at >= wellBehind {
+		a.wasWellBehind = true
+	}
+	return stateBytes > int64(o.pageBytes()) && (a == nil || a.wasWellBehind)
+}
+
+// mustWait reports whether a line's next Save must wait, given its size.
+func (g *Senders) mustWait(name lineName, bytes int) bool {
+	s := g.ofNamespace(name.namespace)
+	ns, o := s.copied[name.namespace], s.main
+	switch {
+	case ns == nil:
+		return false
+	case name.backlog:
+		return o.backlog.growth > max(s.queueBytes(), leastGrowth) && g.t.Now-o.backlog.advancedAt < stallAfter && o.flowing()
+	case !o.lacksRoom(ns, bytes) || !o.flowing():
 		return false
 	}
-	w.waitedAt = g.t.Now
+	o.sendFresh()
 	return true
 }
 
-// Delays reports whether a namespace's next Save must go through Delay.
-func (g *Senders) Delays(name string) bool { return g.lines[name] != nil || g.mustWait(name) }
+// Delays reports whether a Save must go through Delay.
+func (g *Senders) Delays(m *wire.Save) bool {
+	bytes := weigh(m.Entries)
+	if s := g.of(m.Key); len(g.lines) == 0 && s.main.backlog.growth == 0 && !s.main.crowded() && bytes < s.queueBytes()/2 {
+		return false // the usual case needs no look at the actor
+	}
+	name, waits := g.lineFor(m, bytes)
+	l := g.lines[name]
+	return waits && (l != nil && len(l.waiting) > 0 || g.mustWait(name, bytes))
+}
 
-// Delay calls write, in a later event, once a Save of so many bytes has its turn.
-func (g *Senders) Delay(name string, bytes int, write func()) {
+// Delay calls write, in a later event, once a Save has its turn.
+func (g *Senders) Delay(m *wire.Save, write func()) {
+	bytes := weigh(m.Entries)
+	name, _ := g.lineFor(m, bytes)
 	l := g.lines[name]
 	if l == nil {
-		l = new(line)
+		l = &line{since: g.t.Now}
 		l.timer.Fire = func() { g.advanceLine(name, l) }
 		g.lines[name] = l
 		g.t.Timers.Set(&l.timer, g.t.Now+lineEvery)
 	}
-	l.waiting, l.total = append(l.waiting, waitingSave{bytes, write}), l.total.plus(oneSave(bytes))
-	l.bulk += bulkOf(bytes)
-}
-
-// noteBulk takes a full window of bulky Saves for a long line, since any number more may wait on their host.
-func (g *Senders) noteBulk(name string) {
-	if w, _ := g.slowed(name); w != nil {
-		w.bulkyUntil = g.t.Now + bulkLingers
+	l.waiting = append(l.waiting, waitingSave{bytes, g.t.Now, write})
+	l.total.add(1, bytes)
+	if l.bulk += bulkOf(bytes); l.bulk >= bulkWindow {
+		l.bulkyUntil = g.t.Now + lineLingers
 	}
 }
 
-func (g *Senders) advanceLine(name string, l *line) {
+func (g *Senders) advanceLine(name lineName, l *line) {
 	if l.bulk >= bulkWindow {
-		g.noteBulk(name)
+		l.bulkyUntil = g.t.Now + lineLingers
 	}
-	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested() && !g.mustWait(name); n++ {
+	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested(); n++ {
 		next := l.waiting[0]
-		l.waiting[0], l.waiting, l.total = waitingSave{}, l.waiting[1:], l.total.minus(oneSave(next.bytes))
+		if overdue := name.backlog && g.t.Now-next.since >= stallAfter; !overdue && g.mustWait(name, next.bytes) {
+			break
+		}
+		l.waiting[0], l.waiting, l.emptiedAt = waitingSave{}, l.waiting[1:], g.t.Now
+		l.total.add(-1, -next.bytes)
 		l.bulk -= bulkOf(next.bytes)
 		next.write()
 	}
-	if len(l.waiting) == 0 {
+	if !g.ofNamespace(name.namespace).main.flowing() {
+		l.since = g.t.Now
+	}
+	if len(l.waiting) == 0 && g.t.Now >= l.emptiedAt+lineLingers {
 		delete(g.lines, name)
 	} else {
 		g.t.Timers.Set(&l.timer, g.t.Now+lineEvery)
@@ -104,10 +157,18 @@ func (g *Senders) advanceLine(name string, l *line) {
 }
 
 // WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
-func (g *Senders) WritePause(name string) (pause time.Duration, slowed bool) {
-	w, lasts := g.slowed(name)
-	if l := g.lines[name]; w != nil && (l != nil && l.tooLong(w) || g.t.Now < w.bulkyUntil) {
-		pause = lasts
+func (g *Senders) WritePause(namespace string) (pause time.Duration, slowed bool) {
+	if len(g.lines) == 0 {
+		return 0, false
 	}
-	return pause, w != nil
+	l, k, now := g.lines[lineName{namespace: namespace}], &g.ofNamespace(namespace).main.steady, g.t.Now
+	if l == nil {
+		return 0, false
+	}
+	// Only an acknowledgement shows that the line has stood because of load, and not because of a cut.
+	stood := k.advancedAt-max(l.since, k.lostAt) >= refuseAfter
+	if stood && (l.total.exceeds(k.copied) || now < l.bulkyUntil) {
+		pause = max(0, k.advancedAt+pauseFor-now)
+	}
+	return pause, true
 }

@@ -112,7 +112,7 @@ func (c *changes) fill(o *outbound, u *upload) bool {
 	}
 	c.keys, c.bytes = slices.Sorted(maps.Keys(c.gathered)), 0
 	clear(c.gathered)
-	o.s.credit -= cursorCost + scanCost*time.Duration(len(c.keys))
+	o.s.effort -= cursorEffort + scanEffort*len(c.keys)
 	u.read = len(c.keys) == 0
 	u.cursor.Seek([]byte(wire.RestorationKey))
 	open := u.cursor.Each(func(key, value []byte) bool {
@@ -126,7 +126,7 @@ func (c *changes) fill(o *outbound, u *upload) bool {
 // gather reads a page of lists. It reports false if they do not lead to the cursor's number.
 func (c *changes) gather(s *sender, u *upload) bool {
 	room := min(s.main.pageBytes(), maxGathered/16) // a short key takes several times as much in memory
-	s.credit -= cursorCost
+	s.effort -= cursorEffort
 	s.t.Scan(lead.KeyLists, listPrefix(c.period, u.actor.binding.Id), c.reached.Encode(), func(from, value []byte) bool {
 		if states.ParseNumber(from) != c.reached {
 			return false
@@ -137,7 +137,7 @@ func (c *changes) gather(s *sender, u *upload) bool {
 			if key := rest[n : n+int(length)]; !c.gathered[string(key)] {
 				c.gathered[string(key)], c.bytes = true, c.bytes+len(key)+keyOverhead
 			}
-			rest, s.credit = rest[n+int(length):], s.credit-scanCost
+			rest, s.effort = rest[n+int(length):], s.effort-scanEffort
 		}
 		return room > 0 && c.reached != u.opened
 	})
@@ -150,7 +150,7 @@ func (c *changes) gather(s *sender, u *upload) bool {
 // readValues reads a page. Keys that follow each other, as those of a large write do, need only one seek.
 func (c *changes) readValues(o *outbound, u *upload) bool {
 	size := 0
-	wanted := func() bool { return len(c.keys) > 0 && size < o.pageBytes() && (size == 0 || o.s.credit > 0) }
+	wanted := func() bool { return len(c.keys) > 0 && size < o.pageBytes() && (size == 0 || o.s.effort > 0) }
 	take := func(value []byte, found bool) {
 		e := &wire.Entry{Key: []byte(c.keys[0])}
 		if e.Deleted = !found || o.leavesOut(u.actor, e.Key, value, &u.briefBytes); !e.Deleted {
@@ -159,7 +159,7 @@ func (c *changes) readValues(o *outbound, u *upload) bool {
 		u.omits = u.omits || found && e.Deleted
 		u.page, size, c.keys = append(u.page, e), size+len(e.Key)+len(e.Value)+entryOverhead, c.keys[1:]
 		c.sent += int64(len(e.Value))
-		o.s.credit -= scanCost + byteCost*time.Duration(len(value))
+		o.s.effort -= scanEffort + len(value)/bytesPerEffort
 	}
 	for wanted() {
 		if c.gap.has(c.keys[0]) {
@@ -168,7 +168,7 @@ func (c *changes) readValues(o *outbound, u *upload) bool {
 		}
 		crossed := gap{endless: true}
 		u.cursor.Seek([]byte(c.keys[0]))
-		o.s.credit -= readCost
+		o.s.effort -= readEffort
 		open := u.cursor.Each(func(key, value []byte) bool {
 			if string(key) != c.keys[0] {
 				crossed = gap{to: string(key)}

@@ -24,7 +24,7 @@ func (s *sender) saveSeeding(ns *namespace) {
 	if sc == nil || sc.since.beat != 0 || s.dir.MayRegainActors() { // those may have any key
 		return
 	}
-	until, complete := string(sc.from), s.now()
+	until, complete := string(sc.from), ns.stale.earliest(s.now())
 	if len(sc.found) > 0 {
 		until = sc.found[0]
 	}
@@ -45,7 +45,7 @@ func (s *sender) saveSeeding(ns *namespace) {
 	}
 	if until != "" && complete.beat != 0 {
 		w := s.watermark(ns, complete)
-		w.SeededUntil, w.SeededKeys = []byte(until), uint64(max(0, ns.seeded-int64(len(sc.found)+s.main.checking)))
+		w.SeededUntil, w.SeededKeys = []byte(until), uint64(max(0, ns.seeded-int64(len(sc.found)+s.main.backlog.checking)))
 		s.t.Put(lead.Watermarks, ns.seedingKey(), w)
 	}
 }

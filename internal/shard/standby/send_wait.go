@@ -65,7 +65,7 @@ func (s *sender) await(b *wire.Binding, done func(Copied, bool)) {
 }
 
 func (s *sender) confirm(b *wire.Binding, done func(Copied, bool)) {
-	if !s.waitable(b) || !s.main.open() || s.waits.open >= maxWaiters/2 || len(s.main.all) >= s.main.maxActors()*3/4 {
+	if !s.waitable(b) || !s.main.open() || s.waits.open >= maxWaiters/2 || !s.main.backlogHasPlace() {
 		done(Copied{}, false)
 		return
 	}
@@ -90,10 +90,11 @@ func (s *sender) alreadyCopied(b *wire.Binding, number states.SaveNumber) (Copie
 			return a.acked, true
 		}
 	}
-	if s.main.actors[b.Key] != nil || s.standbyFails() { // a silent standby may have been destroyed, with all that it had
+	ns := s.copied[wire.NamespaceOf(b.Key)]
+	if s.main.actors[b.Key] != nil || ns.stale.has(b.Key) || s.standbyFails() { // a silent standby may have been destroyed, with all that it had
 		return Copied{}, false
 	}
-	scanned := s.copied[wire.NamespaceOf(b.Key)].scanned() && !s.Withheld(b)
+	scanned := ns.scanned() && !s.Withheld(b)
 	if number == (states.SaveNumber{}) {
 		return Copied{}, scanned
 	}
@@ -121,7 +122,7 @@ func (o *outbound) attach(w *waiter) {
 	}
 	// A scan answers for any earlier change. Dating this by the watermark would hold that still for as long as any call waits.
 	a := o.check(w.binding, ns, s.now())
-	a.surplus = a.surplus || isNew && len(o.all) > o.maxActors()
+	a.surplus = a.surplus || isNew && (len(o.all) > o.maxActors() || a.behind && o.backlog.actors > o.backlogPlaces())
 	if o != s.main {
 		a.whole, a.keepUntil = a.whole || isNew, s.t.Now+detourLife
 	}

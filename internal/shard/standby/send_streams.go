@@ -1,0 +1,185 @@
+package standby
+
+import "time"
+
+// Each queued actor belongs to one of two streams, which have separate memory and separate windows.
+//
+// The steady stream has the actors whose copies are current but for their latest Saves. It is part of the cost of a write: it is sent
+// at once, and Saves wait if it is full (send_line.go). The backlog has every other actor, and is background work (send_backlog.go).
+// If the two shared a queue, a backlog would fill it, current actors' Saves would be dropped, and those actors would join the
+// backlog as fast as others left it.
+//
+// An actor leaves the steady stream as soon as anything but load holds it up: a standby that does not answer, a refusal, a move,
+// a recovery. So no fault elsewhere can make this home's writers wait for long. See journal/two-streams.md.
+const (
+	// stallAfter is how long the steady stream may go unacknowledged, and so the longest that a cut can delay a Save.
+	stallAfter = 900 * time.Millisecond
+	// targetLag is what the steady stream's limit aims at while writers outrun it.
+	targetLag = 3 * sendEvery
+	// The limit stays above this part of the memory. A long round trip is late at any rate of writes.
+	leastLimitPart = 16
+)
+
+// usage is the memory that one stream takes.
+type usage struct {
+	actors int
+	bytes  int // of their Saves
+}
+
+// steady is an outbound's steady stream.
+type steady struct {
+	usage
+	namespaces int // that have Saves in it
+
+	unansweredSince time.Duration // or 0 if the holder has acknowledged a state since the last delta was sent
+	advancedAt      time.Duration // when the holder last acknowledged some of its Saves
+	lostAt          time.Duration // when a frame was last found to be lost
+	lag             time.Duration // the age of its oldest Save, at the last tick
+
+	// limit is how many bytes it may have before writers wait, or 0 if only its memory limits it.
+	limit   int
+	copied  amount        // in about the last second
+	slowest time.Duration // the greatest age of a Save that was acknowledged since the last tick
+}
+
+// amount counts Saves and their bytes apart, since either may be what limits a copy.
+type amount struct{ saves, bytes int }
+
+func (a *amount) add(saves, bytes int) { a.saves, a.bytes = a.saves+saves, a.bytes+bytes }
+
+func (a amount) exceeds(b amount) bool { return a.saves > b.saves || a.bytes > b.bytes }
+
+// flowing reports whether the holder is taking the steady stream, so that a short wait would make room in it.
+func (o *outbound) flowing() bool {
+	since := o.steady.unansweredSince
+	return o.open() && !o.noRoom && (since == 0 || o.s.t.Now-since < stallAfter)
+}
+
+func (o *outbound) streamOf(a *queued) *usage {
+	if a.behind {
+		return &o.backlog.usage
+	}
+	return &o.steady.usage
+}
+
+// hold counts a change in the bytes of an actor's Saves.
+func (o *outbound) hold(a *queued, bytes int) {
+	a.bytes += bytes
+	o.streamOf(a).bytes += bytes
+	if ns := a.namespace; !a.behind && o == o.s.main && bytes != 0 {
+		if ns.steadyBytes == 0 {
+			o.steady.namespaces++
+		}
+		if ns.steadyBytes += bytes; ns.steadyBytes == 0 {
+			o.steady.namespaces--
+		}
+	}
+}
+
+func (o *outbound) setBehind(a *queued, behind bool) {
+	bytes := a.bytes
+	o.hold(a, -bytes)
+	o.streamOf(a).actors--
+	a.behind = behind
+	o.streamOf(a).actors++
+	o.hold(a, bytes)
+}
+
+// fallBehind moves an actor to the backlog, where it keeps its place in the queue and its Saves only if there is room.
+// A detour has no backlog, since it has only the actors for which someone waits.
+func (o *outbound) fallBehind(a *queued) {
+	if a.behind || a.removed() || o != o.s.main {
+		return
+	}
+	hasPlace := o.backlogHasPlace()
+	o.setBehind(a, true)
+	a.surplus = a.surplus || !hasPlace
+	switch {
+	case !hasPlace && len(a.waiters) == 0 && !a.expected:
+		o.evict(a)
+	case !o.keeps(a, 0):
+		o.dropSaves(a)
+	}
+}
+
+// rejoinSteady moves an actor that has just been acknowledged back to the steady stream, if it lacks only recent Saves.
+// A busy actor is never caught up, and so would never leave the backlog otherwise.
+func (o *outbound) rejoinSteady(a *queued) {
+	recent := len(a.saves) > 0 && a.start() == a.acked.number && o.s.t.Now-a.saves[0].written.at < targetLag
+	if a.behind && recent && !a.whole && a.upload == nil && o.flowing() && o.steadyHasPlace() && o.steady.bytes+a.bytes <= o.s.queueBytes() {
+		o.setBehind(a, false)
+		a.surplus, a.wasWellBehind = false, false
+		o.list(a)
+	}
+}
+
+func (o *outbound) steadyHasPlace() bool { return o.steady.actors < o.maxActors() }
+
+// keeps reports whether an actor's stream has room for so many more bytes of its Saves. Nothing makes the writers of a backlog
+// or a detour wait for room. So there one actor may take only half, or it could have all the others sent whole.
+func (o *outbound) keeps(a *queued, bytes int) bool {
+	room := o.s.queueBytes()
+	if a.behind && o.backlog.bytes+o.backlog.stale.packed+bytes > o.backlogRoom() {
+		return false
+	}
+	return o.streamOf(a).bytes+bytes <= room && (!a.behind && o == o.s.main || a.bytes+bytes <= room/2)
+}
+
+// steadyLimit leaves an eighth of the memory to the namespaces that write little, and to actors that come back from the backlog.
+func (o *outbound) steadyLimit() int {
+	most := o.s.queueBytes() * 7 / 8
+	if o.steady.limit == 0 {
+		return most
+	}
+	return min(o.steady.limit, most)
+}
+
+// crowded reports whether the steady stream is so full that its Saves should no longer gather.
+func (o *outbound) crowded() bool {
+	return o.steady.bytes >= o.steadyLimit()/4 || o.steady.actors >= o.maxActors()/4
+}
+
+// lacksRoom reports whether a namespace's Save of so many bytes must wait for the steady stream.
+func (o *outbound) lacksRoom(ns *namespace, bytes int) bool {
+	k := &o.steady
+	if k.bytes == 0 {
+		return false
+	}
+	full := k.bytes >= o.steadyLimit() || k.actors >= o.maxActors()*7/8
+	heavy := 2*ns.steadyBytes*k.namespaces >= k.bytes
+	return full && heavy || k.bytes+bytes > o.s.queueBytes() || !o.steadyHasPlace()
+}
+
+// noteCopied follows the acknowledgement of some of the steady stream's Saves.
+func (k *steady) noteCopied(now time.Duration, saves []queuedSave) {
+	for _, save := range saves {
+		k.copied.add(1, save.bytes)
+		k.advancedAt, k.slowest = now, max(k.slowest, now-save.written.at)
+	}
+}
+
+// reviewSteady runs at each tick. It empties a stream that has stalled, and keeps any other to what is copied within targetLag.
+// The memory alone would allow a lag of several round trips, which take seconds on a home that is short of CPU.
+func (o *outbound) reviewSteady() {
+	k, flowing := &o.steady, o.flowing()
+	k.lag = 0
+	for i := len(o.all) - 1; i >= 0 && k.actors > 0; i-- { // backward, since a removal moves the last actor
+		switch a := o.all[i]; {
+		case a.behind:
+		case !flowing:
+			o.fallBehind(a)
+		case len(a.saves) > 0:
+			k.lag = max(k.lag, o.s.t.Now-a.saves[0].written.at)
+		}
+	}
+	switch room := o.s.queueBytes(); {
+	case !flowing || k.limit >= room:
+		k.limit = 0
+	case k.slowest > targetLag:
+		k.limit = max(room/leastLimitPart, int(float64(k.copied.bytes)*targetLag.Seconds()))
+	case k.slowest > 0 || k.bytes == 0:
+		k.limit = int(float64(k.limit) * float64(targetLag) / float64(max(k.slowest, targetLag/2)))
+	}
+	const kept = int(time.Second/sendEvery) - 1
+	k.slowest, k.copied = 0, amount{k.copied.saves * kept / (kept + 1), k.copied.bytes * kept / (kept + 1)}
+}

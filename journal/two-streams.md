@@ -1,0 +1,55 @@
+# Two streams to the standby
+<!-- topic: The standby copy -->
+
+## The problem
+
+[A busy shard's copy did not catch up after a cut](bugs/copy-never-catches-up-after-a-cut.md), and where it did, it starved the calls. [A burst left it half a minute behind](bugs/overload-starves-the-copy.md).
+All three came from one queue that served two kinds of work. Saves of actors whose copies are current must go at once, and are part of a write's cost. The rest is of any size, and can wait.
+The old sender could not tell them apart. It guessed from the lag whether to slow writers, with a price for each Save and a list of excuses, and guessed what reading cost.
+
+## What was built
+
+| | The steady stream | The backlog |
+|---|---|---|
+| Has | Actors that lack only their latest Saves, and new actors | Any that a silence, a refusal, a move or a recovery has held up, and those that a scan finds |
+| Is sent | At once | In steps, on the home's budget, within a window that shrinks when answers are late or the holder's budget is spent |
+| When it is full | Saves wait | It keeps less: an actor's merged Saves, then only its key, then nothing but a date from which to scan |
+
+One rule replaces the excuses: **an actor leaves the steady stream as soon as anything but load holds it up.** If nothing is acknowledged for 0.9 s, they all leave. So whatever is in it will be copied if writers wait, and a cut holds them for under a second.
+Hosts refuse calls only once the standby has acknowledged Saves a full second after the line formed, with no frame lost since. No cut can bring that about.
+
+The holder is unchanged, but for two optional fields: a frame says that it is of a backlog, and the answer says how far the holder is over its budget. Release 0.3.0 ignores both, and is then paced by the delay of its answers alone.
+
+## What each step gained
+
+One shard, 20,000 writes a second to 150,000 actors, and a cut of 10 s. Three nodes, the host and the load shared four cores of a machine that others kept busy, so each figure is rough. The baseline ran while it was quieter.
+
+| Build | The lag is under 1 s again, after the heal | Writes refused |
+|---|---|---|
+| 0.3.0 (on four cores, and twice on three) | 53 s, 60 s, 59 s | 130,686; 158,618; 223,140 |
+| Two streams. A stale actor keeps only its key, and goes whole | 25 s; and over 30 s in three runs | 0 |
+| The same, with no reads of a state's number when its last Save is at hand | Over 30 s | 0 |
+| **A stale actor also keeps its Saves, merged and encoded** | **11 s** | 0 |
+
+A new actor's first Save now goes from memory. That alone took one shard from 5,000 new actors a second to between 10,900 and 13,500.
+
+## Wrong guesses
+
+- **That a backlog should keep no Saves of small states.** That was the plan, since a key takes so little memory. But a whole state cost the home 40 µs at first and 80 µs later, nearly all of it Pebble's seeks: an actor's receipts lie in every level.
+  At the half of a thread that the budget allowed, 110,000 took over 20 s. Sparing two of the three reads gained nothing that could be measured. Most actors overwrite the same keys, so their merged Saves take little more memory than their keys do, and cost no read at all.
+- **That keeping the queue's old Saves in the steady stream through a cut would be harmless.** By arithmetic it is not, so it was never run: every shard would send its full queue at the heal, unpaced.
+- **That Saves for the backlog could be held to half of its rate, whatever their actor.** Those that are too large for the queue always go by the backlog, so they could never pay their way, and each waited 0.9 s. Two of the simulator's recorded seeds showed it.
+  Now only an actor that is well behind is slowed. It must stay slowed until it leaves the backlog: otherwise its lag stood at 3.9 s for good.
+- **That the holder could put off its answer to slow the sender.** A frame counts as lost once a later one is answered, so it says how long to rest instead.
+- An actor that came back to the steady stream kept its turn in the backlog's list, and was 4 s late. Each now knows which list it is in.
+
+## What it costs
+
+- A sender may take five times its queue's bytes, where it took three. The node's share rose from 2/64 to 3/64, so a queue is a tenth smaller.
+- A burst that does not fit the queue now waits, where it used to be answered and forgotten.
+- Packed Saves leave out the receipts whose keys Berth chose, as overdue ones always have. If the home is lost within 30 s of their being copied, their actors wait for those receipts to expire.
+
+## What is left
+
+- A whole state is still read on the leader's thread, in steps of 1 to 3 ms. Nothing can yet hand a leader the result of a read on another thread.
+- Once the backlog's memory overflows, a scan asks about every actor that is awake.
