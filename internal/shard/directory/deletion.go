@@ -3,10 +3,8 @@ package directory
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"berth.dev/berth/internal/base/kv"
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -20,8 +18,7 @@ const (
 	deletedPrefix = "deleted/"
 	erased        = "erased"
 
-	// A shard erases at most 6,400 keys a second.
-	eraseEvery, erasePage = 10 * time.Millisecond, 64
+	erasePage = 64
 )
 
 // A key's records in the first tables go with its binding. Those in the second may outlast that by some seconds.
@@ -36,7 +33,7 @@ type Deletions struct {
 	deleted  map[string]bool
 	settings *wire.StandbySettings // whose deleted namespaces have been taken up
 	erasing  []*erasure
-	step     timer.Timer
+	job      lead.Job
 }
 
 // erasure is a namespace of which something may be left. Each leader begins again.
@@ -52,7 +49,7 @@ type erasure struct {
 
 func newDeletions(d *Directory) *Deletions {
 	x := &Deletions{d: d, deleted: map[string]bool{}}
-	x.step.Fire = x.advance
+	x.job.Step = x.advance
 	d.t.Scan(lead.Progress, deletedPrefix, nil, func(namespace, value []byte) bool {
 		if x.deleted[string(namespace)] = true; string(value) != erased {
 			x.erasing = append(x.erasing, &erasure{namespace: string(namespace)})
@@ -103,28 +100,28 @@ func (x *Deletions) watch() {
 			x.d.t.FlushIfFull()
 		}
 	}
-	x.advance()
+	if len(x.erasing) > 0 {
+		x.d.t.Background(&x.job, 0)
+	}
 }
 
-// advance takes one step for one namespace, each in turn.
+// advance takes one step for the first namespace that can take one, which then goes to the back.
 func (x *Deletions) advance() {
 	t := x.d.t
-	if len(x.erasing) == 0 || t.Congested() {
+	i := slices.IndexFunc(x.erasing, func(e *erasure) bool {
+		return !e.busy && (!e.keysGone || t.Progress.Tail >= e.head && t.Progress.LogTail >= e.logHead && !x.anyRecordOf(e.namespace))
+	})
+	if i < 0 {
 		return
 	}
-	e := x.erasing[0]
-	x.erasing = append(x.erasing[1:], e)
-	switch {
-	case e.busy:
-	case !e.keysGone:
-		x.erasePage(e)
-	case t.Progress.Tail >= e.head && t.Progress.LogTail >= e.logHead && !x.anyRecordOf(e.namespace):
-		x.erasing = x.erasing[:len(x.erasing)-1]
+	e := x.erasing[i]
+	if x.erasing = slices.Delete(x.erasing, i, i+1); e.keysGone {
 		x.finish(e.namespace)
+	} else {
+		x.erasing = append(x.erasing, e)
+		x.erasePage(e)
 	}
-	if len(x.erasing) > 1 {
-		t.Timers.Set(&x.step, t.Now+eraseEvery)
-	}
+	t.Background(&x.job, 0)
 }
 
 func (x *Deletions) erasePage(e *erasure) {
@@ -136,7 +133,7 @@ func (x *Deletions) erasePage(e *erasure) {
 	e.busy = true
 	t.Then(func() {
 		e.busy = false
-		t.Timers.Set(&x.step, t.Now+eraseEvery)
+		t.Background(&x.job, 0)
 	})
 }
 

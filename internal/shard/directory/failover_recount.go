@@ -3,9 +3,7 @@ package directory
 import (
 	"maps"
 	"slices"
-	"time"
 
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -17,14 +15,14 @@ const (
 	// recountedKey is where, in the table Progress, the number of namespaces that had been erased at the last recount is saved.
 	recountedKey = "recounted-leases"
 
-	recountEvery, recountPage = 50 * time.Millisecond, 512
+	recountPage = 512
 )
 
 // leaseRecount is one pass over a shard's bindings. Each leader begins again.
 type leaseRecount struct {
 	f      *Failover
 	erased uint64
-	step   timer.Timer
+	job    lead.Job
 
 	next   string                                  // the keys before this one are in counts
 	counts [quorum.MaxDatacenters]map[uint64]int64 // by home and lease
@@ -41,7 +39,7 @@ func (f *Failover) watchDeletions() {
 		return
 	}
 	r := &leaseRecount{f: f, erased: erased}
-	f.recount, r.step.Fire = r, r.beginStep
+	f.recount, r.job.Step = r, r.beginStep
 	if t.Cluster.Those(func(dc wire.DC) bool { return len(f.of(dc).saved.Actors) > 0 }) == 0 {
 		r.finish()
 	} else {
@@ -51,7 +49,8 @@ func (f *Failover) watchDeletions() {
 
 func (r *leaseRecount) beginStep() {
 	r.unsure = map[string]bool{}
-	r.f.d.t.Then(r.readPage)
+	t := r.f.d.t
+	t.Then(func() { t.Charge(&r.job, r.readPage) })
 }
 
 // count follows Failover.count.
@@ -89,7 +88,7 @@ func (r *leaseRecount) readPage() {
 	if r.next == "" {
 		r.finish()
 	} else {
-		d.t.Timers.Set(&r.step, d.t.Now+d.t.Pace.Stretch(recountEvery))
+		d.t.Background(&r.job, 0)
 	}
 }
 

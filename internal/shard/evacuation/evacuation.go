@@ -26,7 +26,6 @@ import (
 	"bytes"
 	"time"
 
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/residency"
@@ -35,8 +34,10 @@ import (
 )
 
 const (
-	// A step reads one page, which takes about a millisecond of the leader's thread.
-	stepEvery, pageRecords = 10 * time.Millisecond, 1024
+	// A step reads one page.
+	pageRecords = 512
+	// A step that has to wait for a commit or for moves looks again after this long.
+	pollEvery = 10 * time.Millisecond
 	// A home takes so long over one question about copies.
 	shedEvery = 50 * time.Millisecond
 	// The first pass waits up to this long for the others to know of it. Only then do they say which hosts they have.
@@ -66,7 +67,7 @@ type Evacuator struct {
 	dir    *directory.Directory
 	holder *standby.Holder
 	window window
-	step   timer.Timer
+	job    lead.Job
 
 	running   bool
 	startedAt time.Duration
@@ -85,7 +86,7 @@ type Evacuator struct {
 // Open takes up an evacuation that is under way. The caller tells OnBinding of every new binding.
 func Open(t *lead.Term, dir *directory.Directory, keeper *residency.Keeper, holder *standby.Holder) *Evacuator {
 	e := &Evacuator{t: t, dir: dir, holder: holder, window: newWindow(t, dir, keeper)}
-	e.step.Fire = e.takeStep
+	e.job.Step = e.takeStep
 	holder.OnCopy = func() {
 		if dir.Closure.Leaving(t.DC()) {
 			e.sealedAt = 0 // the pass may be past it
@@ -100,7 +101,7 @@ func Open(t *lead.Term, dir *directory.Directory, keeper *residency.Keeper, hold
 func (e *Evacuator) start() {
 	if e.outdated = true; !e.running && e.dir.Closure.Closed(e.t.DC()) {
 		e.running, e.counted, e.startedAt = true, false, e.t.Now
-		e.t.Timers.Set(&e.step, e.t.Now)
+		e.t.Background(&e.job, 0)
 	}
 }
 
@@ -129,9 +130,9 @@ func (e *Evacuator) OnBinding(old, next *wire.Binding) {
 }
 
 func (e *Evacuator) takeStep() {
-	wait := stepEvery
+	wait := pollEvery
 	switch here := e.t.DC(); {
-	case e.phase == committing || e.t.Congested():
+	case e.phase == committing:
 	case !e.dir.Closure.Closed(here):
 		e.t.Note("called off an evacuation")
 		e.running, e.phase, e.counted, e.left = false, resting, false, counts{}
@@ -151,7 +152,7 @@ func (e *Evacuator) takeStep() {
 	default:
 		wait = e.count()
 	}
-	e.t.Timers.Set(&e.step, e.t.Now+wait)
+	e.t.Background(&e.job, wait)
 }
 
 func (e *Evacuator) begin() {
@@ -208,7 +209,7 @@ func (e *Evacuator) count() (wait time.Duration) {
 		if e.readActors(func([]byte) bool { e.found.actors++; return true }) {
 			e.phase = countingCopies
 		}
-		return stepEvery
+		return 0
 	}
 	end := e.readPage(lead.Copies, func(key, value []byte) bool {
 		c, all := e.weighCopy(key, value), &e.found
@@ -216,7 +217,7 @@ func (e *Evacuator) count() (wait time.Duration) {
 		return true
 	})
 	if !end {
-		return stepEvery
+		return 0
 	}
 	if e.rest = shortestRest; e.found == e.left {
 		e.rest = max(shortestRest, restFactor*(e.t.Now-e.beganAt))
@@ -234,7 +235,7 @@ func (e *Evacuator) count() (wait time.Duration) {
 		}
 		return 2 * shortestRest // for that to be decided
 	}
-	return stepEvery
+	return 0
 }
 
 // moveActors ends the pass only once its moves have ended, or the next would count their actors.
@@ -243,8 +244,10 @@ func (e *Evacuator) moveActors() (wait time.Duration) {
 	if !w.readAll && w.wantsMore() {
 		w.readAll = e.readActors(func(key []byte) bool { return w.add(string(key)) })
 	}
-	if w.advance(); !w.readAll || !w.idle() {
-		return stepEvery
+	if w.advance(); !w.readAll && w.wantsMore() {
+		return 0
+	} else if !w.readAll || !w.idle() {
+		return pollEvery
 	}
 	e.phase = resting
 	return e.rest
@@ -258,11 +261,10 @@ func (e *Evacuator) shedCopies() (wait time.Duration) {
 		}
 		return len(keys) < standby.MaxSpares
 	})
-	wait = stepEvery
 	if len(keys) > 0 {
 		e.t.Note("asked for the release of an evacuated datacenter's copies")
 		e.holder.AskToRelease(keys)
-		wait = max(stepEvery, shedEvery*time.Duration(len(keys))/standby.MaxSpares)
+		wait = shedEvery * time.Duration(len(keys)) / standby.MaxSpares
 	}
 	if end {
 		e.phase, wait = resting, e.rest+2*shortestRest // for the last answers

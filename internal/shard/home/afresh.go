@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -19,6 +19,7 @@ import (
 //
 // The waker goes through all bindings, and saves nothing until a pass has left no actor untold. So a new leader starts again.
 const (
+	// The actors that are being woken are looked at this often.
 	wakeStep = 25 * time.Millisecond
 	// A step reads at most wakePage bindings, and at most wakeWindow actors are being woken.
 	wakePage   = 256
@@ -31,7 +32,7 @@ const (
 )
 
 type waker struct {
-	timer    timer.Timer
+	job      lead.Job
 	active   bool
 	release  uint64 // the version of the decision on holds when this pass began
 	next     []byte // the first key of the next page
@@ -130,7 +131,7 @@ func (h *Home) startWaking() {
 		if w := &h.waker; w.active {
 			w.again = true
 		} else {
-			h.t.Timers.Set(&w.timer, h.t.Now)
+			h.t.Background(&w.job, 0)
 		}
 	})
 }
@@ -156,8 +157,8 @@ func (h *Home) stepWaker() {
 		w.active, w.next, w.waking = false, nil, nil
 		return
 	}
-	if h.dir.Waiting() != nil || h.t.Congested() {
-		h.t.Timers.Set(&w.timer, h.t.Now+firstWakeRepeat)
+	if h.dir.Waiting() != nil {
+		h.t.Background(&w.job, firstWakeRepeat)
 		return
 	}
 	if !w.active {
@@ -168,11 +169,13 @@ func (h *Home) stepWaker() {
 	}
 	w.waking = slices.DeleteFunc(w.waking, func(k *waking) bool { return k.at <= h.t.Now && !h.tryWaking(holds, k) })
 	switch w.active = w.scanning || len(w.waking) > 0; {
+	case w.scanning && len(w.waking) == 0:
+		h.t.Background(&w.job, 0)
 	case w.active:
-		h.t.Timers.Set(&w.timer, h.t.Now+wakeStep)
+		h.t.Background(&w.job, wakeStep)
 	case w.again:
 		w.pause = min(max(firstWakePause, 2*w.pause), longestWakePause)
-		h.t.Timers.Set(&w.timer, h.t.Now+w.pause)
+		h.t.Background(&w.job, w.pause)
 	default:
 		h.changeLosses(func(all *wire.Losses) { all.AfreshWoken = w.release })
 	}

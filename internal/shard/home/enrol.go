@@ -26,7 +26,8 @@ const (
 )
 
 type enroller struct {
-	k *FailoverKinds
+	k   *FailoverKinds
+	job lead.Job
 	// done has the kinds that are saved as enrolled.
 	done map[string]bool
 	// dropped has the kinds that no longer fail over, and may still have actors with leases. It follows from hosts and catalogs.
@@ -47,7 +48,8 @@ func (e *enroller) open(k *FailoverKinds) {
 		e.done[string(kind)] = true
 		return true
 	})
-	k.h.t.Every(enrolEvery, e.step)
+	e.job.Step = e.step
+	k.h.t.Every(enrolEvery, func() { k.h.t.Background(&e.job, 0) })
 }
 
 // onBinding sees that a pass will find an actor which has come without a lease, or with one that its kind does not want here.
@@ -147,7 +149,7 @@ func (e *enroller) propose(c *change) {
 func (e *enroller) step() {
 	h := e.k.h
 	switch {
-	case len(e.k.byKind) == 0 && !h.dir.Failover.HasActors() || !h.dir.Serving() || h.t.Congested():
+	case len(e.k.byKind) == 0 && !h.dir.Failover.HasActors() || !h.dir.Serving():
 	case e.kind == "":
 		e.beginPass()
 	case e.enrols && !e.k.FailsOver(e.kind), !e.enrols && !e.unwanted(e.kind, 0):

@@ -2,9 +2,7 @@ package home
 
 import (
 	"slices"
-	"time"
 
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -16,16 +14,13 @@ import (
 // the late losses that it knows. A home marks an actor's state for each loss that falls within one of its stays, just as for a
 // loss of its own, and first stops the actor if that is running.
 
-const (
-	// stopPage placements are read every stopEvery, so that the search does not hold up calls. At most stopReads of them are looked up.
-	stopPage, stopReads = 256, 24
-	stopEvery           = 10 * time.Millisecond
-)
+// A step reads stopPage placements, and looks up at most stopReads of them.
+const stopPage, stopReads = 256, 24
 
 // stopper searches the placements for actors that are running, and have yet to be told of a late loss,
 // or that an operator has accepted their older state.
 type stopper struct {
-	timer   timer.Timer
+	job     lead.Job
 	losses  int    // how many were known when this pass began
 	release uint64 // and the version of the decision on holds
 	next    []byte // the first key of the next page
@@ -128,7 +123,7 @@ func (h *Home) startStopping() {
 	h.t.Then(func() {
 		s := &h.stopper
 		s.losses, s.release, s.next, s.found = count, release, nil, false
-		h.t.Timers.Set(&s.timer, h.t.Now)
+		h.t.Background(&s.job, 0)
 	})
 }
 
@@ -167,10 +162,10 @@ func (h *Home) stopUntold() {
 	}
 	switch {
 	case s.next != nil:
-		h.t.Timers.Set(&s.timer, h.t.Now+h.t.Pace.Stretch(stopEvery))
+		h.t.Background(&s.job, 0)
 	case s.found:
 		s.found = false
-		h.t.Timers.Set(&s.timer, h.t.Now+resendEvery)
+		h.t.Background(&s.job, resendEvery)
 	default:
 		h.changeLosses(func(all *wire.Losses) { all.LateStopped, all.ReleaseStopped = uint32(s.losses), s.release })
 	}

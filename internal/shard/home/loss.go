@@ -30,9 +30,9 @@ const (
 func (h *Home) loadLosses() {
 	h.losses = new(wire.Losses)
 	h.t.Get(lead.Losses, "", h.losses)
-	h.stopper.timer.Fire = h.stopUntold
+	h.stopper.job = lead.Job{Step: h.stopUntold, Debt: 1} // until then those actors answer from state that lacks writes
 	h.startStopping()
-	h.waker.timer.Fire = h.stepWaker
+	h.waker.job.Step = h.stepWaker
 	h.startWaking()
 	h.t.Every(stampEvery, h.saveDate)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -25,7 +24,7 @@ const (
 // receiptSweep wakes the sleepers that hold receipts.
 type receiptSweep struct {
 	h     *Home
-	timer timer.Timer
+	job   lead.Job
 	turns []string          // the namespaces that are short of room
 	next  map[string][]byte // for each of those, where its pass goes on
 	woken map[string]sweptActor
@@ -42,7 +41,7 @@ func receiptsShort(s wire.Standing) bool {
 }
 
 func (w *receiptSweep) open(h *Home) {
-	w.h, w.next, w.woken, w.timer.Fire = h, map[string][]byte{}, map[string]sweptActor{}, w.step
+	w.h, w.next, w.woken, w.job.Step = h, map[string][]byte{}, map[string]sweptActor{}, w.step
 }
 
 // include is called whenever a host is told that a namespace is short of room.
@@ -51,7 +50,7 @@ func (w *receiptSweep) include(namespace string) {
 		return
 	}
 	if w.next[namespace], w.turns = nil, append(w.turns, namespace); len(w.turns) == 1 {
-		w.h.t.Timers.Set(&w.timer, w.h.t.Now+time.Second) // by when the other hosts know too
+		w.h.t.Background(&w.job, time.Second) // by when the other hosts know too
 	}
 }
 
@@ -66,14 +65,14 @@ func (w *receiptSweep) step() {
 		}
 	}
 	if len(w.turns) > 0 {
-		h.t.Timers.Set(&w.timer, h.t.Now+wait)
+		h.t.Background(&w.job, wait)
 	}
 }
 
 // mayWake is false while these disks may yet turn out to be old. A Save could then outrank a newer copy.
 func (w *receiptSweep) mayWake() bool {
 	_, unsurveyed := w.h.dir.Unsurveyed()
-	return w.h.dir.Serving() && !unsurveyed && !w.h.t.Congested()
+	return w.h.dir.Serving() && !unsurveyed
 }
 
 // readPage returns where the pass goes on, or nil at its end.

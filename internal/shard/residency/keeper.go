@@ -32,7 +32,9 @@ import (
 
 const (
 	// Each step reads one page for one namespace.
-	stepEvery, pageRecords = 10 * time.Millisecond, 256
+	pageRecords = 256
+	// A search that has to wait for a commit, a rest or a move looks again after this long.
+	pollEvery = 10 * time.Millisecond
 	// maxMoving leaves most of a shard's room for changes to callers.
 	maxMoving = 128
 	// moveTimeout frees the place of a move that has ended without a word.
@@ -59,7 +61,7 @@ type Keeper struct {
 	probes   probes
 	stalled  stalledArrivals
 	inUse    kindsInUse
-	step     timer.Timer
+	job      lead.Job
 
 	stranded []*wire.Binding // see Rescue
 	rescuing timer.Timer
@@ -68,7 +70,7 @@ type Keeper struct {
 // Open takes up the searches that earlier leaders have not finished.
 func Open(t *lead.Term, dir *directory.Directory) *Keeper {
 	k := &Keeper{t: t, dir: dir, moving: map[string]time.Duration{}, probes: probes{}, stalled: stalledArrivals{seenAt: t.Now}, inUse: kindsInUse{}}
-	k.step.Fire, k.rescuing.Fire = k.takeStep, k.moveStranded
+	k.job.Step, k.rescuing.Fire = k.takeStep, k.moveStranded
 	for _, namespace := range t.Residencies() {
 		if r := t.Residency(namespace); !r.Met {
 			k.searches = append(k.searches, &search{k: k, namespace: namespace, within: wire.Within(r.Datacenters)})
@@ -94,7 +96,9 @@ func (k *Keeper) watch() {
 			delete(k.moving, key)
 		}
 	}
-	k.takeStep()
+	if len(k.searches) > 0 {
+		k.t.Background(&k.job, 0)
+	}
 }
 
 func (k *Keeper) saveLists() {
@@ -129,10 +133,6 @@ func (k *Keeper) takeStep() {
 	if i < 0 || !k.dir.Serving() {
 		return
 	}
-	k.t.Timers.Set(&k.step, k.t.Now+stepEvery)
-	if k.t.Congested() {
-		return
-	}
 	s := k.searches[i]
 	k.searches = append(slices.Delete(k.searches, i, i+1), s)
 	if s.advance() {
@@ -140,6 +140,11 @@ func (k *Keeper) takeStep() {
 		k.searches = slices.DeleteFunc(k.searches, func(other *search) bool { return other == s })
 		k.setMet(s.namespace, true)
 	}
+	wait := pollEvery
+	if s.due() && s.phase != movingActors {
+		wait = 0
+	}
+	k.t.Background(&k.job, wait)
 }
 
 // OnBinding belongs in the batch that saves a key's next binding. One that is outside may be news to a shard that has

@@ -94,7 +94,7 @@ func (s *search) advance() (met bool) {
 func (s *search) begin() {
 	t := s.k.t
 	if s.k.dir.ChangesWithout(s.namespace, s.within) || s.k.dir.ClaimsOutside(s.namespace, s.within) {
-		s.restTo = t.Now + 5*stepEvery
+		s.restTo = t.Now + 5*pollEvery
 		return
 	}
 	if !s.obstructed {
