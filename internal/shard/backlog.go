@@ -43,7 +43,6 @@ func (l *Leader) Waited(now time.Duration, m wire.Message, wait time.Duration) {
 func (l *Leader) reportBacklog(now time.Duration) time.Duration {
 	b := &l.backlog
 	wait := max(b.asks.Read(now), b.saves.Read(now), l.t.Backlog(), l.home.CommitWait())
-	l.t.Pace.Observe(now, wait)
 	l.t.Queueing = l.queueing(now)
 	l.t.ReportCallWait()
 	if wait < minBacklog {

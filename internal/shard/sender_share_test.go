@@ -62,7 +62,6 @@ func TestEmptyNamespacesDoNotSlowASeeding(t *testing.T) {
 		s.standby[dc] = wire.NewStandbySettings(records...)
 	}
 	for end := s.now + 5*time.Second; s.now < end; s.run(10 * tick) {
-		s.leaders[0].t.Pace.Stretch(0)
 		s.leaders[0].Waited(s.now, new(wire.Ask), 100*time.Millisecond) // so the seeding yields to callers
 	}
 	s.wantCopied(1, savers...)

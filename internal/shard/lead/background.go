@@ -89,7 +89,6 @@ func (t *Term) written() int { return t.proposedBytes + t.Unproposed() }
 
 // CallWaited says that a call's work has waited so long, for the leader or for a commit.
 func (t *Term) CallWaited(wait time.Duration) {
-	t.Pace.Observe(t.Now, wait)
 	t.callWait = max(t.callWait, wait, 1)
 }
 
