@@ -201,6 +201,7 @@ func (w *world) tryEveryKind(role wire.Hello_Role, name, token string) {
 		switch body := f.Body.(type) {
 		case *wire.Heartbeat:
 			body.Methods, body.Gone = []string{"acme/doc/get"}, true
+			body.KnowsTasks, body.KeepsAlarmKeys = true, true
 		case *wire.Refresh:
 			body.Token = token
 		}
