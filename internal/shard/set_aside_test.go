@@ -112,7 +112,7 @@ func TestAWriteOnOldDisksSetsTheNewerCopyAside(t *testing.T) {
 	}
 }
 
-func TestTheOnlyCopyOfALostWriteIsKeptUntilTheLossIsReleased(t *testing.T) {
+func TestTheOnlyCopyOfALostWriteIsKeptUntilItIsDiscarded(t *testing.T) {
 	s := newLocalStage(t)
 	standby := s.goBackUnwitnessed(func() { s.put("two") })
 	s.onRing = func(*host, *wire.Ring) {}
@@ -127,8 +127,11 @@ func TestTheOnlyCopyOfALostWriteIsKeptUntilTheLossIsReleased(t *testing.T) {
 		t.Fatal("the only copy of the lost write is gone")
 	}
 	s.releaseOf(dcA, false)
-	if s.run(6 * prologue); s.setAside() != 0 {
-		t.Fatal("the copy outlasts the release")
+	if s.run(6 * prologue); s.setAside() == 0 {
+		t.Fatal("the only copy of the lost write went with the release")
+	}
+	if s.ask(standby, &wire.Discard{Seq: 1, OlderThanMs: uint64(month.Milliseconds())}); s.setAside() != 0 {
+		t.Fatal("the copy outlasts a discard")
 	}
 }
 

@@ -35,5 +35,5 @@ The command also replaces the rule that an "off" erases the copies which a list 
 
 **Not mended.** A salvage [dates some copies 1970](rollback-fills-the-disk.md). Neither the simulator nor the audit gives the command.
 
-**Tests.** `TestACopyThatMayHaveLostWritesIsSetAsideAndNeverExpires` took the place of the test that was expected to fail, and of two that required the expiry.
+**Tests.** `TestACopyThatMayHaveLostWritesIsSetAsideAndNeverExpires` took the place of the test that was expected to fail, and of two that required the expiry. A third required it after a release, and now requires the copy to last until a discard: `TestTheOnlyCopyOfALostWriteIsKeptUntilItIsDiscarded`.
 `TestADiscardErasesOnlyTheCopiesThatWereSetAsideLongEnoughAgo`, `TestADiscardKeepsToItsNamespaceOverManyPages`, `TestOnlyADiscardErasesACopyThatIsSetAside`, and on real processes `TestACopyThatAFailoverSetAsideIsCountedAndDiscarded`.
