@@ -10,15 +10,14 @@ RACE = $(if $(filter 1 darwin,$(shell go env CGO_ENABLED GOOS)),-race,$(warning 
 E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$(RACE))
 # The deterministic tests of a few packages can each fill every core, and would starve those that run real processes beside them.
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
-FEW := $(if $(SMALL),,-p $(shell echo $$(($(CORES) / 8 + 1))))
-# Tests that have clocks yield to e2e's clusters. Work that does not mind waiting yields to both.
-YIELD := nice -n 10
+FEW := $(if $(SMALL),$(CORES),$(shell echo $$(($(CORES) / 8 + 1))))
+# This is only for work that does not mind waiting. A test with a clock would time out behind e2e on a busy machine.
 IDLE := nice -n 19
 # This only ends a package that hangs. Each test has limits of its own.
 TEST := go test -timeout $(if $(SMALL),80m,50m)
 
 .PHONY: build release browser nginx promtool sqlite3 typescript tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
-.PHONY: check check-units check-e2e check-sim check-mutants test build-e2e test-units test-allocations test-pure test-e2e test-sim test-mutants test-typescript
+.PHONY: check check-units check-e2e check-sim check-mutants test build-e2e test-units test-store test-allocations test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
 	go build -buildvcs=auto -o bin/berth ./cmd/berth
@@ -55,29 +54,34 @@ check-sim:
 check-mutants:
 	$(IDLE) $(TEST) -tags mutants ./test/mutants -run '^TestMutantsCompile$$'
 
-# The clusters of e2e take longest, and leave two thirds of the cores idle. So they start as soon as they can, and all else runs beside them.
-# They must get a core at once when they want one, so the other lanes have a lower priority, and the unit tests run few packages at once.
+# The clusters of e2e take longest, and leave two thirds of the cores idle, but must get a core at once when they want one.
+# So beside them run the simulators, at a lower priority, and the mutants, a few at once. The other tests that have clocks come first.
 test:
 	@$(STAGES) 'typescript tldraw' browser 'nginx promtool sqlite3' build-e2e \
-		then test-e2e 'test-typescript test-units test-allocations' 'check-generated check-journal lint test-pure test-sim test-mutants'
+		then test-units 'test-typescript test-allocations' 'check-generated check-journal lint test-pure' \
+		then test-e2e test-store test-sim test-mutants
 
 # Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
 SLOWEST := ./internal/store ./audit
 UNITS = $$(go list ./... | grep -v -e /test/sim$$ -e /test/e2e$$)
 
 test-units:
-	$(YIELD) $(TEST) $(RACE) $(FEW) $(SHARE) $(SLOWEST) $$(echo "$(UNITS)" | grep -v /internal/shard)
+	$(TEST) $(RACE) $(SHARE) $(filter-out ./internal/store,$(SLOWEST)) $$(echo "$(UNITS)" | grep -v -e /internal/shard -e '/internal/store$$')
+
+# Nearly all of its time is its simulator's. Its few tests of real disks get ahead of the other simulator.
+test-store:
+	nice -n 10 $(TEST) $(RACE) $(SHARE) ./internal/store
 
 # Under the race detector pools drop what they are given, so allocations are counted without it.
 test-allocations:
-	$(YIELD) $(TEST) $(FEW) -run Allocat $$(grep -rl --include='*_test.go' AllocsPerRun ./actor ./client ./internal | xargs -n1 dirname | sort -u)
+	$(TEST) -run Allocat $$(grep -rl --include='*_test.go' AllocsPerRun ./actor ./client ./internal | xargs -n1 dirname | sort -u)
 
 # These start no goroutine, as test/layers checks, so the race detector would only slow them.
 test-pure:
 	$(IDLE) $(TEST) $(SHARE) ./internal/shard/...
 
 test-mutants:
-	$(IDLE) $(TEST) $(SHARE) -tags mutants ./test/mutants -run '^TestMutantsAreCaught$$'
+	$(TEST) -parallel $(FEW) -tags mutants ./test/mutants -run '^TestMutantsAreCaught$$'
 
 # This only fills Go's cache, while the other programs that e2e needs are installed.
 build-e2e:
@@ -98,7 +102,7 @@ typescript: sdk/typescript/node_modules/.package-lock.json
 
 test-typescript: typescript
 	npm --prefix sdk/typescript run lint
-	$(YIELD) npm --prefix sdk/typescript test
+	npm --prefix sdk/typescript test
 	sdk/typescript/node_modules/.bin/biome ci --config-path sdk/typescript examples/agent/*.ts examples/yjs/*.ts test/tldraw/*.ts
 
 tldraw: typescript test/tldraw/node_modules

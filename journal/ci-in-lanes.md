@@ -1,4 +1,4 @@
-# Everything else runs behind `e2e`
+# What can run behind `e2e`
 <!-- topic: Knowing that it is right -->
 
 **The problem.** `make test` took 32 minutes on 32 cores, and left 30 GB. Its five stages ran in turn, and took 7, 54, 289, 1,106 and about 460 s. It stopped at the first that failed, so each further failure cost another run.
@@ -18,7 +18,7 @@
 Those are single runs from a cold cache, at the lowest priority on a machine with a load of 80 to 180, so their wall times say nothing. No test failed for want of a core.
 With everything but `e2e`, `sim` and the linking of the mutants, Go's cache held 3.2 GB and the checkout 0.6. `make check`'s unit tests take 809 s of processor time, and its seeds 301.
 
-**The design.** One short group installs and builds what `e2e` needs. Then three lanes run side by side: `e2e`; the tests that have clocks, at a niceness of 10 and five packages at once; and those that have none, with the mutants, at 19.
+**The first design.** One short group installs and builds what `e2e` needs. Then three lanes run side by side: `e2e`; the tests that have clocks, at a niceness of 10 and five packages at once; and those that have none, with the mutants, at 19.
 So the whole should take about a minute more than `e2e`. Each stage runs whatever has failed, and the run ends with a table.
 
 | Option | Verdict |
@@ -34,3 +34,16 @@ And the check of generated code wrote Go files under `bin/`, which `go list ./..
 
 **What was looked for, and not found.** A dry run of `e2e`, in which each test ended as it got its cores, showed no test that holds up the others by not being parallel. It has 149 clusters, which live for 35 s on average.
 `bin/stages/clusters.txt` now has each one's time, since the time that `go test` gives includes the wait for cores.
+
+## The first whole run starved the tests that have clocks
+
+That run was on a machine that lost 35 to 50% of its time to steal for the first 20 minutes, and on which work was several times slower than usual: 1,124 s of building took 174 s. So it does not show whether the target is met.
+`e2e` alone then wanted every core, with a load of 300, and the two lanes behind it got under two cores between them. The two tests that fill disks took 670 and 972 s.
+
+At a niceness of 10, two tests of `client` timed out, and both short audits failed to heal in time. Starvation is the likely cause, though that was not shown. `store` passed, in 1,472 s.
+The wrong guess was that a run at the lowest priority on a busy machine had tested this. It had left out the audit. And the audit's two clusters beside `e2e`'s four are more clusters at once, which nobody has tried three times.
+
+**The design now.** The tests that have clocks run before `e2e`, at the usual priority, with lint and `shard` behind them. Beside `e2e` run `store`, whose time is nearly all its simulator's, `sim`, and the mutants.
+Those last have clocks too, so they keep the usual priority, but for their builds and the simulator's, and run five at once on 32 cores.
+
+By the earlier figures that is about one minute of building, three for the audit, and `e2e`: 21 or 22 minutes in all, against 32. It has not been timed, and misses the target of 20. Only more clusters at once will meet that.

@@ -87,7 +87,7 @@ func (b *build) binary(pkg string) (string, error) {
 }
 
 func (b *build) goCommand(verb string, args ...string) ([]byte, error) {
-	cmd := exec.Command("go", append([]string{verb, "-overlay", b.overlay}, args...)...)
+	cmd := exec.Command("nice", append([]string{"-n", "19", "go", verb, "-overlay", b.overlay}, args...)...)
 	// A quarter of a build's time is otherwise the compiler's garbage collector.
 	cmd.Dir, cmd.Env = b.root, append(os.Environ(), "GOGC=400")
 	return cmd.CombinedOutput()

@@ -13,6 +13,8 @@ import (
 	"testing"
 )
 
+const simulator = "./test/sim"
+
 // An edit can still apply though a name that it uses has gone. This shows that without running any mutant.
 func TestMutantsCompile(t *testing.T) {
 	all := applyAll(t)
@@ -73,7 +75,7 @@ func requireCaught(t *testing.T, b *build, m *mutant) {
 // passesUnmutated runs the test of m with no mutant chosen, which shows that the shared build is not what fails it.
 func passesUnmutated(t *testing.T, b *build, m *mutant) error {
 	cmd := testCommand(t, b, m)
-	if m.pkg == "./test/sim" {
+	if m.pkg == simulator {
 		// All of the simulator's seeds take many minutes, and have a stage of their own.
 		cmd.Args = append(cmd.Args, "-seeds=50")
 	}
@@ -91,7 +93,11 @@ func testCommand(t *testing.T, b *build, m *mutant) *exec.Cmd {
 		t.Fatal(err)
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(m.test), "/", "$/^") + "$"
-	cmd := exec.CommandContext(t.Context(), binary, "-test.paniconexit0", "-test.timeout=10m", "-test.run", pattern)
+	niceness := "0"
+	if m.pkg == simulator { // it fills every core, and has no clock
+		niceness = "19"
+	}
+	cmd := exec.CommandContext(t.Context(), "nice", "-n", niceness, binary, "-test.paniconexit0", "-test.timeout=10m", "-test.run", pattern)
 	cmd.Dir = filepath.Join(b.root, m.pkg)
 	cmd.Env = cmd.Environ()
 	return cmd
