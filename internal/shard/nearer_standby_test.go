@@ -45,3 +45,33 @@ func TestANearerStandbyIsNotTakenIfCallsWouldFailMeanwhile(t *testing.T) {
 		t.Errorf("with no fault, %d writes were not copied in time, and one waited %v", failed, slowest)
 	}
 }
+
+func TestAStandbyThatHasBecomeSlowIsReplacedUntilItIsQuickAgain(t *testing.T) {
+	s := newUncopiedStage(t)
+	delays := map[wire.DC]time.Duration{dcB: remote, dcC: 2 * remote}
+	s.loses = func(f wire.Frame) bool {
+		answer := f.To.IsLeader() && f.To.DC() == dcA
+		if answer {
+			s.deliver(f, delays[f.From.DC()])
+		}
+		return answer
+	}
+	s.elect()
+	s.setStandby(true)
+	s.run(prologue)
+	w := s.newSaver("k")
+	s.put(w, entry("u", "1"))
+
+	for _, step := range []struct {
+		delay   time.Duration
+		standby wire.DC
+	}{{150 * time.Millisecond, dcB}, {500 * time.Millisecond, dcC}, {150 * time.Millisecond, dcC}, {remote, dcB}} {
+		delays[dcB] = step.delay
+		s.run(15 * time.Second)
+		for range 15 {
+			s.wantStandby(step.standby)
+			s.run(time.Second)
+		}
+		s.wantCopied(step.standby, w)
+	}
+}

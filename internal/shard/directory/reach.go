@@ -6,17 +6,32 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// tripPeriod is a few Renews long. A round trip counts as recent for one to two of these.
+const tripPeriod = 2 * time.Second
+
 // shortestTrip is the least time in which a peer has answered one of this leader's Renews.
 type shortestTrip struct {
 	time    time.Duration
 	samples int
+
+	inPeriod, inLastPeriod time.Duration
+	periodEnd              time.Duration
 }
 
-func (s *shortestTrip) add(trip time.Duration) {
-	if s.samples == 0 || trip < s.time {
-		s.time = trip
+func (s *shortestTrip) add(now, trip time.Duration) {
+	if s.samples == 0 {
+		s.time, s.inPeriod = trip, trip
 	}
-	s.samples++
+	if now >= s.periodEnd {
+		s.inLastPeriod, s.inPeriod, s.periodEnd = s.inPeriod, trip, now+tripPeriod
+	}
+	s.time, s.inPeriod, s.samples = min(s.time, trip), min(s.inPeriod, trip), s.samples+1
+}
+
+// RecentRoundTrip is RoundTrip for only the last few seconds in which the datacenter has answered. It includes a commit at each end.
+func (d *Directory) RecentRoundTrip(dc wire.DC) time.Duration {
+	trip := d.peer(dc).trip
+	return min(trip.inPeriod, trip.inLastPeriod)
 }
 
 // RoundTrip returns the shortest round trip to another datacenter in this term, and of how many that is.

@@ -20,6 +20,9 @@ const (
 	// Replicated calls wait meanwhile, so its bytes are counted in windows, of which each takes a round trip.
 	nearerFor                     = 5 * time.Second
 	cheapKeys, cheapWindows int64 = 16 << 10, 16
+	// So does one that is farther, if the standby's answers have lately taken over twice as long as its own, and this much more.
+	// A standby that is only busy must not be replaced, since the seeding would add to everyone's load.
+	muchSlower = 100 * time.Millisecond
 	// maxSeats is above the number of any datacenter.
 	maxSeats = 32
 )
@@ -130,10 +133,10 @@ func (s *sender) reviewStandby() {
 	}
 }
 
-// preferNearer replaces a standby that works. The margin is twice that of a tie, so that two at the same distance never take turns.
+// preferNearer replaces a standby that works.
 func (s *sender) preferNearer(stream *wire.Stream) {
-	next, found := s.nearest(func(dc wire.DC) bool { return stream.Failed&(1<<dc) != 0 })
-	if !found || s.trip(next)+2*sameTrip >= s.trip(stream.Standby) || !s.cheapToSeed() {
+	next, found := s.nearest(func(dc wire.DC) bool { return stream.Failed&(1<<dc) != 0 || !s.outdoes(dc, stream.Standby) })
+	if !found || !s.cheapToSeed() {
 		s.choice.outdone = 0
 	} else if s.choice.outdone += sendEvery; s.choice.outdone >= nearerFor {
 		s.beginStream(next)
@@ -141,6 +144,16 @@ func (s *sender) preferNearer(stream *wire.Stream) {
 		s.stream.StalledMs = uint64(max(0, s.patience()-nearerFor).Milliseconds())
 		s.t.SaveProgress()
 	}
+}
+
+// outdoes reports whether a datacenter would be a better standby than the present one. The margin for being nearer is twice that
+// of a tie, so that two at the same distance never take turns. One that was left for being slow is taken back only once it is quick again.
+func (s *sender) outdoes(dc, standby wire.DC) bool {
+	recent, standbysRecent := s.dir.RecentRoundTrip(dc), s.dir.RecentRoundTrip(standby)
+	if s.trip(dc)+2*sameTrip < s.trip(standby) {
+		return recent < standbysRecent
+	}
+	return 2*recent+muchSlower < standbysRecent
 }
 
 // patience is how long the standby may take nothing.
