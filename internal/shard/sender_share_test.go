@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,6 +113,9 @@ func TestSavesThatALostStandbyMissedDoNotHurryTheNextOnesSeeding(t *testing.T) {
 		s.run(10 * tick)
 	}
 	s.run(2 * time.Second)
+	if !slices.ContainsFunc(s.sent, func(m *wire.Deltas) bool { return m.BacklogDebt != nil }) {
+		t.Fatal("the seeding was not sent as a backlog")
+	}
 	for _, m := range s.sent {
 		if m.GetBacklogDebt() > 0 {
 			t.Fatalf("the seeding had a debt of %v, and so more than the least share of time", m.GetBacklogDebt())
