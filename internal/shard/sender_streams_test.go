@@ -376,3 +376,32 @@ func TestPackedSavesSayThatTheyLackReceipts(t *testing.T) {
 		t.Fatalf("the copy would be used at once: %v", &r)
 	}
 }
+
+func TestStatesThatCallersWaitForAreReadAFewAtATime(t *testing.T) {
+	s := newBusyStage(t, 2000, 4<<20)
+	s.setStandby(false)
+	s.run(time.Second)
+	for _, a := range s.actors {
+		s.write(a)
+	}
+	s.run(time.Second)
+	s.setStandby(true)
+	home, copied := s.leaders[0], 0
+	for _, a := range s.actors {
+		home.sender.Await(home.dir.Binding(a.state.Key), func(_ standby.Copied, ok bool) {
+			if ok {
+				copied++
+			}
+		})
+	}
+	reads := &stateReads{Reader: home.t.Reader}
+	home.t.Reader = reads
+	for end := s.now + 3*time.Second; s.now < end; reads.count = 0 {
+		if s.run(20 * time.Millisecond); reads.count > 150 {
+			t.Fatalf("%d states were read in 20 ms", reads.count)
+		}
+	}
+	if copied != len(s.actors) {
+		t.Fatalf("only %d were copied", copied)
+	}
+}
