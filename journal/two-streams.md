@@ -41,6 +41,8 @@ A new actor's first Save now goes from memory. That alone took one shard from 5,
 - **That Saves for the backlog could be held to half of its rate, whatever their actor.** Those that are too large for the queue always go by the backlog, so they could never pay their way, and each waited 0.9 s. Two of the simulator's recorded seeds showed it.
   Now only an actor that is well behind is slowed. It must stay slowed until it leaves the backlog: otherwise its lag stood at 3.9 s for good.
 - **That the holder could put off its answer to slow the sender.** A frame counts as lost once a later one is answered, so it says how long to rest instead.
+- **That a scan could begin at the heal.** Writes to the forgotten actors keep the backlog full for a while, and any that overflowed then cost a second scan. With 30,000 actors and room for 9,000, in simulated time, catching up took over 12 s. With the scan held back until the backlog is half empty, it took 8.5 s.
+- **That states which callers wait for needed no bound.** After a cut of 90 s at a quarter of full size, the sender's work outside the budget took 1.8 s of a returning node's 4. Reading those states has about a third of a leader's time again, as in 0.3.0. That they were the cause is a guess, and the run has not been repeated.
 - An actor that came back to the steady stream kept its turn in the backlog's list, and was 4 s late. Each now knows which list it is in.
 
 ## What it costs
@@ -52,4 +54,6 @@ A new actor's first Save now goes from memory. That alone took one shard from 5,
 ## What is left
 
 - A whole state is still read on the leader's thread, in steps of 1 to 3 ms. Nothing can yet hand a leader the result of a read on another thread.
+- A restart of either datacenter still seeds the standby again.
+- The log on disk, which is the other design, has not been measured against this one. Nor has the heal on throttled nodes been run, nor a real home that is short of CPU.
 - Once the backlog's memory overflows, a scan asks about every actor that is awake.
