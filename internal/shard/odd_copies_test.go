@@ -67,7 +67,8 @@ func TestAHostCannotChooseItsRevision(t *testing.T) {
 			w := s.newSaver("k")
 			s.put(w, entry("u", "1"))
 			w.saves = seq - 1
-			s.put(w, entry("u", "2"))
+			s.save(w, entry("u", "2"))
+			s.run(3 * tick)
 			s.run(time.Second)
 			if s.wantCopied(1, w); s.leaders[0].states.Last(w.state.Id).Seq != 1 {
 				t.Fatal("the Save was taken")
