@@ -41,10 +41,24 @@ Now the old standard only holds back a recovery, and a node that is clearly bett
 
 **Noise in a measure that did not matter.** A sync of 6 ms against the others' 3 cost one node a third of its speed and two shards, while commits took 50 ms. A delay under a third of the peers' own round trip and sync now counts for nothing.
 
+**Noise near a floor.** With half of the machine's time stolen, idle nodes were paused for 130 ms of each second beside their peers' 70, and lost up to a third of their speed. The floor and the peers' level are now added in quadrature, where the larger used to count.
+
 **Recovery by a half-life is fastest at its start.** A flapping node went from 0.27 to 0.51 between two bouts, and was given a shard: 15 elections, where 8 are needed. After a relapse, recovery now begins only after a calm.
 
 **A leader with a slow disk deposed itself.** Its followers applied the new order of voters before it did, and told it. The store took that for news from elsewhere, stepped down, won again, and had forgotten whom it had chosen. The simulator's stuttering disk found it.
 A leader now takes its own reordering without an election, since no quorum changes.
+
+## A leader that is there, and does nothing
+
+**It hears nobody.** Its slowest calls took 5.4 s, against 0.5 s for a leader that is not heard. Its heartbeats kept both followers loyal until Raft checked its quorum, after 1 to 2 s.
+By then its gateway had repeated the calls and dropped their routes, and it holds a request for 3 s before it admits that it knows no leader.
+A leader that has heard no voter for 0.4 s now sends nothing. The others elect within a second, hosts save there, and the slowest call took 0.99 s.
+Stepping down at 0.4 s lost: two followers that pause together would cost an election, whereas now they answer the heartbeats that wait for them, and nothing changes.
+
+**It hangs in a turn.** Heartbeats come from the store, so nothing noticed. After a second in one turn the store now hands that shard over, and does not take it back until the turn has ended.
+Only that shard goes, since the cause may be its own data. For the same reason the wait doubles each time: a turn that is merely long would otherwise be begun again on each node in turn.
+
+**It stays slow.** After ten minutes its replicas leave as a removed node's do. Only a node that calls itself slow counts, and not one at half speed: with four nodes that would put a third more on each other disk, whenever stolen cores came or went.
 
 ## Measurements
 
@@ -55,7 +69,7 @@ Three nodes take 200 writes a second, and one is in trouble. The figures are fro
 | Trouble | p99 in 0.3.0 | p99 now | Elections now |
 |---|---|---|---|
 | 50 ms more on each round trip | 200 ms | 8 ms | 4 |
-| No network for 2 s in every 8 | 570 ms, and 72 elections | 12 ms | 15 |
+| No network for 2 s in every 8 | 570 ms, and 72 elections | 12 ms | 15, and 20 in a far noisier run |
 | 5% of packets lost | not run | 9 ms | 8 |
 | One sync of 300 ms every 3 s | not run | 10 ms | 4 |
 
@@ -65,6 +79,7 @@ Three nodes take 200 writes a second, and one is in trouble. The figures are fro
 |---|---|---|
 | 8,000 | 8, 4, 4, 0; 2.2% | 5, 5, 6, 0; none |
 | 9,000 | not run | 6, 5, 5, 0; none. Before the fix for noise, 1.0% and 7.7% |
+| 8,000, with 47% of the machine stolen | not run | 64% failed: no node got its share of a core |
 | 11,000 | 10% and 23% | not run since the first version |
 
 ## What is left

@@ -81,6 +81,7 @@ type Monitor struct {
 	stalls, computing, sync, link measure
 	links                         map[wire.Addr]Window
 	memory                        memory
+	peersIncidents                float64 // as last known, so that a peer's restart does not make this node's seem many
 
 	samples   int
 	sampledAt time.Duration
@@ -123,7 +124,10 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 		seen.ceiling = min(seen.ceiling, measure.speedBeside(standard, slight))
 		seen.spike = seen.spike || measure.spiked(typical)
 	}
-	seen.peersIncidents, _ = median(peers, func(h *wire.Health) (float64, bool) { return float64(h.Incidents), true })
+	if count, known := median(peers, func(h *wire.Health) (float64, bool) { return float64(h.Incidents), true }); known {
+		m.peersIncidents = count
+	}
+	seen.peersIncidents = m.peersIncidents
 	m.memory.observe(period, seen)
 
 	switch slow := m.reason != ""; {

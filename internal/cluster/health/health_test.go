@@ -344,6 +344,18 @@ func TestADiskIsNotBlamedForWhatTheNetworkHides(t *testing.T) {
 	d.wantSpeeds(t, "with syncs of 12 ms beside round trips of 60", 1, 1, 1)
 }
 
+func TestNoiseNearTheFloorCostsNoSpeed(t *testing.T) {
+	d := newDatacenter(4)
+	for _, m := range d.machines {
+		m.paused = 0.06
+	}
+	d.run(15 * time.Second)
+	d.machines[0].paused = 0.11
+	if d.run(15 * time.Second); d.least < 1 {
+		t.Fatalf("pauses of 11%% beside the others' 6%% gave a speed of %.2f", d.least)
+	}
+}
+
 func TestHalfOfTheNodesMayLoseSpeedButNoMore(t *testing.T) {
 	d := newDatacenter(4)
 	for _, m := range d.machines {

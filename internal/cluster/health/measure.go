@@ -22,7 +22,7 @@ const (
 // kind is one way in which a node can be slow. Its samples are durations, and higher is worse.
 type kind struct {
 	// A level costs no speed up to the floor, below which callers gain too little to be worth an election,
-	// nor up to tolerance times the level of the peers.
+	// nor up to tolerance times the level of the peers. Where those two are alike, noise passes both, so a little more is allowed.
 	floor     time.Duration
 	tolerance float64
 	// spike is the least single sample that counts as an incident.
@@ -38,7 +38,7 @@ var (
 		peakOf: func(h *wire.Health) (time.Duration, bool) { return time.Duration(h.Stalled), true },
 	}
 	computing = &kind{
-		floor: time.Second, tolerance: 1.2, spike: never, symptom: "it waits for cores, and takes %v for each second of computing",
+		tolerance: 1.2, spike: never, symptom: "it waits for cores, and takes %v for each second of computing",
 		peakOf: func(h *wire.Health) (time.Duration, bool) { return time.Duration(h.Computing), h.Computing > 0 },
 	}
 	syncing = &kind{
@@ -89,8 +89,11 @@ func (m *measure) standard(typical, period time.Duration, troubled bool) time.Du
 // speedBeside falls with the square of the excess, as the wait for a pause does with its length.
 // A node that is three times worse than its peers thus has a quarter of their speed, which is too little to lead anything.
 func (m *measure) speedBeside(standard, negligible time.Duration) float64 {
-	allowed := max(float64(m.floor), float64(negligible), m.tolerance*float64(standard))
-	return max(LeastSpeed, square(allowed/max(allowed, float64(m.level.Sustained))))
+	allowed := math.Hypot(float64(max(m.floor, negligible)), m.tolerance*float64(standard))
+	if float64(m.level.Sustained) <= allowed {
+		return 1
+	}
+	return max(LeastSpeed, square(allowed/float64(m.level.Sustained)))
 }
 
 func (m *measure) spiked(typical time.Duration) bool {
