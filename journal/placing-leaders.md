@@ -73,17 +73,39 @@ Three nodes take 200 writes a second, and one is in trouble. The figures are fro
 | 5% of packets lost | not run | 9 ms | 8 |
 | One sync of 300 ms every 3 s | not run | 10 ms | 4 |
 
-`workloads/uneven-steady.json` gives four nodes 0.17 of a core each, and freezes one for half of the time.
+`workloads/uneven-steady.json` gives four nodes 0.17 of a core each, and freezes one for half of the time. These runs were on a quiet machine of 32 cores, seven clusters at a time, with and without this change in turn.
+They came before the rules for capacity. The load is 11,000 calls a second, and failures count from 8 s on.
 
-| Calls a second | 0.3.0: leaders; failed from 8 s on | Now |
+| Shards; runs | Without: leaders; failed | With: leaders; failed; median second's p50 |
 |---|---|---|
-| 8,000 | 8, 4, 4, 0; 2.2% | 5, 5, 6, 0; none |
-| 9,000 | not run | 6, 5, 5, 0; none. Before the fix for noise, 1.0% and 7.7% |
-| 8,000, with 47% of the machine stolen | not run | 64% failed: no node got its share of a core |
-| 11,000 | 10% and 23% | not run since the first version |
+| 16; 12 | 8, 4, 4, 0 in ten; 4.8 to 26%, median 12.8 | 6, 5, 5, 0 in all; **2.2 to 6.7%,** median 3.7; 92 to 162 ms |
+| 32; 3 | 16, 8, 8, 0; 19 to 30% | 11, 11, 10, 0; 7.5 to 15%; 159 to 284 ms |
+| 48; 3 | 24, 12, 12, 0; 21 to 37% | 16, 16, 16, 0; 15 to 24%; 206 to 313 ms |
+| 16, and no node freezes; 3 | none in two, and 9.2% | none |
+
+**The aim of no failure is missed.** Three such nodes cannot carry that load on this machine: even four failed once. On the shared one, single runs at 8,000 and 9,000 calls a second failed none, where 0.3.0 failed 2.2% at 8,000.
+With 47% of that machine stolen, 64% failed at 8,000.
+Five moves are the least, and eight runs of the twelve made five. The others made 6 to 10, and in two a shard moved twice. In one of the three runs with no frozen node, a shard went away and came back. Those were not traced.
+
+**Four shards a node stays the default.** The guess was that 8 to 12 would do better, since one move is then a smaller step. They do spread evenly, but each shard batches less, and that costs more than the unevenness.
+That is for nodes that are short of CPU. It was not measured on nodes with cores to spare.
+
+## At full size, speed is not capacity
+
+On 35 machines with 7% of their time stolen, and up to 23%, the first version failed 2.6% of the peak, all in one datacenter. Its leaders went from 7, 1, 7, 1 to 8, 0, 8, 0 and 11, 0, 5, 0.
+Nodes with 10 to 16% stolen had been emptied. Datacenters at 4, 4, 4, 4 failed 0.01%, and one at 5, 5, 0, 6 failed nothing. A node that led seven was past its capacity, and then looked slow itself.
+
+The mistake was to divide cost by a speed that follows latency. A node whose round trips are three times as long can still carry nearly as much. The run did not record which measure had fallen.
+Small tests had hidden this: they had either room to spare, or one node that really could carry nothing. Three rules were added.
+
+- Once shards are busy, a node is given no more than it would lead if one node were lost. That is 6 of 16 among four.
+- A node says when it is *full*: it has refused calls for its own lag in 2 of the last 10 s. It then takes no shard from one that is only late.
+- For ten minutes after a node with more than its share was full, each node counts for at least 0.8 of its *capacity*, which is its speed by its cores and outages alone.
+
+A floor under all speeds lost, since a frozen node would keep three shards. So did measuring how much of its cores a node uses: nodes refused calls with a third of theirs idle.
 
 ## What is left
 
-- Placement cannot make room. With one node of four lost, the other three must carry the load, and on that day's machine they could carry about 9,000 calls a second.
+- Placement cannot make room, and it learns of a lack of room only from refusals.
 - A node that keeps crashing starts each time with a clean record.
 - A shard can go only to the two other nodes that hold it, so a spread may take one more move, of another shard.

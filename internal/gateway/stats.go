@@ -46,6 +46,11 @@ type Stats struct {
 	noHostAt time.Duration
 }
 
+// RefusedForLag counts the refusals that were for this node's being behind, and not for one actor, host or link.
+func (v *Stats) RefusedForLag() uint64 {
+	return v.Refusals[nodeBehind] + v.Refusals[savesBehind]
+}
+
 func (v *Stats) countError(now time.Duration, m *wire.Request, err *wire.Error) {
 	if err != nil && counted(m, err) {
 		v.Errors[max(0, slices.Index(Codes[:], err.Code))]++

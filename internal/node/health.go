@@ -84,6 +84,8 @@ func (s *healthSampler) sample() {
 	if wakeup.Busy() {
 		r.Computed, r.Denied = s.contention.read()
 	}
+	stats := s.gatewayStats()
+	r.Refused = stats.RefusedForLag()
 	s.syncs.mu.Lock()
 	r.Syncs = s.syncs.Syncs
 	s.syncs.mu.Unlock()

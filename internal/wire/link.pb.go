@@ -921,7 +921,11 @@ type Health struct {
 	// Above 0, and 1 if it is as good as its neighbours and has been for a while. Releases up to 0.3.0 send none.
 	Speed float32 `protobuf:"fixed32,7,opt,name=speed,proto3" json:"speed,omitempty"`
 	// It has been slow for so long that its replicas should go to others.
-	Lasting       bool `protobuf:"varint,8,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Lasting bool `protobuf:"varint,8,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	// Its speed by its cores and its outages alone. A late link or disk costs callers time, but leaves it able to do as much.
+	Capacity float32 `protobuf:"fixed32,9,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// It has been refusing calls for lack of time.
+	Full          bool `protobuf:"varint,10,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1012,20 @@ func (x *Health) GetSpeed() float32 {
 func (x *Health) GetLasting() bool {
 	if x != nil {
 		return x.Lasting
+	}
+	return false
+}
+
+func (x *Health) GetCapacity() float32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *Health) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -1312,7 +1330,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"HeardHosts\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\rR\x06missed\x12\x12\n" +
-	"\x04list\x18\x03 \x03(\x06R\x04list\"\xd5\x01\n" +
+	"\x04list\x18\x03 \x03(\x06R\x04list\"\x85\x02\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
@@ -1322,7 +1340,10 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\tcomputing\x18\x05 \x01(\x03R\tcomputing\x12\x1c\n" +
 	"\tincidents\x18\x06 \x01(\x02R\tincidents\x12\x14\n" +
 	"\x05speed\x18\a \x01(\x02R\x05speed\x12\x18\n" +
-	"\alasting\x18\b \x01(\bR\alasting\"\xba\x01\n" +
+	"\alasting\x18\b \x01(\bR\alasting\x12\x1a\n" +
+	"\bcapacity\x18\t \x01(\x02R\bcapacity\x12\x12\n" +
+	"\x04full\x18\n" +
+	" \x01(\bR\x04full\"\xba\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +

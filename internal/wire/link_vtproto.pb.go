@@ -284,6 +284,8 @@ func (m *Health) CloneVT() *Health {
 	r.Incidents = m.Incidents
 	r.Speed = m.Speed
 	r.Lasting = m.Lasting
+	r.Capacity = m.Capacity
+	r.Full = m.Full
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1225,6 +1227,22 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Full {
+		i--
+		if m.Full {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Capacity != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Capacity))))
+		i--
+		dAtA[i] = 0x4d
+	}
 	if m.Lasting {
 		i--
 		if m.Lasting {
@@ -1807,6 +1825,12 @@ func (m *Health) SizeVT() (n int) {
 		n += 5
 	}
 	if m.Lasting {
+		n += 2
+	}
+	if m.Capacity != 0 {
+		n += 5
+	}
+	if m.Full {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4145,6 +4169,37 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lasting = bool(v != 0)
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Capacity = float32(math.Float32frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Full", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Full = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"berth.dev/berth/internal/cluster/health"
@@ -11,6 +12,10 @@ import (
 // A shard's cost is 1, plus what its traffic adds. A node's cost is that of the shards that it leads, and a part of that of each
 // which it holds. Its load is its cost over its speed. A leader moves if that lowers the load of the node that it leaves, and
 // raises no other's as high. The first of a shard's voters is the only record of where its leader belongs.
+//
+// Speed follows latency, and falls far more than what a node can carry. Two rules keep that from overloading the fast nodes,
+// which would then look slow in their turn. A busy node is given no more than it would lead if one node were lost (room).
+// And once some node with more than its share has been full, the others count by their capacity (crowded).
 
 const (
 	// followShare is what holding a shard costs, beside leading it. So a node at a third of the others' speed leads nothing.
@@ -20,6 +25,12 @@ const (
 	idleMargin, trafficMargin = 0.5, 0.1
 	// A node is far slower than another if it has under this share of its speed.
 	farSlower = 0.5
+
+	// Shards are busy once traffic adds busyTraffic to their mean cost. A node may then lead roomSlack of a shard above its limit,
+	// since shards are not divided.
+	busyTraffic, roomSlack = 0.5, 0.9
+	// crowdedSpeed is the least share of its capacity that a node counts for in a crowded datacenter.
+	crowdedSpeed = 0.8
 )
 
 // weighed is a shard, and what a Balancer has learned of it.
@@ -35,6 +46,7 @@ type seat struct {
 	Node
 	speed         float64
 	cost, traffic float64
+	led           float64 // the part of its cost that is for leading
 	owns          []*weighed
 }
 
@@ -56,15 +68,19 @@ type placement struct {
 	// byCount is set while some node runs release 0.3.0 or older. That evens out the count of leaders among the nodes that are
 	// not slow, and would undo any move that was made for another reason.
 	byCount bool
+	// meanCost is that of a shard. mostLed limits a node's cost for leading, if shards are busy.
+	meanCost, mostLed float64
 }
 
-func place(nodes []Node, shards []weighed) *placement {
+func place(nodes []Node, shards []weighed, crowded bool) *placement {
 	p := &placement{byAddr: make(map[uint32]*seat, len(nodes))}
 	p.byCount = slices.ContainsFunc(nodes, func(n Node) bool { return n.Told != nil && n.Told.Speed == 0 })
 	for _, n := range nodes {
 		s := &seat{Node: n, speed: health.Speed(n.Told)}
 		if p.byCount {
 			s.speed = health.Speed(&wire.Health{Slow: n.Told.GetSlow()})
+		} else if crowded && !n.Told.GetSlow() {
+			s.speed = max(s.speed, crowdedSpeed*float64(n.Told.GetCapacity()))
 		}
 		if n.MissesHosts {
 			s.speed = health.LeastSpeed
@@ -81,9 +97,41 @@ func place(nodes []Node, shards []weighed) *placement {
 			owner = p.seat(uint32(shard.Leader))
 		}
 		p.charge(owner, shard, 1)
-		owner.owns = append(owner.owns, shard)
+		owner.owns, owner.led = append(owner.owns, shard), owner.led+p.cost(shard)
+		p.meanCost += p.cost(shard) / float64(len(shards))
+	}
+	present := 0.0
+	for _, s := range p.seats {
+		present += one(s.Told != nil)
+	}
+	if p.mostLed = math.Inf(1); p.meanCost >= 1+busyTraffic && present > 1 {
+		p.mostLed = p.meanCost * (float64(len(shards))/(present-1) + roomSlack)
 	}
 	return p
+}
+
+// overloads reports whether a node has more than its share, and is refusing calls.
+func (p *placement) overloads() bool {
+	total := 0.0
+	for _, s := range p.seats {
+		total += s.led
+	}
+	return slices.ContainsFunc(p.seats, func(s *seat) bool { return s.Told.GetFull() && s.led > total/float64(len(p.seats))+p.meanCost/2 })
+}
+
+// room reports whether a handover's second node can take the shard. A hot shard counts as an ordinary one, or no node could.
+// A full node takes one only from a node that leads more, that could carry far less, or that must lead nothing.
+func (p *placement) room(h handover) bool {
+	from, to := h.from, h.to
+	switch {
+	case h.shard.Leader == to.Addr:
+		return true
+	case to.led+min(p.cost(h.shard), p.meanCost) > p.mostLed:
+		return false
+	case !to.Told.GetFull() || from.led > to.led+p.cost(h.shard):
+		return true
+	}
+	return from.Told.GetSlow() || from.MissesHosts || from.Told.GetCapacity() < farSlower*to.Told.GetCapacity()
 }
 
 // seat takes a node that is not listed for dead: it was removed before it heard of some move.
@@ -146,7 +194,7 @@ func (p *placement) best(among []handover, limit float64, allowed func(handover)
 		cost := p.cost(h.shard)
 		raised := h.to.loadWith(cost)
 		score := []float64{one(h.shard.Leader != h.to.Addr), one(h.shard.recent), max(h.from.loadWith(-cost), raised), raised}
-		if raised < limit && allowed(h) && (!found || slices.Compare(score, least) < 0) {
+		if raised < limit && p.room(h) && allowed(h) && (!found || slices.Compare(score, least) < 0) {
 			best, least, found = h, score, true
 		}
 	}
@@ -184,7 +232,9 @@ func (p *placement) chain(first *seat, allowed func(handover) bool) (handover, b
 	for reached, i := []*seat{first}, 0; i < len(reached); i++ {
 		from := reached[i]
 		ways := slices.DeleteFunc(p.handovers(from), func(h handover) bool {
-			return from != first && from.loadWith(taken[from]-p.cost(h.shard)) >= limit
+			cost := p.cost(h.shard)
+			noRoom := from.Told.GetFull() || from.led-cost+min(taken[from], p.meanCost) > p.mostLed
+			return from != first && (noRoom || from.loadWith(taken[from]-cost) >= limit)
 		})
 		if h, ok := p.best(ways, limit, allowed); ok {
 			return h, true

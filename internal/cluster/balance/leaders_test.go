@@ -83,7 +83,7 @@ func TestLeadersFollowSpeeds(t *testing.T) {
 		{[]float32{0.9, 1, 1, 1}, []int{4, 4, 4, 4}},
 		{[]float32{0.6, 1, 1, 1}, []int{2, 4, 5, 5}},
 		{[]float32{0.6, 0.6, 1, 1}, []int{3, 3, 5, 5}},
-		{[]float32{0.1, 1, 0.1, 1}, []int{0, 0, 8, 8}},
+		{[]float32{0.1, 1, 0.1, 1}, []int{2, 2, 6, 6}},
 		{[]float32{0.2, 0.2, 0.2, 0.2}, []int{4, 4, 4, 4}},
 	} {
 		d := founded(4)
@@ -270,4 +270,38 @@ func TestReplicasLeaveANodeThatStaysSlowAndComeBack(t *testing.T) {
 	if holds, leads := d.share(d.nodes[0]); holds != 12 || leads != 4 {
 		t.Fatalf("once it is well it holds %d shards and leads %d", holds, leads)
 	}
+}
+
+// Two nodes answer late, and could carry as much as any.
+func TestAFullNodeGivesShardsBackToNodesThatAreOnlyLate(t *testing.T) {
+	d := founded(4)
+	d.setRates(busy)
+	for _, n := range d.nodes {
+		n.Told.Capacity = 1
+	}
+	d.run(time.Minute)
+	d.nodes[0].Told.Speed, d.nodes[2].Told.Speed = 0.1, 0.1
+	d.run(time.Minute)
+	d.wantLeads(t, "while no node is full", 2, 2, 6, 6)
+	d.nodes[1].Told.Full = true
+	d.run(2 * time.Second)
+	d.nodes[1].Told.Full = false
+	if d.run(5 * time.Minute); slices.Max(d.leads()) > 5 || slices.Min(d.leads()) < 3 {
+		t.Fatalf("after one was full, the nodes lead %v", d.leads())
+	}
+}
+
+func TestAFullNodeTakesShardsOnlyFromOneThatCannotCarryThem(t *testing.T) {
+	d := founded(4)
+	d.setRates(busy)
+	for _, n := range d.nodes {
+		n.Told.Capacity, n.Told.Full = 1, true
+	}
+	d.run(time.Minute)
+	d.nodes[0].Told.Speed = 0.1
+	d.run(time.Minute)
+	d.wantLeads(t, "with all full, and one late", 4, 4, 4, 4)
+	d.nodes[0].Told.Capacity = 0.1
+	d.run(time.Minute)
+	d.wantLeads(t, "with all full, and one short of cores", 0, 5, 5, 6)
 }

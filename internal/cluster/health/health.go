@@ -14,6 +14,9 @@
 // Trouble that is too brief for the measures counts as an incident, and so does a shard that the node loses to an election.
 // Incidents that recur lower the speed too, and make it recover more slowly (memory.go).
 //
+// It also tells its capacity, which is its speed without regard to links and disks, and whether it is full: refusing calls.
+// Those count once the datacenter is short of room, since a late answer is better than none.
+//
 // A node whose measures are very bad at present calls itself slow, if most of its datacenter is far faster. It is then
 // not ready, and is the last choice of clients, relays and gateways abroad. After ten minutes its replicas leave it too.
 //
@@ -39,6 +42,10 @@ const (
 	LeastSpeed = 0.01
 	// A node calls itself slow below the first of these speeds, until it is above the second.
 	slowBelow, wellAbove = 0.25, 0.7
+	// CrowdedFor is how long a datacenter counts as short of room after a node was full. Each time that is forgotten, calls are refused again.
+	CrowdedFor = 10 * time.Minute
+	// Meanwhile a node that has its capacity is needed, and calls itself slow only at a speed that is this many times lower.
+	neededFactor = 10
 	// lastingSlowness is how long a node must have been slow for its replicas to be worth copying elsewhere.
 	lastingSlowness = 10 * time.Minute
 )
@@ -53,6 +60,8 @@ type Readings struct {
 	Syncs Syncs
 	// Unseated counts the shards that it was meant to lead, and lost to another node.
 	Unseated int
+	// Refused counts the calls that it has refused because it was behind.
+	Refused uint64
 	// RoundTrips has the longest since the last Readings, or 0, for each neighbour to which it has a link.
 	RoundTrips map[wire.Addr]time.Duration
 }
@@ -80,21 +89,23 @@ func (s Syncs) since(before Syncs, period time.Duration) time.Duration {
 type Monitor struct {
 	stalls, computing, sync, link measure
 	links                         map[wire.Addr]Window
-	memory                        memory
+	memory, capacity              memory
+	refusals                      Window
 	peersIncidents                float64 // as last known, so that a peer's restart does not make this node's seem many
 
-	samples   int
-	sampledAt time.Duration
-	last      *Readings
-	reason    string // empty unless the node is slow
-	slowSince time.Duration
+	samples      int
+	sampledAt    time.Duration
+	last         *Readings
+	reason       string // empty unless the node is slow
+	slowSince    time.Duration
+	crowdedUntil time.Duration
 }
 
 // NewMonitor returns a Monitor that has no samples.
 func NewMonitor() *Monitor {
 	return &Monitor{
 		stalls: measure{kind: stalls}, computing: measure{kind: computing}, sync: measure{kind: syncing}, link: measure{kind: linking},
-		memory: memory{speed: 1, halfLife: leastHalfLife},
+		memory: memory{speed: 1, halfLife: leastHalfLife}, capacity: memory{speed: 1, halfLife: leastHalfLife},
 	}
 }
 
@@ -109,8 +120,10 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 	m.computing.add(timeToCompute(r.Computed-before.Computed, r.Denied-before.Denied, period))
 	m.sync.add(r.Syncs.since(before.Syncs, period))
 	m.sampleLinks(r.RoundTrips)
+	m.refusals.Add(time.Duration(r.Refused - before.Refused))
 
 	seen := observation{speed: 1, ceiling: 1, unseated: r.Unseated > before.Unseated}
+	var byCores observation
 	worst, slight := &m.stalls, negligible(peers)
 	for _, measure := range []*measure{&m.stalls, &m.computing, &m.sync, &m.link} {
 		typical := measure.typical(peers)
@@ -123,13 +136,24 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 		}
 		seen.ceiling = min(seen.ceiling, measure.speedBeside(standard, slight))
 		seen.spike = seen.spike || measure.spiked(typical)
+		if measure == &m.computing { // the last of those that tell of cores
+			byCores = seen
+		}
 	}
 	if count, known := median(peers, func(h *wire.Health) (float64, bool) { return float64(h.Incidents), true }); known {
 		m.peersIncidents = count
 	}
 	seen.peersIncidents = m.peersIncidents
 	m.memory.observe(period, seen)
+	byCores.spike, byCores.peersIncidents = false, m.peersIncidents
+	m.capacity.observe(period, byCores)
 
+	if slices.ContainsFunc(peers, (*wire.Health).GetFull) {
+		m.crowdedUntil = now + CrowdedFor
+	}
+	if now < m.crowdedUntil && byCores.speed > wellAbove {
+		seen.speed *= neededFactor
+	}
 	switch slow := m.reason != ""; {
 	case seen.speed > wellAbove || !m.mostAreFaster(peers, slow):
 		m.reason = ""
@@ -183,6 +207,7 @@ func (m *Monitor) Health() *wire.Health {
 	}
 	return &wire.Health{
 		Slow: m.reason != "", Speed: float32(m.memory.speed), Incidents: float32(m.memory.incidents),
+		Capacity: float32(m.capacity.speed), Full: m.refusals.level().Sustained > 0,
 		Lasting: m.reason != "" && m.sampledAt-m.slowSince >= lastingSlowness,
 		Stalled: int64(m.stalls.level.Peak), Computing: int64(m.computing.level.Peak),
 		Sync: int64(m.sync.level.Peak), RoundTrip: int64(m.link.level.Peak),
