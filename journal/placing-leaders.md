@@ -102,7 +102,7 @@ Small tests had hidden this: they had either room to spare, or one node that rea
 - A node says when it is *full*: it has refused calls for its own lag in 2 of the last 10 s. It then takes no shard from one that is only late.
 - For ten minutes after a node with more than its share was full, each node counts for at least 0.8 of its *capacity*, which is its speed by its cores and outages alone.
 
-A floor under all speeds lost, since a frozen node would keep three shards. So did measuring how much of its cores a node uses: nodes refused calls with a third of theirs idle.
+Two other ways were weighed, and not built. With a floor under all speeds, a frozen node would keep three shards. And the use of its cores does not tell that a node is full: nodes refused calls with a third of theirs idle.
 
 ## What is left
 
