@@ -95,12 +95,19 @@ That is for nodes that are short of CPU. It was not measured on nodes with cores
 On 35 machines with 7% of their time stolen, and up to 23%, the first version failed 2.6% of the peak, all in one datacenter. Its leaders went from 7, 1, 7, 1 to 8, 0, 8, 0 and 11, 0, 5, 0.
 Nodes with 10 to 16% stolen had been emptied. Datacenters at 4, 4, 4, 4 failed 0.01%, and one at 5, 5, 0, 6 failed nothing. A node that led seven was past its capacity, and then looked slow itself.
 
-The mistake was to divide cost by a speed that follows latency. A node whose round trips are three times as long can still carry nearly as much. The run did not record which measure had fallen.
-Small tests had hidden this: they had either room to spare, or one node that really could carry nothing. Three rules were added.
+On the same machines with 4 million actors, 0.3.0 failed nothing at the peak, and this version 3.8%. There were two mistakes.
 
-- Once shards are busy, a node is given no more than it would lead if one node were lost. That is 6 of 16 among four.
-- A node says when it is *full*: it has refused calls for its own lag in 2 of the last 10 s. It then takes no shard from one that is only late.
-- For ten minutes after a node with more than its share was full, each node counts for at least 0.8 of its *capacity*, which is its speed by its cores and outages alone.
+**The kernel's run queue was taken for a shortage of cores.** Nodes logged that a second of computing took 2.7 to 4 s, on machines with a third of their time idle. The likely cause is the time that an idle virtual core takes to wake, which a node with less to do pays more often for each second of work.
+The queue now counts only while the cores have no idle time. Stolen time counts as before.
+
+**Cost was divided by a speed that follows latency.** Syncs of 10 to 13 ms, and round trips of 25 to 40, emptied nodes that could carry as much as any, where a write took 48 ms anyway.
+Small tests had hidden this: they had either room to spare, or one node that really could carry nothing. Now, once shards are busy:
+
+- A node counts for at least 0.85 of its *capacity*, which is its speed by its pauses, cores and outages, and by having called itself slow. Being late then moves nothing by itself.
+- A node is given no more than it would lead if one node were lost. That is 6 of 16 among four.
+- A node says when it is *full*: it has refused calls for its own lag in 2 of the last 10 s. It then takes no shard from a node that could carry it, and its neighbours are slower to call themselves slow.
+
+A version between these applied the first rule only after a node had been full, and still counted the run queue.
 
 Two other ways were weighed, and not built. With a floor under all speeds, a frozen node would keep three shards. And the use of its cores does not tell that a node is full: nodes refused calls with a third of theirs idle.
 

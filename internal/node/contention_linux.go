@@ -16,8 +16,8 @@ type contention struct {
 }
 
 type contentionReading struct {
-	ran, queued  time.Duration // of the process's threads
-	busy, stolen float64       // seconds, of the cores that they may run on
+	ran, queued        time.Duration // of the process's threads
+	busy, stolen, idle float64       // seconds, of the cores that they may run on
 }
 
 // read returns the totals. It reads a file for each thread, so an idle process should not call it. Both stay 0 if the system does not tell.
@@ -25,11 +25,21 @@ func (c *contention) read() (computed, denied time.Duration) {
 	now, before := readContention(), c.last
 	c.last = now
 	if ran := now.ran - before.ran; ran > 0 && before.ran > 0 { // a thread that has ended takes its counts with it
-		// Other processes keep a thread in the kernel's queue, and other machines steal its core. A thread may wait for both at once.
-		stolen := float64(ran) * (now.stolen - before.stolen) / max(now.busy-before.busy, ran.Seconds())
-		c.computed, c.denied = c.computed+ran, c.denied+max(0, now.queued-before.queued, time.Duration(stolen))
+		c.computed, c.denied = c.computed+ran, c.denied+now.deniedSince(before)
 	}
 	return c.computed, c.denied
+}
+
+// deniedSince takes the longer of two waits, which overlap: for cores that other machines steal, and in the kernel's queue.
+// The queue counts only while the cores have next to no idle time. Otherwise it is mostly the time that an idle virtual core
+// takes to wake, which limits nothing, and which grows as the process has less to do.
+func (r contentionReading) deniedSince(before contentionReading) time.Duration {
+	ran, busy, idle := r.ran-before.ran, r.busy-before.busy, r.idle-before.idle
+	denied := time.Duration(float64(ran) * max(0, r.stolen-before.stolen) / max(busy, ran.Seconds()))
+	if idle < busy/20 {
+		return max(denied, r.queued-before.queued)
+	}
+	return denied
 }
 
 func readContention() (r contentionReading) {
@@ -47,6 +57,7 @@ func readContention() (r contentionReading) {
 		for core, times := range stat.CPU {
 			if allowed.IsSet(int(core)) {
 				r.busy, r.stolen = r.busy+times.User+times.Nice+times.System+times.IRQ+times.SoftIRQ, r.stolen+times.Steal
+				r.idle += times.Idle + times.Iowait
 			}
 		}
 	}

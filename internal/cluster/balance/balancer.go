@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/cluster/health"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -42,9 +41,9 @@ type Balancer struct {
 	// By shard: until when it is recent, and since when another node has led it in place of its preferred one.
 	recentUntil, displacedAt []time.Duration
 
-	steppedAt, changedAt, crowdedUntil time.Duration
-	cost                               float64
-	pending                            bool
+	steppedAt, changedAt time.Duration
+	cost                 float64
+	pending              bool
 }
 
 // New returns the Balancer of one node.
@@ -53,10 +52,7 @@ func New(self wire.Addr) *Balancer { return &Balancer{self: self} }
 // Step takes what the node knows, several times a second. It returns a move if the node is to make one now.
 func (b *Balancer) Step(now time.Duration, nodes []Node, shards []Shard) (Move, bool) {
 	b.follow(now, shards)
-	p := place(nodes, b.shards, now < b.crowdedUntil)
-	if p.overloads() {
-		b.crowdedUntil = now + health.CrowdedFor
-	}
+	p := place(nodes, b.shards)
 	b.cost, b.pending = p.seat(uint32(b.self)).cost, true
 
 	// Each node sees to its own urgent moves, so that they wait for no other's. One that needs no election cannot wait at all:

@@ -14,8 +14,8 @@ import (
 // raises no other's as high. The first of a shard's voters is the only record of where its leader belongs.
 //
 // Speed follows latency, and falls far more than what a node can carry. Two rules keep that from overloading the fast nodes,
-// which would then look slow in their turn. A busy node is given no more than it would lead if one node were lost (room).
-// And once some node with more than its share has been full, the others count by their capacity (crowded).
+// which would then look slow in their turn. A node is given no more busy shards than it would lead if one node were lost (room).
+// And among busy shards a node that is only late counts for most of its capacity (place).
 
 const (
 	// followShare is what holding a shard costs, beside leading it. So a node at a third of the others' speed leads nothing.
@@ -29,8 +29,8 @@ const (
 	// Shards are busy once traffic adds busyTraffic to their mean cost. A node may then lead roomSlack of a shard above its limit,
 	// since shards are not divided.
 	busyTraffic, roomSlack = 0.5, 0.9
-	// crowdedSpeed is the least share of its capacity that a node counts for in a crowded datacenter.
-	crowdedSpeed = 0.8
+	// busySpeed is the least share of its capacity that a node counts for among busy shards. It is too little loss to move one.
+	busySpeed = 0.85
 )
 
 // weighed is a shard, and what a Balancer has learned of it.
@@ -72,15 +72,19 @@ type placement struct {
 	meanCost, mostLed float64
 }
 
-func place(nodes []Node, shards []weighed, crowded bool) *placement {
+func place(nodes []Node, shards []weighed) *placement {
 	p := &placement{byAddr: make(map[uint32]*seat, len(nodes))}
 	p.byCount = slices.ContainsFunc(nodes, func(n Node) bool { return n.Told != nil && n.Told.Speed == 0 })
+	for i := range shards {
+		p.meanCost += p.cost(&shards[i]) / float64(len(shards))
+	}
+	busy := p.meanCost >= 1+busyTraffic
 	for _, n := range nodes {
 		s := &seat{Node: n, speed: health.Speed(n.Told)}
 		if p.byCount {
 			s.speed = health.Speed(&wire.Health{Slow: n.Told.GetSlow()})
-		} else if crowded && !n.Told.GetSlow() {
-			s.speed = max(s.speed, crowdedSpeed*float64(n.Told.GetCapacity()))
+		} else if busy {
+			s.speed = max(s.speed, busySpeed*float64(n.Told.GetCapacity()))
 		}
 		if n.MissesHosts {
 			s.speed = health.LeastSpeed
@@ -98,25 +102,15 @@ func place(nodes []Node, shards []weighed, crowded bool) *placement {
 		}
 		p.charge(owner, shard, 1)
 		owner.owns, owner.led = append(owner.owns, shard), owner.led+p.cost(shard)
-		p.meanCost += p.cost(shard) / float64(len(shards))
 	}
 	present := 0.0
 	for _, s := range p.seats {
 		present += one(s.Told != nil)
 	}
-	if p.mostLed = math.Inf(1); p.meanCost >= 1+busyTraffic && present > 1 {
+	if p.mostLed = math.Inf(1); busy && present > 1 {
 		p.mostLed = p.meanCost * (float64(len(shards))/(present-1) + roomSlack)
 	}
 	return p
-}
-
-// overloads reports whether a node has more than its share, and is refusing calls.
-func (p *placement) overloads() bool {
-	total := 0.0
-	for _, s := range p.seats {
-		total += s.led
-	}
-	return slices.ContainsFunc(p.seats, func(s *seat) bool { return s.Told.GetFull() && s.led > total/float64(len(p.seats))+p.meanCost/2 })
 }
 
 // room reports whether a handover's second node can take the shard. A hot shard counts as an ordinary one, or no node could.

@@ -273,21 +273,25 @@ func TestReplicasLeaveANodeThatStaysSlowAndComeBack(t *testing.T) {
 }
 
 // Two nodes answer late, and could carry as much as any.
-func TestAFullNodeGivesShardsBackToNodesThatAreOnlyLate(t *testing.T) {
+func TestNodesThatAreOnlyLateLeadBusyShards(t *testing.T) {
 	d := founded(4)
-	d.setRates(busy)
 	for _, n := range d.nodes {
 		n.Told.Capacity = 1
 	}
-	d.run(time.Minute)
 	d.nodes[0].Told.Speed, d.nodes[2].Told.Speed = 0.1, 0.1
 	d.run(time.Minute)
-	d.wantLeads(t, "while no node is full", 2, 2, 6, 6)
-	d.nodes[1].Told.Full = true
-	d.run(2 * time.Second)
-	d.nodes[1].Told.Full = false
-	if d.run(5 * time.Minute); slices.Max(d.leads()) > 5 || slices.Min(d.leads()) < 3 {
-		t.Fatalf("after one was full, the nodes lead %v", d.leads())
+	d.wantLeads(t, "while the shards are idle", 0, 0, 8, 8)
+	d.setRates(busy)
+	if d.run(time.Minute); slices.Max(d.leads()) > 5 || slices.Min(d.leads()) < 3 {
+		t.Fatalf("once the shards are busy, the nodes lead %v", d.leads())
+	}
+
+	d = founded(4)
+	d.setRates(busy)
+	d.run(time.Minute)
+	d.nodes[0].Told = &wire.Health{Speed: 0.1, Capacity: 1}
+	if d.run(time.Minute); len(d.handovers()) > 0 {
+		t.Fatalf("a late node gave up busy shards, and the nodes lead %v", d.leads())
 	}
 }
 
@@ -298,7 +302,7 @@ func TestAFullNodeTakesShardsOnlyFromOneThatCannotCarryThem(t *testing.T) {
 		n.Told.Capacity, n.Told.Full = 1, true
 	}
 	d.run(time.Minute)
-	d.nodes[0].Told.Speed = 0.1
+	d.nodes[0].Told.Speed, d.nodes[0].Told.Capacity = 0.1, 0.6
 	d.run(time.Minute)
 	d.wantLeads(t, "with all full, and one late", 4, 4, 4, 4)
 	d.nodes[0].Told.Capacity = 0.1

@@ -15,7 +15,7 @@
 // Incidents that recur lower the speed too, and make it recover more slowly (memory.go).
 //
 // It also tells its capacity, which is its speed without regard to links and disks, and whether it is full: refusing calls.
-// Those count once the datacenter is short of room, since a late answer is better than none.
+// Those count once the datacenter is busy, since a late answer is better than none.
 //
 // A node whose measures are very bad at present calls itself slow, if most of its datacenter is far faster. It is then
 // not ready, and is the last choice of clients, relays and gateways abroad. After ten minutes its replicas leave it too.
@@ -42,8 +42,8 @@ const (
 	LeastSpeed = 0.01
 	// A node calls itself slow below the first of these speeds, until it is above the second.
 	slowBelow, wellAbove = 0.25, 0.7
-	// CrowdedFor is how long a datacenter counts as short of room after a node was full. Each time that is forgotten, calls are refused again.
-	CrowdedFor = 10 * time.Minute
+	// crowdedFor is how long a datacenter counts as short of room after a node was full. Each time that is forgotten, calls are refused again.
+	crowdedFor = 10 * time.Minute
 	// Meanwhile a node that has its capacity is needed, and calls itself slow only at a speed that is this many times lower.
 	neededFactor = 10
 	// lastingSlowness is how long a node must have been slow for its replicas to be worth copying elsewhere.
@@ -146,10 +146,9 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 	seen.peersIncidents = m.peersIncidents
 	m.memory.observe(period, seen)
 	byCores.spike, byCores.peersIncidents = false, m.peersIncidents
-	m.capacity.observe(period, byCores)
 
 	if slices.ContainsFunc(peers, (*wire.Health).GetFull) {
-		m.crowdedUntil = now + CrowdedFor
+		m.crowdedUntil = now + crowdedFor
 	}
 	if now < m.crowdedUntil && byCores.speed > wellAbove {
 		seen.speed *= neededFactor
@@ -160,6 +159,10 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 	case !slow && seen.speed < slowBelow:
 		m.reason, m.slowSince = worst.describe(), now
 	}
+	if m.reason != "" { // or else a busy datacenter would give it all its shards back as soon as it ceased to be slow
+		byCores.speed = min(byCores.speed, seen.speed)
+	}
+	m.capacity.observe(period, byCores)
 }
 
 // sampleLinks goes by the best link. A commit needs only one follower, and a bad link to one peer may be that peer's fault.

@@ -358,13 +358,13 @@ func TestNoiseNearTheFloorCostsNoSpeed(t *testing.T) {
 
 func TestCapacityFallsForCoresAndNotForLinks(t *testing.T) {
 	d := newDatacenter(5)
-	d.machines[0].link, d.machines[1].paused = 50*ms, 0.5
+	d.machines[0].link, d.machines[1].paused = 15*ms, 0.5
 	for range 10 {
 		d.machines[2].readings.Refused++
 		d.run(SampleEvery)
 	}
 	late, paused, full := d.machines[0].Health(), d.machines[1].Health(), d.machines[2].Health()
-	if late.Capacity != 1 || late.Speed > 0.1 || paused.Capacity > 0.1 || !full.Full || late.Full {
+	if late.Capacity != 1 || late.Speed > 0.5 || paused.Capacity > 0.1 || !full.Full || late.Full {
 		t.Fatalf("a late node says %v, a paused one %v, and one that refuses calls %v", late, paused, full)
 	}
 }
@@ -374,6 +374,9 @@ func TestALateNodeIsNotSlowWhileItsNeighboursAreFull(t *testing.T) {
 	d.machines[0].link = 30 * ms
 	d.run(15 * time.Second)
 	d.want(t, "while the others have room", 0)
+	if h := d.machines[0].Health(); h.Capacity > slowBelow {
+		t.Fatalf("a slow node says %v", h)
+	}
 	for range 10 {
 		d.machines[1].readings.Refused++
 		d.run(SampleEvery)
