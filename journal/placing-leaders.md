@@ -41,10 +41,24 @@ Now the old standard only holds back a recovery, and a node that is clearly bett
 
 **Noise in a measure that did not matter.** A sync of 6 ms against the others' 3 cost one node a third of its speed and two shards, while commits took 50 ms. A delay under a third of the peers' own round trip and sync now counts for nothing.
 
+**Noise near a floor.** With half of the machine's time stolen, idle nodes were paused for 130 ms of each second beside their peers' 70, and lost up to a third of their speed. The floor and the peers' level are now added in quadrature, where the larger used to count.
+
 **Recovery by a half-life is fastest at its start.** A flapping node went from 0.27 to 0.51 between two bouts, and was given a shard: 15 elections, where 8 are needed. After a relapse, recovery now begins only after a calm.
 
 **A leader with a slow disk deposed itself.** Its followers applied the new order of voters before it did, and told it. The store took that for news from elsewhere, stepped down, won again, and had forgotten whom it had chosen. The simulator's stuttering disk found it.
 A leader now takes its own reordering without an election, since no quorum changes.
+
+## A leader that is there, and does nothing
+
+**It hears nobody.** Its slowest calls took 5.4 s, against 0.5 s for a leader that is not heard. Its heartbeats kept both followers loyal until Raft checked its quorum, after 1 to 2 s.
+By then its gateway had repeated the calls and dropped their routes, and it holds a request for 3 s before it admits that it knows no leader.
+A leader that has heard no voter for 0.4 s now sends nothing. The others elect within a second, hosts save there, and the slowest call took 0.99 s.
+Stepping down at 0.4 s lost: two followers that pause together would cost an election, whereas now they answer the heartbeats that wait for them, and nothing changes.
+
+**It hangs in a turn.** Heartbeats come from the store, so nothing noticed. After a second in one turn the store now hands that shard over, and does not take it back until the turn has ended.
+Only that shard goes, since the cause may be its own data. For the same reason the wait doubles each time: a turn that is merely long would otherwise be begun again on each node in turn.
+
+**It stays slow.** After ten minutes its replicas leave as a removed node's do. Only a node that calls itself slow counts, and not one at half speed: with four nodes that would put a third more on each other disk, whenever stolen cores came or went.
 
 ## Measurements
 
@@ -55,20 +69,50 @@ Three nodes take 200 writes a second, and one is in trouble. The figures are fro
 | Trouble | p99 in 0.3.0 | p99 now | Elections now |
 |---|---|---|---|
 | 50 ms more on each round trip | 200 ms | 8 ms | 4 |
-| No network for 2 s in every 8 | 570 ms, and 72 elections | 12 ms | 15 |
+| No network for 2 s in every 8 | 570 ms, and 72 elections | 12 ms | 15, and 20 in a far noisier run |
 | 5% of packets lost | not run | 9 ms | 8 |
 | One sync of 300 ms every 3 s | not run | 10 ms | 4 |
 
-`workloads/uneven-steady.json` gives four nodes 0.17 of a core each, and freezes one for half of the time.
+`workloads/uneven-steady.json` gives four nodes 0.17 of a core each, and freezes one for half of the time. These runs were on a quiet machine of 32 cores, seven clusters at a time, with and without this change in turn.
+They came before the rules for capacity. The load is 11,000 calls a second, and failures count from 8 s on.
 
-| Calls a second | 0.3.0: leaders; failed from 8 s on | Now |
+| Shards; runs | Without: leaders; failed | With: leaders; failed; median second's p50 |
 |---|---|---|
-| 8,000 | 8, 4, 4, 0; 2.2% | 5, 5, 6, 0; none |
-| 9,000 | not run | 6, 5, 5, 0; none. Before the fix for noise, 1.0% and 7.7% |
-| 11,000 | 10% and 23% | not run since the first version |
+| 16; 12 | 8, 4, 4, 0 in ten; 4.8 to 26%, median 12.8 | 6, 5, 5, 0 in all; **2.2 to 6.7%,** median 3.7; 92 to 162 ms |
+| 32; 3 | 16, 8, 8, 0; 19 to 30% | 11, 11, 10, 0; 7.5 to 15%; 159 to 284 ms |
+| 48; 3 | 24, 12, 12, 0; 21 to 37% | 16, 16, 16, 0; 15 to 24%; 206 to 313 ms |
+| 16, and no node freezes; 3 | none in two, and 9.2% | none |
+
+**The aim of no failure is missed.** Three such nodes cannot carry that load on this machine: even four failed once. On the shared one, single runs at 8,000 and 9,000 calls a second failed none, where 0.3.0 failed 2.2% at 8,000.
+With 47% of that machine stolen, 64% failed at 8,000.
+Five moves are the least, and eight runs of the twelve made five. The others made 6 to 10, and in two a shard moved twice. In one of the three runs with no frozen node, a shard went away and came back. Those were not traced.
+
+**Four shards a node stays the default.** The guess was that 8 to 12 would do better, since one move is then a smaller step. They do spread evenly, but each shard batches less, and that costs more than the unevenness.
+That is for nodes that are short of CPU. It was not measured on nodes with cores to spare.
+
+## At full size, speed is not capacity
+
+On 35 machines with 7% of their time stolen, and up to 23%, the first version failed 2.6% of the peak, all in one datacenter. Its leaders went from 7, 1, 7, 1 to 8, 0, 8, 0 and 11, 0, 5, 0.
+Nodes with 10 to 16% stolen had been emptied. Datacenters at 4, 4, 4, 4 failed 0.01%, and one at 5, 5, 0, 6 failed nothing. A node that led seven was past its capacity, and then looked slow itself.
+
+On the same machines with 4 million actors, 0.3.0 failed nothing at the peak, and this version 3.8%. There were two mistakes.
+
+**The kernel's run queue was taken for a shortage of cores.** Nodes logged that a second of computing took 2.7 to 4 s, on machines with a third of their time idle. The likely cause is the time that an idle virtual core takes to wake, which a node with less to do pays more often for each second of work.
+The queue now counts only while the cores have no idle time. Stolen time counts as before.
+
+**Cost was divided by a speed that follows latency.** Syncs of 10 to 13 ms, and round trips of 25 to 40, emptied nodes that could carry as much as any, where a write took 48 ms anyway.
+Small tests had hidden this: they had either room to spare, or one node that really could carry nothing. Now, once shards are busy:
+
+- A node counts for at least 0.85 of its *capacity*, which is its speed by its pauses, cores and outages, and by having called itself slow. Being late then moves nothing by itself.
+- A node is given no more than it would lead if one node were lost. That is 6 of 16 among four.
+- A node says when it is *full*: it has refused calls for its own lag in 2 of the last 10 s. It then takes no shard from a node that could carry it, and its neighbours are slower to call themselves slow.
+
+A version between these applied the first rule only after a node had been full, and still counted the run queue.
+
+Two other ways were weighed, and not built. With a floor under all speeds, a frozen node would keep three shards. And the use of its cores does not tell that a node is full: nodes refused calls with a third of theirs idle.
 
 ## What is left
 
-- Placement cannot make room. With one node of four lost, the other three must carry the load, and on that day's machine they could carry about 9,000 calls a second.
+- Placement cannot make room, and it learns of a lack of room only from refusals.
 - A node that keeps crashing starts each time with a clean record.
 - A shard can go only to the two other nodes that hold it, so a spread may take one more move, of another shard.
