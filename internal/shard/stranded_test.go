@@ -8,6 +8,9 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// hostlessFor is the time in the guarantees.
+const hostlessFor = 30 * time.Second
+
 func (s *failoverStage) freezeHosts(where func(wire.DC) bool) {
 	for _, h := range s.hosts {
 		h.frozen = where(h.dc)
@@ -29,9 +32,9 @@ func (s *failoverStage) keepCalling(d time.Duration, why string) {
 
 func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
 	s := newFailoverStage(t)
-	s.run(wire.StrandedAfter)
+	s.run(hostlessFor)
 	s.freezeHosts(onlyA)
-	s.keepCalling(wire.StrandedAfter, "while its hosts may only have been restarting")
+	s.keepCalling(hostlessFor, "while its hosts may only have been restarting")
 	s.wantServedWithin(6 * time.Second)
 	s.wantRunning("one")
 }
@@ -39,9 +42,9 @@ func TestAnActorFailsOverIfOnlyItsHomesHostsDie(t *testing.T) {
 func TestANewLeaderGivesHostsTheWholeTimeToReturn(t *testing.T) {
 	s := newFailoverStage(t)
 	s.freezeHosts(onlyA)
-	s.run(wire.StrandedAfter / 2)
+	s.run(hostlessFor / 2)
 	s.changeLeader(dcA)
-	s.keepCalling(wire.StrandedAfter-time.Second, "just after an election")
+	s.keepCalling(hostlessFor-time.Second, "just after an election")
 	s.wantServedWithin(6 * time.Second)
 }
 
@@ -51,7 +54,7 @@ func TestAnAlarmTakesItsActorFromAHomeWithNoHost(t *testing.T) {
 	rung := false
 	s.onRing = func(h *host, _ *wire.Ring) { rung = rung || h.dc != dcA }
 	s.freezeHosts(onlyA)
-	if s.run(wire.StrandedAfter + 15*time.Second); !rung {
+	if s.run(hostlessFor + 15*time.Second); !rung {
 		t.Error("late alarm: it waits for a host that is dead")
 	}
 	if s.latest().Home != dcA {
@@ -62,7 +65,7 @@ func TestAnAlarmTakesItsActorFromAHomeWithNoHost(t *testing.T) {
 func TestAnActorWithNoHostAnywhereStaysUntilThereIsOne(t *testing.T) {
 	s := newFailoverStage(t)
 	s.freezeHosts(func(wire.DC) bool { return true })
-	s.keepCalling(wire.StrandedAfter+10*time.Second, "for a datacenter that has no host either")
+	s.keepCalling(hostlessFor+10*time.Second, "for a datacenter that has no host either")
 	s.freezeHosts(func(dc wire.DC) bool { return dc != dcD })
 	s.wantServedWithin(6 * time.Second)
 	if h := s.wantRunning("one"); h.dc != dcD {
@@ -76,5 +79,5 @@ func TestAnOrdinaryActorWaitsForItsHomesHosts(t *testing.T) {
 	s.run(prologue)
 	s.create(savedKey)
 	s.freezeHosts(onlyA)
-	s.keepCalling(wire.StrandedAfter+10*time.Second, "though its kind does not fail over")
+	s.keepCalling(hostlessFor+10*time.Second, "though its kind does not fail over")
 }

@@ -56,9 +56,6 @@ const (
 	BriefReceiptLife = 30 * time.Second
 )
 
-// StrandedAfter is how long a datacenter may be without a host of a kind that fails over, as in a deploy, before its actors leave.
-const StrandedAfter = 30 * time.Second
-
 // EachReceipt visits the receipts in a slot. The slices point into it.
 func EachReceipt(slot []byte, visit func(idempotencyKey, reply []byte)) error {
 	if len(slot) < ReceiptHeader {

@@ -3,12 +3,13 @@ package check
 import (
 	"slices"
 	"time"
-
-	"berth.dev/berth/internal/wire"
 )
 
 // An actor that fails over gives up two promises, and no others: its home may change with no move, once a fault has struck that home,
 // and it does not run in a home that has no majority. P1, P3, P4, P6 and P9 hold across a failover as they do across a move.
+
+// hostlessFor is how long the guarantees keep such an actor in a home that has no host for it.
+const hostlessFor = 30 * time.Second
 
 // silences returns the datacenters that a fault may keep from being heard.
 func (f *Fault) silences() DCs {
@@ -30,7 +31,7 @@ func (k *key) appendFailovers(steps []step) []step {
 			steps = append(steps, step{mayRehome, 0, dc, f.Start, f.Start, nil})
 		}
 		struck |= f.silences()
-		if at := f.Start + wire.StrandedAfter; f.AllHosts && f.during(at, at, healing) {
+		if at := f.Start + hostlessFor; f.AllHosts && f.during(at, at, healing) {
 			for dc := range (f.In &^ f.silences()).all() {
 				steps = append(steps, step{mayRehome, 0, dc, at, at, nil})
 			}

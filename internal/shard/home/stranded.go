@@ -7,6 +7,9 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// strandedAfter is how long a datacenter may be without a host of a kind that fails over, as in a deploy, before its actors leave.
+const strandedAfter = 30 * time.Second
+
 // Stranded finds the actors that fail over and cannot wake, because this datacenter has lost all the hosts of their kind.
 //
 // Its nodes keep the failover lease, and giving that up would stop the kinds that still have hosts. But the home has the state,
@@ -28,7 +31,7 @@ func newStranded(h *Home) *Stranded {
 // noteEnd hears that the last host of a program has gone.
 func (s *Stranded) noteEnd(kinds []string) {
 	now := s.h.t.Now
-	maps.DeleteFunc(s.leftAt, func(_ string, at time.Duration) bool { return now-at >= wire.StrandedAfter })
+	maps.DeleteFunc(s.leftAt, func(_ string, at time.Duration) bool { return now-at >= strandedAfter })
 	for _, kind := range kinds {
 		s.leftAt[kind] = now
 	}
@@ -37,7 +40,7 @@ func (s *Stranded) noteEnd(kinds []string) {
 // noteUnplaced hears that no host was found for an actor.
 func (s *Stranded) noteUnplaced(b *wire.Binding) {
 	h, kind := s.h, wire.KindOf(b.Key)
-	if b.FailoverLease != 0 && len(h.byKind.of(kind)) == 0 && h.changes[b.Key] == nil && h.t.Now-max(s.began, s.leftAt[kind]) >= wire.StrandedAfter {
+	if b.FailoverLease != 0 && len(h.byKind.of(kind)) == 0 && h.changes[b.Key] == nil && h.t.Now-max(s.began, s.leftAt[kind]) >= strandedAfter {
 		s.Rescue(b)
 	}
 }
