@@ -45,7 +45,27 @@ These ran in this order on 32 cores that did nothing else, at scale 0.25, with t
 | New | A brownout first | 4.2 | 4.2 | 19 | 21; 110; 60; 118 |
 
 **The size does not slow the failover itself.** With 10 million actors it was over within 5 s. Then 295 calls were slow 25 to 31 s after the loss, and 49 at 78 s. The cluster wrote 290 to 520 MB/s, and that disk takes about 450 once a large setup has used its allowance.
-**The last run had 2,185 violations,** and their kind was not printed.
+**The last run had 2,185 violations,** and we had failed to print their kind.
+
+The next runs had the folders in memory. Some also had an early form of the standby's two streams. No call to a survivor's actor failed after the loss, and no replicated write was lost.
+
+| Build | Workload | Steal, s | `recovery_s` | `declared_recovery_s` | Survivors' p99, as above | Violations |
+|---|---|---|---|---|---|---|
+| New | A brownout first | 21 | 4.3 | 6.8 | 21; 115; 29; 63 | 1,866, all of P5 |
+| New | **A loss, with 10 million actors** | 205 | **4.3** | **8.0** | 24; 67; 58; 73 | 0 |
+| With two streams | A loss | 63 | 4.3 | 6.2 | 24; 58; 29; 59 | 0 |
+| New | A loss | 5 | **27** | 7.2 | 15; 47; 32; 86 | 0 |
+| With two streams | A brownout first | 1 | 4.2 | 5.6 | 16; 49; 27; 69 | 0 |
+
+So the 79 s was the disk, and the 12 to 29 s may have been too: we never ran 0.3.0 with 10 million actors. The violations are refusals after the brownout's cut has healed, [as below](#the-old-homes-return).
+The 27 s is 32 calls in the two seconds after the declaration, when the holder's own callers had a p99 of 500 ms. In both brownouts some calls waited over a second before the loss, which `recovery_s` does not count, and 1 and 0 of the survivors' calls failed.
+The changes were not timed one by one, except in the tests.
+
+**Twice the usual p99 is missed,** at 2.4 to 5.7 times. Three things stand in the way.
+
+- For a second after the loss, replicated calls in the holder wait for their dead standby. That second has a p99 of 800 ms.
+- After the declaration the nodes use 22 of the 32 cores, against 15 before the loss, and the hosts and the load take most of the rest. That is what an adoption costs, and [a takeover](takeover.md) would cut it.
+- **The budget lets the sweep go until calls are half as slow again.** In the 15 s after the failover, 0.3.0 had a p99 of 31 ms, and so has the new build with a million actors. With 10 million the sweep probably outlasts the run, since it also adopts the actors that have never run, and the p99 stays at 58.
 
 ## The old home's return
 
@@ -57,7 +77,7 @@ Its profile shows why. To learn that one of its actors has left costs a home abo
 | Whole copies from the neighbour whose standby it is, each with its binding | A half | That is the sender's backlog. |
 | Pages of the others' feeds | An eighth | A page is learned eight bindings at a time, on the budget. |
 
-The second change alone does not help: the next run had 7,340 violations.
+The second change alone does not help: the next run had 7,340 violations. [The bug is still open](bugs/returning-home-refuses-its-own.md).
 
 ## Calls that were waiting for the declaration
 

@@ -15,4 +15,7 @@ The change also had to pass over actors that have never saved, have once lost th
 
 **Left to try.** Have the host make that Save: a flag in `State` says that the version has risen, and the host saves its age before it answers. That is an ordinary Save, which recovery knows. It needs both SDKs, does nothing for hosts of 0.2.0, and costs each actor a wide-area round trip in every deploy.
 
+Or give a delta a field for the version, which needs no new revision. A wake that raises it queues the actor for a probe, and a wait for that actor's copy ends only with the answer to a delta that had the field.
+Every probe after an election must carry it too, since the new leader cannot tell which wakes raised it. That does nothing for an actor that has never saved, which has no copy, or with a holder of 0.3.0.
+
 **Test.** `TestAnActorThatHasOnlyReadOnANewerHostFailsOverToNoOlder` shows it, and is expected to fail.
