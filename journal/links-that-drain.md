@@ -46,6 +46,32 @@ For CPU, two clusters of two datacenters ran side by side on those four cores, e
 | **A poll between tasks does not count as a pass** | **208** | **207** |
 | The same, without the yield | 196 | 198 |
 
+### On other machines
+
+The builds ran alternately on a 32-core machine that did nothing else, but whose host took more time in each run. The new one also had [reads beside the leader](reads-beside-the-leader.md), which were later left out.
+The link benchmark gave 265, 218 and 313 MB/s on four cores. Nothing failed. Compare rows with like steal.
+
+| Half the peak, 12 s | Steal, s | µs an operation | p99 overhead, ms | At 655 operations a second: steal, s; a read and a write at p50, ms |
+|---|---|---|---|---|
+| Before | 219 | 123 | 171 | 13; 1.0, 2.1 |
+| Before | 439 | 107 | 1,077 | 8; 1.0, 2.2 |
+| Before | 701 | 82 | 5,972 | 114; 2.4, 4.8 |
+| After | 109 | 117 | 85 | 5; 0.8, 1.7 |
+| After | 429 | 105 | 2,019 | 58; 1.7, 3.5 |
+| After | 687 | 106 | 2,007 | 171; 3.9, 7.6 |
+
+Then 0.3.0 and a build with this change ran the peak once each on the same 35 machines. That build also placed leaders and copied to the standby in new ways, and it refused 3.8% where 0.3.0 refused none.
+
+| The three datacenters that stayed calm | 0.3.0 | After |
+|---|---|---|
+| Nodes' cores; hosts' cores | 49.4; 31.0 | 50.1; 31.6 |
+| Nodes' TCP segments a second | 1,076,000 | 1,146,000 |
+| A local call's p50, ms | 27, 24, 22 | 21, 22, 24 |
+| Its p99, ms, with less steal in the first two afterwards | 125, 519, 133 | 115, 79, 122 |
+
+**That run does not clear this change for a node that is full.** Nodes of 0.3.0 led eight shards and refused little. Afterwards some refused with six or seven, with one or two cores idle, and one again left its callers' frames unread for 1.5 s.
+Both stopped at about 140,000 segments a second, so flushing after 3 ms in place of 10 may have cost capacity. A turn of 1 ms may also be too small a share for one busy client's socket.
+
 ## Wrong guesses
 
 - **That the 10% came from flushing sooner, or from more workers.** Counting packets and thread switches showed that the packets were the same, and the switches up by 60%.
