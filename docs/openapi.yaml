@@ -435,6 +435,46 @@ paths:
         "404": {$ref: "#/components/responses/Problem"}
         "409": {$ref: "#/components/responses/Problem"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/namespaces/{namespace}/top:
+    get:
+      operationId: top
+      summary: The busiest actors of a namespace, in every datacenter
+      description: |
+        It needs a token of the namespace's admin, or the cluster's.
+
+        Every node counts the calls that end in the next few seconds, and the answer comes after that. Two may be under way for a namespace at once.
+      parameters:
+        - $ref: "#/components/parameters/namespace"
+        - {name: by, in: query, description: "Rank by the time that handlers take, or by calls, refused ones included.", schema: {type: string, enum: [time, calls], default: time}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+        - {name: seconds, in: query, description: How long to count., schema: {type: integer, minimum: 1, maximum: 5, default: 2}}
+      responses:
+        "200":
+          description: The busiest actor comes first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seconds, actors]
+                properties:
+                  seconds: {type: number}
+                  missing: {type: array, items: {type: string}, description: "The nodes that did not answer, and whose calls are left out."}
+                  actors:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, key, home, host, calls_per_second, refused_per_second, busy, handler_ms, wait_ms]
+                      properties:
+                        name: {type: string}
+                        key: {type: string}
+                        home: {type: string, description: "Empty, as its host is, if all its calls were refused."}
+                        host: {type: string}
+                        calls_per_second: {type: number, description: That its host answered.}
+                        refused_per_second: {type: number, description: For overload.}
+                        busy: {type: number, description: "The share of the time in which its handler ran, from 0 to 1."}
+                        handler_ms: {type: number, description: The mean time of its handler.}
+                        wait_ms: {type: number, description: "The mean of the rest of a call's time in its home: in queues, on the way to the host, and for its Save."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/namespaces:
     get:
       operationId: listNamespaces

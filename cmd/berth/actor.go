@@ -45,6 +45,7 @@ type actorCmd struct {
 	Get        getArgs    `cmd:"" help:"Show where an actor runs, and its state, without waking it."`
 	Call       callArgs   `cmd:"" help:"Call an actor, creating or waking it if needed, and print its reply."`
 	List       listArgs   `cmd:"" help:"List actors, in the order of their keys."`
+	Top        topArgs    `cmd:"" help:"Count calls for a moment, and show the busiest actors of every datacenter."`
 	Move       moveArgs   `cmd:"" help:"Rehome an actor, with its ID and state."`
 	Reschedule actionArgs `cmd:"" help:"Restart an actor on another host of its home."`
 	Destroy    actionArgs `cmd:"" help:"End an actor and delete its state, for good."`
@@ -72,6 +73,12 @@ type listArgs struct {
 	Name   string `arg:"" optional:"" predictor:"name" help:"Only the actors of this name."`
 	Prefix string `placeholder:"TEXT" help:"Only the keys that start with this. It needs a name."`
 	pagingFlags
+}
+
+type topArgs struct {
+	By      string `enum:"time,calls" default:"time" help:"Rank by the time that handlers take, or by calls."`
+	Limit   int    `default:"20" help:"The most to print, up to 100."`
+	Seconds int    `default:"2" help:"How long to count, up to 5."`
 }
 
 type actionArgs struct {
@@ -118,6 +125,8 @@ func (c *actorCmd) run(ctx context.Context, s *cli.Session, verb string) error {
 		return s.Get(ctx, c.actor(c.Get.keyArgs), cli.Paging(c.Get.pagingFlags))
 	case "list":
 		return s.List(ctx, c.actor(keyArgs{c.List.Name, c.List.Prefix}), cli.Paging(c.List.pagingFlags))
+	case "top":
+		return s.Busiest(ctx, c.Namespace, cli.Ranking(c.Top))
 	case "call":
 		body, err := c.Call.body()
 		if err != nil {

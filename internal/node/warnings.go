@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -16,8 +17,6 @@ const (
 	maxVanished = 16
 	// Requests keep failing if some did in three of the last five seconds. Fewer may be a start, or a burst.
 	samplesKept, samplesFailing = 5, 3
-	// maxQuoted bounds the text of an error in the status, since a host may have written it.
-	maxQuoted = 200
 )
 
 // warnings remembers, for the status, what has lately gone wrong.
@@ -105,7 +104,7 @@ func (n *node) reportWarnings() *wire.Omens {
 	}
 	noHost := slices.Index(gateway.Codes[:], wire.CodeNoHost)
 	if o.keepsRising(func(v *gateway.Stats) uint64 { return v.Errors[noHost] }) {
-		r.NoHost = fmt.Sprintf("%.*s", maxQuoted, o.samples[len(o.samples)-1].NoHost)
+		r.NoHost = fmt.Sprintf("%.*s", status.MaxQuoted, o.samples[len(o.samples)-1].NoHost)
 	}
 	return r
 }

@@ -17,16 +17,17 @@ type Stats struct {
 	Standings []directory.Standing // by datacenter
 	Undecided int                  // versions in flight, reads and marks
 	// These are as in wire.LeaderReport.
-	Voting       *wire.Voting
-	Failovers    []*wire.FailoverReport
-	Joining      uint32
-	CopiedUntil  []uint64
-	CopiedWithin []*wire.CopiedWithin
-	Closure      *wire.Closure
-	Evacuation   *wire.EvacuationReport
-	SetAside     *wire.SetAsideReport
-	Residency    *wire.ResidencyReport
-	Standby      *wire.StandbyReport // nil if no namespace is copied
+	Voting          *wire.Voting
+	Failovers       []*wire.FailoverReport
+	MissingVersions []*wire.MissingVersion
+	Joining         uint32
+	CopiedUntil     []uint64
+	CopiedWithin    []*wire.CopiedWithin
+	Closure         *wire.Closure
+	Evacuation      *wire.EvacuationReport
+	SetAside        *wire.SetAsideReport
+	Residency       *wire.ResidencyReport
+	Standby         *wire.StandbyReport // nil if no namespace is copied
 }
 
 // Stats describes the leader as it is now.
@@ -37,7 +38,7 @@ func (l *Leader) Stats() *Stats {
 		report.LagMs, report.Lost = uint64(lag.Milliseconds()), l.dir.Lost()
 	}
 	stats := &Stats{At: l.t.Now, Standings: l.dir.Standings(), Undecided: l.dir.Pending(), Standby: report, Residency: l.Residency()}
-	stats.Failovers = l.dir.Failover.Report()
+	stats.Failovers, stats.MissingVersions = l.dir.Failover.Report(), l.home.MissingVersions()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
 	stats.SetAside = l.holder.SetAside()

@@ -1152,11 +1152,12 @@ type LeaderReport struct {
 	Joining uint32   `protobuf:"varint,211,opt,name=joining,proto3" json:"joining,omitempty"`
 	Closure *Closure `protobuf:"bytes,240,opt,name=closure,proto3" json:"closure,omitempty"`
 	// Set only in a datacenter that is closed.
-	Evacuation    *EvacuationReport `protobuf:"bytes,241,opt,name=evacuation,proto3" json:"evacuation,omitempty"`
-	Failovers     []*FailoverReport `protobuf:"bytes,260,rep,name=failovers,proto3" json:"failovers,omitempty"`
-	SetAside      *SetAsideReport   `protobuf:"bytes,230,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Evacuation      *EvacuationReport `protobuf:"bytes,241,opt,name=evacuation,proto3" json:"evacuation,omitempty"`
+	Failovers       []*FailoverReport `protobuf:"bytes,260,rep,name=failovers,proto3" json:"failovers,omitempty"`
+	SetAside        *SetAsideReport   `protobuf:"bytes,230,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	MissingVersions []*MissingVersion `protobuf:"bytes,250,rep,name=missing_versions,json=missingVersions,proto3" json:"missing_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaderReport) Reset() {
@@ -1322,6 +1323,13 @@ func (x *LeaderReport) GetSetAside() *SetAsideReport {
 	return nil
 }
 
+func (x *LeaderReport) GetMissingVersions() []*MissingVersion {
+	if x != nil {
+		return x.MissingVersions
+	}
+	return nil
+}
+
 // SetAsideReport counts the copies that a shard has set aside. See CopySetAside.
 type SetAsideReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1385,6 +1393,60 @@ func (x *SetAsideReport) GetCounting() bool {
 	return false
 }
 
+// MissingVersion is one that an actor has run on, and no host has, so that the actor has lately failed to wake.
+type MissingVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "namespace/name".
+	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	HostVersion   uint64 `protobuf:"varint,2,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingVersion) Reset() {
+	*x = MissingVersion{}
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingVersion) ProtoMessage() {}
+
+func (x *MissingVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingVersion.ProtoReflect.Descriptor instead.
+func (*MissingVersion) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MissingVersion) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *MissingVersion) GetHostVersion() uint64 {
+	if x != nil {
+		return x.HostVersion
+	}
+	return 0
+}
+
 // StandbyReport says how far a shard's standby is behind.
 type StandbyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1417,7 +1479,7 @@ type StandbyReport struct {
 
 func (x *StandbyReport) Reset() {
 	*x = StandbyReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1491,7 @@ func (x *StandbyReport) String() string {
 func (*StandbyReport) ProtoMessage() {}
 
 func (x *StandbyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1504,7 @@ func (x *StandbyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyReport.ProtoReflect.Descriptor instead.
 func (*StandbyReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StandbyReport) GetChosen() bool {
@@ -1561,7 +1623,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[16]
+	mi := &file_berth_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1635,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[16]
+	mi := &file_berth_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1648,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -1687,7 +1749,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[17]
+	mi := &file_berth_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1761,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[17]
+	mi := &file_berth_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1774,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tally) GetOp() Op {
@@ -1769,7 +1831,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[18]
+	mi := &file_berth_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1843,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[18]
+	mi := &file_berth_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1856,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1877,7 +1939,7 @@ type CopiedWithin struct {
 
 func (x *CopiedWithin) Reset() {
 	*x = CopiedWithin{}
-	mi := &file_berth_v1_admin_proto_msgTypes[19]
+	mi := &file_berth_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1951,7 @@ func (x *CopiedWithin) String() string {
 func (*CopiedWithin) ProtoMessage() {}
 
 func (x *CopiedWithin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[19]
+	mi := &file_berth_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1964,7 @@ func (x *CopiedWithin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedWithin.ProtoReflect.Descriptor instead.
 func (*CopiedWithin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopiedWithin) GetDatacenters() uint32 {
@@ -1932,7 +1994,7 @@ type ResidencyReport struct {
 
 func (x *ResidencyReport) Reset() {
 	*x = ResidencyReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[20]
+	mi := &file_berth_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2006,7 @@ func (x *ResidencyReport) String() string {
 func (*ResidencyReport) ProtoMessage() {}
 
 func (x *ResidencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[20]
+	mi := &file_berth_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2019,7 @@ func (x *ResidencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResidencyReport.ProtoReflect.Descriptor instead.
 func (*ResidencyReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResidencyReport) GetSum() uint64 {
@@ -1988,7 +2050,7 @@ type Outside struct {
 
 func (x *Outside) Reset() {
 	*x = Outside{}
-	mi := &file_berth_v1_admin_proto_msgTypes[21]
+	mi := &file_berth_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2062,7 @@ func (x *Outside) String() string {
 func (*Outside) ProtoMessage() {}
 
 func (x *Outside) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[21]
+	mi := &file_berth_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2075,7 @@ func (x *Outside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outside.ProtoReflect.Descriptor instead.
 func (*Outside) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outside) GetNamespace() string {
@@ -2068,7 +2130,7 @@ type FailoverReport struct {
 
 func (x *FailoverReport) Reset() {
 	*x = FailoverReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[22]
+	mi := &file_berth_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2142,7 @@ func (x *FailoverReport) String() string {
 func (*FailoverReport) ProtoMessage() {}
 
 func (x *FailoverReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[22]
+	mi := &file_berth_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2155,7 @@ func (x *FailoverReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverReport.ProtoReflect.Descriptor instead.
 func (*FailoverReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FailoverReport) GetHome() uint32 {
@@ -2157,6 +2219,240 @@ func (x *FailoverReport) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+// Top asks a node to count the calls to a namespace's actors for a while, and then to name the busiest. A node of 0.3.0 never answers.
+type Top struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Seq        uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Namespace  string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	DurationMs uint32                 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// They are ranked by their calls, and not by the time of their handlers.
+	ByCalls bool `protobuf:"varint,4,opt,name=by_calls,json=byCalls,proto3" json:"by_calls,omitempty"`
+	// Only the asker goes by this. A node names as many as anyone may ask for, since an actor's calls may be spread over nodes.
+	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Top) Reset() {
+	*x = Top{}
+	mi := &file_berth_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Top) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Top) ProtoMessage() {}
+
+func (x *Top) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Top.ProtoReflect.Descriptor instead.
+func (*Top) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Top) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Top) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Top) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Top) GetByCalls() bool {
+	if x != nil {
+		return x.ByCalls
+	}
+	return false
+}
+
+func (x *Top) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type Topped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Actors        []*BusyActor           `protobuf:"bytes,3,rep,name=actors,proto3" json:"actors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Topped) Reset() {
+	*x = Topped{}
+	mi := &file_berth_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Topped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Topped) ProtoMessage() {}
+
+func (x *Topped) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Topped.ProtoReflect.Descriptor instead.
+func (*Topped) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Topped) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Topped) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Topped) GetActors() []*BusyActor {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+type BusyActor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// As in the last reply.
+	Home string `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
+	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	// Those that its host answered, and those that were refused for overload.
+	Calls   uint64 `protobuf:"varint,4,opt,name=calls,proto3" json:"calls,omitempty"`
+	Refused uint64 `protobuf:"varint,5,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Sums over the first: the time of the handler, and the rest of the time for which the home's gateway had the call.
+	HandlerUs     uint64 `protobuf:"varint,6,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
+	WaitUs        uint64 `protobuf:"varint,7,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BusyActor) Reset() {
+	*x = BusyActor{}
+	mi := &file_berth_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BusyActor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BusyActor) ProtoMessage() {}
+
+func (x *BusyActor) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BusyActor.ProtoReflect.Descriptor instead.
+func (*BusyActor) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *BusyActor) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *BusyActor) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *BusyActor) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *BusyActor) GetCalls() uint64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *BusyActor) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *BusyActor) GetHandlerUs() uint64 {
+	if x != nil {
+		return x.HandlerUs
+	}
+	return 0
+}
+
+func (x *BusyActor) GetWaitUs() uint64 {
+	if x != nil {
+		return x.WaitUs
+	}
+	return 0
 }
 
 var File_berth_v1_admin_proto protoreflect.FileDescriptor
@@ -2258,7 +2554,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x89\x06\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xcf\x06\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -2281,11 +2577,15 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"evacuation\x18\xf1\x01 \x01(\v2\x1a.berth.v1.EvacuationReportR\n" +
 	"evacuation\x127\n" +
 	"\tfailovers\x18\x84\x02 \x03(\v2\x18.berth.v1.FailoverReportR\tfailovers\x126\n" +
-	"\tset_aside\x18\xe6\x01 \x01(\v2\x18.berth.v1.SetAsideReportR\bsetAside\"Z\n" +
+	"\tset_aside\x18\xe6\x01 \x01(\v2\x18.berth.v1.SetAsideReportR\bsetAside\x12D\n" +
+	"\x10missing_versions\x18\xfa\x01 \x03(\v2\x18.berth.v1.MissingVersionR\x0fmissingVersions\"Z\n" +
 	"\x0eSetAsideReport\x12\x16\n" +
 	"\x06copies\x18\x01 \x01(\x04R\x06copies\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\bcounting\x18\x03 \x01(\bR\bcounting\"\x96\x03\n" +
+	"\bcounting\x18\x03 \x01(\bR\bcounting\"G\n" +
+	"\x0eMissingVersion\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
+	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\"\x96\x03\n" +
 	"\rStandbyReport\x12\x16\n" +
 	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
 	"\n" +
@@ -2356,7 +2656,27 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12\x18\n" +
 	"\aholders\x18\b \x01(\rR\aholders\x12\x1a\n" +
-	"\bobstacle\x18\t \x01(\tR\bobstacleB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\bobstacle\x18\t \x01(\tR\bobstacle\"\x87\x01\n" +
+	"\x03Top\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x1f\n" +
+	"\vduration_ms\x18\x03 \x01(\rR\n" +
+	"durationMs\x12\x19\n" +
+	"\bby_calls\x18\x04 \x01(\bR\abyCalls\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"n\n" +
+	"\x06Topped\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
+	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
+	"\x06actors\x18\x03 \x03(\v2\x13.berth.v1.BusyActorR\x06actors\"\xad\x01\n" +
+	"\tBusyActor\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\tR\x04home\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x14\n" +
+	"\x05calls\x18\x04 \x01(\x04R\x05calls\x12\x18\n" +
+	"\arefused\x18\x05 \x01(\x04R\arefused\x12\x1d\n" +
+	"\n" +
+	"handler_us\x18\x06 \x01(\x04R\thandlerUs\x12\x17\n" +
+	"\await_us\x18\a \x01(\x04R\x06waitUsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_admin_proto_rawDescOnce sync.Once
@@ -2370,7 +2690,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),             // 0: berth.v1.List
 	(*Listed)(nil),           // 1: berth.v1.Listed
@@ -2387,64 +2707,71 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*LinkReport)(nil),       // 12: berth.v1.LinkReport
 	(*LeaderReport)(nil),     // 13: berth.v1.LeaderReport
 	(*SetAsideReport)(nil),   // 14: berth.v1.SetAsideReport
-	(*StandbyReport)(nil),    // 15: berth.v1.StandbyReport
-	(*HostReport)(nil),       // 16: berth.v1.HostReport
-	(*Tally)(nil),            // 17: berth.v1.Tally
-	(*Omens)(nil),            // 18: berth.v1.Omens
-	(*CopiedWithin)(nil),     // 19: berth.v1.CopiedWithin
-	(*ResidencyReport)(nil),  // 20: berth.v1.ResidencyReport
-	(*Outside)(nil),          // 21: berth.v1.Outside
-	(*FailoverReport)(nil),   // 22: berth.v1.FailoverReport
-	(*Error)(nil),            // 23: berth.v1.Error
-	(*Entry)(nil),            // 24: berth.v1.Entry
-	(*InspectedTask)(nil),    // 25: berth.v1.InspectedTask
-	(*Members)(nil),          // 26: berth.v1.Members
-	(*Versions)(nil),         // 27: berth.v1.Versions
-	(*Loss)(nil),             // 28: berth.v1.Loss
-	(*Suspect)(nil),          // 29: berth.v1.Suspect
-	(*Voting)(nil),           // 30: berth.v1.Voting
-	(*Closure)(nil),          // 31: berth.v1.Closure
-	(*EvacuationReport)(nil), // 32: berth.v1.EvacuationReport
-	(Op)(0),                  // 33: berth.v1.Op
-	(*Failover)(nil),         // 34: berth.v1.Failover
+	(*MissingVersion)(nil),   // 15: berth.v1.MissingVersion
+	(*StandbyReport)(nil),    // 16: berth.v1.StandbyReport
+	(*HostReport)(nil),       // 17: berth.v1.HostReport
+	(*Tally)(nil),            // 18: berth.v1.Tally
+	(*Omens)(nil),            // 19: berth.v1.Omens
+	(*CopiedWithin)(nil),     // 20: berth.v1.CopiedWithin
+	(*ResidencyReport)(nil),  // 21: berth.v1.ResidencyReport
+	(*Outside)(nil),          // 22: berth.v1.Outside
+	(*FailoverReport)(nil),   // 23: berth.v1.FailoverReport
+	(*Top)(nil),              // 24: berth.v1.Top
+	(*Topped)(nil),           // 25: berth.v1.Topped
+	(*BusyActor)(nil),        // 26: berth.v1.BusyActor
+	(*Error)(nil),            // 27: berth.v1.Error
+	(*Entry)(nil),            // 28: berth.v1.Entry
+	(*InspectedTask)(nil),    // 29: berth.v1.InspectedTask
+	(*Members)(nil),          // 30: berth.v1.Members
+	(*Versions)(nil),         // 31: berth.v1.Versions
+	(*Loss)(nil),             // 32: berth.v1.Loss
+	(*Suspect)(nil),          // 33: berth.v1.Suspect
+	(*Voting)(nil),           // 34: berth.v1.Voting
+	(*Closure)(nil),          // 35: berth.v1.Closure
+	(*EvacuationReport)(nil), // 36: berth.v1.EvacuationReport
+	(Op)(0),                  // 37: berth.v1.Op
+	(*Failover)(nil),         // 38: berth.v1.Failover
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	23, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	27, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	23, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	24, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	25, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
-	24, // 5: berth.v1.Inspected.alarms:type_name -> berth.v1.Entry
+	27, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	28, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	29, // 4: berth.v1.Inspected.tasks:type_name -> berth.v1.InspectedTask
+	28, // 5: berth.v1.Inspected.alarms:type_name -> berth.v1.Entry
 	12, // 6: berth.v1.Report.links:type_name -> berth.v1.LinkReport
 	13, // 7: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	16, // 8: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	17, // 9: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	17, // 8: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	18, // 9: berth.v1.Report.tallies:type_name -> berth.v1.Tally
 	11, // 10: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	26, // 11: berth.v1.Report.members:type_name -> berth.v1.Members
-	18, // 12: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	30, // 11: berth.v1.Report.members:type_name -> berth.v1.Members
+	19, // 12: berth.v1.Report.omens:type_name -> berth.v1.Omens
 	8,  // 13: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	27, // 14: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	31, // 14: berth.v1.Report.versions:type_name -> berth.v1.Versions
 	9,  // 15: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
 	10, // 16: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
 	10, // 17: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	28, // 18: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	29, // 19: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
-	15, // 20: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
-	20, // 21: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
-	19, // 22: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
-	30, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
-	31, // 24: berth.v1.LeaderReport.closure:type_name -> berth.v1.Closure
-	32, // 25: berth.v1.LeaderReport.evacuation:type_name -> berth.v1.EvacuationReport
-	22, // 26: berth.v1.LeaderReport.failovers:type_name -> berth.v1.FailoverReport
+	32, // 18: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	33, // 19: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	16, // 20: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
+	21, // 21: berth.v1.LeaderReport.residency:type_name -> berth.v1.ResidencyReport
+	20, // 22: berth.v1.LeaderReport.copied_within:type_name -> berth.v1.CopiedWithin
+	34, // 23: berth.v1.LeaderReport.voting:type_name -> berth.v1.Voting
+	35, // 24: berth.v1.LeaderReport.closure:type_name -> berth.v1.Closure
+	36, // 25: berth.v1.LeaderReport.evacuation:type_name -> berth.v1.EvacuationReport
+	23, // 26: berth.v1.LeaderReport.failovers:type_name -> berth.v1.FailoverReport
 	14, // 27: berth.v1.LeaderReport.set_aside:type_name -> berth.v1.SetAsideReport
-	33, // 28: berth.v1.Tally.op:type_name -> berth.v1.Op
-	21, // 29: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	34, // 30: berth.v1.FailoverReport.last:type_name -> berth.v1.Failover
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	15, // 28: berth.v1.LeaderReport.missing_versions:type_name -> berth.v1.MissingVersion
+	37, // 29: berth.v1.Tally.op:type_name -> berth.v1.Op
+	22, // 30: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	38, // 31: berth.v1.FailoverReport.last:type_name -> berth.v1.Failover
+	27, // 32: berth.v1.Topped.error:type_name -> berth.v1.Error
+	26, // 33: berth.v1.Topped.actors:type_name -> berth.v1.BusyActor
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -2466,7 +2793,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,8 +20,8 @@ const (
 	// maxHeartbeat bounds the methods that one host can have a shard store.
 	maxHeartbeat = 256 << 10
 	maxMethod    = 3*MaxName + 2
-	// A leader stores the name with the session, and repeats it to operators.
-	maxHostName = 256
+	// MaxHostName is short because a leader stores the name with the session, and repeats it to operators.
+	MaxHostName = 256
 	// maxAnswer bounds a reply or a part, which goes on over links that all namespaces share. An honest one is half as large.
 	maxAnswer = 2 * MaxBody
 	// maxSaveName is more than any name that a home gives.
@@ -63,7 +63,7 @@ func CheckFromHost(body Message) *Error {
 		}
 		return atMost("a method", len(m.Method), maxMethod)
 	case *Reply:
-		return cmp.Or(atMost("a host's name", len(m.Host), maxHostName), checkAnswer(m, m.Error))
+		return cmp.Or(atMost("a host's name", len(m.Host), MaxHostName), checkAnswer(m, m.Error))
 	case *Part:
 		return checkAnswer(m, m.Error)
 	}
@@ -74,7 +74,7 @@ func (m *Heartbeat) check() *Error {
 	if m.SizeVT() > maxHeartbeat || slices.ContainsFunc(m.Methods, func(method string) bool { return len(method) > maxMethod }) {
 		return Errorf(CodeTooLarge, "a host's methods are at most %d bytes each, and %d together", maxMethod, maxHeartbeat)
 	}
-	return atMost("a host's name", len(m.Name), maxHostName)
+	return atMost("a host's name", len(m.Name), MaxHostName)
 }
 
 func checkAnswer(m Message, err *Error) *Error {

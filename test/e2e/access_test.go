@@ -64,6 +64,7 @@ var whoMayUseARoute = map[string]string{
 	"GET /v1/namespaces/{namespace}/actors":                    listers,
 	"GET /v1/admin/namespaces/{namespace}/actors/{name}/{key}": admins,
 	"GET /v1/admin/namespaces/{namespace}":                     admins,
+	"GET /v1/admin/namespaces/{namespace}/top":                 admins,
 	"DELETE /v1/admin/namespaces/{namespace}":                  operators,
 	"PUT /v1/admin/namespaces/{namespace}":                     operators,
 	"GET /v1/admin/namespaces":                                 operators,

@@ -228,6 +228,10 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	if text := a.expect(200, node, "GET "+inspection+"counter/k", ""); !strings.Contains(string(text), `"state_as_of":"1970-01-01T00:00:01Z"`) {
 		t.Errorf("an actor that has yet to be told of its older state: %s", text)
 	}
+	stop := keepCalling(node + listing + "/counter/k2/call/get")
+	a.expect(200, node, "GET "+namespaces+"/default/top?by=calls&seconds=1&limit=5", "") // which lacks the lost one's node
+	stop()
+	a.expect(400, node, "GET "+namespaces+"/default/top?by=size", "")
 	a.expect(200, node, "PUT "+namespaces+"/late", "") // which the lost one does not confirm
 	a.expect(400, node, "DELETE "+namespaces+"/late", `{"name": "early"}`)
 	a.expect(200, node, "DELETE "+namespaces+"/late", `{"name": "late"}`)

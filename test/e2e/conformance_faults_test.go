@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/cli"
 )
 
@@ -125,6 +127,11 @@ func tellDeploy(s *story) {
 	newer.stop()
 	waiting := s.begin("k", "add", "")
 	s.until("the actor is kept from the old host", func() bool { return s.events("kept an actor from an older host") > 0 })
+	s.until("the status names the kind and the version", func() bool {
+		return slices.ContainsFunc(s.status(s.dc).Problems, func(p status.Problem) bool {
+			return strings.HasPrefix(p.Summary, "Actors of default/"+s.kind+" in "+s.dc+" have run on version 2,")
+		})
+	})
 	rolledBack := s.host(s.next, s.dc, "BERTH_HOST_VERSION=3")
 	s.expectFrom(rolledBack, s.expect(<-waiting, "3"))
 }

@@ -17,6 +17,8 @@
 // under its own lock (node/scrape.go). A gateway has no clock, so it reports a traced request's steps to a span that
 // the node gives it (gateway/trace.go).
 //
+// To find the busiest actors, a node has every other count a namespace's calls for a few seconds (top.go, gateway/top.go).
+//
 // # Commands that every shard decides
 //
 // Shard 0 decides first, which puts rival commands in order, and every record is read from a majority (closure.go, voters.go).
@@ -73,6 +75,8 @@ type Config struct {
 	Submit func(*wire.Request, func(*wire.Reply))
 	// Report describes the node. It may take a moment.
 	Report func() *wire.Report
+	// Rank has the node's gateways count the calls that a Top asks about, until end is called.
+	Rank func(*wire.Top) (end func() []*wire.BusyActor)
 	// Sweep closes what is open to callers that an operator has stopped.
 	Sweep func()
 	// Vouch gives the node's store and leaders an operator's word. It does not block.
@@ -86,11 +90,12 @@ type Config struct {
 
 // Admin is safe for concurrent use.
 type Admin struct {
-	cfg     Config
-	lastSeq atomic.Uint64
-	asked   sync.Map // seq → chan wire.Message
-	polls   chan wire.Frame
-	outputs outputInboxes
+	cfg      Config
+	lastSeq  atomic.Uint64
+	asked    sync.Map // seq → chan wire.Message
+	polls    chan wire.Frame
+	outputs  outputInboxes
+	rankings rankings
 
 	mu      sync.Mutex
 	waiting map[string]int // by namespace
@@ -106,7 +111,7 @@ type Admin struct {
 // New returns an Admin, whose Run must be called.
 func New(cfg Config) *Admin {
 	a := &Admin{cfg: cfg, polls: make(chan wire.Frame, maxWaiting), listing: semaphore.NewWeighted(maxListing)}
-	a.waiting = map[string]int{}
+	a.waiting, a.rankings.underWay = map[string]int{}, map[rankingID]string{}
 	a.lastSeq.Store(rand.Uint64()) // answers meant for this node's previous life must match nothing
 	return a
 }
@@ -115,7 +120,8 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Evacuating, *wire.Canvass, *wire.Scrub, *wire.Erased, *wire.Discarded:
+		*wire.Tailed, *wire.Amended, *wire.VotersChanged, *wire.Evacuating, *wire.Canvass, *wire.Scrub, *wire.Erased, *wire.Discarded,
+		*wire.Top, *wire.Topped:
 		return true
 	}
 	return false
@@ -129,6 +135,8 @@ func (a *Admin) Receive(f wire.Frame) {
 		offer(a.polls, f)
 	} else if v, ok := f.Body.(*wire.Vouch); ok {
 		a.onVouch(f, v)
+	} else if m, ok := f.Body.(*wire.Top); ok {
+		a.onTop(f, m)
 	} else if m, ok := f.Body.(*wire.Scrub); ok {
 		a.onScrub(f, m)
 	} else if m, ok := f.Body.(*wire.Canvass); ok {

@@ -116,6 +116,11 @@ func (b *hostileBackend) ReadOutput(_ context.Context, key, _, _ string, _ strea
 	return nil, nil
 }
 
+func (b *hostileBackend) Top(_ context.Context, m *wire.Top) ([]*wire.BusyActor, []string, *wire.Error) {
+	b.keys = append(b.keys, wire.JoinKey(m.Namespace, "", ""))
+	return []*wire.BusyActor{wiretest.Spoil(b.Dice, &wire.BusyActor{Key: key})}, nil, nil
+}
+
 func (b *hostileBackend) Inspect(_ context.Context, m *wire.Inspect) *wire.Inspected {
 	b.keys = append(b.keys, m.Key)
 	return wiretest.Spoil(b.Dice, &wire.Inspected{Entries: []*wire.Entry{{Value: []byte(`{"a": 1}`)}}})

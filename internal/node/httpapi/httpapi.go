@@ -66,9 +66,10 @@ type Backend interface {
 	// ReadOutput shows a task's events until it has ended, and returns its result. See package admin.
 	ReadOutput(ctx context.Context, key, pin, task string, after stream.Position, show func([]stream.Event), hangUp func()) ([]byte, *wire.Error)
 
-	// These three only look, and return within wire.MaxTimeout. See package admin.
+	// These only look, and return within wire.MaxTimeout. See package admin.
 	List(context.Context, *wire.List) *wire.Listed
 	Inspect(context.Context, *wire.Inspect) *wire.Inspected
+	Top(context.Context, *wire.Top) (_ []*wire.BusyActor, missing []string, _ *wire.Error)
 	Status() *status.Status
 }
 

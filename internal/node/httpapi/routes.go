@@ -39,6 +39,7 @@ var routes = slices.Concat([]route{
 
 	on("GET "+NamespacesPath, auth.Operate, (*handler).serveNamespaces),
 	on("GET "+NamespacesPath+"/{namespace}", auth.Inspect, (*handler).serveNamespace),
+	on("GET "+NamespacesPath+"/{namespace}/top", auth.Inspect, (*handler).serveTop),
 	on("DELETE "+NamespacesPath+"/{namespace}", auth.Operate, (*handler).deleteNamespace),
 	on("PUT "+NamespacesPath+"/{namespace}", auth.Operate, (*handler).defineNamespace),
 	on("GET "+StatusPath, auth.Operate, (*handler).serveStatus),

@@ -17,6 +17,8 @@ const (
 	renewWithin = 14 * 24 * time.Hour
 	// Reports take a second or two to gather, so less than this cannot be told.
 	maxSkew = 10 * time.Second
+	// MaxQuoted bounds the text of an error in the status, since a host may have written it.
+	MaxQuoted = 200
 )
 
 // overloads says what each cause of refusals means, and what helps. Any other is a node that has too much to do.
@@ -106,6 +108,7 @@ func (a *assembly) diagnoseWarnings(dc wire.DC) {
 	for _, detail := range slices.Sorted(maps.Keys(noSpace)) {
 		a.report(Error, name, fmt.Sprintf("Writes in %s fail with `disk_full`: %s.", name, detail), "They resume by themselves once there is room.")
 	}
+	a.diagnoseMissingVersions(dc, noHost)
 	for _, detail := range slices.Sorted(maps.Keys(noHost)) {
 		a.report(Error, name, fmt.Sprintf("Calls from %s keep failing: %s.", name, detail), "Start a host of that kind there, or move its actors.")
 	}

@@ -127,6 +127,7 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 	}
 	if len(all) > 0 && all[0].version < last.hostVersion {
 		h.t.Note("kept an actor from an older host")
+		h.missing.note(kind, last.hostVersion, h.t.Now)
 		return nil, wire.NoNewerHost(here, kind, last.hostVersion)
 	}
 	return nil, wire.Errorf(wire.CodeNoHost, "no host in %s is running %s", here, kind)

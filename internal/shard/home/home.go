@@ -47,6 +47,7 @@ type Home struct {
 	newestList newestList
 	mayReturn  map[string]time.Duration // by kind: until when a host whose session has ended may yet be back, or be replaced
 	slowLimits slowLimits
+	missing    missingVersions
 	budgets    map[string]*budgets // by namespace
 
 	awake     map[string]*actor // filled from the store as actors are asked for
