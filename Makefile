@@ -50,7 +50,7 @@ check-e2e: typescript
 	$(TEST) ./test/e2e -run '^TestConformance(AfterALossWithNoCopy)?$$'
 
 check-sim:
-	$(IDLE) $(TEST) ./test/sim -run '^(TestMixedFeatures|TestSeedsThatOnceFailed|TestASeedReplaysExactly)$$'
+	$(IDLE) $(TEST) ./test/sim -run '^(TestMixedFeatures|TestSeedsThatOnceFailed|TestASeedReplaysExactly|TestCostsStayUnderTheirCeilings)$$'
 
 check-mutants:
 	$(IDLE) $(TEST) -tags mutants ./test/mutants -run '^TestMutantsCompile$$'

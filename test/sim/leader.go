@@ -127,6 +127,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 				if len(b) > store.MaxBatch {
 					n.w.failf("too large: a batch of shard %d has %d bytes", l.shard, len(b))
 				}
+				n.w.costs.countCommit(len(b))
 				t.submit(b)
 			},
 			Note:               n.noteEvent,

@@ -111,12 +111,7 @@ func (w *world) lose(victim *process) {
 	if !w.mayDamage(dc) {
 		return
 	}
-	l := &loss{record: check.Fault{Kind: check.Lose, In: dc.set(), Start: w.now, End: check.Forever, Nodes: len(dc.nodes), AllHosts: true}}
-	dc.loss, dc.losses = l, append(dc.losses, l)
-	for _, p := range dc.processes() {
-		p.powerOff()
-	}
-	dc.wipeMachines(w.now)
+	l := w.destroy(dc)
 	for _, g := range dc.groups {
 		if !w.plan.realStore {
 			g.replace(durable{data: new(disk)})
@@ -130,6 +125,17 @@ func (w *world) lose(victim *process) {
 			}
 		})
 	}
+}
+
+// destroy ends a datacenter's processes, and empties its nodes' disks.
+func (w *world) destroy(dc *datacenter) *loss {
+	l := &loss{record: check.Fault{Kind: check.Lose, In: dc.set(), Start: w.now, End: check.Forever, Nodes: len(dc.nodes), AllHosts: true}}
+	dc.loss, dc.losses = l, append(dc.losses, l)
+	for _, p := range dc.processes() {
+		p.powerOff()
+	}
+	dc.wipeMachines(w.now)
+	return l
 }
 
 // declare asks one datacenter after another to declare a shard lost. The same one that has checked that is asked to save it.

@@ -118,6 +118,7 @@ func (p *process) send(to *process, f wire.Frame) bool {
 		w.failf("too large: a %T has %d bytes", f.Body, len(encoded))
 	}
 	w.witness(xxhash.Sum64(encoded[:min(len(encoded), digested)]))
+	w.costs.countFrame(p, to, f, len(encoded))
 	w.spring(p, to, f.Body)
 	w.carry(p, to, encoded, f)
 	if w.suffers() && !gateway.Takes(f.Body) {

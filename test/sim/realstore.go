@@ -137,6 +137,7 @@ func (s *nodeStore) schedule(bulk bool, finish func()) {
 	w.after(s.busyUntil[bulk]-w.now, func() {
 		s.do(func() {
 			if !bulk {
+				w.costs.countSync()
 				s.readings.Syncs.Add(takes)
 			}
 			finish()

@@ -145,6 +145,7 @@ func (g *group) snapshot() durable { return durable{data: g.data.clone(), electe
 func (g *group) apply(b kv.Batch) {
 	g.w.witness(xxhash.Sum64(b[:min(len(b), digested)]))
 	g.suspect = g.suspect && len(b) == 0
+	defer g.w.costs.pauseProfile()()
 	endsSessions, clearsFeed, unrecovered := false, false, g.beforeCommit(b)
 	err := b.Each(func(op kv.Op, key, value []byte) {
 		clearsFeed = clearsFeed || op == kv.DeleteRange && string(key) == string(rune(lead.Feed))

@@ -47,6 +47,7 @@ type world struct {
 	surge     *surge    // nil unless it has surgeSeeds
 	operator  *operator // nil unless it has restoreSeeds
 	imports   *imports  // nil unless it has importSeeds
+	costs     *costs    // nil unless a test counts them
 	admin     admin
 
 	standbySetting standbySetting
