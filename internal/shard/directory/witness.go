@@ -210,7 +210,7 @@ func (d *Directory) onEcho(from *peer, m *wire.Grant) {
 	}
 	if m.HolderTerm == d.t.NumberInLife() {
 		from.echoed = true
-		from.trip.add(d.t.Now, d.t.Now - time.Duration(m.AskedAt))
+		from.trip.add(d.t.Now, d.t.Now-time.Duration(m.AskedAt))
 		d.advanceFounding(from, m.Beat)
 	}
 }
