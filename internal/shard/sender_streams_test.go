@@ -405,3 +405,20 @@ func TestStatesThatCallersWaitForAreReadAFewAtATime(t *testing.T) {
 		t.Fatalf("only %d were copied", copied)
 	}
 }
+
+// The backlog has room for the keys of about half of them.
+func TestActorsThatABacklogHasForgottenAreFoundByAScan(t *testing.T) {
+	s := newSenderStage(t)
+	s.leaders[0].t.StandbyQueueBytes = 8 << 10
+	savers := s.newSavers(150)
+	s.cut[0] = true
+	s.run(3 * time.Second)
+	s.writeAtOnce(savers)
+	s.run(3 * time.Second)
+	if r := s.leaders[0].sender.Report(); int(r.BacklogActors) >= len(savers) {
+		t.Fatalf("none has been forgotten: %v", r)
+	}
+	s.cut[0] = false
+	s.run(10 * time.Second)
+	s.wantCopied(1, savers...)
+}
