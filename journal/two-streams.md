@@ -22,7 +22,7 @@ The holder is unchanged, but for two optional fields: a frame says that it is of
 
 ## What each step gained
 
-One shard, 20,000 writes a second to 150,000 actors, and a cut of 10 s. Three nodes, the host and the load shared four cores of a machine that others kept busy, so each figure is rough. The baseline ran while it was quieter.
+One shard, 20,000 writes a second to 150,000 actors, and a cut of 10 s. Three nodes, the host and the load shared four cores of a machine that others kept busy, so each figure is rough. The baseline ran while it was quieter, and so caught up just before the loss at 60 s. The last row is one run.
 
 | Build | The lag is under 1 s again, after the heal | Writes refused |
 |---|---|---|
@@ -45,6 +45,20 @@ A new actor's first Save now goes from memory. That alone took one shard from 5,
 - **That states which callers wait for needed no bound.** After a cut of 90 s at a quarter of full size, the sender's work outside the budget took 1.8 s of a returning node's 4. Reading those states has about a third of a leader's time again, as in 0.3.0. That they were the cause is a guess, and the run has not been repeated.
 - An actor that came back to the steady stream kept its turn in the backlog's list, and was 4 s late. Each now knows which list it is in.
 
+## The other design: a log
+
+`experiments/savelog` writes each Save of a cut to an ordered log in the store, and ships that from a position, through the same queue, windows and budgets. While the log has any, every Save goes there, since an actor's must stay in order.
+Both ran on the shard's test stage, in simulated time, once each: 10,000 writes a second to 10,000 actors, a queue of 2 MiB, and a cut of 10 s. With skew, half of the writes go to a sixty-fourth of the actors.
+
+| From the heal until the lag is under 1 s | Two streams | The log |
+|---|---|---|
+| Even | 2 s, and 17,782 deltas | 20.5 s, and 292,236 |
+| Skewed | 1.75 s, and 13,626 | 6.5 s, and 106,360 |
+
+The log replays every write, and new ones wait behind it, so it gains only by what it can send beyond the rate of writes.
+This case favours merging: each actor is written ten times, and all fit the backlog's memory. The stage also charges nothing for reading a whole state, or for writing the log.
+The log should do better where a long cut overflows that memory and few actors are written twice. That was not measured, and nor was either on real processes.
+
 ## What it costs
 
 - A sender may take five times its queue's bytes, where it took three. The node's share rose from 2/64 to 3/64, so a queue is a tenth smaller.
@@ -55,5 +69,5 @@ A new actor's first Save now goes from memory. That alone took one shard from 5,
 
 - A whole state is still read on the leader's thread, in steps of 1 to 3 ms. Nothing can yet hand a leader the result of a read on another thread.
 - A restart of either datacenter still seeds the standby again.
-- The log on disk, which is the other design, has not been measured against this one. Nor has the heal on throttled nodes been run, nor a real home that is short of CPU.
+- The heal on throttled nodes has not been run, nor a real home that is short of CPU.
 - Once the backlog's memory overflows, a scan asks about every actor that is awake.
