@@ -70,6 +70,13 @@ A Save costs the sender one map lookup and an append, and one allocation for eac
 The standby was at first chosen once. If the nearest datacenter was slow or down in those two seconds, every replicated write of that shard paid for a longer trip from then on.
 A shard now moves to a datacenter that has been 10 ms nearer for 5 s, if it has at most 16,384 keys and [16 windows of state](bugs/nearer-standby-failed-replicated-calls.md), or 64 MiB at most, which it can seed in seconds. It never returns to one that it left for taking nothing: a full disk would otherwise cost ten minutes without copies, again and again.
 
+## A standby that becomes slow
+
+That rule went by the shortest round trip of the whole term, which can never rise. With the standby's trip raised from 40 to 540 ms and another datacenter 70 ms away, every replicated write took 550 ms for as long as that lasted.
+The directory now also keeps the shortest of the last 2 to 4 s, which includes a commit at each end. A standby is left if that is over twice another's, and 100 ms more. It is taken back once it is the quicker again.
+
+Using only the recent figure, with the margin of 10 ms, was rejected untried: a standby that is merely busy would be left, and the seeding would add to the load. A large shard still keeps a slow standby.
+
 ## What is left
 
 - A seeding's place in its scan is kept only in memory. An election starts it again, which costs a probe for each actor, and no state. A shard probes about 5,000 a second, so one with a million actors needs 200 s with no election.
