@@ -107,7 +107,10 @@ Small tests had hidden this: they had either room to spare, or one node that rea
 - A node is given no more than it would lead if one node were lost. That is 6 of 16 among four.
 - A node says when it is *full*: it has refused calls for its own lag in 2 of the last 10 s. It then takes no shard from a node that could carry it, and its neighbours are slower to call themselves slow.
 
-A version between these applied the first rule only after a node had been full, and still counted the run queue.
+A version between these applied the first rule only after a node had been full, and still counted the run queue. In one run on those machines it failed 0.08% of the peak, and leaders stayed between 2 and 5 but for one node.
+With one node of each datacenter then slowed, it failed 6.2% where 0.3.0 had failed 0.8%, mostly in one datacenter at 5, 0, 5, 6. That build differed from 0.3.0 in more than placement, and the cause was not traced.
+
+On the shared machine, with a quarter of it stolen, the last version took the frozen node's shards to 5, 6, 5, 0 and left them there, and failed 6.5% of 7,000 calls a second. It passed again with the slow link, the flapping node and the stuttering disk.
 
 Two other ways were weighed, and not built. With a floor under all speeds, a frozen node would keep three shards. And the use of its cores does not tell that a node is full: nodes refused calls with a third of theirs idle.
 
