@@ -117,5 +117,6 @@ Two other ways were weighed, and not built. With a floor under all speeds, a fro
 ## What is left
 
 - Placement cannot make room, and it learns of a lack of room only from refusals.
+- Followers are reordered at one shard a second. Until then a node that has just become slow may still take over from one that stops, and must hand the shard on.
 - A node that keeps crashing starts each time with a clean record.
 - A shard can go only to the two other nodes that hold it, so a spread may take one more move, of another shard.

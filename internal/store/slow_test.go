@@ -3,6 +3,8 @@ package store
 import (
 	"math"
 	"testing"
+
+	"berth.dev/berth/internal/cluster/balance"
 )
 
 // setSlow runs every node's balancer from now on, with some nodes slow.
@@ -46,7 +48,7 @@ func TestSlowNodeIsTheLastChoiceOfSuccessor(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			s, l := settled(t)
 			s.setSlow(slow)
-			s.run(steadyTicks)
+			s.run(int(balance.Rest/tickInterval) + 2)
 			s.machines[a].node.stop()
 			s.until("another leads", func() bool { return l.leader() > a })
 			if l.leader() != other {

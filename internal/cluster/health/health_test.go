@@ -257,6 +257,14 @@ func TestSpeedComesBackMoreSlowlyAfterEachRelapse(t *testing.T) {
 	if first > 25*time.Second || second < first+5*time.Second {
 		t.Fatalf("it took %v, and then %v", first, second)
 	}
+	// The memory fades while the node recovers, so the time levels off, and does not grow at every relapse.
+	var later []time.Duration
+	for range 5 {
+		later = append(later, relapse())
+	}
+	if slices.Min(later) < time.Minute || slices.Max(later) < 2*time.Minute || slices.Max(later) > 3*time.Minute {
+		t.Fatalf("after further relapses it took %v", later)
+	}
 	d.run(10 * time.Minute)
 	if forgotten := relapse(); forgotten > first+time.Second {
 		t.Fatalf("it took %v at first, and %v after ten good minutes", first, forgotten)
@@ -447,7 +455,9 @@ func TestTwoNodesThatGoBadInDifferentWaysDoNotTakeTurns(t *testing.T) {
 				d.machines[1].paused, d.machines[2].sync = paused, sync
 				d.run(5 * time.Second)
 				slow, changes := d.slow(), d.changes
+				d.wantSpeeds(t, "after 5 s", 1, 0.25, 0.25)
 				d.run(2 * time.Minute)
+				d.wantSpeeds(t, "after 2 minutes", 1, 0.25, 0.25)
 				if len(slow) > 1 || d.changes != changes {
 					t.Fatalf("paused %v, sync %v: the slow nodes were %v, and then changed %d times", paused, sync, slow, d.changes-changes)
 				}
