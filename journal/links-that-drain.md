@@ -13,12 +13,14 @@ And a node that lost time to its hypervisor counted as short of cores, so it kep
 
 ## What was built
 
-- **A connection is read until it is empty, and written until all has left,** for up to a turn of 1 ms. A queue of 128 KiB leaves at once, since it would gain nothing by waiting.
+- **A connection is read until it is empty, and written until all has left,** for up to a turn of 4 ms. A queue of 128 KiB leaves at once, since it would gain nothing by waiting.
 - **Sockets are polled every millisecond,** between two tasks. Links between nodes are read first, and the store runs next if they brought it anything.
-- **Output waits 3 ms at most.** The store, the writers and the sync still come after all other work, so that they share packets and syncs. Once one of them is overdue, all go first, for up to 3 ms (`base/loop/schedule.go`).
-- **A leader's turn ends by the clock,** after 1 ms. It used to guess how many frames would take 25 ms. Records that were prefetched now outlast a turn, so the commit of a range's erasure has to drop them.
+- **Output waits 10 ms at most.** The store, the writers and the sync still come after all other work, so that they share packets and syncs. Once one of them is overdue, all go first, for up to 3 ms (`base/loop/schedule.go`).
+- **A leader's turn ends by the clock,** after 4 ms. It used to guess how many frames would take 25 ms. Records that were prefetched now outlast a turn, so the commit of a range's erasure has to drop them.
 - **Any worker takes any task.** A second is called after 1 ms, and after 3 only if the cores are really computing. Stolen time still makes the loop batch, but no longer keeps it from using idle cores.
 - **Raft's window covers a round trip and 25 ms.** The trip is timed only on appends that are sent while the window is at most half full. Otherwise it would include the window's own queue, and grow without end.
+
+The figures below were taken with turns of 1 ms, and with output waiting 3 ms. Both were lengthened after the runs on 35 machines.
 
 Every rule that puts something first can starve the rest, so each is bounded. A link that still has input after its turn queues with the writers, and a flush that has run out of time hurries the sync.
 
@@ -71,6 +73,7 @@ Then 0.3.0 and a build with this change ran the peak once each on the same 35 ma
 
 **That run does not clear this change for a node that is full.** Nodes of 0.3.0 led eight shards and refused little. Afterwards some refused with six or seven, with one or two cores idle, and one again left its callers' frames unread for 1.5 s.
 Both stopped at about 140,000 segments a second, so flushing after 3 ms in place of 10 may have cost capacity. A turn of 1 ms may also be too small a share for one busy client's socket.
+With 4 and 10 ms, and the last rules for placement, [the same machines refused none of the peak](where-the-time-goes.md#the-same-machines-build-after-build). That run does not tell the two changes apart.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// patience is how long output waits for a backlog. With less, a busy process sends more packets just when they cost most.
-	patience = 3 * time.Millisecond
+	patience = 10 * time.Millisecond
 	// longestFlush is how long overdue output may go first. More may be made as fast as it leaves, and that must starve nothing.
 	longestFlush = 3 * time.Millisecond
 )

@@ -6,7 +6,7 @@ import (
 )
 
 // Turn is about the longest that a task should compute. One that has more to do then wakes itself, and returns.
-const Turn = time.Millisecond
+const Turn = 4 * time.Millisecond
 
 // Stage says when in a pass a task runs (schedule.go).
 type Stage uint8
