@@ -253,3 +253,72 @@ func failoverTasks(r *run, d T) {
 	}
 	failover(r, d)
 }
+
+// strandedAfter is how long a home may have no host before the actors that fail over leave it.
+const strandedAfter = 30 * sec
+
+// failoverHosts kills all of a home's hosts, and leaves its nodes alone.
+func failoverHosts(r *run, _ T) {
+	how := r.variant("for good", "they return as the actors leave")
+	var current *atomic.Pointer[flock]
+	r.more = func() { current = r.tend() }
+	o := r.begin(1)
+	f := r.gather(o[0])
+	current.Store(f)
+	var out *Outage
+	r.phase(Phase{Name: "no host in " + o[0]}, strandedAfter, func() {
+		out = r.noteOutage(o[0])
+		out.From += strandedAfter - sec // so an actor that leaves sooner breaks F5
+		r.do("kill", hostsOf(o[0])...)
+	})
+	if how == "for good" {
+		each(upTo(movers), func(i int) {
+			r.insist("F14", failsOverWithin+patience, Attempt{Kind: "add", Class: "hot", Key: f.key("mover", i), DC: o[1]})
+		})
+	} else {
+		time.Sleep(r.between(0, 3*sec))
+	}
+	r.heal("its hosts", "F6", func() { r.do("start", hostsOf(o[0])...); out.To = now() })
+}
+
+// failoverDiscard has a failover set copies aside, and discards them amid elections. The copies in use must then survive a loss.
+func failoverDiscard(r *run, d T) {
+	var current *atomic.Pointer[flock]
+	r.more = func() { current = r.tend() }
+	o := r.beginCopied()
+	dc, left := o[0], o[1:]
+	k := r.entrust(dc, 10*sec)
+	r.heal("the cut", "F6", r.outlast(current, o, r.outages(o)["deaf"]))
+	discard := func(age string) {
+		each(dcs, func(dc string) {
+			out, _ := r.cli("backup", "discard", dc, "--older-than", age, "--yes") // it may meet an election
+			fmt.Print("older than ", age, ": ", out)
+		})
+	}
+	before := r.copiesSetAside(left[0])
+	if discard("1h"); !within(patience, func() bool { return r.copiesSetAside(left[0]) >= before }) {
+		r.saw("B16", "copies that were set aside seconds ago were discarded as an hour old")
+	}
+	r.phase(Phase{Name: "discards amid elections"}, 0, nil)
+	outage := r.noteOutage("")
+	r.busy.Go(func() { time.Sleep(rand.N(sec)); discard("0s") })
+	r.overlap(d, sec, func() (string, func()) { return r.upset(r.nearest(dc)) })
+	outage.To = now()
+	if !within(catchUpTime, func() bool { discard("0s"); time.Sleep(3 * sec); return r.copiesSetAside(left[0]) == 0 }) {
+		r.saw("B16", "the status still counts copies that are set aside, after all were discarded")
+	}
+	fmt.Println(before, "copies had been set aside")
+	r.awaitNoLag(catchUpTime, left[0])
+	r.noteOutage(dc)
+	l := r.demolish(dc, never)
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
+	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
+	r.replaceAll(dc)
+}
+
+func (r *run) copiesSetAside(from string) (copies int) {
+	for _, dc := range r.datacenters(from) {
+		copies += dc.SetAside.Copies
+	}
+	return copies
+}

@@ -190,7 +190,8 @@ func (r *run) demolish(dc string, from T) (l *Loss) {
 type datacenterStatus struct {
 	Name, State string
 	Voter       bool
-	CopiedUntil time.Time `json:"copied_until"`
+	CopiedUntil time.Time            `json:"copied_until"`
+	SetAside    struct{ Copies int } `json:"set_aside"`
 	Standby     *struct {
 		Lag    float64 `json:"lag_seconds"`
 		Seeded *int    `json:"seeded_percent"`
