@@ -68,7 +68,7 @@ var testedBy = map[string]string{
 	"M7": "lazysqlawaited", "H9": "", "U6": "upgrade",
 	"I1": "imported", "I2": "imported", "I3": "imported", "I4": "imported", "I5": "imported", "N1": "erased", "N2": "erased", "N3": "erased",
 	"N4": "erased", "B14": withOutages, "F10": "failover", "D15": "thawed arrivals",
-	"B15": "overwritten lazyoverwritten", "Y19": "halfrecovered", "Y20": "blackout", "F12": "failoverpair", "F14": "failoverhosts", "B16": "failoverdiscard",
+	"B15": "overwritten lazyoverwritten", "Y19": "halfrecovered", "Y20": "blackout", "Y21": "catchup cut", "F12": "failoverpair", "F14": "failoverhosts", "B16": "failoverdiscard",
 	"E20": "", "E21": "", "F13": "", "M9": "",
 	"E19": "", "C7": "", "W14": "", "Y17": "", "Y18": "", "M8": "", "F11": "", "V5": "", "V6": "", "M5": "", "M6": "", "I6": "",
 }
@@ -81,7 +81,7 @@ var showsAs = map[string]string{
 	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
 	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "V4": safety + " V1 Y1 Y3 Y4 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "M4": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2", "N2": safety,
 	"M7": "D9 D1 E4", "H9": "H1", "F10": "Y10 D1 F2", "D15": "B11 B12",
-	"B15": "D9", "F14": "F2 F5", "B16": "Y1 Y3 Y4", "Y19": "D6 D9 R8", "Y20": "Y14", "F12": "Y10 D1 F2 K4 X2 X3 X4 E5 E6 E11",
+	"B15": "D9", "F14": "F2 F5", "B16": "Y1 Y3 Y4", "Y19": "D6 D9 R8", "Y20": "Y14", "Y21": "Y7 C1", "F12": "Y10 D1 F2 K4 X2 X3 X4 E5 E6 E11",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
@@ -106,6 +106,7 @@ var givenUp = map[string]string{
 	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
 	"X9": "`resent-request-told-no`, in a browser: a call whose actor is destroyed just before it arrives fails with the retryable `stale_actor`, and does not go on to the key's next actor",
 	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once (known issue `inner-retry-is-guessed`)",
+	"Y7": "`overload-starves-the-copy`, if writers outrun the copy: their saves wait, and a cut that begins then holds them for up to a second (Y21)",
 	"H4": "`innocent-quarantine`, if work is real poison: its quarantine is short, and it may kill one more host each time that one ends (known issue `task-kills-its-neighbours`)",
 }
 
