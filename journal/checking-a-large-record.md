@@ -34,7 +34,8 @@ So the report took 30 s, and all but 2 s of that was one thread working out figu
 Those are from the two profiles, and were not timed one by one. Together they took the report from 30.4 to 7.6 s, on the same 8 cores of a busy machine, in one run each.
 
 At full size, 105 million operations with 840,000 violations, the report took about 320 s of CPU, or 40 s for each of 8 cores. Its longest chain is about 55 s: the index, the slowest reader, and the space.
-That run had the idle priority on a machine with four times more work than cores, so its wall time of 206 s says little. The minute is worked out from its profile, and has not been seen yet.
+That run had the idle priority on a machine with four times more work than cores, so its wall time of 206 s says little.
+**On the 35 machines it then took 74.5 s,** for 108 million operations with 548,000 violations, after 19 s in which the records were handed in. That is one run, on other machines than the six minutes.
 
 Two designs were not built:
 
