@@ -85,7 +85,7 @@ So a node that lost a shard looked slower, and lost the next. The loop's short t
 ## What stands in the way
 
 - **Packets, not cores.** Nodes refused calls at 110,000 to 140,000 segments a second, with cores idle, and half of their busy time is the kernel's. Fewer and larger frames are the next gain.
-- **Standbys are not spread.** us-west failed most in four of the five runs with slow nodes.
+- **Standbys are not spread.** us-west failed most in each of the five runs with slow nodes.
 - **A full gateway queues for a second before it refuses.** That is nearly all of the slowest calls' time.
 - **The median is hops.** A write crosses four round trips, and is within twice their time. Only fewer hops can halve it.
 - **CPU for an operation is 6% above 0.3.0's,** and four times the target. Leaders still move at an even peak.
