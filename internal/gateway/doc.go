@@ -22,8 +22,8 @@
 //  1. Signal. The gateway adds up the queues on a request's path (admit.go: sharedWait): the wait before the node read
 //     the request, the trip to the host and back, and the wait at the shard's leader. The leader reports its inbox, how
 //     long Saves take to commit, and the age of its uncommitted writes once they fill a batch (shard/backlog.go), so a
-//     slow disk or follower shows too. It reports between turns, and a turn ends by the clock, after about a
-//     millisecond (node/leader.go: handle). The wait for a processor counts as well (base/loop/turnstile.go). Time
+//     slow disk or follower shows too. It reports between turns, and a turn ends by the clock, after a few
+//     milliseconds (node/leader.go: handle). The wait for a processor counts as well (base/loop/turnstile.go). Time
 //     in a handler does not.
 //  2. Limit. A limiter has no limit until that sum has stood over 180 ms. It then moves the limit so as to keep it near
 //     80 ms (base/limiter/limiter.go).
