@@ -69,12 +69,7 @@ var rareBranches = map[string]direction{
 		onlyFaults(w, time.Second, "kill", "pause")
 		w.plan.hosts, w.plan.keys, w.plan.ops = 3, 8, []wire.Op{wire.Op_CALL}
 	}},
-	"delayed a Save for the copy": {standbySeeds, func(w *world) {
-		onlyFaults(w, 5*time.Second, "kill", "pause", "depose")
-		p := &w.plan
-		p.length, p.keys, p.opGap, p.ops = 8*time.Second, 100, 10*time.Millisecond, []wire.Op{wire.Op_CALL}
-		p.bigState, p.standby.switched, p.standby.queueBytes = false, false, 64
-	}},
+	"delayed a Save for the copy": {standbySeeds, func(w *world) { crowdQueue(w, 4<<10) }},
 	"sent a call round a dead link to its host": {linkSeeds, func(w *world) {
 		onlyFaults(w, 200*time.Millisecond)
 		p := &w.plan
@@ -93,6 +88,14 @@ func onlyFaults(w *world, gap time.Duration, names ...string) {
 	if p.faultGap = gap; len(names) > 0 {
 		p.faults = named(names...)
 	}
+}
+
+// crowdQueue has many writers share a sender's queue of so many bytes.
+func crowdQueue(w *world, bytes int) {
+	onlyFaults(w, 5*time.Second, "kill", "pause", "depose")
+	p := &w.plan
+	p.length, p.keys, p.opGap, p.ops = 8*time.Second, 100, 10*time.Millisecond, []wire.Op{wire.Op_CALL}
+	p.bigState, p.standby.switched, p.standby.queueBytes = false, false, bytes
 }
 
 // rollBackBehindOneWitness loses a second that only one other datacenter has heard of, and cuts that one off until the end.
@@ -201,6 +204,18 @@ func TestRareBranches(t *testing.T) {
 				t.Error("no seed reached it")
 			}
 		})
+	}
+}
+
+// No wait would make room for these Saves, so none is delayed, and all must be copied even so.
+func TestSavesThatAreLargerThanTheQueue(t *testing.T) {
+	t.Parallel()
+	for n := *first; n < *first+cmp.Or(*count, 4); n++ {
+		w := newWorld(standbySeeds+n, nil)
+		crowdQueue(w, 64)
+		if err := w.run().Err; err != nil {
+			t.Fatalf("with -first %d: %v", n, err)
+		}
 	}
 }
 

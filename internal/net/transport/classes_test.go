@@ -40,6 +40,7 @@ func send(t *testing.T, c *Conn, bodies ...wire.Message) {
 // receive runs a connection until so many frames have come.
 func receive(t *testing.T, c *Conn, count int) (frames []wire.Frame) {
 	t.Helper()
+	defer time.AfterFunc(time.Minute, c.Close).Stop() // pings would keep it open for ever, if a frame were missing
 	err := c.Run(func(f wire.Frame) {
 		if frames = append(frames, f); len(frames) == count {
 			c.Close()
