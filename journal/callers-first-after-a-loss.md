@@ -56,16 +56,21 @@ The next runs had the folders in memory. Some also had an early form of the stan
 | With two streams | A loss | 63 | 4.3 | 6.2 | 24; 58; 29; 59 | 0 |
 | New | A loss | 5 | **27** | 7.2 | 15; 47; 32; 86 | 0 |
 | With two streams | A brownout first | 1 | 4.2 | 5.6 | 16; 49; 27; 69 | 0 |
+| 0.3.0 | A brownout first | 22 | 5.9 | 11.4 | 22; 128; 30; 99 | 5,456, all of P5 |
+| `85e448d4` | **A loss, with 10 million actors** | 6 | **4.2** | **6.9** | 17; 38; 44; 49 | 0 |
+| `85e448d4` | **The same** | 2 | **4.3** | **6.1** | 17; 46; 38; 45 | 0 |
 
-So the 79 s was the disk, and the 12 to 29 s may have been too: we never ran 0.3.0 with 10 million actors. The violations are refusals after the brownout's cut has healed, [as below](#the-old-homes-return).
-The 27 s is 32 calls in the two seconds after the declaration, when the holder's own callers had a p99 of 500 ms. In both brownouts some calls waited over a second before the loss, which `recovery_s` does not count, and 1 and 0 of the survivors' calls failed.
+That last commit also has the two streams, all sweeps on the budget, and new ways to place leaders and to send frames.
+
+So the 79 s was the disk, and the 12 to 29 s may have been too: we never ran 0.3.0 with 10 million actors. The violations, which 0.3.0 has too, are refusals after the brownout's cut has healed, [as below](#the-old-homes-return).
+The 27 s is 32 calls in the two seconds after the declaration, when the holder's own callers had a p99 of 500 ms. In the new builds' two brownouts some calls waited over a second before the loss, which `recovery_s` does not count, and 1 and 0 of the survivors' calls failed.
 The changes were not timed one by one, except in the tests.
 
-**Twice the usual p99 is missed,** at 2.4 to 5.7 times. Three things stand in the way.
+**Twice the usual p99 is missed,** at 2.7 to 3 times in the worst phase with 10 million actors, and up to 5.7 in the shorter runs. Three things stand in the way.
 
 - For a second after the loss, replicated calls in the holder wait for their dead standby. That second has a p99 of 800 ms.
 - After the declaration the nodes use 22 of the 32 cores, against 15 before the loss, and the hosts and the load take most of the rest. That is what an adoption costs, and [a takeover](takeover.md) would cut it.
-- **The budget lets the sweep go until calls are half as slow again.** In the 15 s after the failover, 0.3.0 had a p99 of 31 ms, and so has the new build with a million actors. With 10 million the sweep probably outlasts the run, since it also adopts the actors that have never run, and the p99 stays at 58.
+- **The budget lets the sweep go until calls are half as slow again.** In the 15 s after the failover, 0.3.0 had a p99 of 31 ms, and so has the new build with a million actors. With 10 million the sweep probably outlasts the run, since it also adopts the actors that have never run, and the p99 stays at 38 to 58.
 
 ## The old home's return
 

@@ -2,7 +2,7 @@
 
 **This bug is open.** It breaks P5. No answer is wrong, and no write is lost.
 
-**How it shows.** In `region-loss.json`, make the fault a `cut` of 90 s. For some seconds after the heal, calls from the returning datacenter to its own actors fail as `overloaded`. A cut of 4 s after a slow period has done it too.
+**How it shows.** In `region-loss.json`, make the fault a `cut` of 90 s. For some seconds after the heal, calls from the returning datacenter to its own actors fail as `overloaded`. A cut of 4 s after a slow period has done it too, in `region-brownout.json`. Release 0.3.0 has the bug.
 
 **Cause.** Three backlogs meet on its leaders: its own writes for its standby, the writes of the neighbour whose standby it is, and the news that its actors have failed over. [The trace](../callers-first-after-a-loss.md#the-old-homes-return) has their shares.
 
