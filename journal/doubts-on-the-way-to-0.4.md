@@ -6,6 +6,7 @@ The links, the placing of leaders, the standby's sender and the pacing of backgr
 
 ## Open
 
+- **After [a loss at full size](where-the-time-goes.md#a-lost-datacenter), 21,686 reads of the final sweep failed.** No loss was seen, but none is ruled out for those keys. Run it again with a longer wait, and with 0.3.0 as a control.
 - **The roll from 0.3.0 may refuse calls.** One outside run had 45 refusals, and `TestAnUpgradeFailsNoCall` failed twice on branches, all on a starved machine. The new sender delays Saves, which could be the cause. It was not traced.
 - **A healed datacenter can [refuse its own calls](bugs/returning-home-refuses-its-own.md).** One cut of 90 s broke P5 28,620 times. The bound on the sender's reads is a guess at the cause, and that run was not repeated.
 - **The tests of `85e448d4` failed on a machine that lost up to half of its time to steal.** Three failures were faults in the sender's scan and in two tests, and are mended.

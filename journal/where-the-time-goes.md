@@ -5,7 +5,7 @@
 How far is a call from the limit, and in which stage? Does the heal of a 90 s cut still fail calls? How long does a lost datacenter take? One machine cannot say: it carries a third of the load, and its hops cost microseconds.
 
 **The answers.** The median call takes 1.7 to 1.9 times the limit. The slowest 1% take 2.7 times in the best run, and 9 to 12 in the worst, where they wait in the gateways of one datacenter's two busiest nodes.
-The heal no longer collapses. There is little room to spare, though two fifths of the cores are idle.
+The heal no longer collapses, but a lost datacenter is not recovered within a minute of its declaration. There is little room to spare, though two fifths of the cores are idle.
 
 Every figure is from one run, on the same 35 virtual machines of 8 cores. Each of five sites had four nodes, and three machines with 200 hosts and a generator each. The load was 327,000 operations a second.
 
@@ -81,6 +81,22 @@ In the last run a read took 23 and 175 ms, beside a limit of 12 and 65. The mach
 
 **The wrong turn.** Placement won on one machine, where cores are what a node lacks. On virtual machines the wait in the kernel's queue is mostly an idle core waking, and it grows as a node has *less* to do.
 So a node that lost a shard looked slower, and lost the next. The loop's short turns and early flushes also passed on one machine, where a packet is cheap.
+
+## A lost datacenter
+
+The kept build ran `region-loss.json` at the whole rate, shortened, with 10 million actors of which 2 million were awake. us-east had 28% of them, and was declared lost 60 s after it died. 0.3.0 did not run this as a control.
+
+| | Target | Measured |
+|---|---|---|
+| The first answer of an actor that fails over | 5 s | 4.0 s |
+| 99.9% of their calls prompt | 5 s | **110 s,** which is never. 1,314 of 580,363 were refused |
+| The same for all other actors, from the declaration | 10 s | **59 s,** also the run's end. 288,423 of 817,973 failed |
+| Calls refused as `overloaded`: before the declaration; after | none | 171; 63,142 |
+| Replicated writes lost; local ones | none | None; 241 |
+| Violations | none | None, but **21,686 of the sweep's 2.2 million reads failed, so P2 and P6 are unverified for those keys** |
+
+The sweep began 80 s after the declaration. The nodes' logs then have `unavailable` and timeouts, and shards that lost their leaders. That fits a recovery that had not ended, but the keys were not read again, so loss is not ruled out.
+Each of the lost home's actors still needs its own round of consensus. [The takeover](takeover.md) would replace those with one.
 
 ## What stands in the way
 
