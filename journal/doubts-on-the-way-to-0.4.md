@@ -12,8 +12,7 @@ The links, the placing of leaders, the standby's sender and the pacing of backgr
 - **The tests of `85e448d4` failed on a machine that lost up to half of its time to steal.** Three failures were faults in the sender's scan and in two tests, and are mended.
   Both short audits, two tests of `client`, two of full disks, the chaos test and two conformance stories failed too. Starvation is the likely cause, since reads took 40 s and more, and the order of the stages was changed for it. No limit was.
   Two details deserve a look: both audits were late only for resident actors, and one slow answer's `Server-Timing` gave all of its time to the gateway.
-- **Writers that outrun the copy are refused, also in the first moments of a cut.** The simulator's aim at a delayed Save had a queue of 64 bytes, which no Save now waits for. That workload is kept, and the aim has 4 KiB.
-  Of five sizes that were tried, 256, 2,048 and 4,096 bytes passed six seeds. **512 and 1,024 broke P5 in the first,** with refusals, and at 512 the sweep could not read every key. A node's smallest queue is 64 KiB.
+- **The new sender [refuses more writers than 0.3.0](bugs/short-queue-refuses-writers.md) if its queue holds only a few Saves,** and that breaks P5 as a cut begins.
 - **A test of the link's classes hung on the starved machine,** and another timed out. A frame that is too old is dropped, which would explain it. It now fails after a minute.
 - **`recovery_s` of 4.3 s and 8.0 s after a declaration were taken at a quarter of the peak, with the folders in memory.** On [a virtual disk that stalls](the-stalls.md) they were 79 and 20 s.
 - **The loop's last two constants rest on one run,** which changed placement too. The link benchmark was not repeated with them.

@@ -8,6 +8,7 @@ import (
 
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // direction bends a seed's plan towards one branch.
@@ -216,6 +217,20 @@ func TestSavesThatAreLargerThanTheQueue(t *testing.T) {
 		if err := w.run().Err; err != nil {
 			t.Fatalf("with -first %d: %v", n, err)
 		}
+	}
+}
+
+func TestAQueueOfAFewSavesRefusesNoWriterInACut(t *testing.T) {
+	t.Parallel()
+	for name, bytes := range map[string]int{"tiny": 512, "small": 1 << 10} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "short-queue-refuses-writers", `P5 a cut-off datacenter serves its own +VIOLATED`)
+			w := newWorld(standbySeeds, nil)
+			crowdQueue(w, bytes)
+			if err := w.run().Err; err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }
 
