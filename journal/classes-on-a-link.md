@@ -60,6 +60,6 @@ One run of each, at the same time, on four cores of a shared machine. The parts 
 
 - A queue in a router, or in the receiver's socket, is beyond the classes' reach.
 - Connections to hosts and clients have one class, since the host protocol promises order.
-- Small calls that alone keep a link 4 s behind still close it.
+- Calls that are over 3 s behind on a link are dropped, though [the link stays](bugs/a-backlog-closed-its-link.md).
 - The log has no classes. A Renew leaves only after its shard's commit, so commits that take 3 s still cause [a failover](bugs/flood-of-creates-caused-a-failover.md).
 - The simulator of the whole system does not send `Delayed`.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 )
 
@@ -53,11 +54,18 @@ func (f Frame) Class() Class {
 	return Calls
 }
 
-// MaxAge is how long after it was sent a background frame may still be delivered. A reply causes nothing but the end of a
-// request that is still waiting, so it is harmless however late, and useful for as long as a request can last.
-func (f Frame) MaxAge() time.Duration {
-	if _, ok := f.Body.(*Reply); ok {
+// MaxAge is how long after it was sent a frame may still be delivered from one node to another.
+func (f Frame) MaxAge() time.Duration { return maxAge(f.kind()) }
+
+// MaxAgeOf is MaxAge for the first of some encoded frames.
+func MaxAgeOf(frames []byte) time.Duration { return maxAge(frames[LengthSize]) }
+
+func maxAge(kind byte) time.Duration {
+	switch kind {
+	case replyKind: // it causes nothing but the end of a request that still waits, and is useful for as long as one can last
 		return MaxTimeout
+	case replicationKind: // Raft is safe however late its messages are, and would only send this one again
+		return math.MaxInt64
 	}
 	return MaxFrameAge
 }

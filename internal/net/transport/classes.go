@@ -13,13 +13,13 @@ import (
 // A link between two nodes has a queue for each wire.Class. With one queue, statuses and leases would wait behind large replies,
 // a full link would be taken for a dead one, and every call on it would be repeated. See journal/classes-on-a-link.md.
 //
-// Calls use the connection's own queue, and so do pings. The driver takes a little at a time (allowance), and a frame that does not
-// fit goes in fragments, so another class never waits for more than that.
+// Calls use the connection's own queue. The driver takes a little at a time (allowance), and a frame that does not
+// fit goes in fragments, so another class or a ping never waits for more than that.
 
 const (
 	// Background frames get at least this part of a busy link.
 	backgroundShare = 4
-	// One that has less than this left of its MaxAge is not begun, since it would probably arrive too late.
+	// A frame that has less than this left of its MaxAge is not begun, since it would probably arrive too late.
 	leastLife = time.Second
 	// noticeAfter is how long one waits before its gateway is told.
 	noticeAfter = 300 * time.Millisecond
@@ -70,62 +70,83 @@ func (c *Conn) queueApart(f wire.Frame, length int) bool {
 	return true
 }
 
-// joinControl puts the control frames at the end of the calls that are being taken, if all can leave together.
-// Otherwise a ping that is about to join those must not pass them, or its echo would not bound their age. The caller has the lock.
-func (c *Conn) joinControl(pings bool) {
-	switch q, room := &c.classes, c.allowance.bytes(); {
+// joinControl puts the control frames at the end of the calls that are about to be taken, if all can leave together.
+// The caller has the lock.
+func (c *Conn) joinControl(room int) {
+	switch q := &c.classes; {
 	case len(q.control) == 0:
 	case len(c.queue)+len(q.control) <= room:
 		c.queue, q.control = append(c.queue, q.control...), q.control[:0]
-	case pings, c.final, len(c.queue) <= room:
+	case c.closed.Load(), len(c.queue) <= room:
 		q.controlDue = 0
 	}
 }
 
 // sealClasses writes about the allowance, and reports whether any frame is left.
-func (c *Conn) sealClasses(write func([]byte)) (more bool) {
-	// This follows the taking of any echo, so that a pause in between cannot make a frame seem younger than it is.
-	now, room := clock.Now(), min(c.allowance.bytes(), maxSealed)
+func (c *Conn) sealClasses(write func([]byte), began time.Duration) (more bool) {
+	q, room := &c.classes, min(c.allowance.bytes(), maxSealed)
 	c.mu.Lock()
+	if len(c.unsealed) == 0 {
+		c.joinControl(room)
+		c.takeQueue()
+	}
+	pings := c.appendPings(nil, began)
+	// This follows the taking of any echo, so that a pause in between cannot make a frame seem younger than it is.
+	now := clock.Now()
 	var control []byte
-	if q := &c.classes; len(q.control) > 0 && now >= q.controlDue {
+	if len(q.control) > 0 && (now >= q.controlDue || len(pings) > 0) { // they do not say their age, so no echo may pass them
 		control, q.control = q.control, nil
 	}
-	more, hasBackground := len(c.classes.control) > 0, len(c.classes.background) > 0
+	more, hasBackground, untaken := len(q.control) > 0, len(q.background) > 0, len(c.queue)
 	c.mu.Unlock()
 
 	write(control)
 	sent := 0
 	if hasBackground {
-		sent = c.sealCalls(write, room-room/backgroundShare)
+		sent = c.sealCalls(write, room-room/backgroundShare, now)
 		sent += c.sealBackground(write, room-sent, now)
 		more = more || c.nextBackground(now) != nil
 	} else {
-		sent = c.sealCalls(write, room)
+		sent = c.sealCalls(write, room, now)
+	}
+	if len(pings) > 0 {
+		write(pings)
+		c.overtaken.pass(began, len(c.unsealed)+untaken)
 	}
 	c.allowance.note(now, sent)
 	return more || len(c.unsealed) > 0
 }
 
 // sealCalls writes up to so many bytes of the calls that have been taken, and returns how many.
-func (c *Conn) sealCalls(write func([]byte), room int) (sent int) {
+func (c *Conn) sealCalls(write func([]byte), room int, now time.Duration) (sent int) {
 	for sent < room && len(c.unsealed) > 0 {
 		part := c.unsealed[:min(len(c.unsealed), room-sent)]
-		if c.cut == 0 && len(part) < len(c.unsealed) {
-			if part = wholeFrames(part); len(part) == 0 {
-				c.cut = frameLength(c.unsealed)
-				continue
-			}
-		}
-		if c.cut > 0 {
+		age, passed := c.overtaken.age(now)
+		switch {
+		case c.cut > 0:
 			part = part[:min(len(part), c.cut)]
 			c.cut -= len(part)
-			write(wire.Fragment{Class: wire.Calls, Data: part}.AppendHeader(nil))
+			write(wire.Fragment{Class: wire.Calls, Age: age, Data: part}.AppendHeader(nil))
+		case passed && age >= wire.MaxAgeOf(c.unsealed)-leastLife: // to send it would only keep the link behind
+			c.leave(frameLength(c.unsealed))
+			continue
+		case passed || frameLength(c.unsealed) > len(part):
+			c.cut = frameLength(c.unsealed)
+			continue
+		case len(part) < len(c.unsealed):
+			part = wholeFrames(part)
 		}
 		write(part)
-		c.unsealed, sent = c.unsealed[len(part):], sent+len(part)
+		c.leave(len(part))
+		sent += len(part)
 	}
 	return sent
+}
+
+// leave is done with the next bytes of the calls.
+func (c *Conn) leave(bytes int) {
+	c.unsealed = c.unsealed[bytes:]
+	c.overtaken.advance(bytes)
 }
 
 func frameLength(frames []byte) int { return wire.LengthSize + int(binary.BigEndian.Uint32(frames)) }

@@ -59,20 +59,107 @@ func placeOf[M wire.Message](frames []wire.Frame) int {
 // The receiver reads nothing until all has been sent, so the link is as narrow as can be.
 func TestAClassPassesThoseBelowIt(t *testing.T) {
 	const backlog = 24
-	for name, large := range map[string]wire.Message{"replies": &wire.Reply{Body: make([]byte, 1<<20)}, "appends": &wire.Replication{Data: make([]byte, 1<<20)}} {
-		t.Run(name, func(t *testing.T) {
-			from, to := link(t)
-			send(t, from, slices.Repeat([]wire.Message{large}, backlog)...)
-			send(t, from, new(wire.Request), new(wire.Status))
-			time.Sleep(2 * wire.ControlPatience)
-			frames := receive(t, to, backlog+2)
-			if status := placeOf[*wire.Status](frames); status > backlog/2 {
-				t.Errorf("a status waited behind %d frames", status)
+	t.Run("replies", func(t *testing.T) {
+		from, to := link(t)
+		send(t, from, slices.Repeat([]wire.Message{&wire.Reply{Body: make([]byte, 1<<20)}}, backlog)...)
+		send(t, from, new(wire.Request), new(wire.Status))
+		time.Sleep(2 * wire.ControlPatience)
+		first := receive(t, to, backlog/2+1)
+		if status, call := placeOf[*wire.Status](first), placeOf[*wire.Request](first); status < 0 || call < 0 {
+			t.Errorf("among the first %d frames, a status had place %d and a small call %d", len(first), status, call)
+		}
+	})
+	t.Run("appends", func(t *testing.T) {
+		from, to := link(t)
+		send(t, from, slices.Repeat([]wire.Message{&wire.Replication{Data: make([]byte, 1<<20)}}, backlog)...)
+		send(t, from, new(wire.Replication), new(wire.Status)) // a request would rightly be dropped, if those took over 4 s
+		time.Sleep(2 * wire.ControlPatience)
+		frames := receive(t, to, backlog+2)
+		if status := placeOf[*wire.Status](frames); status > backlog/2 {
+			t.Errorf("a status waited behind %d frames", status)
+		}
+		if last, ok := frames[backlog+1].Body.(*wire.Replication); !ok || len(last.Data) > 0 {
+			t.Error("a small append passed the large ones")
+		}
+	})
+}
+
+// drivenByHand returns a link's sending end, and what seals its next bytes and returns the frames that end in them.
+func drivenByHand(t *testing.T) (*Conn, func() []wire.Frame) {
+	from, to := newBareConn(nil), new(Conn)
+	from.tls, from.driver, from.hasClasses, from.socket.driven = noCipher{from.socket}, idleDriver{}, true, true
+	from.lastPing, from.overtaken.pingedAt = clock.Now(), clock.Now()
+	return from, func() (frames []wire.Frame) {
+		from.allowance = allowance{}
+		sealed, _, err := from.seal(nil, clock.Now())
+		to.in.buf = append(to.in.buf, sealed...)
+		for ok := true; ok && err == nil; {
+			var f wire.Frame
+			if f, ok, err = to.nextFromNode(); ok {
+				frames = append(frames, f)
 			}
-			if call := placeOf[*wire.Request](frames); name == "replies" && call > backlog/2 || name == "appends" && call < backlog {
-				t.Errorf("a small call had place %d", call)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return frames
+	}
+}
+
+// Without pings, both ends would close a link that is delivering steadily, once its backlog took 4 s.
+func TestPingsPassABacklogOfCalls(t *testing.T) {
+	from, next := drivenByHand(t)
+	send(t, from, &wire.Replication{Data: make([]byte, 8*leastAllowance)})
+	for range 4 {
+		from.Ping()
+		if frames := next(); len(frames) != 1 || placeOf[*wire.Ping](frames) != 0 {
+			t.Fatalf("in place of a ping came %v", frames)
+		}
+	}
+}
+
+func TestOfABacklogThatIsTooOldOnlyRaftsPacketsArrive(t *testing.T) {
+	from, next := drivenByHand(t)
+	from.overtaken.pingedAt -= wire.MaxTimeout
+	appends := &wire.Replication{Data: make([]byte, 3*leastAllowance)}
+	send(t, from, appends, &wire.Request{Seq: 1, Body: make([]byte, leastAllowance)}, appends)
+	next()
+	send(t, from, &wire.Request{Seq: 2}) // this one is passed before the driver has taken it
+	from.Ping()
+	next()
+	send(t, from, &wire.Request{Seq: 3})
+	from.Ping()
+	var got []uint64
+	for range 8 {
+		for _, f := range next() {
+			switch m := f.Body.(type) {
+			case *wire.Replication:
+				got = append(got, 0)
+			case *wire.Request:
+				got = append(got, m.Seq)
 			}
-		})
+		}
+	}
+	if !slices.Equal(got, []uint64{0, 0, 3}) {
+		t.Errorf("the requests came as %v, where 0 is an append", got)
+	}
+}
+
+// The receiver adds the time since its own last ping that was echoed, which the sender cannot know.
+func TestACallThatPingsHavePassedSaysItsAge(t *testing.T) {
+	const waited = time.Second
+	from, next := drivenByHand(t)
+	from.overtaken.pingedAt -= waited
+	send(t, from, &wire.Replication{Data: make([]byte, leastAllowance)}, new(wire.Request))
+	from.Ping()
+	next()
+	sealed, _, _ := from.seal(nil, clock.Now())
+	for range 2 { // the rest of the append, and the request
+		fragment, ok := wire.ParseFragment(sealed[wire.LengthSize:frameLength(sealed)])
+		if !ok || fragment.Age < waited {
+			t.Fatalf("that it is a fragment is %t, and its age is %v", ok, fragment.Age)
+		}
+		sealed = sealed[frameLength(sealed):]
 	}
 }
 
@@ -93,26 +180,36 @@ func TestAGrantFollowsItsFeedOnAQuietLink(t *testing.T) {
 }
 
 func TestEachClassArrivesWholeAndInOrder(t *testing.T) {
-	const count = 600
+	// So many frames are about 1 MB, which is many allowances, and yet too little for any to expire on a slow machine.
+	const count, underWay = 600, 50
 	from, to := link(t)
 	share := limit.NewPool(1 << 30).NewShare()
 	from.ChargeQueueTo(share)
+	arrived := make(chan wire.Frame, count)
 	random, sent := rand.New(rand.NewPCG(1, 0)), map[wire.Class][][]byte{}
-	for i := range count {
-		data := bytes.Repeat([]byte{byte(i), 'x', byte(i >> 8)}, random.IntN(1<<random.IntN(18)))
-		f := wire.Frame{Body: []wire.Message{
-			&wire.Replication{Data: data}, &wire.Replication{Data: data, Control: true}, &wire.Reply{Body: data},
-			&wire.Copy{Entries: []*wire.Entry{{Value: data}}},
-		}[random.IntN(4)]}
-		send(t, from, f.Body)
-		sent[f.Class()] = append(sent[f.Class()], f.Append(nil))
-	}
-	for i, f := range receive(t, to, count) {
-		if !bytes.Equal(f.Append(nil), sent[f.Class()][0]) {
-			t.Fatalf("frame %d, of class %d, is not the next that was sent", i, f.Class())
+	defer time.AfterFunc(time.Minute, to.Close).Stop()
+	for i := range count + underWay {
+		if i == underWay {
+			go func() { _ = to.Run(func(f wire.Frame) { arrived <- f }); close(arrived) }()
 		}
-		sent[f.Class()] = sent[f.Class()][1:]
+		if i >= underWay {
+			f, ok := <-arrived
+			if !ok || !bytes.Equal(f.Append(nil), sent[f.Class()][0]) {
+				t.Fatalf("frame %d, of class %d, is not the next that was sent", i-underWay, f.Class())
+			}
+			sent[f.Class()] = sent[f.Class()][1:]
+		}
+		if i < count {
+			data := bytes.Repeat([]byte{byte(i), 'x', byte(i >> 8)}, random.IntN(1<<random.IntN(18)))
+			f := wire.Frame{Body: []wire.Message{
+				&wire.Replication{Data: data}, &wire.Replication{Data: data, Control: true}, &wire.Reply{Body: data},
+				&wire.Copy{Entries: []*wire.Entry{{Value: data}}},
+			}[random.IntN(4)]}
+			send(t, from, f.Body)
+			sent[f.Class()] = append(sent[f.Class()], f.Append(nil))
+		}
 	}
+	to.Close()
 	from.mu.Lock()
 	defer from.mu.Unlock()
 	if from.account.apart > 0 {

@@ -81,7 +81,7 @@ func TestTheLargestValueLeavesAConnectionThatHasNoBacklog(t *testing.T) {
 		return c.Send(wire.Frame{Body: &wire.Replication{Bulk: true, Data: make([]byte, bytes)}})
 	}
 	write := func() {
-		c.takeQueue(0)
+		c.takeQueue()
 		c.unsealed = nil
 		c.recycle()
 	}
