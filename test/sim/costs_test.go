@@ -250,6 +250,9 @@ func isBerths(stack []uintptr) bool {
 		if strings.HasPrefix(frame.Function, module+"test/") {
 			return slices.ContainsFunc(entries, func(entry string) bool { return strings.HasPrefix(outermost, entry) })
 		}
+		if frame.Function == "runtime.goexit" { // another goroutine, such as Pebble's pacer, which allocates more the longer the test takes
+			return false
+		}
 		if strings.Contains(frame.Function, "(*Stepper).observe") { // it reads the log again, only for the simulator
 			return false
 		}
