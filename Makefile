@@ -10,8 +10,8 @@ RACE = $(if $(filter 1 darwin,$(shell go env CGO_ENABLED GOOS)),-race,$(warning 
 E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$(RACE))
 # The deterministic tests of a few packages can each fill every core, and would starve those that run real processes beside them.
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
-FEW := $(if $(SMALL),$(CORES),$(shell echo $$(($(CORES) / 8 + 1))))
-# This is only for work that does not mind waiting. A test with a clock would time out behind e2e on a busy machine.
+FEW := $(if $(SMALL),$(CORES),$(shell echo $$(($(CORES) / 4))))
+# This is only for work that does not mind waiting. A test with a clock would time out on a busy machine.
 IDLE := nice -n 19
 # This only ends a package that hangs. Each test has limits of its own.
 TEST := go test -timeout $(if $(SMALL),80m,50m)
@@ -54,12 +54,13 @@ check-sim:
 check-mutants:
 	$(IDLE) $(TEST) -tags mutants ./test/mutants -run '^TestMutantsCompile$$'
 
-# The clusters of e2e take longest, and leave two thirds of the cores idle, but must get a core at once when they want one.
-# So beside them run the simulators, at a lower priority, and the mutants, a few at once. The other tests that have clocks come first.
+# The clusters of e2e have the machine to themselves. Beside the simulators they took as much longer as those take alone, and met stalls of seconds.
+# The other tests that have clocks come first.
 test:
 	@$(STAGES) 'typescript tldraw' browser 'nginx promtool sqlite3' build-e2e \
 		then test-units 'test-typescript test-allocations' 'check-generated check-journal lint test-pure' \
-		then test-e2e test-store test-sim test-mutants
+		then test-store test-sim test-mutants \
+		then test-e2e
 
 # Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
 SLOWEST := ./internal/store ./audit

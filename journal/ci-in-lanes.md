@@ -47,3 +47,19 @@ The wrong guess was that a run at the lowest priority on a busy machine had test
 Those last have clocks too, so they keep the usual priority, but for their builds and the simulator's, and run five at once on 32 cores.
 
 By the earlier figures that is about one minute of building, three for the audit, and `e2e`: 21 or 22 minutes in all, against 32. It has not been timed, and misses the target of 20. Only more clusters at once will meet that.
+
+## Running beside `e2e` gained nothing
+
+Two whole runs of that design took 27 and 31 minutes. `e2e` took 1,549 and 1,542 s with the simulators and mutants beside it, where it had taken 1,106 alone, so what they hid was added to it again.
+The second run, on another machine, failed three tests that the first had passed:
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestAClassPassesThoseBelowIt` | [A backlog closed its link](bugs/a-backlog-closed-its-link.md). | In the transport. |
+| `TestCostsStayUnderTheirCeilings` | It counted the allocations of Pebble's pacer, which wakes by the wall clock. A read seemed to cost 21, and not 14. The first guess, that pools differ between processors, changed nothing. | It counts only the simulator's goroutine. Stopped for nine tenths of the time, it now gives the same figures. |
+| `TestGuides` | **Not known.** One move went unanswered for 10 s, while builds ran beside it. The cluster's logs were gone. | A test that fails now prints its cluster's warnings and elections. The test itself is unchanged. |
+
+For that move there are two suspects. The disk [stalls](the-stalls.md) once builds have written some GB. Or leaders moved: a new one must wait out its predecessor's leases before it marks a key, so each handover costs a move 2 s.
+Of 964 moves on a busy machine the slowest took 0.5 s. With nodes slowed in turn, the slowest of 909 took 4.0 s. Neither reached 10.
+
+**So `e2e` runs alone again,** after the simulators. An idle cluster uses 2.4 cores under the race detector, which is about half of all that `e2e` uses. More clusters at once must wait until that is less.

@@ -12,6 +12,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -94,6 +96,9 @@ func startWith(t *testing.T, options dev.Options) *world {
 			}
 		}
 		w.checkLogs()
+		if t.Failed() {
+			w.logTrouble()
+		}
 	})
 	w.up()
 	return w
@@ -116,6 +121,20 @@ func (w *world) checkLogs() {
 			}
 		}
 	}
+}
+
+var troubleLine = regexp.MustCompile(`(?m)^time=\S+ level=(WARN|ERROR|INFO msg=leading).*`)
+
+// logTrouble shows the last warnings and elections of all processes, since their logs go with the test's folder.
+func (w *world) logTrouble() {
+	logs, _ := filepath.Glob(filepath.Join(w.options.Dir, "logs", "*"))
+	var lines []string
+	for _, path := range logs {
+		text, _ := os.ReadFile(path)
+		lines = append(lines, troubleLine.FindAllString(string(text), -1)...)
+	}
+	slices.Sort(lines)
+	w.Logf("the cluster's last warnings and elections:\n%s", strings.Join(lines[max(0, len(lines)-60):], "\n"))
 }
 
 func (w *world) must(err error) {
