@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -91,7 +92,7 @@ func (c *checker) proper(o *op) bool {
 		// A repeat may join the first, whatever its own method.
 		return !o.Retryable && (o.Kind == fail || o.Refuse || o.Repeats != 0 && c.op(o.Repeats).Kind == fail && c.op(o.Repeats).Maybe)
 	case keyReused:
-		return !o.Retryable && o.Borrows != 0
+		return !o.Retryable && (o.Borrows != 0 || o.displaced() && c.anyBodyChanged(o.Deeds.Calls))
 	case "state_lost":
 		return !o.Retryable
 	case "actor_timeout": // no handler here overruns
@@ -102,6 +103,31 @@ func (c *checker) proper(o *op) bool {
 		return !c.timed || c.during(o.Start, o.End, func(f *fault) bool { return f.strikes(o) })
 	}
 	return false
+}
+
+// displaced reports whether a call has failed because a second run of a handler sent another body than the first.
+func (a answer) displaced() bool {
+	return a.Code == keyReused && a.Maybe && strings.Contains(a.Detail, "another body in its place")
+}
+
+// anyBodyChanged reports whether one of some inner calls, or of those that they lead to, has been run with two bodies.
+func (c *checker) anyBodyChanged(calls []callOrder) bool {
+	return slices.ContainsFunc(calls, func(call callOrder) bool { return c.bodyChanged(call.Op) || c.anyBodyChanged(call.Then.Calls) })
+}
+
+func (c *checker) bodyChanged(op int) bool {
+	runs := c.runsOf[op]
+	return slices.ContainsFunc(runs, func(e *execution) bool { return e.From != runs[0].From })
+}
+
+// refusedForItsPlace reports whether a handler's call was rightly refused: its body has changed, or that of a call which it made.
+// If the handler's own body has changed, all its calls may only read.
+func (c *checker) refusedForItsPlace(outer *execution, a innerAnswer) bool {
+	passesOn := func(e *execution) bool {
+		return slices.ContainsFunc(e.Inner, func(next innerAnswer) bool { return next.displaced() && c.bodyChanged(next.Op) })
+	}
+	return a.displaced() && (c.bodyChanged(a.Op) || slices.ContainsFunc(c.runsOf[a.Op], passesOn)) ||
+		a.Code == keyReused && strings.Contains(a.Detail, "may change nothing") && c.bodyChanged(outer.Op)
 }
 
 func (c *checker) checkTime(o *op) {

@@ -271,7 +271,7 @@ func (c *checker) checkEffects() {
 		if e.Method == fail || e.Failed || !o.ok() && !o.Maybe {
 			c.violate(noMeansNo, o, e, c.witness[e])
 		}
-		if o.Code == keyReused && o.Maybe { // an attempt went unanswered, but the key was another request's all along
+		if o.Code == keyReused && o.Maybe && !o.displaced() { // an attempt went unanswered, but the key was another request's all along
 			c.violate(reuseRefused, o, e, c.witness[e])
 		}
 		if o.Maybe && o.Code != unseen {

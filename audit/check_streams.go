@@ -123,6 +123,7 @@ func (c *checker) checkInner(outer *execution) {
 			c.checkCycle(origin, outer, a)
 		}
 		proper := a.Code == "call_cycle" && cycle && !a.Retryable || a.Code == noAnswer || a.Code == canceled ||
+			!a.Retryable && c.refusedForItsPlace(outer, a) ||
 			c.proper(&op{Kind: add, Start: outer.At, End: outer.At + outer.Lasted, answer: a.answer})
 		if !proper {
 			c.violate(properError, outer)

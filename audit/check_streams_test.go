@@ -119,6 +119,19 @@ func (t *tale) callBack(a answer) (back *op, middle *execution) {
 	return back, middle
 }
 
+// displace has a handler run twice, and its second run's call be refused because the first's has its place.
+func (t *tale) displace(sameBody bool) {
+	o, first := t.inner(aLedger), t.unanswered()
+	once := t.reach(first, o, "")
+	t.state = first.Prev
+	second := t.execute(add, first.Op)
+	again := t.reach(second, o, once.Run)
+	second.Inner[0].answer = answer{Code: keyReused, Maybe: true, Detail: "this run sent another body in its place"}
+	if t.state = first.Prev; sameBody {
+		once.From, again.From = anyRun, anyRun
+	}
+}
+
 const aLedger = hooked + "/ledger"
 
 var innerDoctorings = []doctoring{
@@ -134,8 +147,10 @@ var innerDoctorings = []doctoring{
 		t.state = first.Prev
 		t.reach(t.execute(add, first.Op), o, once.Run)
 	}},
+	{"a second run is refused for another body", "", func(t *tale) { t.displace(false) }},
 	{"a cycle is refused", "", func(t *tale) { t.callBack(answer{Code: "call_cycle"}) }},
 
+	{"a second run is refused for the same body", properError, func(t *tale) { t.displace(true) }},
 	{"a second run writes again", innerOnce, func(t *tale) {
 		o, first := t.inner(aLedger), t.unanswered()
 		once := t.reach(first, o, "")

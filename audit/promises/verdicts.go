@@ -105,8 +105,8 @@ var givenUp = map[string]string{
 		"With the standby on, an actor may be served no sooner than 30 s after its last write before the loss (known issue `recovery-waits-for-receipts`)",
 	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
 	"X9": "`resent-request-told-no`, in a browser: a call whose actor is destroyed just before it arrives fails with the retryable `stale_actor`, and does not go on to the key's next actor",
-	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once (known issue `inner-retry-is-guessed`)",
 	"Y7": "`overload-starves-the-copy`, if writers outrun the copy: their saves wait, and a cut that begins then holds them for up to a second (Y21)",
+	"H1": "`inner-call-wrong-receipt`, if two runs of an alarm, a step or a hook send different bodies: those are two calls, and each takes effect once (known issue `inner-retry-is-guessed`)",
 	"H4": "`innocent-quarantine`, if work is real poison: its quarantine is short, and it may kill one more host each time that one ends (known issue `task-kills-its-neighbours`)",
 }
 

@@ -54,7 +54,7 @@ func validateOp(m *wire.Request) *wire.Error {
 	case !wire.ValidIdempotencyKey(m.IdempotencyKey), !wire.ValidIdempotencyKey(m.Family.GetKey()):
 		return badRequest("an idempotency key is at most 256 bytes of UTF-8")
 	case len(m.Family.GetBodies()) > (wire.MaxChain+2)*wire.NamedBodyLength, // a step's call has no place in a chain
-		len(m.Work) > wire.MaxWork, len(m.Chain) > wire.MaxChain+1 || slices.ContainsFunc(m.Chain, func(id string) bool { return !wire.ValidID(id) }):
+		len(m.Places) > (wire.MaxChain+2)*wire.PlaceLength, len(m.Work) > wire.MaxWork, len(m.Chain) > wire.MaxChain+1 || slices.ContainsFunc(m.Chain, func(id string) bool { return !wire.ValidID(id) }):
 		return badRequest("that is not a chain of actors")
 	case len(m.Body) > wire.MaxBody && m.Method != wire.SocketMethod: // whose body is a message and a little more
 		return wire.Errorf(wire.CodeTooLarge, "a body is at most %d bytes", wire.MaxBody)

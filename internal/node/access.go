@@ -150,7 +150,7 @@ func (n *node) allows(g *externalConn, shard wire.Shard, m *wire.Request) bool {
 		m.Subject = ""
 	} else {
 		g.pass.Confine(m)
-		m.Chain, m.Family, m.Work, m.OnlyReads = nil, nil, nil, false // with those, a client could have a handler run and any of that handler's own calls fail
+		m.Chain, m.Family, m.Places, m.Work, m.OnlyReads = nil, nil, "", nil, false // with those, a client could have a handler run and any of that handler's own calls fail
 	}
 	return true
 }

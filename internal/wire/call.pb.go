@@ -172,6 +172,9 @@ type Request struct {
 	// Of a call by an actor: it fails with "idempotency_key_reused" if it would write, as do those that it leads to.
 	// A gateway then gives a host its method after a "?", so that one which does not know this runs nothing. A client's is ignored.
 	OnlyReads bool `protobuf:"varint,45,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"`
+	// Of a call by an actor: for it and each call that led to it, outermost first, if that has no ID and its caller can be told of a failure:
+	// 20 characters that stand for its position in its run, and the first 12 of its key. A client's is ignored.
+	Places string `protobuf:"bytes,190,opt,name=places,proto3" json:"places,omitempty"`
 	// An earlier attempt at the same operation was admitted, so an overloaded gateway has more room for this one.
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
@@ -405,6 +408,13 @@ func (x *Request) GetOnlyReads() bool {
 		return x.OnlyReads
 	}
 	return false
+}
+
+func (x *Request) GetPlaces() string {
+	if x != nil {
+		return x.Places
+	}
+	return ""
 }
 
 func (x *Request) GetResumed() bool {
@@ -1056,7 +1066,9 @@ type Error struct {
 	// A shard that has just rejoined refuses a get-or-create in the same way, since it may have forgotten that it said ends_doubt.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Beside "disk_full" or a handler's failure, for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
-	EndsDoubt     bool `protobuf:"varint,160,opt,name=ends_doubt,json=endsDoubt,proto3" json:"ends_doubt,omitempty"`
+	EndsDoubt bool `protobuf:"varint,160,opt,name=ends_doubt,json=endsDoubt,proto3" json:"ends_doubt,omitempty"`
+	// Beside "idempotency_key_reused": which of Request.places a call with another body has taken, counting from 1.
+	TakenPlace    uint32 `protobuf:"varint,190,opt,name=taken_place,json=takenPlace,proto3" json:"taken_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1157,13 @@ func (x *Error) GetEndsDoubt() bool {
 		return x.EndsDoubt
 	}
 	return false
+}
+
+func (x *Error) GetTakenPlace() uint32 {
+	if x != nil {
+		return x.TakenPlace
+	}
+	return 0
 }
 
 // Ticket lets one copy of a request for a stream start its handler. See internal/shard/ticket.go.
@@ -1646,7 +1665,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xc6\b\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xdf\b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1683,7 +1702,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06family\x18* \x01(\v2\x10.berth.v1.FamilyR\x06family\x12\x12\n" +
 	"\x04work\x18, \x01(\fR\x04work\x12\x1d\n" +
 	"\n" +
-	"only_reads\x18- \x01(\bR\tonlyReads\x12\x18\n" +
+	"only_reads\x18- \x01(\bR\tonlyReads\x12\x17\n" +
+	"\x06places\x18\xbe\x01 \x01(\tR\x06places\x12\x18\n" +
 	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
 	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
 	"\astarved\x189 \x01(\bR\astarved\x12\x18\n" +
@@ -1756,7 +1776,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	" \x01(\rR\fnodeQueuesUs\x12$\n" +
 	"\x0ehost_queues_us\x18\v \x01(\rR\fhostQueuesUs\x12\x14\n" +
 	"\x05brief\x18\r \x01(\bR\x05brief\x12\x1b\n" +
-	"\tqueued_us\x18\x0f \x01(\aR\bqueuedUs\"\xd2\x01\n" +
+	"\tqueued_us\x18\x0f \x01(\aR\bqueuedUs\"\xf4\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1766,7 +1786,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\x12\x15\n" +
 	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12\x1e\n" +
 	"\n" +
-	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\"u\n" +
+	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\x12 \n" +
+	"\vtaken_place\x18\xbe\x01 \x01(\rR\n" +
+	"takenPlace\"u\n" +
 	"\x06Ticket\x12\x1e\n" +
 	"\n" +
 	"datacenter\x18\x01 \x01(\rR\n" +

@@ -47,6 +47,7 @@ func (m *Request) CloneVT() *Request {
 	r.Stream = m.Stream
 	r.Family = m.Family.CloneVT()
 	r.OnlyReads = m.OnlyReads
+	r.Places = m.Places
 	r.Resumed = m.Resumed
 	r.Throttled = m.Throttled
 	r.Starved = m.Starved
@@ -231,6 +232,7 @@ func (m *Error) CloneVT() *Error {
 	r.Quarantined = m.Quarantined
 	r.Fence = m.Fence
 	r.EndsDoubt = m.EndsDoubt
+	r.TakenPlace = m.TakenPlace
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -379,6 +381,15 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xd2
+	}
+	if len(m.Places) > 0 {
+		i -= len(m.Places)
+		copy(dAtA[i:], m.Places)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Places)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.PassesFences {
 		i--
@@ -1194,6 +1205,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakenPlace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenPlace))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.EndsDoubt {
 		i--
 		if m.EndsDoubt {
@@ -1860,6 +1878,10 @@ func (m *Request) SizeVT() (n int) {
 	if m.PassesFences {
 		n += 3
 	}
+	l = len(m.Places)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2086,6 +2108,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.EndsDoubt {
 		n += 3
+	}
+	if m.TakenPlace != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakenPlace))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3148,6 +3173,38 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassesFences = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Places", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Places = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timing", wireType)
@@ -4649,6 +4706,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsDoubt = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenPlace", wireType)
+			}
+			m.TakenPlace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenPlace |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

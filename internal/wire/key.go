@@ -25,6 +25,9 @@ const MaxChain = 16
 // NamedBodyLength is that of each of Family.Bodies.
 const NamedBodyLength = 40
 
+// PlaceLength is that of each of Request.Places.
+const PlaceLength = 32
+
 // MethodDestroy is listed among a host's methods for each kind that has a hook for being destroyed. Nobody can call it.
 const MethodDestroy = "$destroy"
 

@@ -78,3 +78,33 @@ An alarm has a run after that one. A client's request has none, and ends with th
 Every "get, create, get" also waited for one more commit. `TestARefusedCallIsMadeAnewAfterItsHostHasDied` failed with that design, and now holds the promise.
 
 Only reasoned about: the later call could carry the earlier answers to its target, which would save them with its write. That spares the commit, and replays only if a write followed. It refuses the same guest.
+
+## A changed body now fails a call
+
+The argument above is that no host can tell a changed body from other work, so one of two programs must lose. For an alarm the loser would be stopped for good. A call has a caller who can be told, and who can ask again under a new key. So for calls, an error is now chosen over a silent second write.
+
+**The fix.** A call with no ID has a place: its position among its run's calls to that actor and method. It passes its place down, and whoever writes leaves a mark of it. A call that finds its place taken by another body fails if it would write, and so does its outer call, whatever that handler returns (`places.go`, `places.ts`).
+
+Each part of that answers a way in which a simpler rule would refuse a program that is right:
+
+| Simpler rule | Whom it would refuse | So |
+|---|---|---|
+| Treat the position as an ID, and refuse before the handler runs | A target that skips work by an ID in the body, which the guide recommends | A displaced call runs as one that may only read. |
+| Go by position alone | Goroutines, whose calls come in [another order in each run](inner-call-wrong-receipt.md) | Calls that are under way together share their places. A displaced one tries the others', and waits a second for more. |
+| Count the writes, in place of positions | The two guests above: the first call wrote nothing, and the second did | A call that wrote nothing takes no place. |
+| Refuse a run's second identical call, as a review proposed | Every loop that counts | Identical calls keep their numbers, and the loop stays open. |
+| Apply it to all handlers | An alarm that sends whatever is pending | Work that Berth repeats has no places, nor have the calls that it leads to. |
+| Reuse `Family.bodies` | Goroutines again, since a host of 0.3.0 would refuse without saying which place | A new field, which an older node or host ignores. |
+
+Sharing is enough. If two runs make the same n calls and w of them wrote, those w have receipts, and n − w places are free for the others. Each place is offered to its own call and to one displaced call, so none is passed over.
+
+**Who loses.** A handler that calls one actor and method in turn, in an order that varies, and whose first run ended partway: that worked, and now fails with a message that asks for IDs. So does one whose second run rightly sends more in one body. The changelog has the step.
+
+**What is left.** Alarms, steps, hooks and socket events, and the loop. Both expected failures remain. Among calls that are under way together, a changed body may take the place of one that the first run never saved. That writes twice, and the outer call fails only if another call then finds no place.
+
+**The cost.** One more mark for each inner call that writes, and two for each call above it in the chain, so such an actor reaches its host's limit on receipts at half the rate. Not measured. A call that fails waits a second first.
+
+**A wrong guess.** The Go host first took the refusal for a `"maybe"`, as the error says, and so began an inquiry before it tried another place. No attempt can write in a place that is taken.
+
+**The tests.** `places_test.go` and `places.test.ts`, two mutants, and the story `changed`, which kills a host of one language and runs the handler again in the other.
+The story `resend` sent its new body in the second place, which is now refused, and sends it in the fourth. The first audit names its run in half of its inner bodies. It now accepts this error, but only with its words, and only if an inner call of that request has run with two bodies. At first any two runs were enough, and a second reader saw that this would excuse the refusal of a body that had not changed.

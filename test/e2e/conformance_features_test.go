@@ -307,10 +307,24 @@ func tellResend(s *story) {
 	s.serves(s.first, s.dc, "sink")
 	s.call("k", "add", "", "1")
 	second := s.second()
-	held := s.begin("k", "tell", fmt.Sprintf(`{"holdOn": %q, "first": ["x", "y", "x"], "second": ["y", "z", "x", "x", "x"]}`, s.first.name))
+	held := s.begin("k", "tell", fmt.Sprintf(`{"holdOn": %q, "first": ["x", "y", "x"], "second": ["y", "x", "x", "z", "x"]}`, s.first.name))
 	s.first.await("holding")
 	s.first.kill()
-	s.expectFrom(second, s.expect(<-held, `["xy","xyxz","x","xyx","xyxzx"]`))
+	s.expectFrom(second, s.expect(<-held, `["xy","x","xyx","xyxz","xyxzx"]`))
+}
+
+// A second run, in another language, sends another body where the first wrote. That is not saved, and the outer call fails and asks for an ID.
+func tellChanged(s *story) {
+	s.serves(s.first, s.dc, "sink")
+	s.call("k", "add", "", "1")
+	s.second()
+	held := s.begin("k", "tell", fmt.Sprintf(`{"holdOn": %q, "first": ["x", "y"], "second": ["x", "z"]}`, s.first.name))
+	s.first.await("holding")
+	s.first.kill()
+	if a := <-held; a.Code != "idempotency_key_reused" || a.Executed != "maybe" || !strings.Contains(a.Body, "give each call an ID") {
+		s.Fatalf("got %d %s; want a refusal that asks for an ID", a.Status, a.Body)
+	}
+	s.call("sink", "note", `""`, `"xy"`)
 }
 
 // An alarm sends its items and is cut short, more come, and its host dies. None is lost, and the alarm soon succeeds.

@@ -29,7 +29,7 @@ var stories = map[string]func(*story){
 	"kill": tellKill, "freeze": tellFreeze, "block": tellBlock, "pause": tellPause, "drain": tellDrain, "deploy": tellDeploy, "reschedule": tellReschedule, "move": tellMove,
 	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries, "fields": tellFields,
 	"abandon": tellAbandon, "reuse": tellReuse, "fence": tellFence,
-	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
+	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "changed": tellChanged, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"lazy": tellLazy, "overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"tasks": tellTasks, "task-ends": tellTaskEnds, "sql": tellSQL,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,

@@ -56,7 +56,10 @@ func (s *Shard) wasAnswered(c *Call) bool {
 }
 
 // onlyReads reports whether a handler's writes would be refused. So must those of its calls be, or half of its work would be done.
-func (s *Shard) onlyReads(c *Call) bool { return c.Request.OnlyReads || s.wasAnswered(c) }
+func (s *Shard) onlyReads(c *Call) bool { return s.repeatsAnswer(c) || c.displaced != 0 }
+
+// repeatsAnswer reports whether a call, or one that led to it, has succeeded before without writing.
+func (s *Shard) repeatsAnswer(c *Call) bool { return c.Request.OnlyReads || s.wasAnswered(c) }
 
 // refusesWrite reports whether a call that may only read has failed for that. A host of an earlier release does not find its method.
 func refusesWrite(err *wire.Error) bool {

@@ -72,14 +72,16 @@ func mayBeDone(detail string) *wire.Error {
 	return &wire.Error{Code: wire.CodeKeyReused, Detail: detail, Maybe: true}
 }
 
+// remembers reports whether an actor that is at work has a receipt or a mark, saved or not.
+func (a *actor) remembers(key string, now time.Duration) bool {
+	_, saved := a.receipts.find(key, now)
+	unsaved := a.work.pending.get(key)
+	return saved || unsaved != nil && unsaved.effect || a.work.backlog.marks[key]
+}
+
 // clash finds whether a call has written that may be the same work as this one, under another key. The mark stands for that call.
 func (c *Call) clash(now time.Duration) (mark, detail string) {
-	m, a := c.Request, c.actor
-	has := func(key string) bool {
-		_, saved := a.receipts.find(key, now)
-		unsaved := a.work.pending.get(key)
-		return saved || unsaved != nil && unsaved.effect || a.work.backlog.marks[key]
-	}
+	m, has := c.Request, func(key string) bool { return c.actor.remembers(key, now) }
 	switch family, named := cmp.Or(m.Family.GetKey(), m.IdempotencyKey), m.Family.GetNamed(); {
 	case named != 0 && (has(family) || has(namingMark(family, 0))):
 		return namingMark(family, 0), namedOtherwise

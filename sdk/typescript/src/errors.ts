@@ -65,6 +65,8 @@ export interface BerthErrorOptions {
   readonly fence?: bigint;
   /** @internal */
   readonly endsDoubt?: boolean;
+  /** @internal */
+  readonly takenPlace?: number;
   readonly cause?: unknown;
 }
 
@@ -87,6 +89,8 @@ export class BerthError extends Error {
   declare readonly fence?: bigint;
   /** @internal No attempt at the request has taken effect, and a fence stops all that have been made. */
   declare readonly endsDoubt?: boolean;
+  /** @internal Which of the call's places another body has taken. */
+  declare readonly takenPlace?: number;
 
   constructor(code: ErrorCode, detail: string, options: BerthErrorOptions = {}) {
     super(`${code}: ${detail}`, options.cause === undefined ? {} : { cause: options.cause });
@@ -100,6 +104,7 @@ export class BerthError extends Error {
     // JSON.stringify would throw at a bigint that it could see.
     if (options.fence) Object.defineProperty(this, "fence", { value: options.fence });
     if (options.endsDoubt) Object.defineProperty(this, "endsDoubt", { value: true });
+    if (options.takenPlace) Object.defineProperty(this, "takenPlace", { value: options.takenPlace });
   }
 }
 

@@ -7,6 +7,7 @@ import { LONGEST_KEPT_REPLY } from "./brief-reply.js";
 import { type Bytes, toArray } from "./bytes.js";
 import type { Call } from "./call.js";
 import { Failure } from "./host.js";
+import { Displaced } from "./places.js";
 import { mayRecur } from "./renewal.js";
 
 /** Bounds a reply that is saved though its own call has no receipt there. */
@@ -38,8 +39,12 @@ function wasAnswered(actor: Actor, call: Call): boolean {
   return storage.remembers(mark) || storage.remembers(markOf(mark)) || !!shard.host.answers.find(actor, call);
 }
 
-/** Whether a handler's writes would be refused. So must those of its calls be, or half of its work would be done. */
-export const onlyReads = (actor: Actor, call: Call): boolean => call.request.onlyReads || wasAnswered(actor, call);
+/** Whether a call, or one that led to it, has succeeded before without writing. */
+const repeatsAnswer = (actor: Actor, call: Call): boolean => call.request.onlyReads || wasAnswered(actor, call);
+
+/** Why a handler's writes would be refused, if they would. So must those of its calls be, or half of its work would be done. */
+export const refusalOfWrites = (actor: Actor, call: Call): Failure | undefined =>
+  repeatsAnswer(actor, call) ? ANSWERED : call.displaced ? new Displaced(call.displaced) : undefined;
 
 /** Whether a call that may only read has failed for that. A host of an earlier release does not find its method. */
 export const refusesWrite = (code: string): boolean => code === ANSWERED.code || code === "unknown_method";

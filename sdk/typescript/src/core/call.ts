@@ -21,6 +21,8 @@ export interface Attempt {
 export class Call {
   /** Its handler has called another actor. */
   called = false;
+  /** Which of its places another call has taken, or 0. See places.ts. */
+  displaced = 0;
   readonly idempotencyKey: Bytes;
   /** Those not yet answered. */
   attempts: Attempt[] = [];

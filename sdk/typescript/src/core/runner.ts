@@ -1,6 +1,6 @@
 import type { Actor } from "./actor.js";
 import { alarmTask } from "./alarms.js";
-import { ANSWERED, markAnswer, onlyReads, recallAnswer } from "./answered.js";
+import { ANSWERED, markAnswer, recallAnswer, refusalOfWrites } from "./answered.js";
 import { OUTLIVED_REPLY, wroteMark } from "./brief-reply.js";
 import { fromText } from "./bytes.js";
 import type { Call } from "./call.js";
@@ -23,6 +23,7 @@ import {
 import { measureWrites } from "./keys.js";
 import { asHandler, asHost, failHost } from "./origin.js";
 import { answerOwed, OWED_METHOD } from "./owed.js";
+import { takenPlace } from "./places.js";
 import { wantsRenewal } from "./renewal.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
@@ -232,6 +233,7 @@ export class Runner {
       return alarmTask(storage.entries, ring, shard.host) ?? (storage.tasks && storage.lost ? RESTORE : NO_REPLY);
     if (request.method === TASK_METHOD) return storage.lost ? RESTORE : answerTaskCall(this.#actor, request.body);
     if (request.method === SOCKET_METHOD) return socketTask(this.#actor, request.body);
+    if (request.places) call.displaced = takenPlace(request, (key) => storage.remembers(key));
     return { job: { type: "method", name: request.method, body: request.body } };
   }
 
@@ -369,7 +371,8 @@ export class Runner {
 
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {
     if (returned instanceof Failure) return returned;
-    if (wrote && call && onlyReads(this.#actor, call)) return ANSWERED;
+    const refusal = wrote && call && refusalOfWrites(this.#actor, call);
+    if (refusal) return refusal;
     if (wrote && call?.idempotencyKey && this.#actor.storage.receiptsAreTooMany) {
       return new Failure("overloaded", "this actor's host remembers too many recent writes");
     }
