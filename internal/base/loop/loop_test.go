@@ -142,3 +142,21 @@ func TestWorkThatIsStuckOnEveryCoreHoldsUpNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondWorkerJoinsOnlyAnOldBacklogWhileCoresAreCrowded(t *testing.T) {
+	for crowded, want := range map[bool]time.Duration{false: timeout, true: longTimeout} {
+		l := &loop{cores: 2, free: 1, parked: 1, unpark: make(chan struct{}, 1), helpAt: 1 << 62}
+		l.pacer.crowded = crowded
+		if l.callHelp(); l.free != 1 {
+			t.Errorf("crowded is %t, and it joins a fresh backlog", crowded)
+		}
+		before := uptime()
+		l.helpAt = before
+		if l.callHelp(); l.free != 2 {
+			t.Errorf("crowded is %t, and it stays out of an old backlog", crowded)
+		}
+		if l.helpAt < before+want || l.helpAt > uptime()+want {
+			t.Errorf("crowded is %t, and the next is called after %v", crowded, l.helpAt-before)
+		}
+	}
+}
