@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -43,7 +42,8 @@ func Take(t testing.TB) (first int) {
 
 func reserve(first int) (release func(), err error) {
 	// It opens the file for reading, which is enough for a lock, and works if another user made it.
-	file, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("berth-test-ports-%d.lock", first)), os.O_RDONLY|os.O_CREATE, 0o644)
+	// The folder is not TMPDIR, since tests with different ones would take the same ports.
+	file, err := os.OpenFile(fmt.Sprintf("/tmp/berth-test-ports-%d.lock", first), os.O_RDONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
 	}
