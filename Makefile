@@ -62,7 +62,7 @@ test:
 		then test-e2e test-store test-sim test-mutants
 
 # Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
-SLOWEST := ./internal/store ./audit
+SLOWEST := ./internal/store ./audit/promises
 UNITS = $$(go list ./... | grep -v -e /test/sim$$ -e /test/e2e$$)
 
 test-units:

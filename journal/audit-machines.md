@@ -2,7 +2,7 @@
 <!-- topic: Knowing that it is right -->
 
 On one machine a killed process keeps its unsynced writes, closes its connections, and shares everybody's clock. So `audit/` was taught to check a cluster that it neither starts nor breaks
-([how](../audit/FAR.md)), by someone who read only the documents and that folder. [`PROMISES.md`](../audit/PROMISES.md) lists what it holds Berth to.
+([how](one-audit.md#the-first-audit-still-runs)), by someone who read only the documents and that folder. [`PROMISES.md`](one-audit.md#the-first-audit-still-runs) lists what it holds Berth to.
 
 ## Set-up
 

@@ -2,7 +2,7 @@
 <!-- topic: Knowing that it is right -->
 
 The rule for old disks ([vouching.md](vouching.md)) promises an outcome for each way in which a datacenter's nodes and disks can fail. This audit checks each of those from outside, under load.
-Its author wrote none of the system, and took what is right from the documents. [PROMISES.md](../audit/PROMISES.md) lists the promises, from 94 on, with the rule and the scenario for each.
+Its author wrote none of the system, and took what is right from the documents. [PROMISES.md](one-audit.md#the-first-audit-still-runs) lists the promises, from 94 on, with the rule and the scenario for each.
 
 ```sh
 go run ./audit -scenarios .                       # every scenario with a fresh seed, three at a time

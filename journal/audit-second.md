@@ -2,7 +2,7 @@
 <!-- topic: Knowing that it is right -->
 
 [The first](audit.md) came before WebSockets, alarms, streams, calls between actors, backups and moving replicas. This one was made by someone who read only the product's description,
-the README, `docs/`, `berth --help` and the SDK's `go doc`. The 78 promises in [`audit/PROMISES.md`](../audit/PROMISES.md) were listed before the old tool was opened,
+the README, `docs/`, `berth --help` and the SDK's `go doc`. The 78 promises in [`audit/PROMISES.md`](one-audit.md#the-first-audit-still-runs) were listed before the old tool was opened,
 and each now names the rule that checks it, or why none does.
 
 ```sh
@@ -163,7 +163,7 @@ On such a machine a pass says little: it made about 10,000 requests.
 ## Not covered
 
 - The TypeScript SDK, tokens, versions of hosts, inspection, `Local`, and overload. Backups under load, or damaged ones.
-- Wall clocks that are wrong, and disks that are corrupt, full or slow. [`audit/FAR.md`](../audit/FAR.md) is for real machines.
+- Wall clocks that are wrong, and disks that are corrupt, full or slow. [`audit/FAR.md`](one-audit.md#the-first-audit-still-runs) is for real machines.
 - Thousands of sockets on one actor, an outbox that overflows, and the expiry of receipts.
 - The Go client does not say which node holds a socket, so any node's fault in its datacenter excuses a close. Only plain sockets show that the others' do not matter.
 - `make test` leaves out the timed rules, and so does not see a socket that closes with no cause, or an alarm that waits for a call.

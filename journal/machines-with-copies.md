@@ -99,7 +99,7 @@ No node used more than 2.9 cores, or 5.1 GiB. In one node's profile, neither sta
 
 This was `0ffd2ef8` on 21 small machines: five datacenters of three nodes and one machine of hosts, with 120 shards, and a recorder. Each loss of power killed a machine's processes and dropped its unsynced writes.
 
-[The audit](../audit/FAR.md) recorded for 200 s, with seed 93261353, while the power was cut to one node, to three datacenters in turn, to every node, and last to every node and host.
+[The audit](one-audit.md#the-first-audit-still-runs) recorded for 200 s, with seed 93261353, while the power was cut to one node, to three datacenters in turn, to every node, and last to every node and host.
 It found **no violation** in 239,676 requests and 192,286 executions. Every datacenter was healthy within 8.7 s of a fault's end.
 
 That load has no `replicated` calls. So 200 callers then counted on a counter each in us-east, as fast as they could, and every other one asked for that. The whole world lost power in the midst of it.

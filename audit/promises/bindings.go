@@ -78,6 +78,14 @@ func (v *verdict) timely(item string, from, to T) string {
 	if slices.ContainsFunc(v.Stalls, func(s [2]T) bool { return s[0] < to && from < s[1]+12*sec }) {
 		return "(" + item + ",machine-stalled)"
 	}
+	return v.ifTimed(item)
+}
+
+// ifTimed returns an item that a slow machine can break, or a note in a run that allows for one.
+func (v *verdict) ifTimed(item string) string {
+	if v.Untimed {
+		return "(" + item + ",untimed)"
+	}
 	return item
 }
 
@@ -99,7 +107,9 @@ func check(r *Record) *verdict {
 		lives := v.bindings(all)
 		v.localLookups(all, lives)
 		v.minority(all)
-		v.moves(all)
+		if v.moves(all); hasStories(r.Scenario) {
+			v.headers(all)
+		}
 	}
 	v.listings(keys)
 	v.actors(keys)
@@ -334,7 +344,7 @@ func (v *verdict) listings(keys map[string][]*Attempt) {
 			}
 			v.counts["keys sought in listings"]++
 			if got := listed[key]; all[i].ok() && !slices.Equal(got, []string{key + " " + all[i].ID}) || !all[i].ok() && got != nil {
-				v.fail("K9", fmt.Sprint(dc, " lists ", got), all[i])
+				v.fail(map[bool]string{true: "K9", false: v.ifTimed("K9")}[len(got) > 1], fmt.Sprint(dc, " lists ", got), all[i])
 			}
 		}
 	}
@@ -437,7 +447,7 @@ func (v *verdict) answers() {
 			v.fail(v.timely("E3", a.Sent, a.Done), "no answer within 10 s", a)
 		}
 		// An inspection changes nothing, and has no deadline.
-		if frozen != nil && frozen.Verb == "pause" && a.Kind != "inspect" && a.Wrote != 0 && frozen.From+sec/2 < a.Sent && a.deadline()+sec/4 < frozen.To {
+		if frozen != nil && !v.Untimed && frozen.Verb == "pause" && a.Kind != "inspect" && a.Wrote != 0 && frozen.From+sec/2 < a.Sent && a.deadline()+sec/4 < frozen.To {
 			if v.counts["requests that expired in a frozen node"]++; a.ok() {
 				v.fail("E10", "a request was served, though its node was frozen until after its deadline", a)
 			} else {
@@ -452,7 +462,7 @@ func (v *verdict) answers() {
 		}
 		if strings.Contains(a.Detail, "is quarantined") && a.Kind != "relay" {
 			if !locked[a.Key] {
-				v.fail("H5", "an innocent actor is locked out", a)
+				v.fail(v.ifTimed("H5"), "an innocent actor is locked out", a)
 			}
 			if locked[a.Key] = true; !a.Retryable {
 				v.fail("E4", "a quarantine is not retryable", a)
@@ -474,6 +484,9 @@ func (v *verdict) answers() {
 		case a.Code == "actor_error" && a.Name == "fickle" && strings.Contains(a.Detail, "idempotency_key_reused"):
 			v.counts["calls refused for having been named otherwise in an earlier run"]++
 		case a.Code == "actor_error" && a.Kind == "fail", a.Kind == "relay" && (a.Code == "actor_error" || a.Code == "actor_timeout"):
+		case a.Code == "actor_error" && strings.HasPrefix(a.Name, unwanted), a.Code == "parts_lost" && a.Kind == "stream" && v.ops[a.Op][0] != a:
+		case a.Code == "actor_timeout":
+			v.fail(v.ifTimed("E4"), "a handler that takes no time overran", a)
 		case a.Code == "idempotency_key_reused" && a.Reuses != 0:
 			v.counts["misused keys refused"]++
 		case a.Code == "idempotency_key_reused":

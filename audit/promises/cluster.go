@@ -231,7 +231,7 @@ func (r *run) watchMachine() {
 
 func (r *run) awaitHost(name string) {
 	h, _ := r.hosts.Load(name)
-	within(20*sec, func() bool {
+	within(r.eventually(20*sec), func() bool {
 		_, err := os.Stat(fmt.Sprint(r.dir, "/", name, ".execs.", h.(*host).Process.Pid, ".ready"))
 		return err == nil
 	})
@@ -259,7 +259,7 @@ func ready(n *node) bool {
 	return resp.StatusCode == http.StatusOK
 }
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*|.*a process ended.*`)
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*|.*a process ended.*`)
 
 func (r *run) stop() {
 	r.over.Store(true)
@@ -501,6 +501,14 @@ func (r *run) problems(dc string) (all []string) {
 		all = append(all, p.Severity+" "+p.DC+": "+p.Summary)
 	}
 	return all
+}
+
+// eventually is the limit for what is promised to happen in the end.
+func (r *run) eventually(limit T) T {
+	if r.rec.Untimed {
+		return max(limit, 90*sec)
+	}
+	return limit
 }
 
 func within(limit T, done func() bool) bool {

@@ -73,7 +73,8 @@ func (v *verdict) durabilities() {
 	for _, a := range v.Attempts {
 		asks := a.Replicated || waits(a.Key)
 		if a.Code == "not_replicated" && !asks {
-			v.fail("Y7", "a call was refused for the sake of a copy that it had not asked for", a)
+			restarted := strings.Contains(a.Detail, "has restarted") // and its standby is slow to do so
+			v.fail(map[bool]string{true: v.ifTimed("Y7"), false: "Y7"}[restarted], "a call was refused for the sake of a copy that it had not asked for", a)
 		}
 		if a.Code == "held_for_restore" && v.Losses != nil && !slices.ContainsFunc(v.Losses, func(l *Loss) bool { return l.Released != 0 && a.Sent-10*sec < l.Released }) {
 			v.fail("Y4", "an actor waits for an operator, though its home's state was copied", a)

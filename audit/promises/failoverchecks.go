@@ -44,6 +44,15 @@ func (v *verdict) lostItsHome(s *Socket, all []*Attempt) bool {
 	})
 }
 
+// hadNoHost says whether a socket closed because its actor had taken no message for 20 s, in which every host of one of its homes was dead.
+func (v *verdict) hadNoHost(s *Socket, homes []string) bool {
+	return strings.Contains(s.Reason, "has not taken a message") && slices.ContainsFunc(homes, func(dc string) bool {
+		return !slices.ContainsFunc(hostsOf(dc), func(host string) bool {
+			return v.during(s.Closed-19*sec, s.Closed-19*sec, func(f *Fault) bool { return f.Name == host && f.To > s.Closed-atOnce }) == nil
+		})
+	})
+}
+
 // rehomes says whether Berth may by itself have taken a key's actor out of a datacenter between two times.
 func (r *Record) rehomes(key, dc string, from, to T) bool {
 	return failsOver(key) && r.wasOut(dc, from, to) || r.wasClosed(dc, from, to)

@@ -94,6 +94,9 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 			h.sights = append(h.sights, &sight{done: got.At, head: got.Head, by: s, copied: map[bool]string{true: "Y10"}[waits(s.Key)]})
 		}
 	}
+	if hasStories(v.Scenario) {
+		v.indirectSights(of)
+	}
 	saved := map[int64][]*Exec{}
 	for _, h := range histories {
 		h.grow()
@@ -107,7 +110,9 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 		}
 		h.walk()
 		h.wanders()
-		h.schedule()
+		if h.schedule(); hasStories(v.Scenario) {
+			h.stories()
+		}
 		for e := range h.saved {
 			if e.Op != 0 {
 				saved[e.Op] = append(saved[e.Op], e)
@@ -395,14 +400,16 @@ func (h *history) generations() {
 		if destroy != nil {
 			late("X7", e, destroy.Done, "a handler started after "+destroy.String())
 		}
-		if e.Key[0] == 'h' && e.What != "wake" && e.What != "told" && e.up.Gen != e.Gen {
-			h.failAt("H2", e.At, "a handler ran without what its generation's hook for waking wrote: "+e.String())
+		if e.Key[0] == 'h' && e.What != "wake" && e.What != "told" {
+			if h.counts["runs after a hook for waking"]++; e.up.Gen != e.Gen {
+				h.failAt("H2", e.At, "a handler ran without what its generation's hook for waking wrote: "+e.String())
+			}
 		}
 		hooked = hooked || e.What == "destroy"
 	}
 	if h.counts["generations"] += len(firsts); destroy != nil && destroy.Key[0] == 'h' && !hooked && len(h.Lost) == 0 &&
 		h.during(h.opSent(destroy)-10*sec, destroy.Done, func(f *Fault) bool { return strings.Contains(f.Name, "-audit-") }) == nil {
-		h.fail("H2", "an actor was destroyed without its hook", destroy)
+		h.fail(h.ifTimed("H2"), "an actor was destroyed without its hook", destroy)
 	}
 }
 
@@ -451,8 +458,8 @@ func (h *history) walk() {
 				}
 			}
 			if h.Quiet != 0 && e.At > h.Quiet && due < h.Quiet-5*sec {
-				h.failAt("T1", 0, "an alarm rang only once its actor was called: "+e.String())
-			} else if e.At > due+3*sec && h.during(due-25*sec, e.At, func(*Fault) bool { return true }) == nil && !h.behindARecovery(e, due) {
+				h.failAt(h.ifTimed("T1"), 0, "an alarm rang only once its actor was called: "+e.String())
+			} else if e.At > due+3*sec+(sec<<e.Failures-sec) && h.during(due-25*sec, e.At, func(*Fault) bool { return true }) == nil && !h.behindARecovery(e, due) {
 				h.failAt(h.timely("T2", due, e.At), e.At, "an alarm was late, with no fault: "+e.String())
 			}
 		case "told":
@@ -489,7 +496,7 @@ func (h *history) walk() {
 		}
 		i := slices.IndexFunc(h.execs, func(x *Exec) bool { return x.What == "close" && x.Name == name && x.At < h.Quiet })
 		if i >= 0 && h.execs[i].At < h.final.sent-15*sec {
-			h.failAt("W5", 0, "a close hook's writes were dropped, and it did not run again: "+h.execs[i].String())
+			h.failAt(h.ifTimed("W5"), 0, "a close hook's writes were dropped, and it did not run again: "+h.execs[i].String())
 		} else if closed < h.final.sent-40*sec {
 			h.failAt("W5", 0, fmt.Sprintf("no close hook ran, though the socket had closed by %.3f: %v", closed.Seconds(), e))
 		}
@@ -532,7 +539,7 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 		}
 	}
 	if v.asides(s); s.Starved {
-		v.failAt("W1", s.Closed, "a socket stayed open for 45 s without its last message being echoed: "+s.String())
+		v.failAt(v.ifTimed("W1"), s.Closed, "a socket stayed open for 45 s without its last message being echoed: "+s.String())
 	}
 	if s.Code == 0 {
 		return
@@ -554,7 +561,10 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 	case s.Code == 4410 && slices.ContainsFunc(all, func(a *Attempt) bool {
 		return a.Kind == "destroy" && a.Sent < s.Closed && (a.ok() && a.ID == s.ID || a.Outcome == "maybe" && (a.Pin == "" || a.Pin == s.ID))
 	}):
-	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined || v.lostItsHome(s, all) || v.endedWithGeneration(s)):
+	case s.Code == kickedCode && s.is(kicked), s.Code == 1011 && s.is(overrun):
+	case s.Code == 1006 && own, s.Code == 1012 && (own || cut || rejoined || v.lostItsHome(s, all) || v.endedWithGeneration(s) || v.hadNoHost(s, ends)):
+	case v.Untimed && (s.Code == 1006 || s.Code == 1013):
+		v.failAt(v.ifTimed("W4"), s.Closed, "a socket broke: "+s.String())
 	default:
 		v.failAt(map[bool]string{true: v.timely("W3", s.Closed-10*sec, s.Closed), false: "W4"}[s.Code == 1012 || s.Code == 1011], s.Closed, "a socket closed with no cause that the documents allow: "+s.String())
 	}
@@ -607,8 +617,10 @@ func (v *verdict) once(saved map[int64][]*Exec) {
 	for op, all := range v.ops {
 		switch a := all[0]; {
 		case !a.call() || a.Kind == "get":
-		case a.Kind == "stream" && len(runs[op]) > 1:
+		case a.Kind == "stream" && len(runs[op]) > len(all) && (len(v.Lost) == 0 || !all[len(all)-1].Unstreamed):
 			v.fail("W6", "a stream's handler started twice", a)
+		case a.Kind == "stream" && len(all) > 1:
+			v.streams(all, runs[op], saved[op])
 		case a.Kind == "take" && a.ok() && a.Reply.What == "get":
 			v.counts["calls that found a lock taken"]++
 		case len(all) > 1 && a.Pad > 1000:
@@ -641,6 +653,6 @@ func (v *verdict) deadlines() {
 		}
 	}
 	for _, why := range thawed {
-		v.failAt(map[bool]string{true: "E10", false: "(E10,admitted-earlier)"}[len(thawed) > 5], 0, why)
+		v.failAt(map[bool]string{true: v.ifTimed("E10"), false: "(E10,admitted-earlier)"}[len(thawed) > 5], 0, why)
 	}
 }

@@ -72,7 +72,7 @@ func (s *Socket) nextMessages() (all []Order) {
 		all = append(all, Order{Name: s.Name, Cursor: true})
 	}
 	s.Sent++
-	o := Order{Name: s.Name, Seq: s.Sent, Work: map[bool]T{true: 20 * ms}[strings.Contains(s.Key, "blink")]}
+	o := Order{Name: s.Name, Seq: s.Sent, Attaches: strings.Contains(s.Key, "story") && chance(0.2), Work: map[bool]T{true: 20 * ms}[strings.Contains(s.Key, "blink")]}
 	if strings.Contains(s.Key, "large") && chance(0.12) {
 		size := pick([]int{plainMessage - rand.N(600), plainMessage + rand.N(3<<20)})
 		if chance(0.06) {

@@ -59,7 +59,7 @@ func each[V any](all []V, f func(V)) {
 func (r *run) probes() {
 	each(dcs, func(dc string) {
 		each(rand.Perm(ownKeys), func(i int) {
-			within(patience, func() bool { return r.send(Attempt{Kind: "add", Class: "setup", Key: ownKey(dc, i), DC: dc}).ok() })
+			within(r.eventually(patience), func() bool { return r.send(Attempt{Kind: "add", Class: "setup", Key: ownKey(dc, i), DC: dc}).ok() })
 		})
 	})
 	time.Sleep(sec) // a routine lookup may lag a create (K9), so the probes' keys must first have reached every datacenter
@@ -287,13 +287,16 @@ func (r *run) sweep(class string, from []string) {
 // readAll reads each key until an answer is final, or its time is up.
 func (r *run) readAll(keys []string, class string, from []string, final func(*Attempt) bool) {
 	end := now() + 40*sec
+	if r.rec.Untimed {
+		end = now() + 180*sec
+	}
 	each(keys, func(key string) {
 		within(max(end-now(), ms), func() bool {
 			a := r.send(Attempt{Kind: "auth", Class: class, Key: key, DC: pick(from)})
 			if a.ok() {
 				a = r.send(Attempt{Kind: "get", Class: class, Key: key, Pin: a.ID, DC: pick(from)})
 			}
-			done := final(a)
+			done := final(a) && (!r.rec.Untimed || a.Reply == nil || !a.Reply.Owes)
 			if !done {
 				time.Sleep(sec)
 			}
@@ -309,7 +312,7 @@ func (r *run) list(dc string) (all []string) {
 			Cursor string
 		}
 		path := strings.TrimSuffix("/v1/namespaces/default/actors?limit=300&cursor="+url.QueryEscape(cursor), "&cursor=")
-		if !within(20*sec, func() bool { return r.fetch(dc, path, &page) == nil }) {
+		if !within(r.eventually(20*sec), func() bool { return r.fetch(dc, path, &page) == nil }) {
 			r.saw("R8", "%s cannot list its actors", dc)
 			return nil
 		}
@@ -327,7 +330,7 @@ func (r *run) finish() {
 	r.stopped.Store(true)
 	r.busy.Wait()
 	dcs = append(except(r.retired...), r.added...)
-	if !within(60*sec, func() bool { return !slices.ContainsFunc(dcs, func(dc string) bool { return !r.allReady(dc) }) }) {
+	if !within(r.eventually(60*sec), func() bool { return !slices.ContainsFunc(dcs, func(dc string) bool { return !r.allReady(dc) }) }) {
 		r.saw("R8", "a minute after the last fault, not every node is ready: %q", r.problems(dcs[0]))
 	}
 	r.awaitTasks()

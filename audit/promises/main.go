@@ -34,12 +34,13 @@ func main() {
 		berth    = flag.String("berth", "berth", "the product's binary")
 		host     = flag.String("host", "audit-host", "the binary built from host/main.go, or host/host.mjs")
 		old      = flag.String("old", "", "for -stage and the scenario upgrade, a folder with the last release's berth and audit-host")
-		stage    = flag.String("stage", "", "play the scenario at this stage of an upgrade: mixed, split or finished")
+		stage    = flag.String("stage", "", "play the scenario at this stage of an upgrade: mixed, split, newhosts or finished")
 		port     = flag.Int("port", 18000, "the first of 500 ports")
 		seed     = flag.Uint64("seed", 1, "fixes the schedule of faults")
 		shards   = flag.Int("shards", 6, "in each datacenter")
 		duration = flag.Duration("duration", 0, "of the scenario's main part; default: its own")
 		scenario = flag.String("scenario", "chaos", strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
+		timed    = flag.Bool("timed", true, "also fail on what a busy machine can break; only the short scenarios can do without")
 		out      = flag.String("out", "", "a new folder for the record and logs; default: a temporary one")
 		recheck  = flag.String("check", "", "only check this record.json.gz again")
 		key      = flag.String("key", "", "with -check, print all that befell this name/key")
@@ -83,6 +84,12 @@ func main() {
 	if usesSQL(*scenario) {
 		os.Setenv("AUDIT_SQL", *scenario)
 	}
+	if hasStories(*scenario) {
+		os.Setenv("AUDIT_STORIES", "1")
+	}
+	if nodes := map[string]int{"pastof1": 1, "pastof4": 4, "pastof5": 5, "secondof4": 4}[*scenario]; nodes != 0 {
+		nodesPerDC, rebuildAfter = nodes, "5m"
+	}
 	if *scenario == "browser" {
 		os.Setenv("AUDIT_BROWSER", "1")
 	}
@@ -112,9 +119,12 @@ func main() {
 	must(os.Mkdir(dir, 0o755))
 	fmt.Println("the record and logs go to", dir)
 	r := &run{berth: *berth, host: *host, dir: dir, shards: *shards, rng: rand.New(rand.NewPCG(*seed, 0)),
-		rec: Record{Scenario: *scenario, Seed: *seed, TypeScript: strings.HasSuffix(*host, ".mjs"), Lost: map[string]T{}, Listings: map[string][]string{}, Seen: map[string][]string{}}}
+		rec: Record{Scenario: *scenario, Seed: *seed, Untimed: !*timed, TypeScript: strings.HasSuffix(*host, ".mjs"), Lost: map[string]T{}, Listings: map[string][]string{}, Seen: map[string][]string{}}}
 	if strings.HasPrefix(*scenario, "upgrade") || *stage != "" {
 		r.releases = &releases{installed: dir + "/berth", berth: *berth, oldBerth: *old + "/berth", oldHost: *old + "/audit-host"}
+		if *stage == "newhosts" {
+			r.releases.upgraded.Store("", true) // the bridges to the clients
+		}
 	}
 	cleanUp = sync.OnceFunc(r.stop)
 	signals := make(chan os.Signal, 1)

@@ -18,7 +18,7 @@ import (
 // command repeats one of an operator's until it succeeds, and reports a broken promise if it never does.
 func (r *run) command(promise string, args ...string) {
 	var err error
-	if !within(60*sec, func() bool { _, err = r.cli(args...); return err == nil }) {
+	if !within(r.eventually(60*sec), func() bool { _, err = r.cli(args...); return err == nil }) {
 		r.saw(promise, "%v", err)
 	}
 	if len(args) > 2 && args[1] == "release" {
@@ -70,7 +70,7 @@ func (r *run) expectHeld(dc, from string) {
 func (r *run) findHeld(dc, from string) {
 	each(upTo(ownKeys), func(i int) {
 		var a *Attempt
-		within(40*sec, func() bool {
+		within(r.eventually(40*sec), func() bool {
 			a = r.send(Attempt{Kind: "get", Class: "held", Key: ownKey(dc, i), DC: from})
 			return !a.Retryable || a.Code == "held_for_restore"
 		})

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,8 @@ const (
 	tooSlow = 4 * sec // a probe that waits longer was not served
 	atOnce  = 3 * sec // a refusal takes no longer
 )
+
+var reportedLoss = regexp.MustCompile(`([a-z-]+) lost data`)
 
 func quantile(all []*Attempt, q float64) T {
 	waits := []T{}
@@ -96,6 +99,11 @@ func (v *verdict) progress() {
 		told := slices.ContainsFunc(v.Execs, func(e *Exec) bool { return e.What == "told" && len(v.overwritesOf(e.ID)) == 0 })
 		if told && !v.Declared && !slices.ContainsFunc(v.Problems, func(p string) bool { return strings.Contains(p, "lost") }) {
 			v.fail("D7", fmt.Sprintf("actors were told of a loss, but the status has only %q", v.Problems))
+		}
+		for _, p := range v.Problems {
+			if match := reportedLoss.FindStringSubmatch(p); match != nil && v.Lost[match[1]] == 0 {
+				v.fail("D8", "the status reports a loss that there never was: "+p)
+			}
 		}
 	}
 }

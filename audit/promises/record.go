@@ -39,7 +39,10 @@ type Order struct {
 	Watch          T      `json:",omitempty"` // the handler reads no other keys than those, but again and again for so long
 	Cargo          int    `json:",omitempty"` // bytes to add to the request
 	Cursor         bool   `json:",omitempty"` // the hook for this message writes nothing, and sends an ephemeral one
-	Fails          bool   `json:",omitempty"` // the hook fails for this message, or this stream kills its host
+	Fails          bool   `json:",omitempty"` // the hook fails for this message, this stream kills its host, or this relay fails after its call
+	Attaches       bool   `json:",omitempty"` // this message changes its connection's attachment
+	Closes         bool   `json:",omitempty"` // the actor closes the socket on this message
+	Until          T      `json:",omitempty"` // the handler takes until then, so a later run of it is quick
 }
 
 // An Attempt is one HTTP request, or one request of the Go client. Repeats under one Idempotency-Key share an Op.
@@ -53,6 +56,7 @@ type Attempt struct {
 	Keyed, NoCreate bool   `json:",omitempty"`
 	Reuses          int64  `json:",omitempty"` // the Op whose Idempotency-Key it misuses
 	Replicated      bool   `json:",omitempty"` // it asks for a second datacenter
+	Unstreamed      bool   `json:",omitempty"` // a stream that asks only for its result
 	Try             string `json:",omitempty"` // its Berth-Attempt
 	Timeout         T      `json:",omitempty"`
 	DC, Node        string // Node is "sdk" for the Go client
@@ -68,6 +72,7 @@ type Attempt struct {
 	Gen            uint64 `json:",omitempty"`
 	Durability     string `json:",omitempty"` // what its answer said that it got
 	Reply          *Exec  `json:",omitempty"`
+	Run            string `json:",omitempty"` // the write that a stream's first part names
 	Garbled        string `json:",omitempty"` // what was wrong with a reply's bytes, or a stream's parts
 }
 
@@ -95,6 +100,13 @@ type Exec struct {
 	Backup                   bool    `json:",omitempty"`
 	Batch                    []int64 `json:",omitempty"` // the pushes that a flush sends, or that its target was sent
 	Inner                    *Exec   `json:",omitempty"`
+
+	// Only the Go host logs these, and the last three only beside stories.
+	Conn           string            `json:",omitempty"` // the ID of a hook's connection
+	Code, Failures int               `json:",omitempty"` // what a close hook, or an alarm's, was given
+	Ended          T                 `json:",omitempty"` // when it was logged, which is after a relay's inner call
+	Owes           bool              `json:",omitempty"` // an alarm or a close hook has yet to run
+	Found, Changes map[string]string `json:",omitzero"`  // the payloads of alarms and the attachments of connections; an empty change removes one
 
 	up          *Exec // the write that it follows
 	enter, exit int   // its place in a walk of its actor's tree of writes
@@ -156,6 +168,7 @@ type Record struct {
 	Scenario    string
 	Seed        uint64
 	TypeScript  bool                      // of the hosts, and of the client that is called "sdk"
+	Untimed     bool                      // what a slow machine can break is only noted
 	Stalls      [][2]T                    // when the machine itself held everything up
 	Lags        [][4]T                    // from when to when the event loop of a process with TypeScript clients did not turn, how long it ran, and how long it waited for a core
 	Load        []float64                 // the machine's load average, every 5 s

@@ -20,7 +20,7 @@ func upTo(n int) []int { return rand.Perm(n) }
 
 // insist repeats a request until it is served, and reports a broken promise if it never is.
 func (r *run) insist(promise string, limit T, a Attempt) (got *Attempt) {
-	if !within(limit, func() bool { got = r.send(a); return got.ok() }) {
+	if limit = r.eventually(limit); !within(limit, func() bool { got = r.send(a); return got.ok() }) {
 		r.saw(promise, "for %v this was not served: %v", limit, got)
 	}
 	return got

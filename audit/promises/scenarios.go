@@ -56,6 +56,8 @@ var scenarios = map[string]scenario{
 	"failoverpair":   {failoverPair, 40 * sec},
 	"lazysqlawaited": {lazy, 30 * sec},
 	"lazytasks":      {tasks, 35 * sec}, "evacuated": {evacuated, sec}, "retired": {retired, sec}, "erased": {erased, sec}, "imported": {imported, 25 * sec},
+	"short": {short, 12 * sec}, "shortuncopied": {short, 12 * sec}, "stories": {stories, 30 * sec}, "upgradeincut": {upgradeInCut, 10 * sec},
+	"past": {past, 8 * sec}, "pastof1": {past, 8 * sec}, "pastof4": {past, 8 * sec}, "pastof5": {past, 8 * sec}, "secondof4": {secondOfFour, 5 * sec},
 	"live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
 }
 
@@ -381,7 +383,7 @@ func (r *run) declare(gone, left []string) {
 	r.locked(func() { r.rec.Declared = true })
 	for _, dc := range gone {
 		var err error
-		if !within(60*sec, func() bool {
+		if !within(r.eventually(60*sec), func() bool {
 			_, err = r.cli("dc", "declare-lost", dc, "--yes", "--url", r.nodes[r.pickNode(left[0], false)].URL)
 			return err == nil
 		}) {

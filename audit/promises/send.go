@@ -90,7 +90,7 @@ func (r *run) request(ctx context.Context, a *Attempt) *http.Request {
 	if a.Timeout != 0 {
 		req.Header.Set("Berth-Timeout-Ms", fmt.Sprint(a.Timeout.Milliseconds()))
 	}
-	if a.Kind == "stream" {
+	if a.Kind == "stream" && !a.Unstreamed {
 		req.Header.Set("Accept", "text/event-stream")
 	}
 	return req
@@ -209,8 +209,8 @@ func (a *Attempt) events(text string) {
 		}
 	}
 	for i, part := range parts {
-		run, _, _ := strings.Cut(parts[0], " ")
-		if part != fmt.Sprint(run, " ", i) || a.ok() && run != a.Reply.Head {
+		a.Run, _, _ = strings.Cut(parts[0], " ")
+		if part != fmt.Sprint(a.Run, " ", i) || a.ok() && a.Run != a.Reply.Head {
 			a.Garbled = fmt.Sprint("the parts were ", parts)
 		}
 	}
@@ -220,10 +220,13 @@ func (a *Attempt) events(text string) {
 }
 
 // socket opens a WebSocket, sends numbered messages for a while, waits for the echo of the last, and closes it.
-func (r *run) socket(key, dc string, lasts T) {
+func (r *run) socket(key, dc string, lasts T) { r.socketOf("", key, dc, lasts) }
+
+// socketOf may end it in one of the manners that stories.go lists.
+func (r *run) socketOf(manner, key, dc string, lasts T) {
 	a := &Attempt{Order: Order{Op: r.ops.Add(1)}, Kind: "connect", Class: "socket", Key: key, DC: dc, Node: r.pickNode(dc, false), Sent: now(),
 		Outcome: "maybe", Code: "(no answer)", Retryable: true}
-	s := &Socket{Name: fmt.Sprint("socket-", a.Op), Key: key, DC: dc, Node: a.Node}
+	s := &Socket{Name: fmt.Sprint(manner, "socket-", a.Op), Key: key, DC: dc, Node: a.Node}
 	a.Name = s.Name
 	address := strings.TrimPrefix(r.nodes[a.Node].URL, "http://")
 	conn, err := net.DialTimeout("tcp", address, patience)
@@ -297,9 +300,12 @@ func (r *run) socket(key, dc string, lasts T) {
 			write(1, o.body())
 		}
 	}
-	s.Starved = !within(45*sec, func() bool { return over() || int(echoed.Load()) == s.Sent })
+	for _, o := range s.lastMessages() {
+		write(1, o.body())
+	}
+	s.Starved = !within(45*sec, func() bool { return over() || s.is(hasty) || int(echoed.Load()) == s.Sent && !s.is(kicked) })
 	if closing.Store(true); !over() {
-		s.Drained = !s.Starved
+		s.Drained = !s.Starved && !s.is(hasty)
 		write(8, []byte{3, 232})
 		_ = conn.SetReadDeadline(time.Now().Add(3 * sec))
 	}

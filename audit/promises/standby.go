@@ -14,7 +14,7 @@ import (
 
 const (
 	// uncopied names the scenarios that hold a namespace with no standby to its promises about holds, backups and lost state, or that begin with none.
-	uncopied = withLosses + " movedbackup restoredthere seeding"
+	uncopied = withLosses + " movedbackup restoredthere seeding shortuncopied"
 
 	copyLag      = sec      // a local write is copied within this,
 	catchUpTime  = 30 * sec // or within this of a heal, an election or the loss of its standby
@@ -23,7 +23,8 @@ const (
 )
 
 func (r *run) setStandby(to string) {
-	_, err := r.cli("namespace", "set", "default", "--standby", to)
+	var err error
+	within(r.eventually(ms), func() bool { _, err = r.cli("namespace", "set", "default", "--standby", to); return err == nil })
 	must(err)
 }
 

@@ -83,7 +83,7 @@ func (r *run) deployNew(which ...int) {
 	}
 }
 
-// upgradeUntil stops an upgrade at one of its stages, so that any scenario can be played there. Two of each datacenter's three hosts stay old.
+// upgradeUntil stops an upgrade at one of its stages, so that any scenario can be played there. Two of each datacenter's three hosts stay old, but for newhosts.
 func (r *run) upgradeUntil(stage string) {
 	switch stage {
 	case "":
@@ -92,6 +92,9 @@ func (r *run) upgradeUntil(stage string) {
 		r.change(true, someNodes)
 	case "split":
 		r.change(true, r.everyOtherDatacenter())
+	case "newhosts": // as when programs are deployed first
+		r.deployNew(2, 3)
+		r.change(true, func(dc string) []string { return map[bool][]string{true: someNodes(dc)}[slices.Index(dcs, dc)%2 == 0] })
 	case "finished":
 		r.change(true, nodesOf)
 		r.command("U3", "upgrade", "finish", "--yes")
@@ -161,6 +164,31 @@ func upgrade(r *run, d T) {
 	r.awaitNoLag(catchUpTime, left[0])
 	r.lastWords(dc, left)
 	r.noteOutage(dc)
+	l := r.demolish(dc, never)
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
+	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
+	r.replaceAll(dc)
+}
+
+// upgradeInCut upgrades every node while one datacenter is cut off, and finishes after the heal. That one is destroyed as soon as it shows no lag.
+func upgradeInCut(r *run, d T) {
+	o := r.beginCopied()
+	dc, left := o[0], o[1:]
+	r.shuttle(6)
+	r.fatten(dc, 5)
+	k := r.entrust(dc, 20*sec)
+	r.phase(Phase{Name: "some nodes are upgraded", Owed: "U1"}, 0, nil)
+	r.change(true, someNodes)
+	r.deployNew(1)
+	var uncut func()
+	r.phase(Phase{Name: "cut " + dc, Owed: "C1", Grace: 6 * sec, Minority: o[:1]}, d, func() { uncut = r.cut(o[:1], nil, false) })
+	r.phase(Phase{Name: "the rest are upgraded in the cut", Owed: "U1", Minority: o[:1]}, 0, nil)
+	r.change(true, nodesOf)
+	r.phase(Phase{Name: "healed", Owed: "C6", Grace: 11 * sec}, 0, uncut)
+	r.command("U3", "upgrade", "finish", "--yes")
+	r.deployNew(2)
+	r.awaitNoLag(catchUpTime, left[0])
+	r.lastWords(dc, left)
 	l := r.demolish(dc, never)
 	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))

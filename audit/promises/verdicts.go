@@ -27,7 +27,8 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
-	withUpgrade = "upgrade upgradecargo"
+	withUpgrade = "upgrade upgradecargo upgradeincut"
+	withStories = "stories short shortuncopied"
 	withTasks   = "tasks lazytasks failovertasks"
 	withOutages = "failover failovertasks"
 
@@ -36,7 +37,7 @@ const (
 
 	withDeclare = "destroyed catchup seeding again upgrade resident"
 	withCopies  = withDeclare + " takenback copiedrewind copiedtwodisks copiedlosses copiedlatedisk copiedstalevoter copiedvouch copiedfences"
-	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses thawed newest arrivals orphans"
+	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses thawed newest arrivals orphans past pastof1 pastof4 pastof5"
 )
 
 // testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed.
@@ -45,7 +46,7 @@ var testedBy = map[string]string{
 	"D3": "second latedisk onedisk", "D4": withLosses + " " + withCopies, "D5": withLosses + " " + withCopies, "D6": withLosses, "D7": withLosses, "D12": "latewrites encodings",
 	"E12": "overload", "E13": "locks fulllocks browser lostfences", "E14": "breaks cutrequests",
 	"C1": "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
-	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
+	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart secondof4", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch past pastof1 pastof4 pastof5",
 	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks fullwake",
 	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
 	"B1": withBackups + " backups", "B2": withBackups + " backups", "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": "backup unheld",
@@ -69,8 +70,9 @@ var testedBy = map[string]string{
 	"I1": "imported", "I2": "imported", "I3": "imported", "I4": "imported", "I5": "imported", "N1": "erased", "N2": "erased", "N3": "erased",
 	"N4": "erased", "B14": withOutages, "F10": "failover", "D15": "thawed arrivals",
 	"B15": "overwritten lazyoverwritten", "Y19": "halfrecovered", "Y20": "blackout", "Y21": "catchup cut", "F12": "failoverpair", "F14": "failoverhosts", "B16": "failoverdiscard",
+	"K10": withStories, "T6": withStories, "T7": withStories, "W14": withStories, "W15": withStories, "W16": withStories, "W17": withStories, "H10": withStories,
 	"E20": "", "E21": "", "F13": "", "M9": "",
-	"E19": "", "C7": "", "W14": "", "Y17": "", "Y18": "", "M8": "", "F11": "", "V5": "", "V6": "", "M5": "", "M6": "", "I6": "",
+	"E19": "", "C7": "", "Y17": "", "Y18": "", "M8": "", "F11": "", "V5": "", "V6": "", "M5": "", "M6": "", "I6": "",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
@@ -80,7 +82,7 @@ var showsAs = map[string]string{
 	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": safety,
 	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
 	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "V4": safety + " V1 Y1 Y3 Y4 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "M4": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2", "N2": safety,
-	"M7": "D9 D1 E4", "H9": "H1", "F10": "Y10 D1 F2", "D15": "B11 B12",
+	"H10": "D1 D2 D4", "M7": "D9 D1 E4", "H9": "H1", "F10": "Y10 D1 F2", "D15": "B11 B12",
 	"B15": "D9", "F14": "F2 F5", "B16": "Y1 Y3 Y4", "Y19": "D6 D9 R8", "Y20": "Y14", "Y21": "Y7 C1", "F12": "Y10 D1 F2 K4 X2 X3 X4 E5 E6 E11",
 }
 
@@ -137,7 +139,7 @@ func verdictOf(id string, runs []result) (word, detail string, tested []result) 
 	notes := map[string]int{}
 	for _, r := range runs {
 		tests, violations := !listed || slices.Contains(strings.Fields(scenarios), r.scenario), r.numbers[id]+r.numbers[id+"-late"]
-		tests = tests || id == "U4" && (strings.HasSuffix(r.name, "-mixed") || strings.HasSuffix(r.name, "-split")) || id == "U2" && strings.HasSuffix(r.name, "-finished")
+		tests = tests || id == "U4" && (strings.HasSuffix(r.name, "-mixed") || strings.HasSuffix(r.name, "-split") || strings.HasSuffix(r.name, "-newhosts")) || id == "U2" && strings.HasSuffix(r.name, "-finished")
 		for _, other := range strings.Fields(showsAs[id]) {
 			if tests {
 				violations += r.numbers[other] + r.numbers[other+"-late"]

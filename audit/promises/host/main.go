@@ -61,6 +61,8 @@ type order struct {
 	Noise, Cargo, Bulk int
 	Bytes              string `json:",omitempty"`
 	Fails, Cursor      bool
+	Attaches, Closes   bool          `json:",omitempty"`
+	Until              time.Duration `json:",omitempty"`
 	Batch              []int64
 }
 
@@ -75,6 +77,12 @@ type exec struct {
 	Backup                   bool    `json:",omitempty"`
 	Batch                    []int64 `json:",omitempty"`
 	Inner                    *exec   `json:",omitempty"`
+
+	Conn           string            `json:",omitempty"`
+	Code, Failures int               `json:",omitempty"`
+	Owes           bool              `json:",omitempty"`
+	Ended          time.Duration     `json:",omitempty"`
+	Found, Changes map[string]string `json:",omitzero"`
 }
 
 func now() time.Duration {
@@ -94,9 +102,11 @@ func epoch() (best time.Time) {
 	return best
 }
 
-// extension is how far pauses of the host have moved a handler's deadline. The SDK does not say, so this looks inside it.
+// extension is how far pauses of the host have moved a handler's deadline. The SDK does not say, so this looks inside it, without its lock.
+//
+//go:norace
 func extension(c *actor.Context) time.Duration {
-	return time.Duration(reflect.ValueOf(c).Elem().FieldByName("call").Elem().FieldByName("extended").Int())
+	return *(*time.Duration)(reflect.ValueOf(c).Elem().FieldByName("call").Elem().FieldByName("extended").Addr().UnsafePointer())
 }
 
 func filler(head string, size int) []byte {
@@ -149,6 +159,9 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 		}
 		e.Turn = min(e.At, e.At+time.Until(deadline)-limit-extension(c))
 	}
+	if stories {
+		e.look(c)
+	}
 	if e.Torn = torn(c, s); what != "get" {
 		s.N, s.Head = s.N+1, rand.Text()[:14]
 		if s.Slots == nil {
@@ -178,9 +191,17 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 	if what == "message" && live {
 		e.Pad = o.Pad
 	}
+	if c.Err() != nil && stories { // it was given up on, and its reads may have failed
+		e.Torn = ""
+	}
+	e.Ended = now()
 	line, _ := json.Marshal(e)
 	if _, err := file.Write(append(line, '\n')); err != nil {
 		log.Fatal(err)
+	}
+	if stories { // only the log needs these
+		e.Found, e.Changes = nil, nil
+		line, _ = json.Marshal(e)
 	}
 	if strings.Contains("srio", kind) && what != "get" && what != "connect" {
 		c.Broadcast(actor.Text(strings.TrimSpace(string(line) + "\n" + string(filler(s.Head, e.Pad)))))
@@ -188,7 +209,7 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 			c.BroadcastEphemeral(aside("ephemeral", s.Head, 0))
 		}
 	}
-	time.Sleep(o.Work)
+	time.Sleep(max(o.Work, o.Until-now()))
 	return append(append(line, '\n'), filler(s.Head, o.Pad)...)
 }
 
@@ -213,8 +234,10 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					err = fmt.Errorf("as ordered by %d. Nothing is saved", o.Op)
 				case "set":
 					e.Due, e.Wall = e.At+o.In, time.Now().Add(o.In).UnixMilli()
-					c.SetAlarm(o.Name, time.UnixMilli(e.Wall), nil)
+					c.SetAlarm(o.Name, time.UnixMilli(e.Wall), []byte(e.Head))
+					e.leaves(alarmEntry(o.Name), e.Head)
 				case "cancel":
+					e.leaves(alarmEntry(o.Name), "")
 					c.CancelAlarm(o.Name)
 				case "take", "release":
 					s.Taken = what == "take"
@@ -251,6 +274,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					if err == nil {
 						err = json.Unmarshal(reply, &e.Inner)
 					}
+					if err == nil && o.Fails {
+						err = errors.New("as ordered")
+					}
 				}
 			})
 			if what == "panic" {
@@ -275,13 +301,6 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 	hook := func(what string) func(*actor.Context, *state) error {
 		return func(c *actor.Context, s *state) error { step(kind, c, s, what, order{}, nil); return nil }
 	}
-	attached := func(conn actor.Conn, name string) func(*exec) {
-		return func(e *exec) {
-			if got := string(conn.Attachment()); got != name {
-				e.Torn = "the attachment is " + got
-			}
-		}
-	}
 	k := actor.Spec[state]{Namespace: os.Getenv("AUDIT_NAMESPACE"), Name: kind, SleepAfter: sleepAfter, CallTimeout: callTimeout, Methods: methods,
 		Lazy: os.Getenv("AUDIT_LAZY") != "",
 		OnStateLost: func(c *actor.Context, s *state) error {
@@ -294,9 +313,16 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			return nil
 		},
 		OnAlarm: func(c *actor.Context, s *state, a actor.Alarm) error {
-			step(kind, c, s, "ring", order{Name: a.Name}, func(e *exec) { e.Due, e.Wall = a.At.Round(0).Sub(epoch()), a.At.UnixMilli() })
+			step(kind, c, s, "ring", order{Name: a.Name}, func(e *exec) {
+				e.Due, e.Wall, e.Failures = a.At.Round(0).Sub(epoch()), a.At.UnixMilli(), a.Failures
+				e.had(alarmEntry(a.Name), string(a.Payload))
+				e.leaves(alarmEntry(a.Name), "")
+			})
 			if s.Taken {
 				return errors.New("the lock is taken")
+			}
+			if stories && a.Name == "failing" && a.Failures < 2 {
+				return errors.New("as ordered")
 			}
 			return nil
 		}}
@@ -345,10 +371,18 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 		fallthrough
 	case "s", "i":
 		k.OnConnect = func(c *actor.Context, s *state, conn actor.Conn, r actor.ConnectRequest) error {
-			conn.Attach([]byte(r.Query.Get("name")))
-			line := bytes.TrimSpace(step(kind, c, s, "connect", order{Name: r.Query.Get("name")}, nil))
+			name := r.Query.Get("name")
+			conn.Attach([]byte(name))
+			line := bytes.TrimSpace(step(kind, c, s, "connect", order{Name: name}, func(e *exec) {
+				e.Conn = conn.ID()
+				e.had(connEntry(conn), "")
+				e.leaves(connEntry(conn), name)
+			}))
 			conn.Send(actor.Text(string(line)))
 			c.Broadcast(actor.Text(string(line)), conn)
+			if strings.HasPrefix(name, "unwanted-") {
+				return errors.New("as ordered")
+			}
 			return nil
 		}
 		k.OnMessage = func(c *actor.Context, s *state, conn actor.Conn, m actor.Message) error {
@@ -358,8 +392,17 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 				c.BroadcastEphemeral(aside("cursor", s.Head, 0))
 				return err
 			}
-			step(kind, c, s, "message", o, attached(conn, o.Name))
-			if o.Fails {
+			step(kind, c, s, "message", o, func(e *exec) {
+				if e.Conn = conn.ID(); nameOf(conn) != o.Name {
+					e.Torn = "the attachment is " + string(conn.Attachment())
+				}
+				if o.Closes {
+					e.leaves(connEntry(conn), "")
+				} else if o.Attaches {
+					e.leaves(connEntry(conn), o.Name+" "+e.Head)
+				}
+			})
+			if obey(c, conn, o, s.Head); o.Fails {
 				return errors.New("as ordered")
 			}
 			if o.In > 0 {
@@ -367,8 +410,12 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			}
 			return err
 		}
-		k.OnClose = func(c *actor.Context, s *state, conn actor.Conn, _ int, _ string) error {
-			step(kind, c, s, "close", order{Name: string(conn.Attachment()), Work: 20 * time.Millisecond}, nil)
+		k.OnClose = func(c *actor.Context, s *state, conn actor.Conn, code int, _ string) error {
+			step(kind, c, s, "close", order{Name: nameOf(conn), Work: 20 * time.Millisecond}, func(e *exec) {
+				e.Conn, e.Code = conn.ID(), code
+				e.had(connEntry(conn), string(conn.Attachment()))
+				e.leaves(connEntry(conn), "")
+			})
 			return nil
 		}
 	}
@@ -425,6 +472,9 @@ func bridge(listen string, datacenters []string) {
 			_ = json.NewEncoder(w).Encode(map[string]any{"code": e.Code, "detail": e.Detail, "retryable": e.Retryable,
 				"executed": map[bool]string{true: "maybe", false: "no"}[e.Maybe]})
 			return
+		}
+		if got.Created && req.Op == client.OpGetOrCreate {
+			w.WriteHeader(http.StatusCreated)
 		}
 		_, _ = w.Write(got.Body)
 	})
