@@ -63,7 +63,7 @@ test:
 		then test-e2e
 
 # Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
-SLOWEST := ./internal/store ./audit
+SLOWEST := ./internal/store ./audit/promises
 UNITS = $$(go list ./... | grep -v -e /test/sim$$ -e /test/e2e$$)
 
 test-units:
