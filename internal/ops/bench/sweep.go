@@ -16,12 +16,12 @@ import (
 // settle is how long after the last phase the sweep begins, unless the cluster is known to be quiet.
 const settle = 30 * time.Second
 
-// refusalTimeout is for how long the sweep repeats a read that is refused for overload.
-const refusalTimeout = time.Minute
+// repeatFor is for how long the sweep repeats a read that is refused, is unavailable or times out.
+const repeatFor = time.Minute
 
 // stuckTimeout is how long, on average, each of one origin's readers may spend on reads that fail before the sweep gives up.
 // Those of a shard or a datacenter that is stuck would otherwise each take their deadline, for an hour in all.
-const stuckTimeout = 2 * refusalTimeout
+const stuckTimeout = 2 * repeatFor
 
 // sweep reads back everything that the run changed, so that what was lost and never asked for again is missed too.
 func (g *generator) sweep(ctx context.Context) error {
@@ -79,25 +79,42 @@ func (g *generator) sweepFlight(ctx context.Context, op workload.Op) *flight {
 	return f
 }
 
-// run repeats a refusal for overload, each time with a new deadline. The sweep sends as fast as it is answered, so all
-// its reads gather at the slowest shard, which is right to refuse most. Any other failure counts. So does a refusal once no
-// read at all has been answered for the usual deadline, or a shard that goes on refusing when it is idle would pass.
+// run repeats a read that may succeed later, each time with a new deadline, so that a slow recovery is told from a loss.
+//
+// The sweep sends as fast as it is answered, so all its reads gather at the slowest shard, which is right to refuse most. Those that
+// it repeats for any other reason are counted. A failure stands once no read at all has been answered for the usual deadline,
+// or a shard that goes on failing when it is idle would pass.
 func (f *flight) run() {
-	began := f.g.now()
+	g, began, late, mayHaveRun := f.g, f.g.now(), false, false
 	for {
-		f.record.Sent, f.deadline = f.g.now(), f.g.now()+report.MaxWait
-		result, err := call(f, f.g.callers[f.record.Origin], f.g.keyName(workload.Key(f.record.Key)), f.pin, f.request)
-		progressed := max(began, time.Duration(f.g.sweptAt.Load()))
-		giveUp := min(began+refusalTimeout, progressed+report.MaxWait)
-		if !errors.Is(err, client.ErrOverloaded) || f.g.now() >= giveUp {
+		if f.deadline = g.now() + report.MaxWait; !mayHaveRun {
+			f.record.Sent = g.now()
+		}
+		result, err := call(f, g.callers[f.record.Origin], g.keyName(workload.Key(f.record.Key)), f.pin, f.request)
+		refused, slow := errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrTimeout)
+		progressed := max(began, time.Duration(g.sweptAt.Load()))
+		if !refused && !slow || g.now() >= min(began+repeatFor, progressed+report.MaxWait) {
 			f.land(result, err)
-			if !f.record.Failed() {
-				f.g.sweptAt.Store(int64(f.record.Answered))
-			} else if took := int64(f.record.Answered - began); f.g.sweptInVain.Add(took) == took {
-				f.g.say("The sweep's first failure, for %s in %s: %v", f.g.keyName(workload.Key(f.record.Key)), workload.DC(f.record.Origin), err)
-			}
+			f.countSwept(began, late, err)
 			return
 		}
+		_, flags := classify(err)
+		late, mayHaveRun = late || slow, mayHaveRun || flags&check.Maybe != 0
 		pause(f.Context, rand.N(time.Second))
+	}
+}
+
+func (f *flight) countSwept(began time.Duration, late bool, err error) {
+	g := f.g
+	if f.record.Failed() {
+		if took := int64(f.record.Answered - began); g.sweptInVain.Add(took) == took {
+			g.say("The sweep's first failure, for %s in %s: %v", g.keyName(workload.Key(f.record.Key)), workload.DC(f.record.Origin), err)
+		}
+		return
+	}
+	if g.sweptAt.Store(int64(f.record.Answered)); late {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.facts.SweptLate++
 	}
 }

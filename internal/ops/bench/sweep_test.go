@@ -33,7 +33,7 @@ func TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered(t *testing.T) {
 	for othersFor, want := range map[time.Duration]time.Duration{
 		0:                  report.MaxWait,
 		20 * time.Second:   20*time.Second + report.MaxWait,
-		2 * refusalTimeout: refusalTimeout,
+		2 * repeatFor: repeatFor,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := &generator{w: new(workload.Workload), zero: time.Now().Add(-time.Hour), history: check.NewHistory(check.Run{})}
@@ -54,6 +54,57 @@ func TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered(t *testing.T) {
 			took := record.Answered - began
 			if record.Code != check.Overloaded || took < want || took > want+time.Second {
 				t.Errorf("with other reads answered for %v, it ended as %v after %v; want a refusal after %v", othersFor, record.Code, took, want)
+			}
+		})
+	}
+}
+
+// recovering fails every read of one key in one way until a time, and finds no actor for the others.
+type recovering struct {
+	key   string
+	with  error
+	until time.Time
+}
+
+func (r recovering) start(_ context.Context, key, _ string, _ client.Request, done func(client.Result, error)) {
+	if key == r.key && time.Now().Before(r.until) {
+		done(client.Result{}, r.with)
+		return
+	}
+	done(client.Result{}, client.ErrNotFound)
+}
+
+func (recovering) close() {}
+
+func TestTheSweepTellsASlowRecoveryFromOneThatNeverEnds(t *testing.T) {
+	for _, c := range []struct {
+		with   error
+		lasts  time.Duration
+		failed bool
+		late   int
+	}{
+		{client.ErrUnavailable, repeatFor / 2, false, 1},
+		{client.ErrTimeout, repeatFor / 2, false, 1},
+		{client.ErrOverloaded, repeatFor / 2, false, 0},
+		{client.ErrUnavailable, 2 * repeatFor, true, 0},
+		{client.ErrStateLost, time.Second, true, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &generator{w: new(workload.Workload), zero: time.Now().Add(-time.Hour), history: check.NewHistory(check.Run{})}
+			g.Progress, g.callers[0] = io.Discard, recovering{g.keyName(1), c.with, time.Now().Add(c.lasts)}
+			read := func(key workload.Key) *flight {
+				f := g.sweepFlight(t.Context(), workload.Op{Verb: workload.LookupAuth, Key: key})
+				f.run()
+				return f
+			}
+			slow := make(chan *flight)
+			go func() { slow <- read(1) }()
+			for range c.lasts / time.Second {
+				time.Sleep(time.Second)
+				read(2)
+			}
+			if record := (<-slow).record; record.Failed() != c.failed || g.facts.SweptLate != c.late {
+				t.Errorf("after %v for %v, it ended as %v, and %d reads count as late", c.with, c.lasts, record.Code, g.facts.SweptLate)
 			}
 		})
 	}

@@ -66,6 +66,8 @@ type Facts struct {
 	FaultErrors   int      `json:"fault_errors"`
 	// Unswept counts the keys that the sweep left out, because too many of its reads had failed slowly.
 	Unswept int `json:"unswept,omitempty"`
+	// SweptLate counts the sweep's reads that were unavailable or timed out at first, and were answered when they were repeated.
+	SweptLate int `json:"swept_late,omitempty"`
 	// Notes say what makes the figures less than they seem.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -174,5 +176,6 @@ func (f *Facts) Add(other Facts) {
 	slices.SortStableFunc(f.Faults, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	f.FaultErrors += other.FaultErrors
 	f.Unswept += other.Unswept
+	f.SweptLate += other.SweptLate
 	f.Notes = slices.Concat(f.Notes, other.Notes)
 }

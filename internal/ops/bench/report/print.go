@@ -53,8 +53,8 @@ func (r *Report) String() string {
 	if late := r.ProxyLateness; late != nil {
 		fmt.Fprintf(&b, "The proxy delivered late by %.2f at p50, %.2f at p99, %.1f at most.\n", late.P50, late.P99, late.Max)
 	}
-	fmt.Fprintf(&b, "\nThe sweep made %d lookups and %d calls, of which %d failed.\n%s\n",
-		r.Sweep.Lookups, r.Sweep.Calls, r.Sweep.Failed, strings.TrimSpace(r.Check.String()))
+	fmt.Fprintf(&b, "\nThe sweep made %d lookups and %d calls, of which %d failed, and %d more did at first.\n%s\n",
+		r.Sweep.Lookups, r.Sweep.Calls, r.Sweep.Failed, r.SweptLate, strings.TrimSpace(r.Check.String()))
 	for _, example := range r.WrongExamples {
 		fmt.Fprintf(&b, "Wrong answer: %s\n", example)
 	}
