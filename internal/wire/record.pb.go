@@ -1217,6 +1217,8 @@ type Progress struct {
 	LongHorizon bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	// Where it sends its actors' state.
 	Streams []*Stream `protobuf:"bytes,170,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Those that are being seeded, each to take the place of the one with its list of datacenters. Only from cluster version 4.
+	Successors []*Stream `protobuf:"bytes,410,rep,name=successors,proto3" json:"successors,omitempty"`
 	// The shard has served as the whole cluster after others had joined. It never serves again.
 	Forked bool `protobuf:"varint,210,opt,name=forked,proto3" json:"forked,omitempty"`
 	// By datacenter: the life of its last loss after which this shard has had every namespace's setting. See internal/shard/recovery/prospects.go.
@@ -1451,6 +1453,13 @@ func (x *Progress) GetStreams() []*Stream {
 	return nil
 }
 
+func (x *Progress) GetSuccessors() []*Stream {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 func (x *Progress) GetForked() bool {
 	if x != nil {
 		return x.Forked
@@ -1478,7 +1487,9 @@ type Stream struct {
 	// For how long the standby has taken nothing while another datacenter was in reach. An election must not start that again.
 	StalledMs uint64 `protobuf:"varint,6,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	// A bit for each former standby that was replaced for that reason. Being nearer does not bring it back.
-	Failed        uint32 `protobuf:"varint,7,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failed uint32 `protobuf:"varint,7,opt,name=failed,proto3" json:"failed,omitempty"`
+	// A bit for each datacenter that has had its share of the home's shards. Only another draws this one away from a standby that works.
+	Among         uint32 `protobuf:"varint,8,opt,name=among,proto3" json:"among,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1569,13 @@ func (x *Stream) GetStalledMs() uint64 {
 func (x *Stream) GetFailed() uint32 {
 	if x != nil {
 		return x.Failed
+	}
+	return 0
+}
+
+func (x *Stream) GetAmong() uint32 {
+	if x != nil {
+		return x.Among
 	}
 	return 0
 }
@@ -2612,7 +2630,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xb4\b\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xe7\b\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -2642,9 +2660,12 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12.\n" +
 	"\x13leftover_until_life\x18| \x01(\rR\x11leftoverUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
-	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\x12\x17\n" +
+	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\x121\n" +
+	"\n" +
+	"successors\x18\x9a\x03 \x03(\v2\x10.berth.v1.StreamR\n" +
+	"successors\x12\x17\n" +
 	"\x06forked\x18\xd2\x01 \x01(\bR\x06forked\x125\n" +
-	"\x16settings_checked_after\x18\xab\x01 \x03(\rR\x14settingsCheckedAfter\"\xca\x01\n" +
+	"\x16settings_checked_after\x18\xab\x01 \x03(\rR\x14settingsCheckedAfter\"\xe0\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +
@@ -2653,7 +2674,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\vdatacenters\x18\x05 \x01(\rR\vdatacenters\x12\x1d\n" +
 	"\n" +
 	"stalled_ms\x18\x06 \x01(\x04R\tstalledMs\x12\x16\n" +
-	"\x06failed\x18\a \x01(\rR\x06failed\"\xb5\x02\n" +
+	"\x06failed\x18\a \x01(\rR\x06failed\x12\x14\n" +
+	"\x05among\x18\b \x01(\rR\x05among\"\xb5\x02\n" +
 	"\tWatermark\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\asetting\x18\x02 \x01(\x04R\asetting\x12\x16\n" +
@@ -2782,15 +2804,16 @@ var file_berth_v1_record_proto_depIdxs = []int32{
 	18, // 6: berth.v1.Progress.seats:type_name -> berth.v1.Seat
 	17, // 7: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
 	13, // 8: berth.v1.Progress.streams:type_name -> berth.v1.Stream
-	15, // 9: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
-	19, // 10: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	26, // 11: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
-	24, // 12: berth.v1.FailoverHome.holders_apart:type_name -> berth.v1.NamespaceHolders
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 9: berth.v1.Progress.successors:type_name -> berth.v1.Stream
+	15, // 10: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
+	19, // 11: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	26, // 12: berth.v1.FailoverHome.actors:type_name -> berth.v1.LeasedActors
+	24, // 13: berth.v1.FailoverHome.holders_apart:type_name -> berth.v1.NamespaceHolders
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }

@@ -70,7 +70,9 @@ var rareBranches = map[string]direction{
 		onlyFaults(w, time.Second, "kill", "pause")
 		w.plan.hosts, w.plan.keys, w.plan.ops = 3, 8, []wire.Op{wire.Op_CALL}
 	}},
-	"delayed a Save for the copy": {standbySeeds, func(w *world) { crowdQueue(w, 4<<10) }},
+	"began to seed a standby's successor":  {standbySeeds, shiftDistances},
+	"handed over to a standby's successor": {standbySeeds, shiftDistances},
+	"delayed a Save for the copy":          {standbySeeds, func(w *world) { crowdQueue(w, 4<<10) }},
 	"sent a call round a dead link to its host": {linkSeeds, func(w *world) {
 		onlyFaults(w, 200*time.Millisecond)
 		p := &w.plan

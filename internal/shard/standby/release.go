@@ -40,14 +40,14 @@ func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
 		r.Asked(spare.Key)
 		setting := r.t.StandbyOf(wire.NamespaceOf(spare.Key))
 		off := setting.Known && !setting.On
-		if standby, has := r.sender.Standby(spare.Key); !off && (!has || standby == holder) {
+		if _, has := r.sender.Standby(spare.Key); !off && (!has || r.sender.of(spare.Key).keepsCopiesAt(holder)) {
 			continue
 		}
 		switch b := r.dir.Binding(spare.Key); {
 		case !r.dir.Owns(b) || b.Id != spare.Id:
 		case !off:
 			r.sender.Confirm(b, func(copied Copied, ok bool) {
-				if ok && copied.Revision != nil && copied.Holder != holder {
+				if ok && copied.Revision != nil && copied.Holder != holder && !r.sender.of(spare.Key).keepsCopiesAt(holder) {
 					r.release(holder, spare, b, copied.number, copied.Beat, nil)
 				}
 			})

@@ -38,8 +38,8 @@ func (s *sender) useEvacuatedCopy(key string) bool {
 	if a == nil || !a.whole || !a.large || a.namespace.mark.beat != 0 {
 		return false
 	}
-	former, found := s.nearestPermitted(func(dc wire.DC) bool { return s.allowed(dc) || closure.Emptied(dc) || s.waits.failed&(1<<dc) != 0 })
-	return found && s.useEarlierCopy(a, former)
+	formers := s.permittedBut(func(dc wire.DC) bool { return s.allowed(dc) || closure.Emptied(dc) || s.waits.failed&(1<<dc) != 0 })
+	return formers != 0 && s.useEarlierCopy(a, s.nearest(formers))
 }
 
 // useEarlierCopy reports false if the detour to there is full.

@@ -2,9 +2,11 @@ package standby
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/cluster/quorum"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -15,14 +17,19 @@ const (
 	tripsToChoose, chooseWithin = 2, 2 * time.Second
 	// Round trips that differ by less count as equal, so that a home's shards agree although each measures for itself.
 	sameTrip = 5 * time.Millisecond
-	// A datacenter that has been nearer than the standby for this long takes its place, if the shard is small enough to be seeded in
-	// seconds. So a first choice is mended that was made while the nearest was slow or down.
-	// Replicated calls wait meanwhile, so its bytes are counted in windows, of which each takes a round trip.
-	nearerFor                     = 5 * time.Second
-	cheapKeys, cheapWindows int64 = 16 << 10, 16
-	// So does one that is farther, if the standby's answers have lately taken over twice as long as its own, and this much more.
-	// A standby that is only busy must not be replaced, since the seeding would add to everyone's load.
+	// A home's shards share out the datacenters that are at most this much farther than the nearest. So no one of them takes all of
+	// its copies, or all of its actors if it is lost. A replicated write may take this much longer. See journal/spread-standbys.md.
+	nearSlack = 40 * time.Millisecond
+	// The first choice rests on few round trips, at a busy time. It is looked at again once there are so many.
+	tripsToSpread = 10
+	// A datacenter that has been a better standby for this long takes the place of one that works.
+	betterFor = 5 * time.Second
+	// A farther one is better if the standby's answers have lately taken over twice as long as its own, and this much more.
 	muchSlower = 100 * time.Millisecond
+	// A standby that is only busy must not be replaced, since the seeding would add to everyone's load. So it may be slow
+	// for this long, unless the shard has so few keys, and so few windows of bytes, that it is seeded in seconds.
+	slowFor                       = time.Minute
+	cheapKeys, cheapWindows int64 = 16 << 10, 16
 	// maxSeats is above the number of any datacenter.
 	maxSeats = 32
 )
@@ -30,7 +37,7 @@ const (
 // choice is what a sender knows towards picking a standby.
 type choice struct {
 	since   time.Duration // when a datacenter was first in reach while there was no standby, or 0
-	outdone time.Duration // for how long another has been nearer than the standby
+	outdone time.Duration // for how long another has been better than the standby
 }
 
 // allowed reports whether a datacenter may be this sender's standby.
@@ -45,8 +52,22 @@ func (s *sender) permitted(dc wire.DC) bool {
 
 // savedStream returns the stream that the shard has saved for this sender's list, or nil if it has none that may go on.
 func (s *sender) savedStream() *wire.Stream {
-	for _, stream := range s.t.Progress.Streams {
-		if wire.Within(stream.Datacenters) == s.within && s.allowed(stream.Standby) {
+	if stream := s.ownOf(s.t.Progress.Streams); stream != nil && s.allowed(stream.Standby) {
+		return stream
+	}
+	return nil
+}
+
+// replaceOwn returns a list with another stream in the place of this sender's, or with none if that is nil.
+func (s *sender) replaceOwn(streams []*wire.Stream, next *wire.Stream) []*wire.Stream {
+	own := s.ownOf(streams)
+	return slices.DeleteFunc(append(slices.Clone(streams), next), func(stream *wire.Stream) bool { return stream == own || stream == nil })
+}
+
+// ownOf returns the one of some streams that is for this sender's list, or nil.
+func (s *sender) ownOf(streams []*wire.Stream) *wire.Stream {
+	for _, stream := range streams {
+		if wire.Within(stream.Datacenters) == s.within {
 			return stream
 		}
 	}
@@ -63,32 +84,48 @@ func (s *sender) inReach() bool {
 	return false
 }
 
-// nearest returns the allowed datacenter in reach with the shortest round trip, but for those that skip names.
-func (s *sender) nearest(skip func(wire.DC) bool) (best wire.DC, found bool) {
-	return s.nearestPermitted(func(dc wire.DC) bool { return !s.allowed(dc) || skip(dc) })
+// candidatesBut returns the allowed datacenters in reach, but for those that skip names.
+func (s *sender) candidatesBut(skip func(wire.DC) bool) quorum.Set {
+	return s.permittedBut(func(dc wire.DC) bool { return !s.allowed(dc) || skip(dc) })
 }
 
-func (s *sender) nearestPermitted(skip func(wire.DC) bool) (best wire.DC, found bool) {
-	var shortest time.Duration
-	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
-		if !s.permitted(dc) || !s.dir.MayTell(dc) || skip(dc) {
-			continue
-		}
-		if trip := s.trip(dc); !found || trip+sameTrip < shortest {
-			best, shortest, found = dc, trip, true
+func (s *sender) permittedBut(skip func(wire.DC) bool) quorum.Set {
+	return s.t.Cluster.Those(func(dc wire.DC) bool { return s.permitted(dc) && s.dir.MayTell(dc) && !skip(dc) })
+}
+
+// nearest returns the one of some datacenters that has the shortest round trip.
+func (s *sender) nearest(of quorum.Set) (best wire.DC) {
+	shortest := time.Duration(math.MaxInt64)
+	for dc := range of.All() {
+		if trip := s.trip(dc); trip+sameTrip < shortest {
+			best, shortest = dc, trip
 		}
 	}
-	return best, found
+	return best
 }
 
-// timedAll reports whether the nearest datacenter can be told from one that only happened to answer first.
-func (s *sender) timedAll() bool {
-	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
-		if !s.allowed(dc) {
-			continue
-		}
-		if _, trips := s.dir.RoundTrip(dc); trips < tripsToChoose {
-			return s.t.Now >= s.choice.since+chooseWithin
+// near returns those of some datacenters that are not much farther than the nearest of them.
+func (s *sender) near(of quorum.Set) quorum.Set {
+	most := s.trip(s.nearest(of)) + nearSlack
+	return s.t.Cluster.Those(func(dc wire.DC) bool { return of.Has(dc) && s.trip(dc) <= most })
+}
+
+// inTurn returns this shard's standby among some datacenters. The near ones take turns, and the nearest has the first.
+func (s *sender) inTurn(of quorum.Set) wire.DC {
+	nearest := s.nearest(of)
+	if s.t.ClusterVersion() < wire.Version4 { // a leader of release 0.3.0 would go back to the nearest
+		return nearest
+	}
+	turns := slices.AppendSeq([]wire.DC{nearest}, (s.near(of) &^ quorum.Of(nearest)).All())
+	return turns[int(s.t.Shard)%len(turns)]
+}
+
+// timedAll reports whether every allowed datacenter is in reach, and has answered so often.
+// Until then the nearest cannot be told from one that only happened to answer first.
+func (s *sender) timedAll(times int) bool {
+	for dc := range s.dir.Closure.Standbys(s.t.DC(), s.within).All() {
+		if _, trips := s.dir.RoundTrip(dc); trips < times || !s.dir.Hears(dc) {
+			return false
 		}
 	}
 	return true
@@ -99,61 +136,97 @@ func (s *sender) timedAll() bool {
 func (s *sender) reviewStream() {
 	saved := s.savedStream()
 	switch {
-	case saved != nil && saved.Life == s.t.Life(s.t.DC()) && saved.StandbyLife == s.t.Life(saved.Standby) && s.dir.Serving():
+	case saved != nil && s.unbroken(saved) && s.dir.Serving():
 		s.follow(saved)
 	case saved != nil && s.dir.MayTell(saved.Standby):
 		s.beginStream(saved.Standby)
 	default:
 		s.follow(nil)
 	}
+	s.reviewSuccessor()
+}
+
+// unbroken reports whether neither end of a stream can have lost data since it began.
+func (s *sender) unbroken(stream *wire.Stream) bool {
+	return stream.Life == s.t.Life(s.t.DC()) && stream.StandbyLife == s.t.Life(stream.Standby)
 }
 
 // reviewStandby chooses a standby if there is none, or if the present one has taken nothing for too long. It runs at each tick.
 func (s *sender) reviewStandby() {
 	saved := s.savedStream()
 	has := saved != nil
-	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == saved.Standby })
+	others := s.candidatesBut(func(dc wire.DC) bool { return has && dc == saved.Standby })
 	switch {
-	case has && s.main.open() && s.main.answered > 0 && !s.main.noRoom:
+	case has && s.main.takes():
 		s.choice.since, saved.StalledMs = 0, 0 // the next frame saves that
-		s.preferNearer(saved)
-	case !found: // it is this home that is cut off, and the standby may well be the first to be heard again
+		s.reviewPlace(saved)
+	case others == 0: // it is this home that is cut off, and the standby may well be the first to be heard again
 	case has:
 		saved.StalledMs += uint64(sendEvery.Milliseconds())
 		s.t.SaveProgress()
 		if saved.StalledMs >= uint64(s.patience().Milliseconds()) {
 			saved.Failed |= 1 << saved.Standby
-			s.beginStream(next)
+			s.beginStream(s.inTurn(others))
 		}
 	default:
 		s.choice.since = cmp.Or(s.choice.since, s.t.Now)
-		if s.timedAll() {
-			s.beginStream(next)
+		if s.timedAll(tripsToChoose) || s.t.Now >= s.choice.since+chooseWithin {
+			s.beginStream(s.inTurn(others))
 		}
 	}
 }
 
-// preferNearer replaces a standby that works.
-func (s *sender) preferNearer(stream *wire.Stream) {
-	next, found := s.nearest(func(dc wire.DC) bool { return stream.Failed&(1<<dc) != 0 || !s.outdoes(dc, stream.Standby) })
-	if !found || !s.cheapToSeed() {
+// takes reports whether the holder has answered, and takes copies.
+func (o *outbound) takes() bool { return o.open() && o.answered > 0 && !o.noRoom }
+
+// reviewPlace begins a handover once another datacenter has long been a better standby than one that works.
+func (s *sender) reviewPlace(stream *wire.Stream) {
+	next, wait := s.better(stream)
+	if wait == 0 || s.successor != nil {
 		s.choice.outdone = 0
-	} else if s.choice.outdone += sendEvery; s.choice.outdone >= nearerFor {
-		s.beginStream(next)
-		// A short round trip does not show that it has room for copies. So it has only nearerFor to show that, under any leader.
-		s.stream.StalledMs = uint64(max(0, s.patience()-nearerFor).Milliseconds())
-		s.t.SaveProgress()
+	} else if s.choice.outdone += sendEvery; s.choice.outdone >= wait {
+		s.beginHandover(next)
 	}
 }
 
-// outdoes reports whether a datacenter would be a better standby than the present one. The margin for being nearer is twice that
-// of a tie, so that two at the same distance never take turns. One that was left for being slow is taken back only once it is quick again.
-func (s *sender) outdoes(dc, standby wire.DC) bool {
-	recent, standbysRecent := s.dir.RecentRoundTrip(dc), s.dir.RecentRoundTrip(standby)
-	if s.trip(dc)+2*sameTrip < s.trip(standby) {
-		return recent < standbysRecent
+// better returns the datacenter that should replace the standby, and for how long it must have been so. That is 0 if none should.
+func (s *sender) better(stream *wire.Stream) (next wire.DC, wait time.Duration) {
+	standby, recent := stream.Standby, s.dir.RecentRoundTrip
+	usable := s.candidatesBut(func(dc wire.DC) bool { return dc != standby && quorum.Set(stream.Failed).Has(dc) })
+	if s.t.ClusterVersion() < wire.Version4 || !usable.Has(standby) {
+		return 0, 0
 	}
-	return 2*recent+muchSlower < standbysRecent
+	quicker := s.t.Cluster.Those(func(dc wire.DC) bool { return usable.Has(dc) && 2*recent(dc)+muchSlower < recent(standby) })
+	if quicker != 0 {
+		if next = s.inTurn(quicker); s.cheapToSeed() {
+			return next, betterFor
+		}
+		return next, slowFor
+	}
+	const slack = nearSlack + 2*sameTrip // the margin keeps one at the very edge from coming and going
+	switch next = s.inTurn(usable); {
+	case recent(next) > recent(standby)+slack: // it is slow at present
+	case s.trip(standby) > s.trip(s.nearest(usable))+slack:
+		return next, betterFor
+	case !s.timedAll(tripsToSpread): // nothing is evened out while a datacenter is away
+	case next != standby && !quorum.Set(stream.Among).Has(next):
+		return next, betterFor
+	default:
+		s.keepStandby(stream, s.near(usable))
+	}
+	return 0, 0
+}
+
+// keepStandby notes that none of some datacenters has a claim on this shard. If one of them is lost, the others' turns change, but
+// only its own shards need be seeded again. One that is added takes just the shards whose turn it has, evenly from all the rest.
+func (s *sender) keepStandby(stream *wire.Stream, near quorum.Set) {
+	if among := uint32(near) | stream.Among; among != stream.Among {
+		stream.Among = among
+		s.t.SaveProgress()
+	}
+	if s.successor != nil {
+		s.saveSuccessor(nil)
+	}
 }
 
 // patience is how long the standby may take nothing.
@@ -167,27 +240,40 @@ func (s *sender) trip(dc wire.DC) time.Duration {
 func (s *sender) cheapToSeed() bool {
 	var keys, bytes int64
 	for _, ns := range s.ordered {
-		if !ns.scanned() { // it may be waiting for recoveries, which need the watermark that the standby has
-			return false
-		}
 		usage := s.t.Usage(ns.name)
 		keys, bytes = keys+usage.GetKeys(), bytes+usage.GetStateBytes()
 	}
 	return keys <= cheapKeys && bytes <= cheapWindows*int64(s.main.window())
 }
 
-// beginStream numbers a stream by a beat and by this datacenter, so that no other has had that number.
+// newStream numbers a stream by a beat and by this datacenter, so that no other has had that number.
+func (s *sender) newStream(to wire.DC) *wire.Stream {
+	s.t.Beat()
+	return &wire.Stream{
+		Number: s.t.OwnBeat()*maxSeats + uint64(s.t.DC()), Life: s.t.Life(s.t.DC()), Standby: to, StandbyLife: s.t.Life(to),
+		Datacenters: uint32(s.within),
+	}
+}
+
+// beginStream gives up the present stream, if there is one, before the next has anything.
 func (s *sender) beginStream(to wire.DC) {
 	s.t.Note("began a stream to a standby")
-	s.t.Beat()
-	stream := &wire.Stream{
-		Number: s.t.OwnBeat()*maxSeats + uint64(s.t.DC()), Life: s.t.Life(s.t.DC()), Standby: to, StandbyLife: s.t.Life(to),
-		Datacenters: uint32(s.within), Failed: s.savedStream().GetFailed(),
-	}
-	others := slices.DeleteFunc(slices.Clone(s.t.Progress.Streams), func(old *wire.Stream) bool { return old.Datacenters == stream.Datacenters })
-	s.t.Progress.Streams, s.choice = append(others, stream), choice{}
-	s.t.SaveProgress()
+	stream := s.newStream(to)
+	s.saveStream(stream)
 	s.follow(stream)
+	s.reviewSuccessor()
+}
+
+// saveStream puts a stream in the last one's place. A standby that is left may claim this shard again, once it is fit to.
+func (s *sender) saveStream(stream *wire.Stream) {
+	progress := &s.t.Progress
+	last := s.ownOf(progress.Streams)
+	stream.Failed, stream.Among = s.savedStream().GetFailed(), last.GetAmong()
+	if last.GetStandby() != stream.Standby {
+		stream.Among &^= 1 << last.GetStandby()
+	}
+	progress.Streams, progress.Successors, s.choice = s.replaceOwn(progress.Streams, stream), s.replaceOwn(progress.Successors, nil), choice{}
+	s.t.SaveProgress()
 }
 
 // follow starts over on a stream, which may be nil. Nothing that an earlier one's standby has acknowledged counts for it.
@@ -206,6 +292,10 @@ func (s *sender) follow(stream *wire.Stream) {
 	for _, ns := range s.ordered {
 		s.resume(ns)
 	}
+	s.attachWaiters()
+}
+
+func (s *sender) attachWaiters() {
 	for _, w := range s.waits.all {
 		if w.done != nil && s.waitable(w.binding) {
 			s.main.attach(w)

@@ -151,11 +151,8 @@ func (s *sender) divert(w *waiter) {
 			return
 		}
 		tried := func(dc wire.DC) bool { return s.main.addressed && dc == s.main.to || s.waits.failed&(1<<dc) != 0 }
-		to, found := s.nearest(tried)
-		if !found {
-			to, found = s.nearestPermitted(tried)
-		}
-		if !found {
+		untried := cmp.Or(s.candidatesBut(tried), s.permittedBut(tried))
+		if untried == 0 {
 			if s.main.noRoom {
 				s.waits.lastResortUntil = s.t.Now + lastResortFor
 			}
@@ -163,7 +160,7 @@ func (s *sender) divert(w *waiter) {
 			return
 		}
 		s.t.Note("sent state round a silent standby")
-		s.openDetour(to)
+		s.openDetour(s.nearest(untried))
 	}
 	if d := cmp.Or(s.earlierCopyOf(key), s.detours[0]); w.detoured != d && s.waitable(w.binding) {
 		w.detoured = d
