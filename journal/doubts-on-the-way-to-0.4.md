@@ -12,7 +12,6 @@ The links, the placing of leaders, the standby's sender and the pacing of backgr
 - **The tests of `85e448d4` failed on a machine that lost up to half of its time to steal.** Three failures were faults in the sender's scan and in two tests, and are mended.
   Both short audits, two tests of `client`, two of full disks, the chaos test and two conformance stories failed too. Starvation is the likely cause, since reads took 40 s and more, and the order of the stages was changed for it. No limit was.
   Two details deserve a look: both audits were late only for resident actors, and one slow answer's `Server-Timing` gave all of its time to the gateway.
-- **The new sender [refuses more writers than 0.3.0](bugs/short-queue-refuses-writers.md) if its queue holds only a few Saves,** and that breaks P5 as a cut begins.
 - **A test of the link's classes hung on the starved machine,** and another timed out. A frame that is too old is dropped, which would explain it. It now fails after a minute.
 - **`recovery_s` of 4.3 s and 8.0 s after a declaration were taken at a quarter of the peak, with the folders in memory.** On [a virtual disk that stalls](the-stalls.md) they were 79 and 20 s.
 - **The loop's last two constants rest on one run,** which changed placement too. The link benchmark was not repeated with them.

@@ -8,7 +8,8 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// floodStage has more writers than its sender's window can carry. They pause when the home says so, as hosts do.
+// floodStage has more writers than its link can carry, which is half of the sender's queue in a round trip.
+// They pause when the home says so, as hosts do.
 type floodStage struct {
 	*senderStage
 	savers         []*saver
@@ -23,6 +24,21 @@ func newFloodStage(t *testing.T) *floodStage {
 	s.writeAtOnce(s.savers)
 	s.run(3 * time.Second)
 	s.leaders[0].t.StandbyQueueBytes = 64 << 10
+	var busyUntil time.Duration
+	drops := s.drops
+	s.drops = func(f wire.Frame) bool {
+		m, ok := f.Body.(*wire.Deltas)
+		if !ok || f.From.DC() != 0 {
+			return drops(f)
+		}
+		busyUntil = max(busyUntil, s.now) + 4*remote*time.Duration(m.SizeVT())/time.Duration(s.leaders[0].t.StandbyQueueBytes)
+		s.after(tick+(busyUntil-s.now).Truncate(tick), func() {
+			if !drops(f) { // a cut takes the frames that wait for the link too
+				s.deliver(f, remote-tick)
+			}
+		})
+		return true
+	}
 	return s
 }
 
@@ -108,7 +124,7 @@ func TestWritersThatHeedNoPauseAreSlowedAndNobodyIsRefused(t *testing.T) {
 	}
 }
 
-// A small window stands in for the slow acknowledgements of a home that is short of CPU.
+// A narrow link stands in for the slow acknowledgements of a home that is short of CPU.
 func TestTheCopyOfSlowedWritersIsAtMostASecondBehind(t *testing.T) {
 	s := newFloodStage(t)
 	if s.keepWriting(s.savers[:8], 30*time.Second); s.longestLag > time.Second {
@@ -116,7 +132,7 @@ func TestTheCopyOfSlowedWritersIsAtMostASecondBehind(t *testing.T) {
 	}
 }
 
-// The writers offer 8 MB before the sender's first tick, and its window carries 300 KB a second.
+// The writers offer 8 MB before the sender's first tick, and its link carries 650 KB a second.
 func TestABurstLeavesTheCopyAtMostASecondBehind(t *testing.T) {
 	s := newFloodStage(t)
 	if s.keepWriting(s.savers[:200], 12*time.Second); s.longestLag > time.Second {
@@ -184,4 +200,25 @@ func TestBulkyWritersThatOutrunTheCopyAreRefusedOrSoonSaved(t *testing.T) {
 	if longestWait > 2*time.Second || len(queued) > 100 || s.longestLag > 2*time.Second || s.writes < 500 {
 		t.Fatalf("the lag reached %v, with %d writes, a wait of %v and %d left", s.longestLag, s.writes, longestWait, len(queued))
 	}
+}
+
+// A round trip has five queues' worth of these Saves. Each is its actor's last, so nothing but the sender mends the loss of one.
+func TestAShortQueueSlowsNobodyAndMendsTheLossOfWhatItHasFreed(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(1000)
+	s.writeAtOnce(savers)
+	s.run(3 * time.Second)
+	s.leaders[0].t.StandbyQueueBytes = 64 << 10
+	for i, w := range savers {
+		if s.loses = nil; i%300 == 299 {
+			s.loses = isDeltas
+		}
+		s.save(w, &wire.Entry{Key: []byte("u"), Value: make([]byte, 30_000)})
+		s.run(5 * tick)
+		if pause, _ := s.leaders[0].sender.WritePause("default"); pause > 0 {
+			t.Fatalf("write %d is refused", i)
+		}
+	}
+	s.run(2 * time.Second)
+	s.wantCopied(1, savers...)
 }

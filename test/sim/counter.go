@@ -80,6 +80,9 @@ func (w *world) handle(c *hosting.Call, op *operation, writes bool, execution in
 				c.Put(key, make([]byte, ballastBytes))
 			}
 		}
+		if w.plan.writeBytes > 0 {
+			c.Put("padding", make([]byte, w.plan.writeBytes))
+		}
 		r.count++
 		c.Put(counterKey, r.encode())
 	}

@@ -32,6 +32,7 @@ type plan struct {
 	probing       bool // see probeHolders, whose questions also help versions along
 
 	sockets        bool
+	writeBytes     int           // that each write has beside the counter
 	postBytes      int           // of some broadcasts
 	closeHookDelay time.Duration // added to each close hook; only tests set it
 

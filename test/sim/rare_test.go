@@ -8,7 +8,6 @@ import (
 
 	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // direction bends a seed's plan towards one branch.
@@ -72,7 +71,7 @@ var rareBranches = map[string]direction{
 	}},
 	"began to seed a standby's successor":  {standbySeeds, shiftDistances},
 	"handed over to a standby's successor": {standbySeeds, shiftDistances},
-	"delayed a Save for the copy":          {standbySeeds, func(w *world) { crowdQueue(w, 4<<10) }},
+	"delayed a Save for the copy":          {standbySeeds, func(w *world) { crowdQueue(w, 64) }},
 	"sent a call round a dead link to its host": {linkSeeds, func(w *world) {
 		onlyFaults(w, 200*time.Millisecond)
 		p := &w.plan
@@ -210,7 +209,7 @@ func TestRareBranches(t *testing.T) {
 	}
 }
 
-// No wait would make room for these Saves, so none is delayed, and all must be copied even so.
+// No such Save can be kept once it has been sent, and all must be copied even so.
 func TestSavesThatAreLargerThanTheQueue(t *testing.T) {
 	t.Parallel()
 	for n := *first; n < *first+cmp.Or(*count, 4); n++ {
@@ -224,13 +223,16 @@ func TestSavesThatAreLargerThanTheQueue(t *testing.T) {
 
 func TestAQueueOfAFewSavesRefusesNoWriterInACut(t *testing.T) {
 	t.Parallel()
-	for name, bytes := range map[string]int{"tiny": 512, "small": 1 << 10} {
+	sizes := map[string]struct{ queue, write int }{"tiny": {512, 0}, "small": {1 << 10, 0}, "real": {leastRealQueue, 30_000}}
+	for name, bytes := range sizes {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "short-queue-refuses-writers", `P5 a cut-off datacenter serves its own +VIOLATED`)
-			w := newWorld(standbySeeds, nil)
-			crowdQueue(w, bytes)
-			if err := w.run().Err; err != nil {
-				t.Fatal(err)
+			for n := *first; n < *first+cmp.Or(*count, 1); n++ {
+				w := newWorld(standbySeeds+n, nil)
+				crowdQueue(w, bytes.queue)
+				w.plan.writeBytes = bytes.write
+				if err := w.run().Err; err != nil {
+					t.Errorf("with -first %d: %v", n, err)
+				}
 			}
 		})
 	}

@@ -75,7 +75,7 @@ func (g *Senders) lineFor(m *wire.Save, bytes int) (_ lineName, waits bool) {
 	if a := s.main.actors[m.Key]; a != nil && a.behind || ns.stale.has(m.Key) {
 		return lineName{name, true}, s.main.growsBacklog(a, m.StateBytes)
 	}
-	return lineName{name, false}, bytes <= s.queueBytes() // no wait would make room for a larger one
+	return lineName{name, false}, bytes <= s.main.steadyRoom() // no wait would make room for a larger one
 }
 
 // growsBacklog reports whether the Save of an actor in the backlog counts towards its growth. The actor is nil if it is stale.

@@ -18,6 +18,8 @@ const (
 	targetLag = 3 * sendEvery
 	// The limit stays above this part of the memory. A long round trip is late at any rate of writes.
 	leastLimitPart = 16
+	// The steady stream may have up to so many times its memory under way. See freeSent.
+	roomTimes = 16
 )
 
 // usage is the memory that one stream takes.
@@ -36,7 +38,7 @@ type steady struct {
 	lostAt          time.Duration // when a frame was last found to be lost
 	lag             time.Duration // the age of its oldest Save, at the last tick
 
-	// limit is how many bytes it may have before writers wait, or 0 if only its memory limits it.
+	// limit is how many bytes it may have before writers wait, or 0 if only its room limits it.
 	limit   int
 	copied  amount        // in about the last second
 	slowest time.Duration // the greatest age of a Save that was acknowledged since the last tick
@@ -53,6 +55,35 @@ func (a amount) exceeds(b amount) bool { return a.saves > b.saves || a.bytes > b
 func (o *outbound) flowing() bool {
 	since := o.steady.unansweredSince
 	return o.open() && !o.noRoom && (since == 0 || o.s.t.Now-since < stallAfter)
+}
+
+// steadyRoom is how many bytes of the steady stream's Saves may be unacknowledged.
+func (o *outbound) steadyRoom() int {
+	memory := o.s.queueBytes()
+	return max(memory, min(max(minWindow, roomTimes*memory), maxWindow))
+}
+
+// freeSent frees the entries of an actor's first Saves, which have been sent, if the steady stream is short of memory.
+// Otherwise only a queue's worth could pass in each round trip, and a small queue would refuse writers that the link could carry.
+// They still count against its room, so the lag stays bounded. If their frame is lost, the state goes from the store.
+func (o *outbound) freeSent(a *queued, saves int) {
+	if memory := o.s.queueBytes(); a.behind || o != o.s.main || o.steady.bytes <= memory/2 || o.steadyRoom() == memory {
+		return
+	}
+	for i := saves - 1; i >= 0 && !a.saves[i].freed; i-- {
+		a.saves[i].Entries, a.saves[i].freed = nil, true
+	}
+}
+
+// forgetFreed comes before anything that might send an actor's Saves again, and reports whether any had been freed.
+func (o *outbound) forgetFreed(a *queued) bool {
+	n := 0
+	for n < len(a.saves) && a.saves[n].freed {
+		n++
+	}
+	a.dropped += n
+	a.trim(o, n)
+	return n > 0
 }
 
 func (o *outbound) streamOf(a *queued) *usage {
@@ -91,6 +122,7 @@ func (o *outbound) fallBehind(a *queued) {
 	if a.behind || a.removed() || o != o.s.main {
 		return
 	}
+	o.forgetFreed(a)
 	hasPlace := o.backlogHasPlace()
 	o.setBehind(a, true)
 	a.surplus = a.surplus || !hasPlace
@@ -106,7 +138,7 @@ func (o *outbound) fallBehind(a *queued) {
 // A busy actor is never caught up, and so would never leave the backlog otherwise.
 func (o *outbound) rejoinSteady(a *queued) {
 	recent := len(a.saves) > 0 && a.start() == a.acked.number && o.s.t.Now-a.saves[0].written.at < targetLag
-	if a.behind && recent && !a.whole && a.upload == nil && o.flowing() && o.steadyHasPlace() && o.steady.bytes+a.bytes <= o.s.queueBytes() {
+	if a.behind && recent && !a.whole && a.upload == nil && o.flowing() && o.steadyHasPlace() && o.steady.bytes+a.bytes <= o.steadyRoom() {
 		o.setBehind(a, false)
 		a.surplus, a.wasWellBehind = false, false
 		o.list(a)
@@ -118,16 +150,21 @@ func (o *outbound) steadyHasPlace() bool { return o.steady.actors < o.maxActors(
 // keeps reports whether an actor's stream has room for so many more bytes of its Saves. Nothing makes the writers of a backlog
 // or a detour wait for room. So there one actor may take only half, or it could have all the others sent whole.
 func (o *outbound) keeps(a *queued, bytes int) bool {
+	if !a.behind && o == o.s.main {
+		return o.steady.bytes+bytes <= o.steadyRoom()
+	}
 	room := o.s.queueBytes()
 	if a.behind && o.backlog.bytes+o.backlog.stale.packed+bytes > o.backlogRoom() {
 		return false
 	}
-	return o.streamOf(a).bytes+bytes <= room && (!a.behind && o == o.s.main || a.bytes+bytes <= room/2)
+	return o.streamOf(a).bytes+bytes <= room && a.bytes+bytes <= room/2
 }
 
-// steadyLimit leaves an eighth of the memory to the namespaces that write little, and to actors that come back from the backlog.
+// steadyLimit leaves an eighth of the room to the namespaces that write little, and to actors that come back from the backlog.
+// Room beyond the memory is used only as far as the link has lately carried that much in time, or a burst would lie seconds behind.
 func (o *outbound) steadyLimit() int {
-	most := o.s.queueBytes() * 7 / 8
+	proven := int(float64(o.steady.copied.bytes) * targetLag.Seconds())
+	most := min(o.steadyRoom(), max(o.s.queueBytes(), minWindow, proven)) * 7 / 8
 	if o.steady.limit == 0 {
 		return most
 	}
@@ -136,7 +173,7 @@ func (o *outbound) steadyLimit() int {
 
 // crowded reports whether the steady stream is so full that its Saves should no longer gather.
 func (o *outbound) crowded() bool {
-	return o.steady.bytes >= o.steadyLimit()/4 || o.steady.actors >= o.maxActors()/4
+	return o.steady.bytes >= min(o.steadyLimit(), o.s.queueBytes())/4 || o.steady.actors >= o.maxActors()/4
 }
 
 // lacksRoom reports whether a namespace's Save of so many bytes must wait for the steady stream.
@@ -147,7 +184,7 @@ func (o *outbound) lacksRoom(ns *namespace, bytes int) bool {
 	}
 	full := k.bytes >= o.steadyLimit() || k.actors >= o.maxActors()*7/8
 	heavy := 2*ns.steadyBytes*k.namespaces >= k.bytes
-	return full && heavy || k.bytes+bytes > o.s.queueBytes() || !o.steadyHasPlace()
+	return full && heavy || k.bytes+bytes > o.steadyRoom() || !o.steadyHasPlace()
 }
 
 // noteCopied follows the acknowledgement of some of the steady stream's Saves.
@@ -159,7 +196,7 @@ func (k *steady) noteCopied(now time.Duration, saves []queuedSave) {
 }
 
 // reviewSteady runs at each tick. It empties a stream that has stalled, and keeps any other to what is copied within targetLag.
-// The memory alone would allow a lag of several round trips, which take seconds on a home that is short of CPU.
+// The room alone would allow a lag of several round trips, which take seconds on a home that is short of CPU.
 func (o *outbound) reviewSteady() {
 	k, flowing := &o.steady, o.flowing()
 	k.lag = 0
@@ -172,11 +209,11 @@ func (o *outbound) reviewSteady() {
 			k.lag = max(k.lag, o.s.t.Now-a.saves[0].written.at)
 		}
 	}
-	switch room := o.s.queueBytes(); {
-	case !flowing || k.limit >= room:
+	switch {
+	case !flowing || k.limit >= o.steadyRoom():
 		k.limit = 0
 	case k.slowest > targetLag:
-		k.limit = max(room/leastLimitPart, int(float64(k.copied.bytes)*targetLag.Seconds()))
+		k.limit = max(o.s.queueBytes()/leastLimitPart, int(float64(k.copied.bytes)*targetLag.Seconds()))
 	case k.slowest > 0 || k.bytes == 0:
 		k.limit = int(float64(k.limit) * float64(targetLag) / float64(max(k.slowest, targetLag/2)))
 	}
