@@ -146,10 +146,11 @@ func TestASuccessorsCopiesAreNotReleased(t *testing.T) {
 	s.put(w, entry("u", "1"))
 	s.stop(w)
 	s.clusterVersion = wire.Version4
-	drops := s.drops
+	drops, copied := s.drops, false
 	s.drops = func(f wire.Frame) bool { // once c has the copy its stream falls silent, and so it takes that for spare
 		_, isAck := f.Body.(*wire.DeltasAck)
-		return s.hasCopy(2, w) && (isAck && f.From.DC() == 2 || isDeltas(f) && f.To.DC() == 2) || drops(f)
+		copied = copied || s.hasCopy(2, w)
+		return copied && (isAck && f.From.DC() == 2 || isDeltas(f) && f.To.DC() == 2) || drops(f)
 	}
 	s.run(40 * time.Second)
 	if s.successor() == nil || !s.hasCopy(2, w) {
