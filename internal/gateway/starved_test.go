@@ -42,11 +42,12 @@ type patientClient struct {
 	closed  uint32
 }
 
-func (*patientClient) Opened(*wire.Reply)            {}
-func (c *patientClient) Handled(int)                 { c.handled = true }
-func (c *patientClient) Close(code uint32, _ string) { c.closed = code }
-func (*patientClient) Dropped()                      {}
-func (*patientClient) Ended()                        {}
+func (*patientClient) Join(sockets.Audience) sockets.Audience { return nil }
+func (*patientClient) Opened(*wire.Reply)                     {}
+func (c *patientClient) Handled(int)                          { c.handled = true }
+func (c *patientClient) Close(code uint32, _ string)          { c.closed = code }
+func (*patientClient) Dropped()                               {}
+func (*patientClient) Ended()                                 {}
 
 // Each generation is stopped before the message comes, unless its home has been asked for a turn.
 func TestASocketOutlastsAnActorThatIsAlwaysOneMoveAhead(t *testing.T) {

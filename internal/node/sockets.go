@@ -9,6 +9,7 @@ import (
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/net/arrival"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/wire"
 )
@@ -32,6 +33,10 @@ func (s *socket) Say(data []byte, text bool) {
 
 func (s *socket) Close(code uint32, reason string) {
 	s.lane.withSockets(func(*sockets.Sockets) { s.core.Close(code, reason) })
+}
+
+func (s *socket) Drop() {
+	s.lane.withSockets(func(*sockets.Sockets) { s.core.Drop() })
 }
 
 func (l *lane) withSockets(event func(*sockets.Sockets)) {
@@ -63,12 +68,15 @@ func (n *node) serveWeb(ctx context.Context) {
 // webConn is a connection on which the Go client opens one WebSocket.
 type webConn struct {
 	net.Conn
-	socket    net.Conn
+	socket    *arrival.Conn
 	greetedAt time.Duration
 }
 
 // Sending lets the node see that a slow client is still reading.
-func (c webConn) Sending() (acknowledged uint64, waiting bool) { return arrival.Sending(c.socket) }
+func (c webConn) Sending() (acknowledged uint64, waiting bool) { return c.socket.Sending() }
+
+// Socket returns what lies beneath TLS.
+func (c webConn) Socket() *arrival.Conn { return c.socket }
 
 // Arrived dates the request from the node's greeting, since the client sends it as soon as it has read that.
 func (c webConn) Arrived() time.Duration { return c.greetedAt }
@@ -84,11 +92,16 @@ func newWebListener() *webListener {
 	return &webListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (s *webListener) add(conn net.Conn) {
+func (s *webListener) adopt(conn *transport.Conn) {
+	socket, err := arrival.Adopt(conn.Socket().(*net.TCPConn))
+	if err != nil {
+		return // it has been closed
+	}
+	conn.SetSocket(socket)
 	select {
-	case s.conns <- conn:
+	case s.conns <- webConn{conn.Stream(), socket, conn.GreetedAt()}:
 	case <-s.closed:
-		_ = conn.Close() // the node is stopping
+		_ = conn.Stream().Close() // the node is stopping
 	}
 }
 

@@ -69,6 +69,8 @@ func newMovingSocket(t *testing.T) *movingSocket {
 	return m
 }
 
+func (m *movingSocket) Join(sockets.Audience) sockets.Audience { return nil }
+
 func (m *movingSocket) Opened(*wire.Reply)   {}
 func (m *movingSocket) Close(uint32, string) { m.closed = true }
 func (m *movingSocket) Ended()               {}

@@ -160,6 +160,16 @@ func (a *attack) useSocket(k *sockets.Socket) {
 // visitor is the client of a socket. It is too slow for a long message.
 type visitor struct{ open bool }
 
+func (*visitor) Join(sockets.Audience) sockets.Audience { return audience{} }
+func (*visitor) Subscribe()                             {}
+func (*visitor) Unsubscribe()                           {}
+
+type audience struct{}
+
+func (audience) Takes(m *wire.Post) bool { return len(m.Data) < 50 }
+func (audience) Deliver(*wire.Post)      {}
+func (audience) Offer(*wire.Post)        {}
+
 func (v *visitor) Opened(m *wire.Reply)    { v.open = m.Error == nil }
 func (*visitor) Deliver(m *wire.Post) bool { return len(m.Data) < 100 }
 func (*visitor) Offer(*wire.Post)          {}

@@ -28,6 +28,7 @@ type visitor struct {
 	closed bool
 	ended  bool // its gateway keeps nothing of it
 
+	audience      *audience
 	connection    string
 	acceptance    *deed // once it has opened
 	last          *deed
@@ -114,13 +115,17 @@ func (v *visitor) Deliver(post *wire.Post) bool {
 	if w := v.node.w; w.turmoil && w.oneIn(500) {
 		return false
 	}
+	v.take(post)
+	return true
+}
+
+func (v *visitor) take(post *wire.Post) {
 	if len(post.Data) == queuedBytes {
 		v.inspectQueued(post.Data)
-		return true
+		return
 	}
 	v.node.w.inspectLarge(post.Data, gotLarge)
 	v.inspectDelivery(post.Data)
-	return true
 }
 
 // Handled implements sockets.Client.

@@ -19,6 +19,8 @@
 //  3. One gateway's sockets to one actor are a party, which follows the outbox from a number (party.go). The home's
 //     leader pushes each committed post once to each party that it concerns (shard/outbox/follow.go), once the host has
 //     said that it has heard of the commit, or its session has ended (shard/home/witness.go).
+//     The party passes a broadcast on once, to its audience (audience.go), from which a few writers take all that each
+//     socket lacks (node/httpapi/audience.go, node/httpapi/writers.go).
 //  4. All that passes between one gateway and one leader is a channel of numbered frames, so one ping shows whether any
 //     was lost. On any doubt the gateway starts another, and its parties follow again (channel.go). Pings also open the
 //     channel's window, without which no post is pushed.

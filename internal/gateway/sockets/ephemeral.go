@@ -19,20 +19,31 @@ func (p *party) offer(post *wire.Post) {
 		}
 		return
 	}
-	excepted := map[string]bool{}
+	a, excepted := &p.audience, map[*Socket]bool{}
+	share := a.prepare(message)
 	for _, id := range post.Except {
-		excepted[id] = true
-	}
-	for _, k := range p.open {
-		if !excepted[k.id] {
-			k.offer(message)
+		if k := p.sockets[id]; k != nil && k.phase == open {
+			a.unsubscribe(k)
+			excepted[k] = true
 		}
 	}
+	if share {
+		a.shared.Offer(message)
+	}
+	a.eachOther(func(k *Socket) {
+		if !excepted[k] {
+			k.offer(message)
+		}
+	})
 }
 
 // offer drops a message that would overtake a large one, or that a later post has overtaken: a cursor must not move after its user has left.
 func (k *Socket) offer(message *wire.Post) {
-	if k.phase == open && len(k.held.posts) == 0 && k.next <= message.Number {
+	if k.phase != open {
+		return
+	}
+	k.party.audience.unsubscribe(k)
+	if len(k.held.posts) == 0 && k.next <= message.Number {
 		k.client.Offer(message)
 	}
 }

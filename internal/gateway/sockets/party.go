@@ -22,7 +22,7 @@ type party struct {
 	s          *Sockets
 	key, name  string
 	sockets    map[string]*Socket // by ID
-	open       []*Socket
+	audience   audience
 	numbered   uint64
 	connecting int
 	ended      bool
@@ -139,7 +139,7 @@ func (p *party) admits(id string, epoch uint64) bool {
 
 // join adds an open socket. The party may be past the first post that it is to get.
 func (p *party) join(k *Socket, home wire.DC, epoch uint64) {
-	k.place, p.open = len(p.open), append(p.open, k)
+	p.audience.add(k)
 	switch {
 	case p.id == "":
 		p.id, p.epoch, p.home = k.actor, epoch, home
@@ -158,9 +158,7 @@ func (p *party) join(k *Socket, home wire.DC, epoch uint64) {
 
 func (p *party) leave(k *Socket) {
 	k.held.discard()
-	last := len(p.open) - 1
-	p.open[last].place, p.open[k.place] = k.place, p.open[last]
-	p.open[last], p.open = nil, p.open[:last]
+	p.audience.remove(k)
 }
 
 // rewind has the party follow again from a post that it may have passed.
@@ -242,15 +240,19 @@ func (p *party) deliver(post *wire.Post) {
 		}
 		return
 	}
+	a := &p.audience
+	share := a.prepare(post)
 	for _, id := range post.Except {
 		if k := p.sockets[id]; k != nil && k.phase == open {
+			a.unsubscribe(k)
 			k.next = max(k.next, post.Number+1)
 		}
 	}
-	post = bare(post)
-	for i := len(p.open) - 1; i >= 0; i-- { // backwards, since a slow reader leaves
-		p.open[i].deliver(post)
+	if post = bare(post); share {
+		a.next = post.Number + 1
+		a.shared.Deliver(post)
 	}
+	a.eachOther(func(k *Socket) { k.deliver(post) })
 }
 
 // bare returns a post with only what a socket needs. A slow socket keeps its posts, and is charged only for their data,

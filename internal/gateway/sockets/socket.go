@@ -39,8 +39,8 @@ type Socket struct {
 	actor   string // its ID
 	subject string
 	phase   phase
-	next    uint64 // the first post that it has not had
-	place   int    // in party.open
+	next    uint64 // the first post that it has not had, unless it subscribes
+	place   int    // in its party's audience
 	held    held
 
 	unhandled []*wire.SocketEvent // oldest first; the last may be its close
@@ -114,6 +114,7 @@ func (k *Socket) onAccepted(reply *wire.Reply) {
 		return
 	}
 	k.actor, k.phase, k.next = reply.Id, open, outbox.Next
+	k.party.audience.shared = k.client.Join(k.party.audience.shared)
 	k.client.Opened(reply)
 	k.party.join(k, home, outbox.Epoch)
 	if outbox.Bound {
@@ -155,7 +156,11 @@ func (k *Socket) closeEvent(code uint32, reason string) *wire.SocketEvent {
 
 // deliver hands the client a post, unless it has had it.
 func (k *Socket) deliver(post *wire.Post) {
-	if k.phase != open || post.Number < k.next {
+	if k.phase != open {
+		return
+	}
+	k.party.audience.unsubscribe(k)
+	if post.Number < k.next {
 		return
 	}
 	k.next = post.Number + 1
@@ -174,9 +179,17 @@ func (k *Socket) pass(post *wire.Post) {
 	if post.Code != 0 {
 		k.abort(post.Code, post.Reason)
 	} else if !k.client.Deliver(post) {
-		k.s.Note("dropped a slow reader")
-		k.drop(wire.CloseTryLater, wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "the client read too slowly")))
+		k.Drop()
 	}
+}
+
+// SlowReason is that of the close for a client that is too far behind. Its code is wire.CloseTryLater.
+var SlowReason = wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "the client read too slowly"))
+
+// Drop closes the socket because its client is too far behind.
+func (k *Socket) Drop() {
+	k.s.Note("dropped a slow reader")
+	k.drop(wire.CloseTryLater, SlowReason)
 }
 
 // abort closes the socket, and gives up the messages that the actor has yet to take.
@@ -293,7 +306,7 @@ func (k *Socket) goBack() {
 		// A sweep would tell the hook of a loss, in place of the client's code.
 		k.unhandled[0].Kind == wire.SocketEvent_CLOSE && k.unhandled[0].Code != wire.CloseLost && k.busy && k.s.Now()-k.movedAt < maxBusyClose,
 		// No home sweeps a party that is followed, so a close is given up only with the whole party.
-		k.unhandled[0].Kind == wire.SocketEvent_CLOSE && len(k.party.open)+k.party.connecting > 0:
+		k.unhandled[0].Kind == wire.SocketEvent_CLOSE && len(k.party.audience.open)+k.party.connecting > 0:
 		k.s.Note("sent a socket's messages again")
 		wait := min(minBackoff<<min(k.failures, 8), maxBackoff)
 		k.failures++

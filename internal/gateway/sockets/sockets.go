@@ -35,8 +35,14 @@ type Config struct {
 
 // Client is the other end of a socket. Its methods must not block, or call back.
 type Client interface {
-	// Opened comes first. After an error only Ended follows.
+	// Join comes just before a successful Opened. It is given the audience of the actor's other sockets here, or nil
+	// if it is to make one, and returns that.
+	Join(Audience) Audience
+	// Opened answers the connect. After an error only Ended follows.
 	Opened(*wire.Reply)
+	// From Subscribe to Unsubscribe, the client gets whatever its audience is given, and no Deliver or Offer of its own.
+	Subscribe()
+	Unsubscribe()
 	// Deliver queues a message, which must not be changed, or reports that the client is too far behind.
 	Deliver(*wire.Post) bool
 	// Offer queues an ephemeral message, which must not be changed, unless the client is behind.

@@ -73,6 +73,15 @@ func (s *story) idle(d time.Duration) {
 	}
 }
 
+// A story's sockets are given each message one by one. The simulator's share an audience.
+func (s *story) Join(Audience) Audience { return noAudience{} }
+func (s *story) Subscribe()             {}
+func (s *story) Unsubscribe()           {}
+
+type noAudience struct{ Audience }
+
+func (noAudience) Takes(*wire.Post) bool { return false }
+
 func (s *story) Opened(reply *wire.Reply) { s.opened = reply }
 func (s *story) Handled(int)              { s.freed = append(s.freed, "handled") }
 func (s *story) Skipped()                 { s.freed = append(s.freed, "skipped") }

@@ -10,21 +10,8 @@ import (
 
 func readNow(fd int, p []byte) (int, error) { return transfer(syscall.SYS_RECVFROM, fd, p, 0) }
 
-// Write makes one attempt of its own, and leaves whatever that does not send, and any error, to package net.
-func (c *Conn) Write(p []byte) (int, error) {
-	sent := 0
-	if len(p) > 0 {
-		_ = c.raw.Write(func(fd uintptr) (done bool) {
-			n, _ := transfer(syscall.SYS_SENDTO, int(fd), p, syscall.MSG_NOSIGNAL)
-			sent = max(n, 0)
-			return true
-		})
-	}
-	if sent == len(p) {
-		return sent, nil
-	}
-	n, err := c.Conn.Write(p[sent:])
-	return sent + n, err
+func writeNow(fd int, p []byte) (int, error) {
+	return transfer(syscall.SYS_SENDTO, fd, p, syscall.MSG_NOSIGNAL)
 }
 
 func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {

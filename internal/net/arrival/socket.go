@@ -89,6 +89,7 @@ type Conn struct {
 	stalls  *detector
 	emptyAt atomic.Int64 // when the socket was last seen empty
 	arrived atomic.Int64
+	onFull  func(full bool) // may be nil
 }
 
 // open holds every *Conn that is still watched.
@@ -103,6 +104,12 @@ func newConn(tcp *net.TCPConn, stalls *detector, emptyAt time.Duration) (net.Con
 	c.emptyAt.Store(int64(emptyAt))
 	open.Store(c, nil)
 	return c, nil
+}
+
+// Adopt returns a Conn, which is not watched, for a connection that another listener has accepted.
+func Adopt(tcp *net.TCPConn) (*Conn, error) {
+	raw, err := tcp.SyscallConn()
+	return &Conn{Conn: tcp, raw: raw, stalls: process()}, err
 }
 
 // Arrived returns the earliest time at which the bytes of the last Read may have reached this machine.
@@ -147,6 +154,30 @@ func read(fd int, p []byte) (int, error) {
 			return n, err
 		}
 	}
+}
+
+// OnFull has a function called with true before a Write waits for room, and with false afterwards. No Write may be under way.
+func (c *Conn) OnFull(tell func(full bool)) { c.onFull = tell }
+
+// Write makes one attempt of its own, and leaves whatever that does not send, and any error, to package net.
+func (c *Conn) Write(p []byte) (int, error) {
+	sent := 0
+	if len(p) > 0 {
+		_ = c.raw.Write(func(fd uintptr) (done bool) {
+			n, _ := writeNow(int(fd), p)
+			sent = max(n, 0)
+			return true
+		})
+	}
+	if sent == len(p) {
+		return sent, nil
+	}
+	if c.onFull != nil {
+		c.onFull(true)
+		defer c.onFull(false)
+	}
+	n, err := c.Conn.Write(p[sent:])
+	return sent + n, err
 }
 
 // readError has the form that package net gives a failed read, which net/http looks for.

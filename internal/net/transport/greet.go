@@ -60,6 +60,9 @@ func (c *Conn) GreetedAt() time.Duration { return time.Duration(c.echoed.Load())
 // Socket returns what lies beneath Stream. It must not be read or written.
 func (c *Conn) Socket() net.Conn { return c.socket.Conn }
 
+// SetSocket puts another way to the same socket beneath Stream, which must not yet be in use.
+func (c *Conn) SetSocket(socket net.Conn) { c.socket.Conn = socket }
+
 // TLS describes the handshake.
 func (c *Conn) TLS() tls.ConnectionState { return c.tls.ConnectionState() }
 

@@ -32,6 +32,7 @@ type Connector interface {
 type Socket interface {
 	Say(data []byte, text bool)
 	Close(code uint32, reason string)
+	Drop()
 }
 
 // GoClientHandler serves only the routes for which the Go client uses HTTP: WebSockets, and tasks' output.
@@ -82,7 +83,7 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	} else if conn, err := accept(w, r, protocolAccepted); err != nil {
 		actor.Close(wire.CloseAbnormal, "")
 	} else {
-		client.awaitCurrent = h.gate.AwaitCurrent
+		client.gate = h.gate
 		watch := h.gate.Watch(t.pass, t.namespace, func(why *wire.Error) {
 			code := uint32(wire.CloseUnauthenticated)
 			if wire.Blocked(why.Code) {

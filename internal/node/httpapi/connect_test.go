@@ -25,6 +25,7 @@ func (d doorman) Connect(req *wire.Request, query string, client sockets.Client)
 
 func (doorman) Gate() *auth.Gate { return openGate }
 
+func (d doorman) Drop()                       { d <- "dropped" }
 func (d doorman) Say([]byte, bool)            { d <- "a message" }
 func (d doorman) Close(code uint32, _ string) { d <- fmt.Sprint(code) }
 

@@ -15,11 +15,7 @@ type draining struct {
 }
 
 func drainingOf(ws *websocket.Conn) draining {
-	under := ws.NetConn().(*hijacked).Conn
-	if c, ok := under.(*conn); ok {
-		under = c.meter.Conn
-	}
-	socket, _ := under.(sendingSocket)
+	socket, _ := hijackedOf(ws).beneath().(sendingSocket)
 	return draining{socket: socket}
 }
 

@@ -56,11 +56,19 @@ func (h *heartbeats) beat() {
 	}
 }
 
+// isPlain reports whether a message is one frame, and the same for every client, with heartbeats or without.
+func isPlain(post *wire.Post) bool {
+	return post.Code == 0 && len(post.Data) <= maxUnannounced && (!post.Text || len(post.Data) == 0 || post.Data[0] != heartbeatMark)
+}
+
+// postpone follows plain messages, which are not written through send.
+func (h *heartbeats) postpone() { h.idle.Reset(heartbeatEvery) }
+
 // send writes one of the actor's messages.
 func (h *heartbeats) send(kind int, data []byte) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	defer h.idle.Reset(heartbeatEvery)
+	defer h.postpone()
 	if h.onPiece != nil && len(data) > pieceBytes {
 		return h.sendPieces(kind, data)
 	}

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
-	"context"
+	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/gateway/sockets"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -29,7 +31,7 @@ const (
 	framingBytes = 14
 )
 
-// socket is a sockets.Client. One goroutine reads its WebSocket and another writes it, so nothing waits for a client.
+// socket is a sockets.Client. It queues what it is given, so nothing waits for a client.
 type socket struct {
 	opened  chan *wire.Reply
 	heard   atomic.Bool
@@ -45,16 +47,22 @@ type socket struct {
 	meter     *meter    // set before it runs
 	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
 	linger func() (release func())
-	// awaitCurrent, if it is set, is called before each message, and is false only if its context ends. A node that
-	// has been frozen finds messages from after a revocation that it has yet to hear of.
-	awaitCurrent func(context.Context) bool
+	// gate, if it is set, must be current before each write. A node that has been frozen finds messages from after
+	// a revocation that it has yet to hear of.
+	gate *auth.Gate
 	// lapse is the close for a client that may have no more messages, as when its token has expired.
 	lapse atomic.Pointer[wire.Post]
 
+	audience *audience     // set before it is opened. Its lock comes before the socket's, and guards the next two
+	member   *list.Element // nil unless it subscribes
+	position position
+
 	mu               sync.Mutex
-	writable         sync.Cond
+	actor            Socket // once it runs
+	writer           writer
 	readable         sync.Cond
-	queue            []queued // ends with the close, if there is one
+	queue            []queued  // ends with the close, if there is one
+	short            [1]queued // its memory while the client keeps up, which spares an allocation for each write
 	unwritten        int
 	large, ephemeral int // the bytes of such messages in the queue
 	writingLarge     bool
@@ -88,13 +96,16 @@ const fewExceptions = 8
 type queued struct {
 	*wire.Post
 	size      int  // what it adds to unwritten
-	held      bool // in the backlog
 	ephemeral int  // what it adds to that
+	held      bool // in the backlog
+	// A post from the audience has whole frames for its data, of which the socket has had so many bytes.
+	framed bool
+	had    int32
 }
 
 func newSocket(b *backlog) *socket {
 	s := &socket{opened: make(chan *wire.Reply, 1), pong: make(chan struct{}, 1), backlog: b}
-	s.writable.L, s.readable.L = &s.mu, &s.mu
+	s.readable.L = &s.mu
 	s.recipient.socket = s
 	return s
 }
@@ -117,14 +128,19 @@ func (s *socket) Deliver(post *wire.Post) bool {
 		size, measured = outOverhead, false
 		s.large += int(post.Size)
 	}
-	unwritten := s.unwritten + size
-	held := unwritten > smallUnwritten || !measured
-	if s.large > maxUnwrittenLarge || s.unwritten >= maxUnwritten || held && !s.backlog.hold(post, s.recipient) {
+	fits := s.enqueue(queued{Post: post, size: size, held: !measured})
+	s.startWriting()
+	return fits
+}
+
+// enqueue adds a message that the client must get, or gives up all that wait and reports that the client is too far behind.
+func (s *socket) enqueue(post queued) bool {
+	post.held = post.held || s.unwritten+post.size > smallUnwritten
+	if s.large > maxUnwrittenLarge || s.unwritten >= maxUnwritten || post.held && !s.backlog.hold(post.Post, s.recipient) {
 		s.discard() // so that the close comes sooner
 		return false
 	}
-	s.queue, s.unwritten = append(s.queue, queued{Post: post, size: size, held: held}), unwritten
-	s.writable.Signal()
+	s.queue, s.unwritten = append(s.queue, post), s.unwritten+post.size
 	return true
 }
 
@@ -132,20 +148,25 @@ func (s *socket) Deliver(post *wire.Post) bool {
 func (s *socket) Offer(post *wire.Post) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size := len(post.Data) + outOverhead
-	held := s.ephemeral+size > smallUnwritten
-	if s.closed || s.unwritten+s.large+s.ephemeral >= maxUnwrittenEphemeral || held && (s.backlog.share.Tight() || !s.backlog.hold(post, s.recipient)) {
-		return
+	s.enqueueEphemeral(queued{Post: post, ephemeral: len(post.Data) + outOverhead})
+	s.startWriting()
+}
+
+// enqueueEphemeral adds something that has ephemeral messages in it, unless the client is behind.
+func (s *socket) enqueueEphemeral(post queued) bool {
+	post.held = s.ephemeral+post.ephemeral > smallUnwritten || post.size > 0 && s.unwritten+post.size > smallUnwritten
+	if s.closed || s.unwritten+s.large+s.ephemeral >= maxUnwrittenEphemeral || post.held && (s.backlog.share.Tight() || !s.backlog.hold(post.Post, s.recipient)) {
+		return false
 	}
-	s.queue, s.ephemeral = append(s.queue, queued{Post: post, ephemeral: size, held: held}), s.ephemeral+size
-	s.writable.Signal()
+	s.queue, s.unwritten, s.ephemeral = append(s.queue, post), s.unwritten+post.size, s.ephemeral+post.ephemeral
+	return true
 }
 
 func (s *socket) discard() {
 	for _, post := range s.queue {
 		s.release(post)
 	}
-	s.queue = nil
+	s.queue, s.short = nil, [1]queued{}
 }
 
 func (s *socket) release(post queued) {
@@ -222,8 +243,26 @@ func (s *socket) Skipped() {
 
 // Close implements sockets.Client.
 func (s *socket) Close(code uint32, reason string) {
+	if a := s.audience; a != nil {
+		a.mu.Lock() // until the socket has closed, or it could miss a broadcast and then take a later message
+		defer a.mu.Unlock()
+		a.leave(s)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.enqueueClose(code, reason)
+	s.startWriting()
+}
+
+// overflow closes a socket that has had to give up its audience's messages. The gateway hears of that later.
+func (s *socket) overflow() {
+	s.enqueueClose(wire.CloseTryLater, sockets.SlowReason)
+	if s.actor != nil { // else it is told once the client has answered the close
+		go s.actor.Drop()
+	}
+}
+
+func (s *socket) enqueueClose(code uint32, reason string) {
 	if s.closed {
 		return
 	}
@@ -234,6 +273,5 @@ func (s *socket) Close(code uint32, reason string) {
 	if s.hangUp != nil {
 		s.hangUp.Reset(patience)
 	}
-	s.writable.Signal()
 	s.readable.Broadcast()
 }

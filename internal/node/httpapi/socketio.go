@@ -1,13 +1,12 @@
 package httpapi
 
-// A socket's two goroutines: one reads its WebSocket, and the other writes it.
+// A socket's life once it is a WebSocket, and how it is read. socketwrite.go has how it is written.
 
 import (
 	"context"
 	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -37,8 +36,7 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	s.draining = drainingOf(conn)
 	s.watch(ctx, hangUp, conn)
 
-	var writer sync.WaitGroup
-	writer.Go(func() { s.write(ctx, conn) })
+	s.startWriter(ctx, conn, actor)
 	end := s.read(hangUp, conn, actor)
 	s.awaitParked()
 	s.Close(end.code, end.reason)
@@ -49,7 +47,7 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	if end.unread {
 		drain(conn)
 	}
-	writer.Wait()
+	s.awaitWriter()
 	hangUp()
 }
 
@@ -154,56 +152,6 @@ func (s *socket) readAhead(bytes int) bool {
 	}
 	s.reserved += bytes + inOverhead
 	return true
-}
-
-// write ends with the close, or at the first failure, which the reader sees too.
-func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
-	send := conn.WriteMessage
-	if s.heartbeats {
-		beating := startHeartbeats(send)
-		if s.takesPieces {
-			beating.onPiece = func() { s.tookPiece.Store(true) }
-		}
-		defer beating.stop()
-		send = beating.send
-	}
-	for {
-		post, kind := s.next(), websocket.BinaryMessage
-		if post.Code != 0 {
-			s.writeClose(conn, post.Post)
-			return
-		}
-		// Once a message is withheld, no close from the queue may follow: the actor's would say that nothing was lost.
-		if s.awaitCurrent != nil && !s.awaitCurrent(ctx) {
-			s.release(post)
-			return
-		}
-		if lapse := s.lapse.Load(); lapse != nil {
-			s.release(post)
-			s.writeClose(conn, lapse)
-			return
-		}
-		if post.Text {
-			kind = websocket.TextMessage
-		}
-		err := send(kind, post.Data)
-		if s.release(post); err != nil {
-			s.tellReader(func() { s.unwritable = true })
-			return
-		}
-	}
-}
-
-func (s *socket) next() queued {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for s.writingLarge = false; len(s.queue) == 0; {
-		s.writable.Wait()
-	}
-	post := s.queue[0]
-	s.queue[0], s.queue, s.unwritten = queued{}, s.queue[1:], s.unwritten-post.size
-	s.ephemeral, s.large, s.writingLarge = s.ephemeral-post.ephemeral, s.large-int(post.Size), post.Size > 0
-	return post
 }
 
 // watch pings a silent client until ctx ends, and hangs up on one that stays silent.

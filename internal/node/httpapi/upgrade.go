@@ -6,6 +6,7 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"berth.dev/berth/internal/net/arrival"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -51,21 +53,93 @@ func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	early := make([]byte, buffers.Reader.Buffered())
 	_, _ = io.ReadFull(buffers, early) // they are in memory
-	return &hijacked{Conn: conn, from: io.MultiReader(bytes.NewReader(early), wire.SocketConn{Conn: conn})}, buffers, nil
+	from := io.MultiReader(bytes.NewReader(early), wire.SocketConn{Conn: conn})
+	return &hijacked{Conn: conn, from: from, writing: make(chan struct{}, 1)}, buffers, nil
 }
 
 type hijacked struct {
 	net.Conn
 	from    io.Reader
 	onPiece func() // may be nil
+
+	// The library and a socket's writer both write here. Whatever may be written beside the library's is whole frames.
+	writing   chan struct{} // a lock that may be held for long, as the library's own
+	closeSent bool
 }
 
 func (c *hijacked) Read(p []byte) (int, error) { return c.from.Read(p) }
 
 // watchPieces has a function called whenever another wire.PieceBytes of a message have been written. It must come before any write.
-func watchPieces(conn *websocket.Conn, onPiece func()) { conn.NetConn().(*hijacked).onPiece = onPiece }
+func watchPieces(conn *websocket.Conn, onPiece func()) { hijackedOf(conn).onPiece = onPiece }
 
-func (c *hijacked) Write(p []byte) (written int, err error) {
+func (c *hijacked) lock()   { c.writing <- struct{}{} }
+func (c *hijacked) unlock() { <-c.writing }
+
+// Write is the library's.
+func (c *hijacked) Write(p []byte) (int, error) {
+	c.lock()
+	defer c.unlock()
+	return c.write(p)
+}
+
+// writeFrames writes messages that are framed already. It must not be called while the library writes a message.
+func (c *hijacked) writeFrames(frames []byte) error {
+	c.lock()
+	defer c.unlock()
+	if c.closeSent {
+		return websocket.ErrCloseSent
+	}
+	_, err := c.write(frames)
+	return err
+}
+
+// beginClose sees to it that no message follows a close frame.
+func (c *hijacked) beginClose() {
+	c.lock()
+	defer c.unlock()
+	c.closeSent = true
+}
+
+// appendFrame frames a plain message, as in section 5.2 of RFC 6455.
+func appendFrame(frames []byte, post *wire.Post) []byte {
+	const final, twoByteLength = 0x80, 126
+	if frames = append(frames, final|byte(kindOf(post))); len(post.Data) < twoByteLength {
+		frames = append(frames, byte(len(post.Data)))
+	} else {
+		frames = binary.BigEndian.AppendUint16(append(frames, twoByteLength), uint16(len(post.Data)))
+	}
+	return append(frames, post.Data...)
+}
+
+func kindOf(post *wire.Post) int {
+	if post.Text {
+		return websocket.TextMessage
+	}
+	return websocket.BinaryMessage
+}
+
+// beneath returns the connection under the node's own layers.
+func (c *hijacked) beneath() net.Conn {
+	if own, ok := c.Conn.(*conn); ok {
+		return own.meter.Conn
+	}
+	return c.Conn
+}
+
+// tcp returns the socket at the bottom, or nil if the connection is of another kind.
+func (c *hijacked) tcp() *arrival.Conn {
+	switch under := c.beneath().(type) {
+	case *arrival.Conn:
+		return under
+	case interface{ Socket() *arrival.Conn }:
+		return under.Socket()
+	}
+	return nil
+}
+
+func hijackedOf(conn *websocket.Conn) *hijacked { return conn.NetConn().(*hijacked) }
+
+func (c *hijacked) write(p []byte) (written int, err error) {
 	for c.onPiece != nil && len(p)-written > wire.PieceBytes {
 		n, err := c.Conn.Write(p[written:][:wire.PieceBytes])
 		if written += n; err != nil {
@@ -79,6 +153,7 @@ func (c *hijacked) Write(p []byte) (written int, err error) {
 
 // sendClose writes a close frame, after any message that is being written.
 func sendClose(conn *websocket.Conn, code uint32, reason string) error {
+	hijackedOf(conn).beginClose()
 	return conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(int(code), reason), time.Time{})
 }
 
