@@ -185,6 +185,11 @@ func (c *Conn) readError(cause error) error {
 	return &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: cause}
 }
 
+// Control calls a function with the socket's descriptor, unless it has been closed.
+func (c *Conn) Control(use func(fd int)) error {
+	return c.raw.Control(func(fd uintptr) { use(int(fd)) })
+}
+
 // CloseWrite shuts down the sending side.
 func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 

@@ -246,7 +246,7 @@ func TestAnAudienceKeepsLittleAndItsBacklogCountsOnce(t *testing.T) {
 
 func TestNoMessageFollowsACloseFrame(t *testing.T) {
 	inHalls(t, func(h *hall) {
-		conn := h.admit("").writer.conn
+		conn := h.admit("").socket.conn
 		if err := sendClose(conn, 1000, ""); err != nil || hijackedOf(conn).writeFrames(appendFrame(nil, new(wire.Post))) == nil {
 			h.Errorf("a message is written after the close (%v)", err)
 		}

@@ -23,10 +23,10 @@ func (s *socket) echo(conn *websocket.Conn, closed *websocket.CloseError) ending
 }
 
 // writeClose writes the node's own close. The reader hangs up once the client has answered it.
-func (s *socket) writeClose(conn *websocket.Conn, post *wire.Post) {
+func (s *socket) writeClose(post *wire.Post) {
 	s.tellReader(func() { s.ownClose = cmp.Or(s.ownClose, post) })
-	if post.Code == wire.CloseAbnormal || sendClose(conn, post.Code, post.Reason) != nil { // no frame may have that code
-		_ = conn.Close() // it may be closed already
+	if post.Code == wire.CloseAbnormal || sendClose(s.conn, post.Code, post.Reason) != nil { // no frame may have that code
+		s.disconnect()
 	}
 }
 

@@ -62,7 +62,6 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	if subject := t.pass.Caller(false).Subject; subject.Name != "" {
 		client.recipient = recipient{subject: subject}
 	}
-	defer client.end()
 	// Heartbeats let a client that cannot see pings, such as a browser, notice a vanished node in about 6 s, and not when TCP gives up.
 	// They are off by default because they come among the actor's messages. A client that takes them out should ask, as the TypeScript SDK does.
 	// Each idle socket then costs a small write every 2 s, which was not measured (journal/socket-failures.md).
@@ -80,8 +79,10 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	}
 	if setActorHeaders(w, reply); reply.Error != nil {
 		refuseSocket(w, r, reply.Error)
+		client.end()
 	} else if conn, err := accept(w, r, protocolAccepted); err != nil {
 		actor.Close(wire.CloseAbnormal, "")
+		client.end()
 	} else {
 		client.gate = h.gate
 		watch := h.gate.Watch(t.pass, t.namespace, func(why *wire.Error) {
@@ -93,9 +94,12 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 			actor.Close(code, wire.CloseReason(why))
 			client.Close(code, wire.CloseReason(why))
 		})
-		defer watch.Stop()
-		pace := func() time.Duration { return h.gate.Pace(t.pass, t.namespace) }
-		client.run(conn, &paced{&refreshable{actor, client, watch}, client, pace, h.gate})
+		pass, namespace := t.pass, t.namespace
+		pace := func() time.Duration { return h.gate.Pace(pass, namespace) }
+		client.run(conn, &paced{&refreshable{actor, client, watch}, client, pace, h.gate}, func() {
+			watch.Stop()
+			client.end()
+		})
 	}
 }
 

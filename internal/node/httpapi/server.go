@@ -131,6 +131,7 @@ func (c *conn) enter(state http.ConnState) {
 	if state == http.StateHijacked {
 		c.lengths.upgraded.Store(true)
 		c.meter.upgraded.Store(true)
+		c.direct = direct{framing: framing{lost: true}} // or it would keep the start of the messages, as a request's head
 		c.mu.Lock()
 		c.unwatch() // a WebSocket has a watch of its own, which follows its new tokens
 		c.mu.Unlock()
@@ -305,7 +306,7 @@ func (c *conn) readText(p []byte) (int, error) {
 	}
 	n, err := c.readTimed(p)
 	c.meter.wasted(n)
-	if err != nil {
+	if err != nil && !c.meter.upgraded.Load() {
 		c.cut.Store(cutShort(err))
 	}
 	// An empty line may follow a body. It is no part of the next request, which would otherwise be charged for the idle time.

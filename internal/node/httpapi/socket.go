@@ -2,9 +2,12 @@ package httpapi
 
 import (
 	"container/list"
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/gorilla/websocket"
 
 	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/tenant/auth"
@@ -53,12 +56,18 @@ type socket struct {
 	// lapse is the close for a client that may have no more messages, as when its token has expired.
 	lapse atomic.Pointer[wire.Post]
 
+	// These are set as it begins to run, and the first two under its lock.
+	conn              *websocket.Conn
+	actor             Socket
+	running           context.Context // ends when the node hangs up
+	stopRunning, done func()
+	idler             idler
+
 	audience *audience     // set before it is opened. Its lock comes before the socket's, and guards the next two
 	member   *list.Element // nil unless it subscribes
 	position position
 
 	mu               sync.Mutex
-	actor            Socket // once it runs
 	writer           writer
 	readable         sync.Cond
 	queue            []queued  // ends with the close, if there is one

@@ -16,39 +16,58 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// run returns once the WebSocket has closed.
-func (s *socket) run(conn *websocket.Conn, actor Socket) {
-	ctx, cancel := context.WithCancel(context.Background())
-	hangUp := func() { // which interrupts everything else
-		cancel()
-		s.tellReader(func() { s.disconnected = true })
-		_ = conn.Close() // it may be closed already
+// run makes the socket a WebSocket, and calls done once that has closed. It returns by then, or once the client is quiet.
+func (s *socket) run(conn *websocket.Conn, actor Socket, done func()) {
+	s.running, s.stopRunning = context.WithCancel(context.Background())
+	s.done, s.draining = done, drainingOf(conn)
+	if canIdle {
+		s.idler.tcp, s.idler.task.Do = hijackedOf(conn).tcp(), s.resume
 	}
-	s.mu.Lock()
-	if s.hangUp = time.AfterFunc(patience, hangUp); !s.closed {
-		s.hangUp.Stop()
-	}
-	s.mu.Unlock()
-	defer s.hangUp.Stop()
 	conn.SetPongHandler(s.onPong)
 	s.pongs.write = func() error { return conn.WriteControl(websocket.PongMessage, nil, time.Time{}) }
 	watchPieces(conn, func() { s.tookPiece.Store(true) })
-	s.draining = drainingOf(conn)
-	s.watch(ctx, hangUp, conn)
 
-	s.startWriter(ctx, conn, actor)
-	end := s.read(hangUp, conn, actor)
+	s.mu.Lock()
+	s.conn, s.actor = conn, actor
+	if s.hangUp = time.AfterFunc(patience, s.disconnect); !s.closed {
+		s.hangUp.Stop()
+	}
+	s.startWriter()
+	s.mu.Unlock()
+	s.watch()
+	s.serve()
+}
+
+// serve reads until the client is quiet, or else sees the socket to its end.
+func (s *socket) serve() {
+	end, idle := s.read()
+	if idle {
+		return
+	}
 	s.awaitParked()
 	s.Close(end.code, end.reason)
-	actor.Close(end.code, end.reason)
+	s.actor.Close(end.code, end.reason)
 	if !end.answering {
-		hangUp()
+		s.disconnect()
 	}
 	if end.unread {
-		drain(conn)
+		drain(s.conn)
 	}
 	s.awaitWriter()
-	hangUp()
+	s.disconnect()
+	s.hangUp.Stop()
+	s.done()
+}
+
+// disconnect hangs up, which interrupts everything else.
+func (s *socket) disconnect() {
+	s.stopRunning()
+	s.tellReader(func() { s.disconnected = true })
+	if s.idler.tcp != nil {
+		stopWatching(s.idler.tcp)
+	}
+	_ = s.conn.Close() // it may be closed already
+	s.resume()         // since only a reader ends a socket
 }
 
 // ending is how a client's messages ended.
@@ -63,28 +82,31 @@ func refusal(code uint32, reason string) ending {
 	return ending{code: code, reason: reason, answering: true, unread: true}
 }
 
-// read passes messages on until they end.
-func (s *socket) read(hangUp func(), conn *websocket.Conn, actor Socket) ending {
-	for {
-		kind, data, reserved, err := s.readMessage(hangUp, conn)
+// read passes messages on until they end, or the socket has become idle.
+func (s *socket) read() (_ ending, idle bool) {
+	for conn := s.conn; ; {
+		if s.idler.tcp != nil && !awaitMessage(conn) && s.rest() {
+			return ending{}, true
+		}
+		kind, data, reserved, err := s.readMessage(s.disconnect, conn)
 		if closed, ok := errors.AsType[*websocket.CloseError](err); ok && closed.Code != wire.CloseAbnormal {
 			s.awaitParked()
-			return s.echo(conn, closed)
+			return s.echo(conn, closed), false
 		}
 		_, tooLarge := errors.AsType[*http.MaxBytesError](err)
 		switch text := kind == websocket.TextMessage; {
 		case tooLarge:
-			return refusal(websocket.CloseMessageTooBig, "")
+			return refusal(websocket.CloseMessageTooBig, ""), false
 		case errors.Is(err, errNoRoom):
-			return refusal(wire.CloseTryLater, wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "%v", err)))
+			return refusal(wire.CloseTryLater, wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "%v", err))), false
 		case err != nil:
-			return ending{code: wire.CloseAbnormal}
+			return ending{code: wire.CloseAbnormal}, false
 		case text && !utf8.Valid(data):
 			s.meter.account().Release(reserved)
-			return refusal(websocket.CloseInvalidFramePayloadData, wire.CloseReason(badRequest("a text message is not UTF-8")))
+			return refusal(websocket.CloseInvalidFramePayloadData, wire.CloseReason(badRequest("a text message is not UTF-8"))), false
 		default:
 			s.heard.Store(true)
-			s.accept(received{data, text, reserved}, actor)
+			s.accept(received{data, text, reserved}, s.actor)
 		}
 	}
 }
@@ -154,20 +176,20 @@ func (s *socket) readAhead(bytes int) bool {
 	return true
 }
 
-// watch pings a silent client until ctx ends, and hangs up on one that stays silent.
+// watch pings a silent client while the socket runs, and hangs up on one that stays silent.
 // One that has sent its close cannot answer. Its wait ends when the gateway has passed on its messages, or given up.
-func (s *socket) watch(ctx context.Context, hangUp func(), conn *websocket.Conn) {
+func (s *socket) watch() {
 	time.AfterFunc(pingEvery, func() {
-		if ctx.Err() == nil && (s.showsLife() || s.leaving.Load() || s.answers(ctx, conn) || s.showsLife() || s.leaving.Load()) {
-			s.watch(ctx, hangUp, conn)
+		if s.running.Err() == nil && (s.showsLife() || s.leaving.Load() || s.answers() || s.showsLife() || s.leaving.Load()) {
+			s.watch()
 		} else {
-			hangUp()
+			s.disconnect()
 		}
 	})
 }
 
 // answers pings the client, and reports whether a pong comes in time.
-func (s *socket) answers(ctx context.Context, conn *websocket.Conn) bool {
+func (s *socket) answers() bool {
 	select {
 	case <-s.pong: // it is too old to show anything
 	default:
@@ -175,13 +197,13 @@ func (s *socket) answers(ctx context.Context, conn *websocket.Conn) bool {
 	if s.pinging.CompareAndSwap(false, true) { // else the last is still stuck behind a message
 		go func() {
 			defer s.pinging.Store(false)
-			_ = conn.WriteControl(websocket.PingMessage, nil, time.Time{}) // after a failure no pong comes
+			_ = s.conn.WriteControl(websocket.PingMessage, nil, time.Time{}) // after a failure no pong comes
 		}()
 	}
 	select {
 	case <-s.pong:
 		return true
-	case <-ctx.Done():
+	case <-s.running.Done():
 	case <-time.After(patience):
 	}
 	return false

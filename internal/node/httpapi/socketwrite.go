@@ -1,11 +1,6 @@
 package httpapi
 
-import (
-	"context"
-	"sync"
-
-	"github.com/gorilla/websocket"
-)
+import "sync"
 
 // maxGathered is about the most of a socket's queue that is copied together for one write.
 const maxGathered = 32 << 10
@@ -15,8 +10,6 @@ var gatherBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // writer is the state of a socket's writing. At most one goroutine does that at a time, and none while the queue is empty.
 type writer struct {
 	// These are set once, when the socket runs.
-	ctx     context.Context // ends when the node hangs up
-	conn    *websocket.Conn
 	beating *heartbeats // nil unless the client asked for them
 	pooled  bool        // the connection tells when it is full, so the pool may write it
 
@@ -27,22 +20,19 @@ type writer struct {
 	waits    int   // for room in the connection, by any goroutine
 }
 
-// startWriter lets the socket be written, beginning with what it was given during its handshake.
-func (s *socket) startWriter(ctx context.Context, conn *websocket.Conn, actor Socket) {
-	w := writer{ctx: ctx, conn: conn}
-	if tcp := hijackedOf(conn).tcp(); tcp != nil && s.audience != nil {
+// startWriter lets the socket be written, beginning with what it was given during its handshake. It needs the lock.
+func (s *socket) startWriter() {
+	w := &s.writer
+	if tcp := hijackedOf(s.conn).tcp(); tcp != nil && s.audience != nil {
 		w.pooled = true
 		tcp.OnFull(s.onFull)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.heartbeats {
-		w.beating = startHeartbeats(conn.WriteMessage)
+		w.beating = startHeartbeats(s.conn.WriteMessage)
 		if s.takesPieces {
 			w.beating.onPiece = func() { s.tookPiece.Store(true) }
 		}
 	}
-	s.writer, s.actor = w, actor
 	s.startWriting()
 }
 
@@ -58,7 +48,7 @@ func (s *socket) awaitWriter() {
 // claimWriting reports whether the socket needs a writer, which the caller must then find. It needs the lock.
 func (s *socket) claimWriting() bool {
 	w := &s.writer
-	if w.claimed || w.finished || w.conn == nil || len(s.queue) == 0 {
+	if w.claimed || w.finished || s.conn == nil || len(s.queue) == 0 {
 		return false
 	}
 	w.claimed = true
@@ -124,7 +114,7 @@ func (s *socket) writeNext() (open bool) {
 	case post.Post == nil: // the queue was given up, and its close is to come
 		return true
 	case post.Code != 0:
-		s.writeClose(w.conn, post.Post)
+		s.writeClose(post.Post)
 		return false
 	}
 	following := s.gather(post) // before the checks, which say nothing of what comes later
@@ -138,7 +128,7 @@ func (s *socket) writeNext() (open bool) {
 		return false
 	}
 	if lapse := s.lapse.Load(); lapse != nil {
-		s.writeClose(w.conn, lapse)
+		s.writeClose(lapse)
 		return false
 	}
 	var err error
@@ -148,7 +138,7 @@ func (s *socket) writeNext() (open bool) {
 	case w.beating != nil:
 		err = w.beating.send(kindOf(post.Post), post.Data)
 	default:
-		err = w.conn.WriteMessage(kindOf(post.Post), post.Data)
+		err = s.conn.WriteMessage(kindOf(post.Post), post.Data)
 	}
 	if err != nil {
 		s.tellReader(func() { s.unwritable = true })
@@ -164,7 +154,7 @@ func (s *socket) awaitCurrent() bool {
 	s.mu.Lock()
 	s.vacate() // other sockets' closes need not wait
 	s.mu.Unlock()
-	return s.gate.AwaitCurrent(s.writer.ctx)
+	return s.gate.AwaitCurrent(s.running)
 }
 
 // writePlain makes one write of what gather has found.
@@ -182,7 +172,7 @@ func (s *socket) writePlain(first queued, following []queued) error {
 	if beating := s.writer.beating; beating != nil {
 		defer beating.postpone()
 	}
-	return hijackedOf(s.writer.conn).writeFrames(frames)
+	return hijackedOf(s.conn).writeFrames(frames)
 }
 
 func (q queued) plain() bool { return q.framed || isPlain(q.Post) }

@@ -54,13 +54,14 @@ func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	early := make([]byte, buffers.Reader.Buffered())
 	_, _ = io.ReadFull(buffers, early) // they are in memory
 	from := io.MultiReader(bytes.NewReader(early), wire.SocketConn{Conn: conn})
-	return &hijacked{Conn: conn, from: from, writing: make(chan struct{}, 1)}, buffers, nil
+	return &hijacked{Conn: conn, from: from, buffer: buffers.Reader, writing: make(chan struct{}, 1)}, buffers, nil
 }
 
 type hijacked struct {
 	net.Conn
 	from    io.Reader
-	onPiece func() // may be nil
+	buffer  *bufio.Reader // through which the library reads this
+	onPiece func()        // may be nil
 
 	// The library and a socket's writer both write here. Whatever may be written beside the library's is whole frames.
 	writing   chan struct{} // a lock that may be held for long, as the library's own
@@ -100,10 +101,13 @@ func (c *hijacked) beginClose() {
 	c.closeSent = true
 }
 
+// finalFrame is a bit of a frame's first byte.
+const finalFrame = 0x80
+
 // appendFrame frames a plain message, as in section 5.2 of RFC 6455.
 func appendFrame(frames []byte, post *wire.Post) []byte {
-	const final, twoByteLength = 0x80, 126
-	if frames = append(frames, final|byte(kindOf(post))); len(post.Data) < twoByteLength {
+	const twoByteLength = 126
+	if frames = append(frames, finalFrame|byte(kindOf(post))); len(post.Data) < twoByteLength {
 		frames = append(frames, byte(len(post.Data)))
 	} else {
 		frames = binary.BigEndian.AppendUint16(append(frames, twoByteLength), uint16(len(post.Data)))
