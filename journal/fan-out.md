@@ -1,0 +1,62 @@
+# Fan-out
+<!-- topic: Speed -->
+
+## The problem
+
+One board with 50,000 sockets on three nodes managed six posts a second. At twenty, a delivery took 11 to 13 s at p99, leaders lost their shards with no fault, and calls to other shards failed.
+Even two posts a second cost every neighbour 100 ms, with cores idle.
+
+Each socket had a goroutine that wrote one message with one system call. So a post made 17,000 goroutines runnable on each node, and the loop that runs Raft and leases took its turn behind them.
+The gateway also visited every socket for every post, under its shard's lock and on the thread that reads the link.
+
+**The limit.** On these virtual machines a write to a loopback socket takes about 10 µs, whether it has one small frame or sixteen. A million deliveries a second, one to a write, would need ten cores.
+So the only way up is fewer writes, and the least latency is one pass over the sockets: 50,000 × 10 µs, over the cores that write.
+
+## The options
+
+| | Verdict |
+|---|---|
+| Keep the goroutines, and join each one's queued messages | Tried first: 354,000 a second in place of 290,000, and still elections. The flood of goroutines does the harm. |
+| A few writers, and each socket keeps its own queue | Not built. The link's thread would still do 17,000 appends for each post, and a burst of posts would stop it as before. |
+| **A log for each actor's sockets, a position for each, and a few writers** | Built. |
+| An event library, such as nbio or gnet | Not built. Each takes over the whole connection, beneath our meter and arrival times, and needs its own fork of TLS or has none. |
+| Writers that never block, with a buffer beneath TLS for what the kernel refuses | Not built. It needs a second path for full sockets, and memory that no bound counts. |
+| **Writers that block as usual, but first hand their place to a new goroutine** | Built. There is one path, and TLS knows nothing of it. |
+| Writers on threads of low priority | Not built. Such a thread can be put aside while it holds a lock, or while the collector waits for it. |
+
+## How it works
+
+- **The gateway** keeps each party's sockets in two groups (`gateway/sockets/audience.go`). Subscribers need only each next broadcast, and cost it nothing.
+  A socket that needs anything else is taken out, and returns at the next broadcast: a message of its own, an exception, a large message, a late start. The old rules of P8 apply to it unchanged.
+- **An audience** frames a broadcast once (`node/httpapi/audience.go`). Its subscribers are in a list by position, so the first is the furthest behind and says where the log begins.
+  A writer gives it all that it lacks, as a slice of the log, and puts it last. There is no pass with a beginning and an end, so a post waits for one round at most.
+- **The log needs no accounting.** A socket is given its slice even if its client is not reading, and the bounds of its own queue apply. Past 64 KiB the gateway's thread hands the log out itself.
+- **Ephemeral messages** cannot be cut out of a slice, so a second log has the rest. A socket that is behind takes from that.
+- **Writers** are half as many as the cores, and audiences take turns of 16 sockets (`node/httpapi/writers.go`). The connection beneath TLS says when any write is about to wait.
+  That may be a pong, or TLS's own answer to a new key, behind whose lock the writer would wait as long.
+
+Messages of over 16 KiB are not shared, since clients that take heartbeats get them in other frames. The same writers send them, and copying them costs far more than queueing them.
+
+## The results
+
+`go run ./experiments/fanout` has 50,000 sockets on three nodes, and posts 100 bytes twenty times a second. These are single runs of 5 s, on four cores that also ran the listeners, of a machine whose other cores were full.
+
+| | Deliveries a second | p50, p99 in ms | Nodes' CPU for one, µs | Other shards' calls, p99 |
+|---|---|---|---|---|
+| Before, by an earlier program | 163,000 | 6,492; 13,496 | 18.7 | 1,656, and a fifth of the next ones failed |
+| Shared frames and writers | all | 237; 561 | 2.8 | 28 |
+| And [no reader for an idle socket](idle-sockets.md) | all | 177; 412 | 3.2 | 24 |
+| The same under TLS | all | 408; 803 | 3.2 | 22 |
+
+None of the last three had an election. The log and the writers were not measured apart.
+
+## What we got wrong
+
+- The first lock between our frames and the library's pongs was a mutex. A wait for one stops the tests' simulated clock, and a test hung.
+- At first a writer gathered more messages after it had checked that the client's token still held. A node that froze just then would have sent what came after a revocation.
+
+## What stands in the way
+
+- Four fifths of a node's time is the system call, which on loopback includes the receiver's side of TCP. Only `io_uring` or more nodes would shorten a round.
+- Writers use their half of the cores whenever posts come faster than a round. That buys latency, and no more deliveries.
+- A host keeps an entry for each socket, and an actor's sockets at one node are at most 65,536.
