@@ -487,6 +487,8 @@ func (v *verdict) answers() {
 		case a.Code == "actor_error" && strings.HasPrefix(a.Name, unwanted), a.Code == "parts_lost" && a.Kind == "stream" && v.ops[a.Op][0] != a:
 		case a.Code == "actor_timeout":
 			v.fail(v.ifTimed("E4"), "a handler that takes no time overran", a)
+		case a.Code == "idempotency_key_reused" && a.Varies && a.Outcome == "maybe" && v.innerRuns(a) > 1:
+			v.counts["calls refused because a second run sent another body"]++
 		case a.Code == "idempotency_key_reused" && a.Reuses != 0:
 			v.counts["misused keys refused"]++
 		case a.Code == "idempotency_key_reused":

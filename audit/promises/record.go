@@ -40,6 +40,7 @@ type Order struct {
 	Cargo          int    `json:",omitempty"` // bytes to add to the request
 	Cursor         bool   `json:",omitempty"` // the hook for this message writes nothing, and sends an ephemeral one
 	Fails          bool   `json:",omitempty"` // the hook fails for this message, this stream kills its host, or this relay fails after its call
+	Varies         bool   `json:",omitempty"` // each run of this relay sends another body
 	Attaches       bool   `json:",omitempty"` // this message changes its connection's attachment
 	Closes         bool   `json:",omitempty"` // the actor closes the socket on this message
 	Until          T      `json:",omitempty"` // the handler takes until then, so a later run of it is quick

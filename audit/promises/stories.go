@@ -67,7 +67,12 @@ func (r *run) tellStories() {
 		r.send(Attempt{Order: Order{Name: "failing", Fails: true}, Kind: "set", Class: "alarm", Key: own("q", "alarm"), DC: r.somewhere()})
 	})
 	r.every(3, func() {
-		r.send(Attempt{Order: Order{Relation: fmt.Sprint("q/inner-", rand.N(20)), Fails: true}, Kind: "relay", Class: "hot", Key: hotKey(rand.N(hotKeys)), DC: r.somewhere()})
+		a := Attempt{Order: Order{Op: r.ops.Add(1), Relation: fmt.Sprint("q/inner-", rand.N(20)), Fails: chance(0.6), Varies: chance(0.5), Work: rand.N(200 * ms)},
+			Kind: "relay", Class: "hot", Key: fmt.Sprint("a/relaying-", rand.N(20)), Keyed: true, DC: r.somewhere()}
+		if !r.send(a).ok() { // its handler runs again
+			a.DC = pick(dcs)
+			r.send(a)
+		}
 	})
 	r.every(1, func() { r.repeatStream(own("a", "streamed")) })
 	r.every(1, func() { r.interruptStream(own("a", "interrupted")) })

@@ -101,6 +101,9 @@ func TestDoctoredStoriesFail(t *testing.T) {
 			unsaved(r, Exec{At: 10 * sec, Op: -99, What: "add", Parent: "r", Head: "lost"})
 			r.Execs = append(r.Execs, &Exec{At: 10 * sec, Ended: 10*sec + ms, Op: 99, What: "relay", ID: "C", Key: "a/outer", Head: "outer", Inner: r.Execs[len(r.Execs)-1]})
 		}},
+		{"E7", "refused for a body that had not changed", func(_ *Record, a []*Attempt, _ writes) {
+			a[8].Kind, a[8].Varies, a[8].Outcome, a[8].Code = "relay", true, "maybe", "idempotency_key_reused"
+		}},
 		{"D8", "a loss is invented", func(r *Record, _ []*Attempt, _ writes) { r.Problems = []string{"warning x: x lost data"} }},
 	} {
 		r, write := told()

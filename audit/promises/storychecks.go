@@ -43,6 +43,11 @@ func (v *verdict) indirectSights(of func(id, key string) *history) {
 	}
 }
 
+// innerRuns counts the bodies with which a relay's inner call had run by the end of an attempt.
+func (v *verdict) innerRuns(a *Attempt) int {
+	return len(groupBy(v.Execs, func(e *Exec) (string, bool) { return e.Name, e.Op == -a.Op && e.At < a.Done }))
+}
+
 // headers checks what answers say of themselves: who created an actor and where, where a move put it, and which run replied.
 func (v *verdict) headers(all []*Attempt) {
 	for _, a := range all {

@@ -61,6 +61,7 @@ type order struct {
 	Noise, Cargo, Bulk int
 	Bytes              string `json:",omitempty"`
 	Fails, Cursor      bool
+	Varies             bool          `json:",omitempty"`
 	Attaches, Closes   bool          `json:",omitempty"`
 	Until              time.Duration `json:",omitempty"`
 	Batch              []int64
@@ -261,6 +262,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					inner := fmt.Appendf(nil, `{"Op":%d,"Work":%d}`, -o.Op, o.In)
 					if o.Cargo > 0 {
 						inner = fmt.Appendf(inner[:len(inner)-1], `,"Cargo":%d,"Bytes":"%s"}`, o.Cargo, o.Bytes)
+					}
+					if o.Varies {
+						inner = fmt.Appendf(inner[:len(inner)-1], `,"Name":%q}`, e.Head)
 					}
 					if o.Name == "fickle" && e.Gen%2 == 0 { // as if each generation were another deploy
 						o.Name = ""
