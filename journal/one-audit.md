@@ -43,7 +43,7 @@ The second, [the audit of promises](../audit/promises/README.md), has all the sc
 | `parts-of-one-run-in-order`, `stream-not-retried` | W6 |
 | `parts-lost-is-true`, `stream-is-cancelled` | **New:** W6, W14 |
 | `parts-follow-saves`, `calls-follow-saves`, `inner-write-stays` | **New:** H10 |
-| `inner-call-once`, `inner-reply-is-true`, `cycle-fails` | H1; H6; H1 (`failures`) |
+| `inner-call-once`, `inner-reply-is-true`, `cycle-fails` | H1; H6; H1 (`failures`). **New:** a second run that sends another body is refused, and no other (H1, E7) |
 | `wake-hook-first`, `destroy-hook-runs` | H2 |
 | `serves-within-10s`, `operator-can-vouch` | R2, R3, R4; R5. **New:** with one, four and five nodes |
 | `waits-for-a-voucher`, `refuses-at-once`, `status-says-why` | D3, R5 |
@@ -58,10 +58,10 @@ A doctored record must fail each new rule of the checker. The new scenarios' own
 
 ## What is looser, or gone
 
-- **Five bounds on time are wider.** A refusal may take 3 s (was 1), a recovery 11 s (10), an answer 11.5 s (10.25), an alarm 3 s (2), and a message's echo 45 s (30, or 3 for a local actor). None was part of `make test`.
-  An alarm may also ring 100 ms early (0), since two clocks are compared.
+- **The first audit's tighter bounds on time hold only in the scenarios that took over its load and its disks:** 1 s for a refusal, 10 s for a recovery, 10.25 s for an answer, 2 s for an alarm, and 30 s for a message's echo, or 3 s from a local actor. The last two hold in a cut as well.
+  The other scenarios keep their 3, 11, 11.5, 3 and 45 s. An alarm may be 1 ms early, which is the error of comparing two clocks.
 - **An inner call proves its caller's earlier saves only while there is no fault,** since its body no longer names the run that sent it.
-- **An alarm's lateness is judged only while there is no fault anywhere.** The first audit also judged it in a home that was cut off.
+- **A process's fault in any datacenter suspends the bounds of 2 and 3 s.** The first audit looked only at the actor's home.
 - The short run no longer has cycles of calls, or a kind with no hook for lost state. `failures`, `destroyed` and `takenback` have them.
 - An orphan that is called from a datacenter without its kind is left to `internal/shard/declare_test.go`.
 - `make soak` played the 36 scenarios of old disks. `run-all` has their kinds of fault, and is run by itself.

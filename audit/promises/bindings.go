@@ -81,6 +81,14 @@ func (v *verdict) timely(item string, from, to T) string {
 	return v.ifTimed(item)
 }
 
+// limit returns the tight one of two bounds in the scenarios of stories.go and pasts.go, and the usual one in the rest.
+func (r *Record) limit(usual, tight T) T {
+	if hasStories(r.Scenario) || strings.HasPrefix(r.Scenario, "past") || r.Scenario == "secondof4" {
+		return tight
+	}
+	return usual
+}
+
 // ifTimed returns an item that a slow machine can break, or a note in a run that allows for one.
 func (v *verdict) ifTimed(item string) string {
 	if v.Untimed {
@@ -443,7 +451,7 @@ func (v *verdict) answers() {
 	locked := map[string]bool{}
 	for _, a := range v.Attempts {
 		frozen := v.during(a.Sent, a.Done, func(f *Fault) bool { return f.Name == a.Node && f.Verb != "isolate" })
-		if a.Wrote != 0 && a.Done-a.Wrote > 11500*ms && a.Kind != "stream" && frozen == nil {
+		if a.Wrote != 0 && a.Done-a.Wrote > v.limit(11500*ms, 10250*ms) && a.Kind != "stream" && frozen == nil {
 			v.fail(v.timely("E3", a.Sent, a.Done), "no answer within 10 s", a)
 		}
 		// An inspection changes nothing, and has no deadline.

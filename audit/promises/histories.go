@@ -416,7 +416,7 @@ func (h *history) generations() {
 // walk replays the last state's writes, for alarms and sockets.
 func (h *history) walk() {
 	for _, e := range h.execs {
-		if e.What == "ring" && e.At < e.Due-100*ms {
+		if e.What == "ring" && e.At < e.Due-h.limit(100*ms, ms) {
 			h.failAt("T2", e.At, "an alarm rang early: "+e.String())
 		}
 		if e.What == "ring" && h.swept && len(h.Lost) == 0 { // even a run that was not saved may have acted outside Berth

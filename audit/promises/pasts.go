@@ -34,7 +34,7 @@ func past(r *run, d T) {
 		r.destroyAll(o[1:2])
 		end = func() { r.declare(o[1:2], o[2:]) }
 	}
-	r.phase(Phase{Name: "old disks, " + how, Waits: dc, Grace: 5 * sec}, 0, func() {
+	r.phase(Phase{Name: "old disks, " + how, Waits: dc, Grace: 4 * sec}, 0, func() {
 		r.lost(dc)
 		r.do("kill", n...)
 		r.do("rollback", n...)
@@ -51,7 +51,7 @@ func past(r *run, d T) {
 		r.rec.Held = [2]T{r.rec.Lost[dc], now()}
 		r.command("B6", "restore", "release", dc, "--dc", o[2])
 	}
-	r.phase(Phase{Name: "it has rejoined", Owed: "R4", Grace: 11 * sec, Off: o[1:2]}, 13*sec, nil)
+	r.servesIn10s(Phase{Name: "it has rejoined", Owed: "R4", Off: o[1:2]}, dc, 3*sec, nil)
 	for _, e := range r.execs() {
 		if e.What == "told" && strings.Contains(e.Key, "/own-"+dc) && (e.Due < date-toldEarlyBy || e.At < r.rec.Held[1]) {
 			r.saw("D5", "the disks are of %.3f, and an actor was told too early a time, or before its release: %v", date.Seconds(), e)
@@ -61,6 +61,19 @@ func past(r *run, d T) {
 		r.release(o[2], o[1])
 		r.replaceAll(o[1])
 	}
+}
+
+// servesIn10s makes a change after which each of a datacenter's own actors must take a write within 10 s. The phase lasts for d more.
+func (r *run) servesIn10s(p Phase, dc string, d T, change func()) {
+	p.Grace = 10 * sec
+	r.phase(p, 0, change)
+	by := now() + p.Grace
+	each(upTo(ownKeys), func(i int) {
+		if a := r.insist(p.Owed, p.Grace, Attempt{Kind: "add", Class: "recovered", Key: ownKey(dc, i), DC: dc, Timeout: 2 * sec}); a.ok() && a.Done > by {
+			r.saw(p.Owed, "%s: the first write took over 10 s: %v", p.Name, a)
+		}
+	})
+	time.Sleep(by + d - now())
 }
 
 // emigrate sets alarms, and starts moves at such times that some are only just decided when it returns. Only the sweep calls those actors again.
@@ -83,7 +96,7 @@ func secondOfFour(r *run, d T) {
 	r.phase(Phase{Name: n[0] + " is dead", Owed: "R1", Grace: 7 * sec}, 10*sec, func() { r.do("kill", n[0]) })
 	var uncut func()
 	r.phase(Phase{Name: "cut " + o[0], Minority: o[:1]}, 3*sec, func() { uncut = r.cut(o[:1], nil, false) })
-	r.phase(Phase{Name: n[1] + " has restarted", Owed: "R2", Grace: 11 * sec, Minority: o[:1]}, 11*sec+d, func() {
+	r.servesIn10s(Phase{Name: n[1] + " has restarted", Owed: "R2", Minority: o[:1]}, o[0], d, func() {
 		r.do("kill", n[1])
 		time.Sleep(5 * sec)
 		r.do("start", n[1])

@@ -150,7 +150,7 @@ func (v *verdict) refusals(p *Phase, all []*Attempt) {
 		if a.ok() && a.Done < p.End && !leased {
 			v.fail("D3", p.Name+": a shard served, though a voter that may have its only copy of a write was missing", a)
 		} else if a.Node != "sdk" && a.Sent > p.Start+p.Grace {
-			if v.counts["requests that a waiting shard must refuse"]++; !a.ok() && (!a.Retryable || a.Outcome != "no") || a.Done-a.Sent > atOnce {
+			if v.counts["requests that a waiting shard must refuse"]++; !a.ok() && (!a.Retryable || a.Outcome != "no") || a.Done-a.Sent > v.limit(atOnce, sec) {
 				v.fail(v.timely("R5", a.Sent, a.Done), p.Name+": a shard that waits did not refuse at once", a)
 			}
 		}

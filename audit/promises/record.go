@@ -118,6 +118,7 @@ type Socket struct {
 	Name, Key, ID, DC, Node string
 	Opened, Closed          T
 	Sent                    int
+	SentAt                  []T // of each numbered message
 	Got                     []Heard
 	Asides                  []Aside
 	Drained                 bool // the client waited for the echo of its last message, and then closed it

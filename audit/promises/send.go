@@ -287,6 +287,13 @@ func (r *run) socketOf(manner, key, dc string, lasts T) {
 			s.Code, s.Reason = code, reason
 		}
 	}()
+	say := func(all []Order) {
+		for _, o := range all {
+			if write(1, o.body()); !o.Cursor {
+				s.SentAt = append(s.SentAt, now())
+			}
+		}
+	}
 	over := func() bool {
 		select {
 		case <-closed:
@@ -296,13 +303,9 @@ func (r *run) socketOf(manner, key, dc string, lasts T) {
 		}
 	}
 	for end := now() + lasts; now() < end && !r.stopped.Load() && !over(); time.Sleep(pick([]T{0, 0, 20 * ms, 150 * ms, 900 * ms})) {
-		for _, o := range s.nextMessages() {
-			write(1, o.body())
-		}
+		say(s.nextMessages())
 	}
-	for _, o := range s.lastMessages() {
-		write(1, o.body())
-	}
+	say(s.lastMessages())
 	s.Starved = !within(45*sec, func() bool { return over() || s.is(hasty) || int(echoed.Load()) == s.Sent && !s.is(kicked) })
 	if closing.Store(true); !over() {
 		s.Drained = !s.Starved && !s.is(hasty)

@@ -30,7 +30,7 @@ func hasStories(scenario string) bool {
 // stories adds the rarer things that programs do with sockets, alarms, streams and calls between actors.
 func stories(r *run, d T) {
 	r.more = r.tellStories
-	switch r.variant("no faults", "chaos", "power cuts", "mayhem", "hosts pause", "a datacenter is destroyed", "two are lost with no standby") {
+	switch r.variant("no faults", "chaos", "power cuts", "mayhem", "hosts pause", "a datacenter is destroyed", "two are lost with no standby", "a cut") {
 	case "no faults":
 		r.begin(0)
 		r.phase(Phase{Name: "stories", Owed: "R8"}, d, nil)
@@ -38,6 +38,8 @@ func stories(r *run, d T) {
 		chaos(r, d, 2*sec, 0, 13)
 	case "power cuts":
 		powerCuts(r, d)
+	case "a cut":
+		longCut(r, d)
 	case "mayhem":
 		mayhem(r, d)
 	case "hosts pause":

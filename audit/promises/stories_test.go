@@ -104,6 +104,13 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"E7", "refused for a body that had not changed", func(_ *Record, a []*Attempt, _ writes) {
 			a[8].Kind, a[8].Varies, a[8].Outcome, a[8].Code = "relay", true, "maybe", "idempotency_key_reused"
 		}},
+		{"T2", "an alarm waits for the heal", func(r *Record, a []*Attempt, write writes) {
+			r.Attempts, r.Faults, write("s").Due = a[7:], []*Fault{{"cut", "links", sec, 20 * sec}}, 7*sec
+		}},
+		{"W1", "a local echo waits for the heal", func(r *Record, a []*Attempt, _ writes) {
+			s := r.Sockets[0]
+			r.Attempts, r.Faults, s.DC, s.SentAt, s.Got[2].At = a[7:], []*Fault{{"cut", "links", sec, 20 * sec}}, "x", []T{12 * sec, 13 * sec}, 17*sec
+		}},
 		{"D8", "a loss is invented", func(r *Record, _ []*Attempt, _ writes) { r.Problems = []string{"warning x: x lost data"} }},
 	} {
 		r, write := told()

@@ -81,6 +81,8 @@ func (h *history) stories() {
 		h.found(e)
 		if e.What == "ring" && e.Failures > 0 {
 			h.backOff(e)
+		} else if e.What == "ring" {
+			h.prompt(e)
 		}
 		all := h.ops[e.Op]
 		if len(all) == 1 && all[0].Pin != "" && all[0].Pin != e.ID {
@@ -107,6 +109,7 @@ func (h *history) stories() {
 	for _, s := range h.Sockets {
 		if s.ID == h.id {
 			h.ending(s)
+			h.echoes(s)
 		}
 	}
 }
@@ -136,6 +139,55 @@ func (h *history) found(e *Exec) {
 			item = h.ifTimed("W5") // its close hook overran
 		}
 		h.failAt(item, e.At, fmt.Sprintf("%s should be %q, and is %q\n      %v\n      %v", entry, want[entry], got[entry], e.up, e))
+	}
+}
+
+// runsAtHome says whether nothing but a cut can have kept the actor from running between two times.
+func (h *history) runsAtHome(from, to T) bool {
+	if h.untroubled(from, to) {
+		return !slices.ContainsFunc(h.all, func(a *Attempt) bool {
+			return a.change() && a.Sent < to && (a.Outcome == "maybe" || from < a.Done+atOnce)
+		})
+	}
+	onlyCuts := len(h.Lost) == 0 && h.during(from-11*sec, to, func(f *Fault) bool { return f.Verb != "berth" && f.Verb != "cut" }) == nil
+	// A change that met a cut may stop the actor until the heal.
+	return onlyCuts && !waits(h.execs[0].Key) && !slices.ContainsFunc(h.all, func(a *Attempt) bool {
+		return a.change() && a.Sent < to && (a.Outcome == "maybe" || h.during(a.Sent, a.Done+atOnce, func(f *Fault) bool { return from < f.To+6*sec }) != nil || from < a.Done+atOnce)
+	})
+}
+
+// prompt checks that an alarm was first tried within 2 s of its time, also in a home that is cut off.
+func (h *history) prompt(e *Exec) {
+	same := func(x *Exec) bool { return x.Name == e.Name && x.Wall == e.Wall }
+	if h.execs[slices.IndexFunc(h.execs, func(x *Exec) bool { return x.What == "ring" && same(x) })] != e || !h.runsAtHome(e.Due, e.Due+2*sec) {
+		return
+	}
+	if h.counts["alarms held to 2 s"+map[bool]string{false: ", in a cut"}[h.untroubled(e.Due, e.Due+2*sec)]]++; e.At > e.Due+2*sec {
+		h.failAt(h.timely("T2", e.Due, e.At), e.At, "an alarm was late: "+e.String())
+	}
+}
+
+// echoes checks that a socket went on or closed: within 30 s of each message, or 3 s if its actor could run in the socket's own datacenter.
+func (h *history) echoes(s *Socket) {
+	if s.is(overrun) || h.during(s.Opened-11*sec, s.Closed, named(s.Node)) != nil {
+		return
+	}
+	heard, home := map[int]T{}, map[int]string{}
+	for _, m := range s.Got {
+		if e := h.writes[m.Head]; e != nil && e.Name == s.Name && e.What != "close" {
+			heard[e.Seq], home[e.Seq] = m.At, e.DC
+		}
+	}
+	for i, sent := range s.SentAt {
+		from, limit := max(sent, heard[i]), 30*sec // it is enough that the actor is taking them
+		if home[i] == s.DC && h.runsAtHome(heard[i], from+atOnce) {
+			h.counts["messages held to 3 s"]++
+			limit = atOnce
+		}
+		if until := cmp.Or(heard[i+1], s.Closed); until > from+limit && (!s.is(hasty) || heard[i+1] != 0) {
+			h.failAt(h.timely("W1", from, until), from, fmt.Sprint("no echo and no close, for message ", i+1, " of ", s))
+			return
+		}
 	}
 }
 
