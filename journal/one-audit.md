@@ -74,3 +74,25 @@ It could also record on separate machines, which the other cannot. It uses only 
 git worktree add ../first-audit 4fefbadf && cd ../first-audit
 go run ./audit -berth /path/to/berth -scenarios .
 ```
+
+## Seeds that once lost data
+
+A redesign sends a seed of `TestSeedsThatOnceFailed` another way, so those that lost data were to become directed scenarios. Each was traced to its fix, and had been given one then. No mutant relies on that test.
+
+| What the seed found | Its directed test |
+|---|---|
+| A datacenter was retired with a copy | `TestARetirementWaitsUntilKeptCopiesAreElsewhere` |
+| A cut-off home restored an actor that had failed over | `TestAHomeWithNoLeaseRestoresNothing` |
+| The first page of a recovery erased the state | `TestARecoveryWhoseHolderIsLostLeavesTheOlderState` |
+| Half of a state passed for none | `TestAnActorWithHalfAStateNeverPassesForOneThatSavedNothing` |
+| A failover did not ask a holder | `TestANameThatIsTakenBackStillCountsForAnActorThatHasFailedOver` |
+| A second failover hid a loss | `TestASecondFailoverDoesNotHideTheFirstHomesLoss` |
+| A backup left out an actor, or backups took each other's places | `TestABackupWaitsForAFailoverLeaseThatIsOnItsWay`, `TestBackupsSideBySideKeepTheirPlaces` |
+| A wrong clock had a backup replace newer state | `TestAnOverwriteStandsThoughTheClocksWentBack`, `TestTheNodesClocksOrderNoBackup` |
+| A move's copy was lost unreported | `TestAMoveThatLostItsCopyIsALoss` |
+| An only replica erased itself | `TestReplicaNeverDivergesFromItsOwnLog` |
+| A voter that had missed seconds vouched for two old disks | `TestVoterThatMissedSecondsDoesNotVouchForTwo` |
+| A move that was given up was committed | `TestAMoveThatWasNeverCommittedIsNotMade` |
+| A destroyed actor was given out | `TestALoneDatacenterWaitsOutItsLastLeadersLease` |
+
+The tests were matched by their bugs' pages, commits and names. The bugs were not put back to see each fail.

@@ -74,3 +74,20 @@ Each changed fault test was read by that model too. These had become weaker than
 - The test that tells a lost datacenter of 0.2.0 to stop had moved to the soak.
 - The checker took the 30 s before a home's actors may leave from the product's own constant.
 - On the branch above, the first audit excused the refusal of an inner call whose body had not changed.
+
+These were read later, between `ae94ee57` and `4fefbadf`:
+
+| Changed or deleted | Verdict |
+|---|---|
+| `base/loop`: the order of stages, sends behind handlers, and hurried tasks | As strict. `schedule_test.go` has each, on the type that now decides. |
+| `base/loop`: when a second worker joins | **Lost, and restored.** The test went with its function, but the rule had only moved. |
+| `base/loop`: stolen time | The behaviour changed on purpose, and both halves have tests. |
+| `actor`: a late change to a map | As strict. It reads the log once the host has stopped, since the log is now queued. |
+| `actorsql`: two tests of indexes from another build | Stricter. `other_build.txt` has both cases, and asks queries where the tests searched pages. The same build still rebuilds nothing. |
+| `balance`: settling, and what holds up a move | As strict. They now run each node's balancer. That leaders stay put beside a node that has just gone is in `TestANodeThatIsAwayKeepsItsPlaceUnlessItIsBackWithLessSpeed`. |
+| `balance`: the tests of capacity | Sound. Each names the counts that it wants, and covers a node that is late, full or short of cores. |
+| The audit: U5 and H9 | Half of each is about hosts of 0.1.0, which are now refused (`node/heartbeat_test.go`). `TestWhatVersion2AddsWaitsForTheUpgrade` has the other half, on real processes. The audit rightly reports both as not checked. |
+| The audit: five scenarios for 0.1.0 | **Partly lost, and restored.** `-stage` replaced them, but kept most hosts and all clients old, so new hosts hardly met old nodes. The stage `newhosts` has that. No scenario restarted nodes during a cut: `upgradeincut` does. |
+| The audit: three excuses for 0.1.0 | Stricter without them. |
+
+`failoverhosts` has now run to its end, in both variants. F14 held. The checker blamed 21 closes that [the reference](../docs/reference/sockets.md) allows, of sockets whose actor had no host for 20 s, and now knows that cause.
