@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"slices"
@@ -95,6 +96,8 @@ func (r *run) upgradeUntil(stage string) {
 	case "newhosts": // as when programs are deployed first
 		r.deployNew(2, 3)
 		r.change(true, func(dc string) []string { return map[bool][]string{true: someNodes(dc)}[slices.Index(dcs, dc)%2 == 0] })
+	case "unfinished":
+		r.change(true, nodesOf)
 	case "finished":
 		r.change(true, nodesOf)
 		r.command("U3", "upgrade", "finish", "--yes")
@@ -190,6 +193,40 @@ func upgradeInCut(r *run, d T) {
 	r.awaitNoLag(catchUpTime, left[0])
 	r.lastWords(dc, left)
 	l := r.demolish(dc, never)
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
+	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
+	r.replaceAll(dc)
+}
+
+// upgradeSpread destroys a home just after an upgrade is finished, while its shards change their standbys. That may cost no more than any other loss.
+func upgradeSpread(r *run, d T) {
+	how := r.variant("at once", "amid its own elections", "amid a successor's elections")
+	r.upgradeUntil("unfinished")
+	r.order0 = append([]string{"us-east"}, except("us-east")...) // it has the most standbys to choose from
+	o := r.beginCopied()
+	dc, left := o[0], o[1:]
+	r.fatten(dc, 5)
+	r.shuttle(6)
+	each(upTo(1500), func(i int) {
+		r.send(Attempt{Order: Order{Noise: 20_000}, Kind: "add", Class: "seed", Key: fmt.Sprint("q/seed-", i), DC: dc})
+	})
+	r.every(60, func() {
+		r.send(Attempt{Kind: "add", Class: "seed", Key: fmt.Sprint("q/seed-", rand.N(1500)), DC: dc, Replicated: chance(0.3)})
+	})
+	k := r.entrust(dc, 20*sec)
+	r.awaitNoLag(catchUpTime, left[0])
+	r.phase(Phase{Name: "finished"}, 0, func() { r.command("U3", "upgrade", "finish", "--yes") })
+	since := never
+	if lasts := r.between(0, d); how == "at once" {
+		time.Sleep(lasts)
+	} else {
+		if strings.Contains(how, "own") { // a new leader must first find what is behind
+			since = now()
+		}
+		r.overlap(lasts, sec, func() (string, func()) { return r.upset(map[bool]string{true: dc, false: "eu-west"}[since != never]) })
+	}
+	r.lastWords(dc, left)
+	l := r.demolish(dc, since)
 	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
 	r.replaceAll(dc)
