@@ -302,6 +302,9 @@ func (h *history) told() {
 		if failsOver(e.Key) && h.during(0, e.At, func(f *Fault) bool { return strings.HasPrefix(f.Name, "dc declare-lost") }) == nil {
 			h.failAt("F2", 0, "an actor that fails over was told of a loss, though nobody had declared one: "+e.String())
 		}
+		if hasStories(h.Scenario) && e.Found == nil && h.saved[e] == 0 { // it was given up on, and is shown no time
+			continue
+		}
 		if h.Held[0] < e.At && e.At < h.Held[1] && e.Due == 0 {
 			h.failAt("B7", 0, "an actor started afresh before an operator had released it: "+e.String())
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,10 +37,15 @@ func (r *run) somewhere() string {
 func viaSDK(p float64) string { return map[bool]string{true: "sdk"}[chance(p)] }
 
 // every runs f so many times a second, however long each takes, until the load stops.
+// An untimed run leaves calls out while over a second's worth are under way, or a slow machine would never catch up with its load.
 func (r *run) every(perSecond float64, f func()) {
+	var underWay atomic.Int64
 	r.busy.Go(func() {
 		for next := now(); !r.stopped.Load(); time.Sleep(next - now()) {
-			r.busy.Go(f)
+			if !r.rec.Untimed || float64(underWay.Load()) < perSecond+8 {
+				underWay.Add(1)
+				r.busy.Go(func() { f(); underWay.Add(-1) })
+			}
 			next = max(next, now()-sec/10) + T(rand.ExpFloat64()*float64(sec)/perSecond)
 		}
 	})

@@ -194,8 +194,9 @@ type datacenterStatus struct {
 	CopiedUntil time.Time            `json:"copied_until"`
 	SetAside    struct{ Copies int } `json:"set_aside"`
 	Standby     *struct {
-		Lag    float64 `json:"lag_seconds"`
-		Seeded *int    `json:"seeded_percent"`
+		Lag     float64 `json:"lag_seconds"`
+		Seeded  *int    `json:"seeded_percent"`
+		Unknown int     `json:"unknown_shards"`
 	}
 }
 

@@ -203,6 +203,13 @@ func (r *run) writeToAll(promise, home, from string) {
 func (r *run) loseOneThatIsCopied(o []string) {
 	copied := now()
 	time.Sleep(5 * sec)
+	if r.rec.Untimed && !within(r.eventually(0), func() bool { // the power cut may have left a slow machine behind
+		return slices.ContainsFunc(r.datacenters(o[0]), func(dc datacenterStatus) bool {
+			return dc.Name == o[0] && dc.Standby != nil && dc.Standby.Seeded == nil && dc.Standby.Unknown == 0 && dc.Standby.Lag+2 < (now()-copied).Seconds()
+		})
+	}) {
+		r.saw("Y13", "the status never showed that the writes of %s were copied", o[0])
+	}
 	l := r.demolish(o[0], copied+copyLag)
 	r.retired = o[:1]
 	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, o[1:]) })

@@ -193,7 +193,7 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 		e.Pad = o.Pad
 	}
 	if c.Err() != nil && stories { // it was given up on, and its reads may have failed
-		e.Torn = ""
+		e.Torn, e.Found = "", nil
 	}
 	e.Ended = now()
 	line, _ := json.Marshal(e)
