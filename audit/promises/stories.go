@@ -30,7 +30,7 @@ func hasStories(scenario string) bool {
 // stories adds the rarer things that programs do with sockets, alarms, streams and calls between actors.
 func stories(r *run, d T) {
 	r.more = r.tellStories
-	switch r.variant("no faults", "chaos", "power cuts", "mayhem", "hosts pause", "a datacenter is destroyed", "two are lost with no standby") {
+	switch r.variant("no faults", "chaos", "power cuts", "mayhem", "hosts pause", "a datacenter is destroyed", "two are lost with no standby", "a cut") {
 	case "no faults":
 		r.begin(0)
 		r.phase(Phase{Name: "stories", Owed: "R8"}, d, nil)
@@ -38,6 +38,8 @@ func stories(r *run, d T) {
 		chaos(r, d, 2*sec, 0, 13)
 	case "power cuts":
 		powerCuts(r, d)
+	case "a cut":
+		longCut(r, d)
 	case "mayhem":
 		mayhem(r, d)
 	case "hosts pause":
@@ -67,7 +69,12 @@ func (r *run) tellStories() {
 		r.send(Attempt{Order: Order{Name: "failing", Fails: true}, Kind: "set", Class: "alarm", Key: own("q", "alarm"), DC: r.somewhere()})
 	})
 	r.every(3, func() {
-		r.send(Attempt{Order: Order{Relation: fmt.Sprint("q/inner-", rand.N(20)), Fails: true}, Kind: "relay", Class: "hot", Key: hotKey(rand.N(hotKeys)), DC: r.somewhere()})
+		a := Attempt{Order: Order{Op: r.ops.Add(1), Relation: fmt.Sprint("q/inner-", rand.N(20)), Fails: chance(0.6), Varies: chance(0.5), Work: rand.N(200 * ms)},
+			Kind: "relay", Class: "hot", Key: fmt.Sprint("a/relaying-", rand.N(20)), Keyed: true, DC: r.somewhere()}
+		if !r.send(a).ok() { // its handler runs again
+			a.DC = pick(dcs)
+			r.send(a)
+		}
 	})
 	r.every(1, func() { r.repeatStream(own("a", "streamed")) })
 	r.every(1, func() { r.interruptStream(own("a", "interrupted")) })
@@ -196,6 +203,13 @@ func (r *run) writeToAll(promise, home, from string) {
 func (r *run) loseOneThatIsCopied(o []string) {
 	copied := now()
 	time.Sleep(5 * sec)
+	if r.rec.Untimed && !within(r.eventually(0), func() bool { // the power cut may have left a slow machine behind
+		return slices.ContainsFunc(r.datacenters(o[0]), func(dc datacenterStatus) bool {
+			return dc.Name == o[0] && dc.Standby != nil && dc.Standby.Seeded == nil && dc.Standby.Unknown == 0 && dc.Standby.Lag+2 < (now()-copied).Seconds()
+		})
+	}) {
+		r.saw("Y13", "the status never showed that the writes of %s were copied", o[0])
+	}
 	l := r.demolish(o[0], copied+copyLag)
 	r.retired = o[:1]
 	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, o[1:]) })
