@@ -107,6 +107,7 @@ func (s *server) check(welcome *wire.Welcome) error {
 		for i := range shards {
 			shards[i] = &shard{server: s, datacenter: welcome.Datacenter}
 			shards[i].core = host.NewShard(&s.cfg, wire.Shard(i), shards[i])
+			shards[i].core.LimitCache(s.cache / len(shards))
 		}
 		s.shards.Store(&shards)
 	case shards != nil && (shards[0].datacenter != welcome.Datacenter || len(shards) != int(welcome.Shards)):
@@ -233,12 +234,16 @@ func (s *server) send(f wire.Frame) {
 func (s *server) beat() (beat *wire.Heartbeat, busy bool) {
 	beat = &wire.Heartbeat{AskedAt: int64(clock.Now()), Draining: s.stage >= draining, Gone: s.stage == gone, Patient: true}
 	beat.Full = s.memoryIsFull()
-	s.eachShard(func(core *host.Shard, now time.Duration) {
-		beat.Load += uint64(core.Awake())
-		core.ReportHung(beat)
-		core.ReportFailingTasks(beat)
-		beat.Patient, busy = beat.Patient && core.Patient(now), busy || core.Busy()
-	})
+	for i, sh := range s.allShards() {
+		if sh.idle.Load() {
+			beat.MarkIdle(wire.Shard(i))
+			continue
+		}
+		sh.do(func(core *host.Shard, now time.Duration) {
+			core.Report(now, beat)
+			busy = busy || core.Busy()
+		})
+	}
 	return beat, busy
 }
 

@@ -49,21 +49,23 @@ func (c *Config) completeCache() error {
 }
 
 // shareCache divides the cache's budget among the shards, which have no lock in common. Each may have an equal part, and
-// keeps what it has beyond that until the others need it. So one large actor can use the whole.
+// keeps what it has beyond that until the others need it. What is free goes to those that have actors, so one large actor can use the whole.
 func (s *server) shareCache() {
 	if s.cache == 0 {
 		return
 	}
 	s.given = max(0, s.given-s.cache/1024) // so it has all of that back in about a minute
 	shards, limit := len(s.allShards()), s.cache-s.given
-	free := limit - s.cachedBytes()
-	s.eachShard(func(core *host.Shard, _ time.Duration) {
-		core.LimitCache(max(limit/shards, core.CachedBytes()+min(free, free/shards)))
+	used, users := 0, 0
+	s.eachShardInUse(func(core *host.Shard, _ time.Duration) { used, users = used+core.CachedBytes(), users+1 })
+	free := limit - used
+	s.eachShardInUse(func(core *host.Shard, _ time.Duration) {
+		core.LimitCache(max(limit/shards, core.CachedBytes()+min(free, free/max(1, users))))
 	})
 }
 
 func (s *server) cachedBytes() (bytes int) {
-	s.eachShard(func(core *host.Shard, _ time.Duration) { bytes += core.CachedBytes() })
+	s.eachShardInUse(func(core *host.Shard, _ time.Duration) { bytes += core.CachedBytes() })
 	return bytes
 }
 

@@ -127,10 +127,11 @@ type server struct {
 
 	checksState bool // see stateWatch
 
-	receipts int // in all shards, at the last tick
-	beatNow  chan struct{}
-	idle     atomic.Bool // it ticks only at each heartbeat
-	tickNow  chan struct{}
+	receipts   int           // in all shards, at the last tick
+	tickIdleAt time.Duration // when the shards that are idle next get a tick
+	beatNow    chan struct{}
+	idle       atomic.Bool // it ticks only at each heartbeat
+	tickNow    chan struct{}
 	links
 	relief
 }
@@ -291,8 +292,15 @@ func (s *server) tick() {
 	s.relieveMemory()
 	s.shareCache()
 	receipts := 0
-	shards := s.allShards()
+	shards, now := s.allShards(), s.now()
+	tickIdle := now >= s.tickIdleAt
+	if tickIdle {
+		s.tickIdleAt = now + recheckEvery
+	}
 	for _, sh := range shards {
+		if sh.idle.Load() && !tickIdle {
+			continue
+		}
 		sh.do(func(core *host.Shard, now time.Duration) {
 			core.Tick(now)
 			receipts += core.ShareReceipts(s.receipts)
@@ -305,6 +313,15 @@ func (s *server) tick() {
 func (s *server) eachShard(event func(core *host.Shard, now time.Duration)) {
 	for _, sh := range s.allShards() {
 		sh.do(event)
+	}
+}
+
+// eachShardInUse leaves out those that are idle.
+func (s *server) eachShardInUse(event func(core *host.Shard, now time.Duration)) {
+	for _, sh := range s.allShards() {
+		if !sh.idle.Load() {
+			sh.do(event)
+		}
 	}
 }
 

@@ -5,12 +5,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster/health"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 
-// A heartbeat is a few bytes long, and every shard that the node leads answers it. A host needs to send two a second,
+// A heartbeat is a few bytes long, and every shard that the node leads may have to answer it. A host needs to send two a second,
 // and one more for each new leader. Any beyond this rate are dropped.
 const heartbeatsPerSecond, spareHeartbeats = 8, 16
 
@@ -70,10 +72,10 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
-	h.passOn(f)
+	h.passOn(f, lead.Heard{Heartbeat: m, At: clock.Now()})
 }
 
-func (h *hostHeartbeats) passOn(f wire.Frame) {
+func (h *hostHeartbeats) passOn(f wire.Frame, heard lead.Heard) {
 	n := h.node
 	led := n.view.Load().Led()
 	if !n.namespaces.Current() { // an operator may have stopped the host, so it gets no lease; but it may know that a shard's disks have gone back
@@ -84,7 +86,9 @@ func (h *hostHeartbeats) passOn(f wire.Frame) {
 	}
 	f.Size /= uint32(max(1, len(led))) // all the inboxes hold one copy
 	for _, shard := range led {
-		n.leaders[shard].post(h.from, f)
+		if l := n.leaders[shard]; !l.idleHosts.Hold(shard, f.From, heard) {
+			l.post(h.from, f)
+		}
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	maxAnswer = 2 * MaxBody
 	// maxSaveName is more than any name that a home gives.
 	maxSaveName = 128
+	// idleShardsLength has a bit for each shard.
+	idleShardsLength = 256 / 8
 	// maxJoinedKey is the longest "namespace/name/key".
 	maxJoinedKey = 2*MaxName + 2 + MaxKey
 )
@@ -50,7 +52,7 @@ func CheckFromHost(body Message) *Error {
 	}
 	switch m := body.(type) {
 	case *Heartbeat:
-		return m.check()
+		return cmp.Or(m.check(), atMost("the set of idle shards", len(m.IdleShards), idleShardsLength))
 	case *Load:
 		return atMost("the key at which a page starts", len(m.From), MaxEntryKey)
 	case *ReadPage:
@@ -99,4 +101,18 @@ func tooLong(what string, limit int) *Error {
 func ProgramOf(methods []string) []byte {
 	sum := sha256.Sum256(Marshal(&Program{Methods: slices.Sorted(slices.Values(methods))}))
 	return sum[:]
+}
+
+// MarkIdle adds a shard to IdleShards.
+func (m *Heartbeat) MarkIdle(shard Shard) {
+	if m.IdleShards == nil {
+		m.IdleShards = make([]byte, 0, idleShardsLength)
+	}
+	m.IdleShards = m.IdleShards[:max(len(m.IdleShards), int(shard/8)+1)]
+	m.IdleShards[shard/8] |= 1 << (shard % 8)
+}
+
+// IdleIn reports whether a shard need not hear a heartbeat. Every shard must hear that a host is leaving.
+func (m *Heartbeat) IdleIn(shard Shard) bool {
+	return int(shard/8) < len(m.IdleShards) && m.IdleShards[shard/8]&(1<<(shard%8)) != 0 && !m.Draining && !m.Gone
 }

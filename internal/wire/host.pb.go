@@ -130,7 +130,7 @@ func (State_Keys) EnumDescriptor() ([]byte, []int) {
 	return file_berth_v1_host_proto_rawDescGZIP(), []int{6, 0}
 }
 
-// Heartbeat goes to every node, twice a second. Each shard that the node leads answers with a Lease.
+// Heartbeat goes to every node, twice a second. Each shard that the node leads answers with a Lease, unless the host is idle in it.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On the host's own clock.
@@ -170,8 +170,11 @@ type Heartbeat struct {
 	KnowsTasks bool `protobuf:"varint,121,opt,name=knows_tasks,json=knowsTasks,proto3" json:"knows_tasks,omitempty"`
 	// It takes the ID in an imported alarm's token for the keys of that alarm's calls.
 	KeepsAlarmKeys bool `protobuf:"varint,122,opt,name=keeps_alarm_keys,json=keepsAlarmKeys,proto3" json:"keeps_alarm_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Bit n%8 of byte n/8 is set if the host has no actor of shard n, and has had a lease in its present session there.
+	// Such a shard need not answer. It sends a lease for the latest heartbeat when it next gives the host an actor.
+	IdleShards    []byte `protobuf:"bytes,130,opt,name=idle_shards,json=idleShards,proto3" json:"idle_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -328,6 +331,13 @@ func (x *Heartbeat) GetKeepsAlarmKeys() bool {
 		return x.KeepsAlarmKeys
 	}
 	return false
+}
+
+func (x *Heartbeat) GetIdleShards() []byte {
+	if x != nil {
+		return x.IdleShards
+	}
+	return nil
 }
 
 // Lease lets a host run a shard's actors until asked_at + duration, both in nanoseconds.
@@ -2281,7 +2291,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/socket.proto\"\xa8\x04\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/socket.proto\"\xca\x04\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2302,7 +2312,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\x12\x1f\n" +
 	"\vknows_tasks\x18y \x01(\bR\n" +
 	"knowsTasks\x12(\n" +
-	"\x10keeps_alarm_keys\x18z \x01(\bR\x0ekeepsAlarmKeys\"\xe1\x02\n" +
+	"\x10keeps_alarm_keys\x18z \x01(\bR\x0ekeepsAlarmKeys\x12 \n" +
+	"\vidle_shards\x18\x82\x01 \x01(\fR\n" +
+	"idleShards\"\xe1\x02\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +

@@ -59,6 +59,11 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 		copy(tmpContainer, rhs)
 		r.FailingTaskKeys = tmpContainer
 	}
+	if rhs := m.IdleShards; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.IdleShards = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -658,6 +663,15 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IdleShards) > 0 {
+		i -= len(m.IdleShards)
+		copy(dAtA[i:], m.IdleShards)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdleShards)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.KeepsAlarmKeys {
 		i--
@@ -2599,6 +2613,10 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.KeepsAlarmKeys {
 		n += 3
 	}
+	l = len(m.IdleShards)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3740,6 +3758,40 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsAlarmKeys = bool(v != 0)
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleShards", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdleShards = append(m.IdleShards[:0], dAtA[iNdEx:postIndex]...)
+			if m.IdleShards == nil {
+				m.IdleShards = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

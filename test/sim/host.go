@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/ops/check"
@@ -116,8 +115,11 @@ func (h *host) awake() (n int) {
 }
 
 func (h *host) beat(routine, gone bool) {
-	beat := &wire.Heartbeat{AskedAt: int64(h.clock()), Load: uint64(h.awake()), Draining: h.drainBy != 0, Gone: gone}
-	beat.Patient = routine && !slices.ContainsFunc(h.shards, func(s *hosting.Shard) bool { return !s.Patient(h.clock()) })
+	beat := &wire.Heartbeat{AskedAt: int64(h.clock()), Draining: h.drainBy != 0, Gone: gone, Patient: routine}
+	h.eachShard(func(s *hosting.Shard, now time.Duration) { s.Report(now, beat) })
+	if h.config.Lease == 0 { // it plays an earlier release
+		beat.IdleShards = nil
+	}
 	beat.Full = h.short
 	h.config.Introduce(beat) // here any frame may be lost
 	for _, n := range h.dc.nodes {

@@ -22,6 +22,8 @@ type leader struct {
 	term  *term         // the last that the store announced
 	core  *shard.Leader // nil unless it believes that it leads
 
+	idleHosts *lead.IdleHosts
+
 	inbox  []wire.Frame
 	events []func(now time.Duration)
 	roused bool
@@ -43,7 +45,7 @@ func cacheBytes(s wire.Shard) int {
 }
 
 func newLeader(n *node, s wire.Shard) *leader {
-	l := &leader{node: n, shard: s}
+	l := &leader{node: n, shard: s, idleHosts: lead.NewIdleHosts(lead.OneThread{})}
 	run := l.run
 	l.alarm.Fire = func() { n.do(run) }
 	return l
@@ -130,6 +132,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 				n.w.costs.countCommit(len(b))
 				t.submit(b)
 			},
+			IdleHosts:          l.idleHosts,
 			Note:               n.noteEvent,
 			Aside:              func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },
 			Secret:             []byte(lead.Number(uint64(now))),

@@ -162,12 +162,13 @@ func (n *node) onHostFrame(host wire.Addr, f wire.Frame) {
 		n.callFor(host, f.Shard, m)
 		return
 	}
-	if _, heartbeat := f.Body.(*wire.Heartbeat); !heartbeat {
+	heartbeat, ok := f.Body.(*wire.Heartbeat)
+	if !ok {
 		n.deliver(f)
 		return
 	}
 	for _, l := range n.leaders {
-		if n.mesh.View().Leader(n.dc.index, l.shard) == n.addr {
+		if n.mesh.View().Leader(n.dc.index, l.shard) == n.addr && !l.idleHosts.Hold(l.shard, host, lead.Heard{Heartbeat: heartbeat, At: n.clock()}) {
 			l.post(f)
 		}
 	}

@@ -206,11 +206,3 @@ func (s *Shard) runawayReturned(c *Call) {
 		s.hung.Remove(r.hung)
 	}
 }
-
-// ReportHung adds to a heartbeat the actors whose handlers do not return. It names the latest first.
-func (s *Shard) ReportHung(beat *wire.Heartbeat) {
-	beat.HungActors += uint64(s.hung.Len())
-	for e := s.hung.Back(); e != nil && len(beat.HungKeys) < wire.MaxHungKeys; e = e.Prev() {
-		beat.HungKeys = append(beat.HungKeys, e.Value.(*runaways).key)
-	}
-}

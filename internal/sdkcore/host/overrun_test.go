@@ -181,7 +181,7 @@ func TestHandlersThatDoNotReturnAreReportedUntilTheyDo(t *testing.T) {
 	s.shard.cfg.Hung = func(key string, _ int) { hung += key }
 	reported := func() string {
 		beat := new(wire.Heartbeat)
-		s.shard.ReportHung(beat)
+		s.shard.Report(s.shard.now, beat)
 		return fmt.Sprint(beat.HungActors, beat.HungKeys)
 	}
 	var calls []*Call

@@ -449,12 +449,3 @@ func (s *Shard) noteFailing(key string, failing bool) {
 	}
 	s.tasks.failing = all[max(0, len(all)-wire.MaxHungKeys):]
 }
-
-// ReportFailingTasks adds those to a heartbeat.
-func (s *Shard) ReportFailingTasks(beat *wire.Heartbeat) {
-	for _, f := range slices.Backward(s.tasks.failing) {
-		if s.now < f.until && len(beat.FailingTaskKeys) < wire.MaxHungKeys {
-			beat.FailingTaskKeys = append(beat.FailingTaskKeys, f.key)
-		}
-	}
-}

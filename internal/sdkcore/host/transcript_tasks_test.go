@@ -65,7 +65,7 @@ func (p *player) playTask(w []string) bool {
 		p.showTask(id)
 	case "failing":
 		beat := new(wire.Heartbeat)
-		p.shard.ReportFailingTasks(beat)
+		p.shard.Report(p.shard.now, beat)
 		p.say("failing: %d", len(beat.FailingTaskKeys))
 	case "ask":
 		p.request(wire.TaskMethod, "", wire.Marshal(&wire.TaskCall{Id: id, Waiter: &wire.TaskRef{Key: "default/doc/other", Id: id}}), false)

@@ -59,6 +59,7 @@ func (all hosts) leaves(from, to *session) bool { return all.has(from) && !all.h
 
 // fit reports whether a host may be given more actors.
 func (h *Home) fit(s *session) bool {
+	s.refresh(h)
 	return !s.draining && !s.suspended() && h.t.Now-s.heardAt < doubtAfter
 }
 

@@ -52,7 +52,7 @@ func (k *FailoverKinds) Extended(left time.Duration) {
 	}
 	var waiting hosts
 	for _, s := range k.h.sessions {
-		if len(s.failsOver.kinds) > 0 && s.askedAt != 0 && !s.suspended() {
+		if len(s.failsOver.kinds) > 0 && s.askedAt != 0 && !s.suspended() && !s.idle {
 			waiting = append(waiting, s)
 		}
 	}

@@ -357,6 +357,7 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 
 func (h *Home) addAwake(a *actor) {
 	s := a.session
+	s.resume(h)
 	h.awake[a.binding.Key] = a
 	a.place, s.actors, s.used = int32(len(s.actors)), append(s.actors, a), true
 }

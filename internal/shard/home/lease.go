@@ -3,7 +3,6 @@ package home
 import (
 	"time"
 
-	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -73,9 +72,12 @@ func (h *Home) renew(s *session, patient bool) {
 	})
 }
 
-// grant sends a lease. The host's clock read askedAt before its heartbeat came, so the lease ends before s.leaseEnd.
+// grant sends a lease. The host's clock read askedAt before s.heardAt, so the lease ends before s.leaseEnd.
+//
+// An idle session's heartbeat may have come after this turn began, and long after if the leader was held up meanwhile.
+// Its lease must be that much shorter, or it would end beyond the horizon.
 func (h *Home) grant(s *session, askedAt int64, length time.Duration, patient bool) {
-	duration := min(length, h.t.Lease(h.horizonOf(s)))
+	duration := min(length, h.t.Lease(h.horizonOf(s)-max(0, s.heardAt-h.t.Now)))
 	f := h.t.Frame(s.host, h.Failover.passOn(s, &wire.Lease{
 		Term: h.t.Number(), Session: s.number, AskedAt: askedAt, Duration: int64(duration), Quotas: h.quotas(s),
 		ClusterVersion: h.t.ClusterVersion(), TakesEphemeral: true, RejoinFence: h.dir.RejoinFence(),
@@ -110,8 +112,7 @@ func (h *Home) adjustHorizon(s *session) {
 func (h *Home) NoteHeartbeatWait(wait time.Duration) { h.heartbeatWait = wait }
 
 // chooseLease sets the length of the lease that answers a heartbeat. It must come before Home.heard.
-func (h *Home) chooseLease(s *session) {
-	lapsed := h.t.Now-s.heardAt > s.usualLease
+func (h *Home) chooseLease(s *session, lapsed bool) {
 	// A lease runs from when it was asked for, so if answers took as long as a lease, each would have run out when it arrived.
 	delayed := s.roundTrip.Sustained+h.heartbeatWait > s.usualLease/3
 	if lapsed || delayed {
@@ -125,9 +126,4 @@ func (h *Home) chooseLease(s *session) {
 		h.t.Note("lengthened a late host's lease")
 	}
 	s.lease = length
-}
-
-// extendLease notes that a host may be granted a lease that starts now.
-func (h *Home) extendLease(s *session) {
-	s.leaseEnd = max(s.leaseEnd, h.t.Now+clock.Outlast(s.lease))
 }

@@ -35,9 +35,7 @@ func (h *Home) quota(namespace string) *wire.Quota {
 	}
 	pause, _ := h.Replicated.Standby.WritePause(namespace)
 	q.WritePause = int64(pause)
-	if q.FreesReceipts = receiptsShort(s); q.FreesReceipts {
-		h.receipts.include(namespace)
-	}
+	q.FreesReceipts = receiptsShort(s)
 	// A hook whose Save is refused costs a generation, and a hook for waking would cost one after another.
 	if pastQuota(s) {
 		limitHooks(q, roomWithin(maxOverrun, h.overrun[namespace]))

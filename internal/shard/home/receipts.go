@@ -42,15 +42,33 @@ func receiptsShort(s wire.Standing) bool {
 
 func (w *receiptSweep) open(h *Home) {
 	w.h, w.next, w.woken, w.job.Step = h, map[string][]byte{}, map[string]sweptActor{}, w.step
+	h.t.Every(time.Second, w.watch)
 }
 
-// include is called whenever a host is told that a namespace is short of room.
+// watch includes the namespaces that have hosts, and are short of room.
+func (w *receiptSweep) watch() {
+	if w.h.t.Elsewhere == nil {
+		return
+	}
+	var short []string
+	for _, p := range w.h.programs.byDigest {
+		for _, namespace := range p.namespaces {
+			if receiptsShort(w.h.t.Standing(namespace)) {
+				short = append(short, namespace)
+			}
+		}
+	}
+	for _, namespace := range distinct(short) {
+		w.include(namespace)
+	}
+}
+
 func (w *receiptSweep) include(namespace string) {
 	if _, included := w.next[namespace]; included {
 		return
 	}
 	if w.next[namespace], w.turns = nil, append(w.turns, namespace); len(w.turns) == 1 {
-		w.h.t.Background(&w.job, time.Second) // by when the other hosts know too
+		w.h.t.Background(&w.job, time.Second) // by when the hosts know too
 	}
 }
 

@@ -42,6 +42,7 @@ func (h *Home) NoteOverdue(b *wire.Binding, generation uint64, waited time.Durat
 		return
 	}
 	s := a.session
+	s.resume(h) // only a heartbeat that the leader handles can show that the host is not silent
 	due := max(s.leaseEnd, h.t.Now+s.lease-waited)
 	if !s.silent && (s.silentAt == 0 || due < s.silentAt) {
 		s.silentAt = due

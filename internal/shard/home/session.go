@@ -27,6 +27,7 @@ type session struct {
 	name      string
 	version   uint64
 	heardAt   time.Duration
+	idle      bool // see idle.go
 	draining  bool
 	load      uint64 // its awake actors, as it last reported
 	placed    uint64 // by this shard, since then
@@ -74,9 +75,9 @@ func (h *Home) loadSessions() {
 func (h *Home) addSession(number uint64, stored *wire.Session, p *program) *session {
 	s := &session{program: p, number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
 	s.usualLease = leaseLength(stored.Lease)
-	s.lease = s.usualLease
+	s.lease, s.heardAt = s.usualLease, h.t.Now
 	p.add(s)
-	s.expiry.Fire = func() { h.declareDead(s) }
+	s.expiry.Fire = func() { s.onExpiry(h) }
 	s.silence.Fire = func() { h.onSilence(s) }
 	h.sessions[number], h.byHost[s.host] = s, s
 	h.heard(s)
@@ -110,10 +111,18 @@ func (h *Home) relist(s *session, m *wire.Heartbeat) {
 	}
 }
 
+// note takes what a heartbeat says of its host.
+func (s *session) note(m lead.Heard) {
+	s.heardAt, s.askedAt = max(s.heardAt, m.At), m.AskedAt
+	s.load, s.placed = m.Load, 0
+	s.full = m.Full
+	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
+}
+
+// heard notes that a host may be granted a lease for its last heartbeat.
 func (h *Home) heard(s *session) {
-	s.heardAt = h.t.Now
-	h.t.Timers.Set(&s.expiry, h.t.Now+clock.Outlast(sessionLength))
-	h.extendLease(s)
+	s.setExpiry(h)
+	s.leaseEnd = max(s.leaseEnd, s.heardAt+clock.Outlast(s.lease))
 	h.endSilence(s)
 }
 
@@ -140,6 +149,8 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	s := h.byHost[host]
 	if s == nil {
 		h.noteReturn(host)
+	} else {
+		s.endIdle(h)
 	}
 	if m.Gone {
 		if s != nil {
@@ -159,11 +170,9 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	if s.relistAt != 0 && h.t.Now >= s.relistAt && !s.suspended() {
 		h.relist(s, m)
 	}
-	s.load, s.placed = m.Load, 0
-	s.full = m.Full
-	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
-	s.askedAt = m.AskedAt
-	h.chooseLease(s)
+	lapsed := h.t.Now-s.heardAt > s.usualLease
+	s.note(lead.Heard{Heartbeat: m, At: h.t.Now})
+	h.chooseLease(s, lapsed)
 	h.heard(s)
 	if s.suspended() {
 		h.recallRevoked(s)
@@ -173,6 +182,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.noteDraining(s)
 	}
 	h.renew(s, m.Patient)
+	s.goIdle(h, m)
 }
 
 // noteDraining saves that a host is draining. The next leader may hear that its actors have stopped before it hears a
@@ -185,6 +195,7 @@ func (h *Home) noteDraining(s *session) {
 }
 
 func (h *Home) endSession(s *session) {
+	s.endIdle(h)
 	h.t.Delete(lead.Sessions, lead.Number(s.number))
 	h.t.Timers.Stop(&s.expiry)
 	h.endSilence(s)

@@ -33,6 +33,10 @@ export class Runaways {
     this.#shard = shard;
   }
 
+  get empty(): boolean {
+    return this.#byKey.size === 0;
+  }
+
   add(turn: Turn): void {
     const { key, kind } = turn.actor;
     const { host, timers } = this.#shard;

@@ -104,6 +104,14 @@ export class Shard {
     return this.#leasedUntil - this.host.now();
   }
 
+  /**
+   * Whether it needs no lease, and only a rare tick. It has had a lease, so its home knows this host's methods.
+   * It has no actor, not even one that is over: those are forgotten only under a lease.
+   */
+  get idle(): boolean {
+    return this.#actors.size === 0 && this.#leasedUntil !== 0 && this.lossReports.empty && this.runaways.empty;
+  }
+
   /** How many actors the home may take to be here. */
   get awake(): number {
     return this.#awake;
@@ -166,7 +174,7 @@ export class Shard {
 
   /** Enforces deadlines, repeats unanswered questions and puts idle actors to sleep. */
   tick(): void {
-    if (!this.leased) this.#lapsedTicks++;
+    if (!this.leased && !this.idle) this.#lapsedTicks++;
     this.tasks.tick();
     for (const actor of this.busy.list()) actor.expire();
     this.runaways.dropState();
@@ -174,7 +182,7 @@ export class Shard {
     this.host.answers.expire(this.host.now());
     this.#drain?.stopDue();
     // Without a lease, an outage would leave every actor asking to sleep, over and over.
-    if (this.leased) this.timers.run(this.host.now());
+    if (this.leased || this.idle) this.timers.run(this.host.now());
     this.host.trials?.advance();
   }
 
@@ -262,6 +270,8 @@ export class Shard {
   }
 
   #onRequest(attempt: Attempt, m: Request): void {
+    // Its route is most likely out of date, and only under a lease can the host ask the home about that.
+    if (this.idle && !this.leased) this.host.heartbeat();
     const actor = m.op === Op.CALL ? this.#meet(m) : undefined;
     const refusal = m.op === Op.CALL ? STALE_ROUTE : new Failure("bad_request", "a host takes only calls");
     if (actor) actor.onRequest(attempt, m);

@@ -27,6 +27,8 @@ import { BlockingReader, THREAD_BYTES } from "./reader.js";
 import { containHandlerErrors } from "./uncaught.js";
 
 const HEARTBEAT_EVERY = 500;
+/** A shard that is idle gets one tick in so many. */
+const IDLE_TICKS = 50;
 /** A lease with this much left can wait for a lazy answer. */
 const AMPLE_LEASE = 500;
 /** Bounds the actors that a heartbeat names as hung. */
@@ -81,6 +83,7 @@ class Server implements Host {
   #shards: Shard[] = [];
   #stage: "serving" | "draining" | "gone" = "serving";
   #admitted = false;
+  #ticks = 0;
   #lastBeat = 0;
   #beatDue = false;
   /** As the homes were last told. */
@@ -184,15 +187,16 @@ class Server implements Host {
     this.pauses.tick();
     this.#relieveMemory();
     if (now() - this.#lastBeat >= HEARTBEAT_EVERY - TICK_EVERY / 2) {
-      this.#sendBeat(this.#shards.every((shard) => shard.leaseLeft >= AMPLE_LEASE));
+      this.#sendBeat(this.#shards.every((shard) => shard.idle || shard.leaseLeft >= AMPLE_LEASE));
     }
-    for (const shard of this.#shards) shard.tick();
+    const ticksIdle = ++this.#ticks % IDLE_TICKS === 0;
+    for (const shard of this.#shards) if (ticksIdle || !shard.idle) shard.tick();
     // A shard that has given a lease knows this host's methods. Until all do, a call may be told that there are none.
     if (
       !this.#admitted &&
       !this.#reader?.starting &&
       this.#shards.length > 0 &&
-      this.#shards.every((shard) => shard.leased)
+      this.#shards.every((shard) => shard.idle || shard.leased)
     ) {
       this.#admitted = true;
       this.#settings.log.info(`berth: hosting ${[...this.kinds.keys()].join(", ")} in ${this.datacenter}`);
@@ -202,7 +206,12 @@ class Server implements Host {
 
   #beat(): Heartbeat {
     const hung = this.#shards.flatMap((shard) => [...shard.runaways.hung].reverse());
+    const idleShards = new Uint8Array(Math.ceil(this.#shards.length / 8));
+    this.#shards.forEach((shard, n) => {
+      if (shard.idle) idleShards[n >> 3] = (idleShards[n >> 3] ?? 0) | (1 << (n & 7));
+    });
     return create(HeartbeatSchema, {
+      idleShards,
       hungActors: BigInt(hung.length),
       failingTaskKeys: this.#shards.flatMap((shard) => shard.tasks.failing).slice(0, MAX_HUNG_KEYS),
       hungKeys: hung.slice(0, MAX_HUNG_KEYS),
