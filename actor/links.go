@@ -244,6 +244,7 @@ func (s *server) beat() (beat *wire.Heartbeat, busy bool) {
 			busy = busy || core.Busy()
 		})
 	}
+	s.cfg.Load.Report(beat)
 	return beat, busy
 }
 

@@ -146,7 +146,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	}
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
 	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
-	s.cfg.Retries, s.cfg.Answers.Mutex = new(throttle.Budget), new(sync.Mutex)
+	s.cfg.Retries, s.cfg.Answers.Mutex, s.cfg.Load.Mutex = new(throttle.Budget), new(sync.Mutex), new(sync.Mutex)
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	// This check reports a late change that only a type's own encoding can see, as one inside a closure that its handler made, which would be lost silently.
 	// It is off by default because it decodes the state once more for each call, and ends the host if a map is being written just then.

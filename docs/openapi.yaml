@@ -1390,13 +1390,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, dc, version, kinds, awake, draining, silent, slow, full]
+            required: [name, dc, version, kinds, awake, concurrency, draining, silent, slow, full]
             properties:
               name: {type: string}
               dc: {type: string}
               version: {type: integer, description: "That it declared, or 0."}
               kinds: {type: array, items: {type: string}, description: Each is `namespace/name`.}
               awake: {type: integer, description: How many actors it has awake.}
+              concurrency: {type: number, description: "How many of its handlers have lately run at a time, on average. It is 0 for a host of release 0.3.0."}
               full: {type: boolean, description: "It is near its memory budget, and gets no new actors."}
               draining: {type: boolean}
               silent: {type: boolean, description: "It has missed its heartbeats, and is about to lose its actors."}

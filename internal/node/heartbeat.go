@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -26,6 +27,7 @@ type hostHeartbeats struct {
 	from         *sender
 	limiter      *rate.Limiter
 	last         lastHeartbeat
+	beside       bool
 	// roundTrips is kept here and not by each leader, so that one which has just been elected knows a slow host at once.
 	roundTrips health.Window
 	// These are set by the first heartbeat.
@@ -38,6 +40,13 @@ type hostHeartbeats struct {
 
 func (n *node) newHeartbeats(g *externalConn, from *sender) *hostHeartbeats {
 	return &hostHeartbeats{node: n, externalConn: g, from: from, limiter: rate.NewLimiter(heartbeatsPerSecond, spareHeartbeats+2*len(n.leaders))}
+}
+
+// withinMachine reports whether both ends of a connection have the same address.
+func withinMachine(conn net.Conn) bool {
+	local, _ := conn.LocalAddr().(*net.TCPAddr)
+	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
+	return local != nil && remote != nil && local.IP.Equal(remote.IP)
 }
 
 func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
@@ -70,6 +79,7 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	}
 	level := h.roundTrips.Add(h.externalConn.TakeWorstRoundTrip())
 	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
+	m.Beside = h.beside
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
 	h.passOn(f, lead.Heard{Heartbeat: m, At: clock.Now()})
@@ -85,9 +95,10 @@ func (h *hostHeartbeats) passOn(f wire.Frame, heard lead.Heard) {
 		return
 	}
 	f.Size /= uint32(max(1, len(led))) // all the inboxes hold one copy
+	held := n.idleHosts.Hold(f.From, heard)
 	for _, shard := range led {
-		if l := n.leaders[shard]; !l.idleHosts.Hold(shard, f.From, heard) {
-			l.post(h.from, f)
+		if !held.Has(shard) {
+			n.leaders[shard].post(h.from, f)
 		}
 	}
 }

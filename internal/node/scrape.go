@@ -170,7 +170,7 @@ func (s scraper) replicas(p page) {
 
 func (s scraper) actors(p page) {
 	hosts := map[string]float64{}
-	var awake float64
+	var awake, concurrency float64
 	byNamespace := s.connectedHosts()
 	listHosts(byNamespace) // which marks the slow ones
 	for _, h := range slices.Concat(slices.Collect(maps.Values(byNamespace))...) {
@@ -184,13 +184,14 @@ func (s scraper) actors(p page) {
 		default:
 			hosts["serving"]++
 		}
-		awake += float64(h.Awake)
+		awake, concurrency = awake+float64(h.Awake), concurrency+h.Concurrency
 	}
 	connected := p.metric("berth_hosts", "Hosts connected to this node. Each connects to every node of its datacenter.", "state")
 	for _, state := range []string{"serving", "draining", "slow", "silent"} {
 		connected(hosts[state], state)
 	}
 	p.metric("berth_awake_actors", "Actors that those hosts say are awake.")(awake)
+	p.metric("berth_host_concurrency", "Handlers that those hosts have lately run at a time, together. Scale hosts by it.")(concurrency)
 }
 
 func (s scraper) network(p page) {

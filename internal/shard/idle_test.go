@@ -85,7 +85,7 @@ func TestALeaderThatIsHeldUpGrantsNothingForALaterHeartbeat(t *testing.T) {
 	later := s.now + 2*lead.LongestLease
 	beat := &wire.Heartbeat{AskedAt: int64(later)}
 	beat.MarkIdle(0)
-	s.leaders[0].t.IdleHosts.Hold(0, s.host.addr, lead.Heard{Heartbeat: beat, At: later})
+	s.leaders[0].t.IdleHosts.Hold(s.host.addr, lead.Heard{Heartbeat: beat, At: later})
 	if _, err := s.wakeActor(); err != nil {
 		t.Fatal(err)
 	}

@@ -1617,6 +1617,7 @@ type HostReport struct {
 	HungActors      uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
 	HungKeys        []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
 	FailingTaskKeys []string `protobuf:"bytes,120,rep,name=failing_task_keys,json=failingTaskKeys,proto3" json:"failing_task_keys,omitempty"`
+	Concurrency     float64  `protobuf:"fixed64,131,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1733,6 +1734,13 @@ func (x *HostReport) GetFailingTaskKeys() []string {
 		return x.FailingTaskKeys
 	}
 	return nil
+}
+
+func (x *HostReport) GetConcurrency() float64 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
 }
 
 // Tally counts the requests of one kind that a node has answered.
@@ -2604,7 +2612,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\rbacklogActors\x12'\n" +
 	"\x0fbacklog_shrinks\x18\v \x01(\bR\x0ebacklogShrinks\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\x12\x12\n" +
-	"\x04lost\x18\x14 \x01(\rR\x04lost\"\xc9\x02\n" +
+	"\x04lost\x18\x14 \x01(\rR\x04lost\"\xec\x02\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -2619,7 +2627,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\vhung_actors\x18n \x01(\x04R\n" +
 	"hungActors\x12\x1b\n" +
 	"\thung_keys\x18o \x03(\tR\bhungKeys\x12*\n" +
-	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\"s\n" +
+	"\x11failing_task_keys\x18x \x03(\tR\x0ffailingTaskKeys\x12!\n" +
+	"\vconcurrency\x18\x83\x01 \x01(\x01R\vconcurrency\"s\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x1e\n" +

@@ -557,6 +557,7 @@ func (m *HostReport) CloneVT() *HostReport {
 	r.Slow = m.Slow
 	r.HostVersion = m.HostVersion
 	r.HungActors = m.HungActors
+	r.Concurrency = m.Concurrency
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2375,6 +2376,14 @@ func (m *HostReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Concurrency != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Concurrency))))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x99
+	}
 	if len(m.FailingTaskKeys) > 0 {
 		for iNdEx := len(m.FailingTaskKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FailingTaskKeys[iNdEx])
@@ -3778,6 +3787,9 @@ func (m *HostReport) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Concurrency != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8261,6 +8273,17 @@ func (m *HostReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailingTaskKeys = append(m.FailingTaskKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Concurrency", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Concurrency = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,8 +26,8 @@ const (
 	maxAnswer = 2 * MaxBody
 	// maxSaveName is more than any name that a home gives.
 	maxSaveName = 128
-	// idleShardsLength has a bit for each shard.
-	idleShardsLength = 256 / 8
+	// maxConcurrency is far more handlers than a host admits.
+	maxConcurrency = 1 << 30
 	// maxJoinedKey is the longest "namespace/name/key".
 	maxJoinedKey = 2*MaxName + 2 + MaxKey
 )
@@ -52,7 +52,10 @@ func CheckFromHost(body Message) *Error {
 	}
 	switch m := body.(type) {
 	case *Heartbeat:
-		return cmp.Or(m.check(), atMost("the set of idle shards", len(m.IdleShards), idleShardsLength))
+		return cmp.Or(m.check(), atMost("the set of idle shards", len(m.IdleShards), len(ShardSet{})),
+			checkConcurrency(m.Concurrency.GetMean()), checkConcurrency(m.Concurrency.GetError()))
+	case *Stopped:
+		return checkConcurrency(m.Concurrency)
 	case *Load:
 		return atMost("the key at which a page starts", len(m.From), MaxEntryKey)
 	case *ReadPage:
@@ -79,6 +82,13 @@ func (m *Heartbeat) check() *Error {
 	return atMost("a host's name", len(m.Name), MaxHostName)
 }
 
+func checkConcurrency(n float64) *Error {
+	if n >= 0 && n <= maxConcurrency {
+		return nil
+	}
+	return Errorf(CodeBadRequest, "a concurrency is a number from 0 to %d", maxConcurrency)
+}
+
 func checkAnswer(m Message, err *Error) *Error {
 	if m.SizeVT() > maxAnswer {
 		return tooLong("a reply or a part", MaxBody)
@@ -103,16 +113,8 @@ func ProgramOf(methods []string) []byte {
 	return sum[:]
 }
 
-// MarkIdle adds a shard to IdleShards.
-func (m *Heartbeat) MarkIdle(shard Shard) {
-	if m.IdleShards == nil {
-		m.IdleShards = make([]byte, 0, idleShardsLength)
-	}
-	m.IdleShards = m.IdleShards[:max(len(m.IdleShards), int(shard/8)+1)]
-	m.IdleShards[shard/8] |= 1 << (shard % 8)
-}
+// AtLeast returns a figure that the true concurrency is very likely above, or 0 if m is nil.
+func (m *Concurrency) AtLeast() float64 { return m.GetMean() - 2*m.GetError() }
 
-// IdleIn reports whether a shard need not hear a heartbeat. Every shard must hear that a host is leaving.
-func (m *Heartbeat) IdleIn(shard Shard) bool {
-	return int(shard/8) < len(m.IdleShards) && m.IdleShards[shard/8]&(1<<(shard%8)) != 0 && !m.Draining && !m.Gone
-}
+// AtMost returns one that it is very likely below.
+func (m *Concurrency) AtMost() float64 { return m.GetMean() + 2*m.GetError() }

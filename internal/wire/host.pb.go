@@ -74,7 +74,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{4, 0}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Which of the handlers' keys a load has. It always has the typed state.
@@ -127,7 +127,7 @@ func (x State_Keys) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State_Keys.Descriptor instead.
 func (State_Keys) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{6, 0}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Heartbeat goes to every node, twice a second. Each shard that the node leads answers with a Lease, unless the host is idle in it.
@@ -172,7 +172,11 @@ type Heartbeat struct {
 	KeepsAlarmKeys bool `protobuf:"varint,122,opt,name=keeps_alarm_keys,json=keepsAlarmKeys,proto3" json:"keeps_alarm_keys,omitempty"`
 	// Bit n%8 of byte n/8 is set if the host has no actor of shard n, and has had a lease in its present session there.
 	// Such a shard need not answer. It sends a lease for the latest heartbeat when it next gives the host an actor.
-	IdleShards    []byte `protobuf:"bytes,130,opt,name=idle_shards,json=idleShards,proto3" json:"idle_shards,omitempty"`
+	IdleShards []byte `protobuf:"bytes,130,opt,name=idle_shards,json=idleShards,proto3" json:"idle_shards,omitempty"`
+	// A host that leaves this out is never asked to spread, and is given no actors that way.
+	Concurrency *Concurrency `protobuf:"bytes,131,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	// Set by the node: the host is on its machine.
+	Beside        bool `protobuf:"varint,53,opt,name=beside,proto3" json:"beside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +344,154 @@ func (x *Heartbeat) GetIdleShards() []byte {
 	return nil
 }
 
+func (x *Heartbeat) GetConcurrency() *Concurrency {
+	if x != nil {
+		return x.Concurrency
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetBeside() bool {
+	if x != nil {
+		return x.Beside
+	}
+	return false
+}
+
+// Concurrency is how many of a host's handlers have lately run at a time, on average, and the standard error of that.
+type Concurrency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mean          float64                `protobuf:"fixed64,1,opt,name=mean,proto3" json:"mean,omitempty"`
+	Error         float64                `protobuf:"fixed64,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Concurrency) Reset() {
+	*x = Concurrency{}
+	mi := &file_berth_v1_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Concurrency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Concurrency) ProtoMessage() {}
+
+func (x *Concurrency) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Concurrency.ProtoReflect.Descriptor instead.
+func (*Concurrency) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Concurrency) GetMean() float64 {
+	if x != nil {
+		return x.Mean
+	}
+	return 0
+}
+
+func (x *Concurrency) GetError() float64 {
+	if x != nil {
+		return x.Error
+	}
+	return 0
+}
+
+// Spread asks a host that is much busier than its peers to stop some actors as their calls end. See docs/host-protocol.md.
+type Spread struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How much of its concurrency to give up, and how many actors at most. Each shard names the whole host's.
+	Concurrency float64 `protobuf:"fixed64,1,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	Actors      uint32  `protobuf:"varint,2,opt,name=actors,proto3" json:"actors,omitempty"`
+	// An actor with more concurrency than this stays.
+	Largest float64 `protobuf:"fixed64,3,opt,name=largest,proto3" json:"largest,omitempty"`
+	// "namespace/name" of the kinds that may go. All may if it is empty.
+	Kinds []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// Actors that a Spread has brought here may go too, once they have been here for a minute.
+	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spread) Reset() {
+	*x = Spread{}
+	mi := &file_berth_v1_host_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spread) ProtoMessage() {}
+
+func (x *Spread) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spread.ProtoReflect.Descriptor instead.
+func (*Spread) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Spread) GetConcurrency() float64 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
+}
+
+func (x *Spread) GetActors() uint32 {
+	if x != nil {
+		return x.Actors
+	}
+	return 0
+}
+
+func (x *Spread) GetLargest() float64 {
+	if x != nil {
+		return x.Largest
+	}
+	return 0
+}
+
+func (x *Spread) GetKinds() []string {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Spread) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
 // Lease lets a host run a shard's actors until asked_at + duration, both in nanoseconds.
 // A new leader announces itself with a duration of 0.
 type Lease struct {
@@ -360,14 +512,16 @@ type Lease struct {
 	FailoverLease    uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	FailoverDuration int64  `protobuf:"varint,181,opt,name=failover_duration,json=failoverDuration,proto3" json:"failover_duration,omitempty"`
 	// With a duration: while this is not 0, it is added to the fence of every call. See internal/shard/directory/createfence.go.
-	RejoinFence   uint64 `protobuf:"varint,172,opt,name=rejoin_fence,json=rejoinFence,proto3" json:"rejoin_fence,omitempty"`
+	RejoinFence uint64 `protobuf:"varint,172,opt,name=rejoin_fence,json=rejoinFence,proto3" json:"rejoin_fence,omitempty"`
+	// With a duration.
+	Spread        *Spread `protobuf:"bytes,190,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_berth_v1_host_proto_msgTypes[1]
+	mi := &file_berth_v1_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +533,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[1]
+	mi := &file_berth_v1_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +546,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{1}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -465,6 +619,13 @@ func (x *Lease) GetRejoinFence() uint64 {
 	return 0
 }
 
+func (x *Lease) GetSpread() *Spread {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
+}
+
 // Quota says how far a namespace's actors may grow. A host goes by the last that it has had from their shard.
 type Quota struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -496,7 +657,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_berth_v1_host_proto_msgTypes[2]
+	mi := &file_berth_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +669,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[2]
+	mi := &file_berth_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +682,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Quota) GetNamespace() string {
@@ -630,7 +791,7 @@ type DiskLimit struct {
 
 func (x *DiskLimit) Reset() {
 	*x = DiskLimit{}
-	mi := &file_berth_v1_host_proto_msgTypes[3]
+	mi := &file_berth_v1_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +803,7 @@ func (x *DiskLimit) String() string {
 func (*DiskLimit) ProtoMessage() {}
 
 func (x *DiskLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[3]
+	mi := &file_berth_v1_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +816,7 @@ func (x *DiskLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskLimit.ProtoReflect.Descriptor instead.
 func (*DiskLimit) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiskLimit) GetNoGrowth() bool {
@@ -723,7 +884,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_berth_v1_host_proto_msgTypes[4]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +896,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[4]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +909,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Order) GetTerm() uint64 {
@@ -809,7 +970,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +982,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +995,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Load) GetSession() uint64 {
@@ -916,6 +1077,8 @@ type State struct {
 	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	// The same in every page of one load.
 	Keys State_Keys `protobuf:"varint,140,opt,name=keys,proto3,enum=berth.v1.State_Keys" json:"keys,omitempty"`
+	// The actor has left its last host for a Spread.
+	Spread bool `protobuf:"varint,200,opt,name=spread,proto3" json:"spread,omitempty"`
 	// Unless `keys` is ALL: the actor's size, which its host cannot add up.
 	StateBytes    int64 `protobuf:"varint,141,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -924,7 +1087,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1099,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1112,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *State) GetTerm() uint64 {
@@ -1092,6 +1255,13 @@ func (x *State) GetKeys() State_Keys {
 	return State_ALL
 }
 
+func (x *State) GetSpread() bool {
+	if x != nil {
+		return x.Spread
+	}
+	return false
+}
+
 func (x *State) GetStateBytes() int64 {
 	if x != nil {
 		return x.StateBytes
@@ -1126,7 +1296,7 @@ type ReadPage struct {
 
 func (x *ReadPage) Reset() {
 	*x = ReadPage{}
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1308,7 @@ func (x *ReadPage) String() string {
 func (*ReadPage) ProtoMessage() {}
 
 func (x *ReadPage) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1321,7 @@ func (x *ReadPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPage.ProtoReflect.Descriptor instead.
 func (*ReadPage) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadPage) GetSession() uint64 {
@@ -1252,7 +1422,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1434,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1447,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Page) GetId() string {
@@ -1368,7 +1538,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1550,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1563,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trial) GetKey() string {
@@ -1471,7 +1641,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1653,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1666,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetKey() []byte {
@@ -1550,7 +1720,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1732,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1745,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Save) GetTerm() uint64 {
@@ -1690,7 +1860,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1872,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1885,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Saved) GetTerm() uint64 {
@@ -1794,7 +1964,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1976,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1989,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recall) GetKey() string {
@@ -1862,7 +2032,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2044,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2057,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recalled) GetId() string {
@@ -1926,7 +2096,7 @@ type AwaitCopy struct {
 
 func (x *AwaitCopy) Reset() {
 	*x = AwaitCopy{}
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2108,7 @@ func (x *AwaitCopy) String() string {
 func (*AwaitCopy) ProtoMessage() {}
 
 func (x *AwaitCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2121,7 @@ func (x *AwaitCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCopy.ProtoReflect.Descriptor instead.
 func (*AwaitCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AwaitCopy) GetKey() string {
@@ -1994,7 +2164,7 @@ type CopyConfirmed struct {
 
 func (x *CopyConfirmed) Reset() {
 	*x = CopyConfirmed{}
-	mi := &file_berth_v1_host_proto_msgTypes[16]
+	mi := &file_berth_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2176,7 @@ func (x *CopyConfirmed) String() string {
 func (*CopyConfirmed) ProtoMessage() {}
 
 func (x *CopyConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[16]
+	mi := &file_berth_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2189,7 @@ func (x *CopyConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyConfirmed.ProtoReflect.Descriptor instead.
 func (*CopyConfirmed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopyConfirmed) GetId() string {
@@ -2068,7 +2238,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[17]
+	mi := &file_berth_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2250,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[17]
+	mi := &file_berth_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2263,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -2156,7 +2326,7 @@ type SealedBeat struct {
 
 func (x *SealedBeat) Reset() {
 	*x = SealedBeat{}
-	mi := &file_berth_v1_host_proto_msgTypes[18]
+	mi := &file_berth_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2338,7 @@ func (x *SealedBeat) String() string {
 func (*SealedBeat) ProtoMessage() {}
 
 func (x *SealedBeat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[18]
+	mi := &file_berth_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2351,7 @@ func (x *SealedBeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedBeat.ProtoReflect.Descriptor instead.
 func (*SealedBeat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SealedBeat) GetBeat() uint64 {
@@ -2210,14 +2380,16 @@ type Stopped struct {
 	// It did as a STOP with `destroying` asked.
 	ReadyToDestroy bool `protobuf:"varint,40,opt,name=ready_to_destroy,json=readyToDestroy,proto3" json:"ready_to_destroy,omitempty"`
 	// As in the last Saved, or else in State. Empty if the host has had neither, or has forgotten the generation.
-	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	LastSave []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	// The actor's, if it has stopped for a Spread.
+	Concurrency   float64 `protobuf:"fixed64,200,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[19]
+	mi := &file_berth_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2401,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[19]
+	mi := &file_berth_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2414,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stopped) GetKey() string {
@@ -2287,11 +2459,18 @@ func (x *Stopped) GetLastSave() []byte {
 	return nil
 }
 
+func (x *Stopped) GetConcurrency() float64 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
+}
+
 var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/socket.proto\"\xca\x04\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/socket.proto\"\x9c\x05\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2314,7 +2493,18 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"knowsTasks\x12(\n" +
 	"\x10keeps_alarm_keys\x18z \x01(\bR\x0ekeepsAlarmKeys\x12 \n" +
 	"\vidle_shards\x18\x82\x01 \x01(\fR\n" +
-	"idleShards\"\xe1\x02\n" +
+	"idleShards\x128\n" +
+	"\vconcurrency\x18\x83\x01 \x01(\v2\x15.berth.v1.ConcurrencyR\vconcurrency\x12\x16\n" +
+	"\x06beside\x185 \x01(\bR\x06beside\"7\n" +
+	"\vConcurrency\x12\x12\n" +
+	"\x04mean\x18\x01 \x01(\x01R\x04mean\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\x01R\x05error\"\x88\x01\n" +
+	"\x06Spread\x12 \n" +
+	"\vconcurrency\x18\x01 \x01(\x01R\vconcurrency\x12\x16\n" +
+	"\x06actors\x18\x02 \x01(\rR\x06actors\x12\x18\n" +
+	"\alargest\x18\x03 \x01(\x01R\alargest\x12\x14\n" +
+	"\x05kinds\x18\x04 \x03(\tR\x05kinds\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"\x8c\x03\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
@@ -2325,7 +2515,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x0fcluster_version\x18x \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12,\n" +
 	"\x11failover_duration\x18\xb5\x01 \x01(\x03R\x10failoverDuration\x12\"\n" +
-	"\frejoin_fence\x18\xac\x01 \x01(\x04R\vrejoinFence\"\xa0\x03\n" +
+	"\frejoin_fence\x18\xac\x01 \x01(\x04R\vrejoinFence\x12)\n" +
+	"\x06spread\x18\xbe\x01 \x01(\v2\x10.berth.v1.SpreadR\x06spread\"\xa0\x03\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -2376,7 +2567,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"\x81\x05\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\x9a\x05\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2401,7 +2592,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	" \x01(\x04R\x04beat\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12&\n" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12)\n" +
-	"\x04keys\x18\x8c\x01 \x01(\x0e2\x14.berth.v1.State.KeysR\x04keys\x12 \n" +
+	"\x04keys\x18\x8c\x01 \x01(\x0e2\x14.berth.v1.State.KeysR\x04keys\x12\x17\n" +
+	"\x06spread\x18\xc8\x01 \x01(\bR\x06spread\x12 \n" +
 	"\vstate_bytes\x18\x8d\x01 \x01(\x03R\n" +
 	"stateBytes\"\"\n" +
 	"\x04Keys\x12\a\n" +
@@ -2519,7 +2711,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"SealedBeat\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\x06R\x04seal\"\xac\x01\n" +
+	"\x04seal\x18\x02 \x01(\x06R\x04seal\"\xcf\x01\n" +
 	"\aStopped\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -2528,7 +2720,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12(\n" +
 	"\x10ready_to_destroy\x18( \x01(\bR\x0ereadyToDestroy\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSaveB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\tlast_save\x18L \x01(\fR\blastSave\x12!\n" +
+	"\vconcurrency\x18\xc8\x01 \x01(\x01R\vconcurrencyB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_host_proto_rawDescOnce sync.Once
@@ -2543,53 +2736,57 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),       // 0: berth.v1.Order.Kind
 	(State_Keys)(0),       // 1: berth.v1.State.Keys
 	(*Heartbeat)(nil),     // 2: berth.v1.Heartbeat
-	(*Lease)(nil),         // 3: berth.v1.Lease
-	(*Quota)(nil),         // 4: berth.v1.Quota
-	(*DiskLimit)(nil),     // 5: berth.v1.DiskLimit
-	(*Order)(nil),         // 6: berth.v1.Order
-	(*Load)(nil),          // 7: berth.v1.Load
-	(*State)(nil),         // 8: berth.v1.State
-	(*ReadPage)(nil),      // 9: berth.v1.ReadPage
-	(*Page)(nil),          // 10: berth.v1.Page
-	(*Trial)(nil),         // 11: berth.v1.Trial
-	(*Entry)(nil),         // 12: berth.v1.Entry
-	(*Save)(nil),          // 13: berth.v1.Save
-	(*Saved)(nil),         // 14: berth.v1.Saved
-	(*Recall)(nil),        // 15: berth.v1.Recall
-	(*Recalled)(nil),      // 16: berth.v1.Recalled
-	(*AwaitCopy)(nil),     // 17: berth.v1.AwaitCopy
-	(*CopyConfirmed)(nil), // 18: berth.v1.CopyConfirmed
-	(*Witness)(nil),       // 19: berth.v1.Witness
-	(*SealedBeat)(nil),    // 20: berth.v1.SealedBeat
-	(*Stopped)(nil),       // 21: berth.v1.Stopped
-	(*Outbox)(nil),        // 22: berth.v1.Outbox
-	(*Timing)(nil),        // 23: berth.v1.Timing
+	(*Concurrency)(nil),   // 3: berth.v1.Concurrency
+	(*Spread)(nil),        // 4: berth.v1.Spread
+	(*Lease)(nil),         // 5: berth.v1.Lease
+	(*Quota)(nil),         // 6: berth.v1.Quota
+	(*DiskLimit)(nil),     // 7: berth.v1.DiskLimit
+	(*Order)(nil),         // 8: berth.v1.Order
+	(*Load)(nil),          // 9: berth.v1.Load
+	(*State)(nil),         // 10: berth.v1.State
+	(*ReadPage)(nil),      // 11: berth.v1.ReadPage
+	(*Page)(nil),          // 12: berth.v1.Page
+	(*Trial)(nil),         // 13: berth.v1.Trial
+	(*Entry)(nil),         // 14: berth.v1.Entry
+	(*Save)(nil),          // 15: berth.v1.Save
+	(*Saved)(nil),         // 16: berth.v1.Saved
+	(*Recall)(nil),        // 17: berth.v1.Recall
+	(*Recalled)(nil),      // 18: berth.v1.Recalled
+	(*AwaitCopy)(nil),     // 19: berth.v1.AwaitCopy
+	(*CopyConfirmed)(nil), // 20: berth.v1.CopyConfirmed
+	(*Witness)(nil),       // 21: berth.v1.Witness
+	(*SealedBeat)(nil),    // 22: berth.v1.SealedBeat
+	(*Stopped)(nil),       // 23: berth.v1.Stopped
+	(*Outbox)(nil),        // 24: berth.v1.Outbox
+	(*Timing)(nil),        // 25: berth.v1.Timing
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
-	4,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
-	5,  // 1: berth.v1.Quota.disk:type_name -> berth.v1.DiskLimit
-	0,  // 2: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
-	12, // 3: berth.v1.State.entries:type_name -> berth.v1.Entry
-	4,  // 4: berth.v1.State.quota:type_name -> berth.v1.Quota
-	1,  // 5: berth.v1.State.keys:type_name -> berth.v1.State.Keys
-	12, // 6: berth.v1.Page.entries:type_name -> berth.v1.Entry
-	12, // 7: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	22, // 8: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
-	23, // 9: berth.v1.Save.timing:type_name -> berth.v1.Timing
-	4,  // 10: berth.v1.Saved.quota:type_name -> berth.v1.Quota
-	23, // 11: berth.v1.Saved.timing:type_name -> berth.v1.Timing
-	12, // 12: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
-	20, // 13: berth.v1.Witness.older:type_name -> berth.v1.SealedBeat
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: berth.v1.Heartbeat.concurrency:type_name -> berth.v1.Concurrency
+	6,  // 1: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
+	4,  // 2: berth.v1.Lease.spread:type_name -> berth.v1.Spread
+	7,  // 3: berth.v1.Quota.disk:type_name -> berth.v1.DiskLimit
+	0,  // 4: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
+	14, // 5: berth.v1.State.entries:type_name -> berth.v1.Entry
+	6,  // 6: berth.v1.State.quota:type_name -> berth.v1.Quota
+	1,  // 7: berth.v1.State.keys:type_name -> berth.v1.State.Keys
+	14, // 8: berth.v1.Page.entries:type_name -> berth.v1.Entry
+	14, // 9: berth.v1.Save.entries:type_name -> berth.v1.Entry
+	24, // 10: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	25, // 11: berth.v1.Save.timing:type_name -> berth.v1.Timing
+	6,  // 12: berth.v1.Saved.quota:type_name -> berth.v1.Quota
+	25, // 13: berth.v1.Saved.timing:type_name -> berth.v1.Timing
+	14, // 14: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
+	22, // 15: berth.v1.Witness.older:type_name -> berth.v1.SealedBeat
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_host_proto_init() }
@@ -2605,7 +2802,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -143,6 +145,41 @@ func tellReschedule(s *story) {
 		for range 6 {
 			s.change("POST", "k/reschedule", "")
 		}
+	})
+}
+
+// tellSpread keeps one host's actors too busy to sleep, and adds a second host. Each of their calls must count once.
+func tellSpread(s *story) {
+	const actors, enough = 8, 2
+	var callers sync.WaitGroup
+	var hosts [actors]atomic.Value
+	var done atomic.Bool
+	defer callers.Wait()
+	defer done.Store(true)
+	for i := range actors {
+		key := unique()
+		s.serves(s.first, s.dc, key)
+		s.call(key, "add", "", "1")
+		callers.Go(func() {
+			for count := 2; !done.Load(); count++ {
+				a := <-s.begin(key, "pause", "50")
+				if a.Body != strconv.Itoa(count) {
+					s.Errorf("call %d of an actor got %d %s", count, a.Status, a.Body)
+					return
+				}
+				hosts[i].Store(a.host())
+			}
+		})
+	}
+	second := s.second()
+	s.until("busy actors have moved to the new host", func() bool {
+		moved := 0
+		for i := range hosts {
+			if hosts[i].Load() == second.name {
+				moved++
+			}
+		}
+		return moved >= enough || s.Failed()
 	})
 }
 

@@ -10,7 +10,11 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-const drainTimeout = 5 * time.Second
+const (
+	drainTimeout = 5 * time.Second
+	// busyFor is how long each half of the hosts claims to be busy, with plan.busyHosts. A home asks them to spread in the last seconds.
+	busyFor = 7 * time.Second
+)
 
 // host is driven as package actor drives the real one.
 type host struct {
@@ -117,8 +121,12 @@ func (h *host) awake() (n int) {
 func (h *host) beat(routine, gone bool) {
 	beat := &wire.Heartbeat{AskedAt: int64(h.clock()), Draining: h.drainBy != 0, Gone: gone, Patient: routine}
 	h.eachShard(func(s *hosting.Shard, now time.Duration) { s.Report(now, beat) })
+	h.config.Load.Report(beat)
+	if h.w.plan.busyHosts && (int(h.w.now/busyFor)+int(h.number))%2 == 0 {
+		beat.Concurrency = &wire.Concurrency{Mean: 10}
+	}
 	if h.config.Lease == 0 { // it plays an earlier release
-		beat.IdleShards = nil
+		beat.IdleShards, beat.Concurrency = nil, nil
 	}
 	beat.Full = h.short
 	h.config.Introduce(beat) // here any frame may be lost

@@ -22,8 +22,6 @@ type leader struct {
 	term  *term         // the last that the store announced
 	core  *shard.Leader // nil unless it believes that it leads
 
-	idleHosts *lead.IdleHosts
-
 	inbox  []wire.Frame
 	events []func(now time.Duration)
 	roused bool
@@ -45,7 +43,7 @@ func cacheBytes(s wire.Shard) int {
 }
 
 func newLeader(n *node, s wire.Shard) *leader {
-	l := &leader{node: n, shard: s, idleHosts: lead.NewIdleHosts(lead.OneThread{})}
+	l := &leader{node: n, shard: s}
 	run := l.run
 	l.alarm.Fire = func() { n.do(run) }
 	return l
@@ -132,7 +130,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 				n.w.costs.countCommit(len(b))
 				t.submit(b)
 			},
-			IdleHosts:          l.idleHosts,
+			IdleHosts:          n.idleHosts,
 			Note:               n.noteEvent,
 			Aside:              func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },
 			Secret:             []byte(lead.Number(uint64(now))),

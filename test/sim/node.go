@@ -18,12 +18,13 @@ const nodeTick = 40 * time.Millisecond
 // node is wired as package node wires the real one.
 type node struct {
 	*process
-	mesh     *mesh.Mesh
-	gateways []*gateway.Gateway
-	leaders  []*leader
-	lists    *lead.PeerLists
-	budget   *budget.Budget
-	joined   bool // its replicas have heard from both of their peers since it started
+	mesh      *mesh.Mesh
+	gateways  []*gateway.Gateway
+	leaders   []*leader
+	lists     *lead.PeerLists
+	idleHosts *lead.IdleHosts
+	budget    *budget.Budget
+	joined    bool // its replicas have heard from both of their peers since it started
 
 	busyUntil time.Duration // see serve
 	readings  health.Readings
@@ -44,6 +45,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 	}
 	addr := wire.NodeAddr(dc.index, index)
 	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil, lists: lead.NewPeerLists(lead.OneThread{})}
+	n.idleHosts = lead.NewIdleHosts(lead.OneThread{})
 	n.budget = budget.New(lead.OneThread{}, 4)
 	n.receive, n.hangUp, n.restart = n.serve, n.closeLinks, func() { w.startNode(dc, index) }
 	if w.plan.standby.used && old != nil {
@@ -167,8 +169,9 @@ func (n *node) onHostFrame(host wire.Addr, f wire.Frame) {
 		n.deliver(f)
 		return
 	}
+	held := n.idleHosts.Hold(host, lead.Heard{Heartbeat: heartbeat, At: n.clock()})
 	for _, l := range n.leaders {
-		if n.mesh.View().Leader(n.dc.index, l.shard) == n.addr && !l.idleHosts.Hold(l.shard, host, lead.Heard{Heartbeat: heartbeat, At: n.clock()}) {
+		if n.mesh.View().Leader(n.dc.index, l.shard) == n.addr && !held.Has(l.shard) {
 			l.post(f)
 		}
 	}

@@ -26,6 +26,7 @@ type plan struct {
 	bigState      bool // some actors outgrow one page
 	quickHandlers bool // none takes long enough to delay another call
 	bigSurvey     bool // so do the bindings
+	busyHosts     bool // see busyFor
 	longKeys      bool // all are as long as a key may be
 	largeReplies  bool
 	impatient     bool // some callers give up early, or lose their connections

@@ -199,7 +199,7 @@ func (a *assembly) hosts(dc wire.DC) (hosts []Host) {
 	index := map[uint64]int{}
 	for _, node := range a.cluster.NodesOf(dc) {
 		for _, h := range a.reports[node].GetHosts() {
-			host := Host{Name: h.Name, Version: h.HostVersion, DC: a.dcName(dc), Kinds: append([]string{}, h.Kinds...), Awake: h.Awake, Draining: h.Draining, Silent: h.Silent, Slow: h.Slow}
+			host := Host{Name: h.Name, Version: h.HostVersion, DC: a.dcName(dc), Kinds: append([]string{}, h.Kinds...), Awake: h.Awake, Concurrency: h.Concurrency, Draining: h.Draining, Silent: h.Silent, Slow: h.Slow}
 			host.Full, host.hungActors, host.hungKeys = h.Full, h.HungActors, h.HungKeys
 			host.failingTaskKeys = h.FailingTaskKeys
 			if i, met := index[h.Host]; !met {

@@ -162,15 +162,16 @@ type Shard struct {
 
 // Host is one host process.
 type Host struct {
-	Name     string   `json:"name"`
-	DC       string   `json:"dc"`
-	Version  uint64   `json:"version"`
-	Kinds    []string `json:"kinds"`
-	Awake    uint64   `json:"awake"`
-	Draining bool     `json:"draining"`
-	Silent   bool     `json:"silent"`
-	Full     bool     `json:"full"`
-	Slow     bool     `json:"slow"`
+	Name        string   `json:"name"`
+	DC          string   `json:"dc"`
+	Version     uint64   `json:"version"`
+	Kinds       []string `json:"kinds"`
+	Awake       uint64   `json:"awake"`
+	Concurrency float64  `json:"concurrency"`
+	Draining    bool     `json:"draining"`
+	Silent      bool     `json:"silent"`
+	Full        bool     `json:"full"`
+	Slow        bool     `json:"slow"`
 
 	// These are shown as a problem.
 	hungActors      uint64

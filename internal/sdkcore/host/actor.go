@@ -42,7 +42,8 @@ type actor struct {
 	commits    uint64    // how many of its calls have committed a write
 	changedIn  uint64    // see wire.ChangedKey
 	lineage    uint64    // see lineageEnd; 0 until RecentAnswers has an answer of it
-	waking     need      // of its hook for waking
+	load       actorLoad
+	waking     need // of its hook for waking
 
 	failoverLease uint64 // the number that came with its state, or 0
 
@@ -102,6 +103,8 @@ type work struct {
 	staged      uint64        // the acknowledged Saves that have only staged a part, and do not count until their commit
 	bulky       question
 	inLine      bool // for its turn to ask that
+
+	spread float64 // its concurrency, if it stops for a wire.Spread
 
 	farewell farewell
 	parting  bool // the hooks that now run are for a destroy
@@ -224,7 +227,7 @@ func (s *Shard) ask(a *actor) {
 		assert(w.quiet(), "a stopped actor has nothing left to release")
 		s.send(s.leader, &wire.Stopped{
 			Session: s.session, Key: a.key, Id: a.id, Generation: a.generation, ReadyToDestroy: w.farewell == readyToDestroy,
-			LastSave: a.lastSave,
+			LastSave: a.lastSave, Concurrency: w.spread,
 		})
 	default:
 		return
@@ -237,7 +240,22 @@ func (s *Shard) ask(a *actor) {
 		w.repeats++
 	}
 	w.sentAt = s.now
-	w.askedIn, w.askAt = s.term, s.now+min(w.bulky.timeout()<<w.repeats, resendEvery<<maxResendDoublings)
+	wait := min(w.bulky.timeout()<<w.repeats, resendEvery<<maxResendDoublings)
+	if w.bulky.bytes > 0 && w.repeats > 0 {
+		wait -= wait / 2 * a.jitter() / jitterSteps
+	}
+	w.askedIn, w.askAt = s.term, s.now+wait
+}
+
+const jitterSteps = 16
+
+// jitter is below jitterSteps, and differs from actor to actor. Large Saves that a leader has dropped together would otherwise
+// come back together each time, and it has room for only a few at once.
+func (a *actor) jitter() (steps time.Duration) {
+	for i := range len(a.id) {
+		steps += time.Duration(a.id[i])
+	}
+	return steps % jitterSteps
 }
 
 func (s *Shard) stop(a *actor) {

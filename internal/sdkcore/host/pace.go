@@ -12,6 +12,7 @@ type pace struct {
 	copyAsked    time.Duration // when it began to wait for a copy of the state that it woke with, or 0
 	since        time.Duration // when the first handler began
 	began, ended time.Duration // the latest handler to begin, and the latest to end
+	queued       time.Duration // how much of the last its driver kept it waiting
 	last, before time.Duration // how long the last two took
 }
 

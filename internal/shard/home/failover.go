@@ -133,7 +133,7 @@ func (k *FailoverKinds) place(b *wire.Binding, last past, avoid *session) (*sess
 	if b.FailoverLease == 0 || len(k.byKind.of(kind)) == len(k.h.byKind.of(kind)) {
 		return nil, nil // any host will do
 	}
-	if s := k.h.choose(kind, k.byKind.of(kind).from(last.hostVersion), avoid); s != nil {
+	if s := k.h.chooser.choose(kind, k.byKind.of(kind).from(last.hostVersion), avoid); s != nil {
 		return s, nil
 	}
 	return nil, wire.Errorf(wire.CodeNoHost, "the actor fails over by itself, and no host of %s that can take it has that option", kind)

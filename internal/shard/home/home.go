@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"time"
 
 	"berth.dev/berth/internal/base/event"
@@ -46,7 +47,7 @@ type Home struct {
 	programs   programs
 	newestList newestList
 	mayReturn  map[string]time.Duration // by kind: until when a host whose session has ended may yet be back, or be replaced
-	slowLimits slowLimits
+	chooser    chooser
 	missing    missingVersions
 	budgets    map[string]*budgets // by namespace
 
@@ -109,6 +110,7 @@ type actor struct {
 
 	note           *wire.Restoration // as of its last Save, or nil
 	afterDismissal bool              // see wire.State
+	movedFrom      wire.Addr         // the host that it has left for a wire.Spread, or 0
 	afresh         bool              // it was woken with no state, and an operator has accepted that
 
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
@@ -153,6 +155,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
 	h.programs = programs{h: h, byDigest: map[string]*program{}}
+	h.chooser.h = h
 	h.Replicated = newReplicatedKinds(h)
 	h.Failover, h.Stranded = newFailoverKinds(h), newStranded(h)
 	h.Tails = newTails(h)
@@ -296,6 +299,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		}
 		h.acceptIfReleased(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size, afterDismissal: last.dismissed}
+		a.movedFrom = h.chooser.arrive(b.Key)
 		a.afresh = h.startsAfresh(b) && h.states.Blank(states.Of(b))
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
 		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
@@ -431,7 +435,7 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 		asleep.HandedTo = h.newest(wire.KindOf(m.Key))
 	}
 	last := past{generation: a.generation, hostVersion: asleep.HostVersion, handedTo: asleep.HandedTo, size: a.size}
-	reserved := h.reserve(a.binding, last, h.withdrawals[m.Key])
+	reserved := h.reserve(a.binding, last, cmp.Or(h.withdrawals[m.Key], h.chooser.plan(a, m)))
 	delete(h.withdrawals, m.Key)
 	if !reserved {
 		h.putPlacement(m.Key, asleep, a.size)

@@ -23,7 +23,7 @@ func (s *session) goIdle(h *Home, m *wire.Heartbeat) {
 		return
 	}
 	s.idle = true
-	h.t.IdleHosts.Add(s.host, lead.Heard{Heartbeat: m, At: s.heardAt})
+	h.t.IdleHosts.Add(h.t.Shard, s.host, lead.Heard{Heartbeat: m, At: s.heardAt})
 	s.setExpiry(h)
 }
 
@@ -52,7 +52,7 @@ func (s *session) endIdle(h *Home) {
 		return
 	}
 	s.idle = false
-	if m := h.t.IdleHosts.Remove(s.host); m.At > s.heardAt {
+	if m := h.t.IdleHosts.Remove(h.t.Shard, s.host); m.At > s.heardAt {
 		s.note(m)
 	}
 	h.heard(s)

@@ -22,7 +22,7 @@ func placeLarge(h *Home, b *wire.Binding, last past, avoid *session) (*session, 
 	if q := h.t.Standing(namespace).Quotas; q.LazyActorBytes <= q.ActorBytes || !slices.ContainsFunc(h.byKind.of(kind), loadsAll) {
 		return nil, nil
 	}
-	if s := h.choose(kind, slices.DeleteFunc(slices.Clone(h.byKind.of(kind).from(last.hostVersion)), loadsAll), avoid); s != nil {
+	if s := h.chooser.choose(kind, slices.DeleteFunc(slices.Clone(h.byKind.of(kind).from(last.hostVersion)), loadsAll), avoid); s != nil {
 		return s, nil
 	}
 	return nil, wire.Errorf(wire.CodeNoHost, "the actor has %d MiB, and no host that can take it has %s as a lazy kind; to load it whole, run "+

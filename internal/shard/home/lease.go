@@ -80,7 +80,7 @@ func (h *Home) grant(s *session, askedAt int64, length time.Duration, patient bo
 	duration := min(length, h.t.Lease(h.horizonOf(s)-max(0, s.heardAt-h.t.Now)))
 	f := h.t.Frame(s.host, h.Failover.passOn(s, &wire.Lease{
 		Term: h.t.Number(), Session: s.number, AskedAt: askedAt, Duration: int64(duration), Quotas: h.quotas(s),
-		ClusterVersion: h.t.ClusterVersion(), TakesEphemeral: true, RejoinFence: h.dir.RejoinFence(),
+		ClusterVersion: h.t.ClusterVersion(), TakesEphemeral: true, RejoinFence: h.dir.RejoinFence(), Spread: s.spread,
 	}))
 	f.Lazy = patient
 	h.t.Transmit(f)

@@ -156,7 +156,7 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 		From: from, Lost: h.stateLost(a.binding), Quota: h.quota(wire.NamespaceOf(a.binding.Key)), Crashes: h.crashesBefore(a),
 	}
 	m.Beat, m.Seal = h.savedBeat, h.t.Seal(h.savedBeat) // this host may show writes whose own host never heard of their commit
-	m.AfterDismissal = a.afterDismissal
+	m.AfterDismissal, m.Spread = a.afterDismissal, a.movedFrom != 0
 	m.FailoverLease = a.binding.FailoverLease
 	if m.Lost {
 		note := h.states.Note(states.Of(a.binding))

@@ -40,6 +40,14 @@ type session struct {
 	unasked   loadLine
 	witness   witness
 
+	beside bool // see share.go
+
+	// See spread.go.
+	concurrency *wire.Concurrency // nil if its host does not measure that
+	strain      time.Duration     // for how long it has been too busy
+	farOutFor   time.Duration     // and for how long by far
+	spread      *wire.Spread      // what its leases ask, or nil
+
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
 	// See lease.go.
@@ -116,6 +124,7 @@ func (s *session) note(m lead.Heard) {
 	s.heardAt, s.askedAt = max(s.heardAt, m.At), m.AskedAt
 	s.load, s.placed = m.Load, 0
 	s.full = m.Full
+	s.concurrency, s.beside = m.Concurrency, m.Beside
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 }
 
@@ -170,9 +179,9 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	if s.relistAt != 0 && h.t.Now >= s.relistAt && !s.suspended() {
 		h.relist(s, m)
 	}
-	lapsed := h.t.Now-s.heardAt > s.usualLease
+	elapsed := max(0, h.t.Now-s.heardAt)
 	s.note(lead.Heard{Heartbeat: m, At: h.t.Now})
-	h.chooseLease(s, lapsed)
+	h.chooseLease(s, elapsed > s.usualLease)
 	h.heard(s)
 	if s.suspended() {
 		h.recallRevoked(s)
@@ -181,6 +190,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	if m.Draining && !s.draining {
 		h.noteDraining(s)
 	}
+	h.chooser.review(s, elapsed)
 	h.renew(s, m.Patient)
 	s.goIdle(h, m)
 }
@@ -202,6 +212,7 @@ func (h *Home) endSession(s *session) {
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
 	h.programs.end(s)
+	h.chooser.forgetSurveys()
 	for _, a := range s.actors {
 		delete(h.awake, a.binding.Key)
 	}

@@ -6,13 +6,18 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// IdleHosts stands in front of one leader's inbox. It holds the latest heartbeat of each host that has no actor in the shard,
-// so that the leader reads one only when it needs that host. Otherwise every heartbeat would be work for every shard.
+// IdleHosts stands in front of the inboxes of a node's leaders. It holds a host's latest heartbeat for the shards in which that
+// has no actor, so that their leaders read it only when they need the host. Otherwise every heartbeat would be work for every shard.
 //
-// The leader says which hosts those are, and each term starts with none. See shard/home/idle.go.
+// Each leader says which hosts those are, and each term starts with none. See shard/home/idle.go.
 type IdleHosts struct {
-	mu     Locker
-	latest map[wire.Addr]*Heard
+	mu    Locker
+	hosts map[wire.Addr]*idleHost
+}
+
+type idleHost struct {
+	latest Heard
+	shards wire.ShardSet
 }
 
 // Heard is a heartbeat, and when the node read it.
@@ -22,48 +27,58 @@ type Heard struct {
 }
 
 // NewIdleHosts returns an empty list.
-func NewIdleHosts(mu Locker) *IdleHosts { return &IdleHosts{mu: mu, latest: map[wire.Addr]*Heard{}} }
+func NewIdleHosts(mu Locker) *IdleHosts { return &IdleHosts{mu: mu, hosts: map[wire.Addr]*idleHost{}} }
 
-// Hold reports whether it has taken a heartbeat, which the node then does not put in the inbox.
-func (x *IdleHosts) Hold(shard wire.Shard, host wire.Addr, m Heard) bool {
-	if !m.IdleIn(shard) {
-		return false
-	}
+// Hold takes a heartbeat, and returns the shards whose inboxes need not have it.
+func (x *IdleHosts) Hold(host wire.Addr, m Heard) (held wire.ShardSet) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	latest := x.latest[host]
-	if latest != nil {
-		*latest = m
+	h := x.hosts[host]
+	if h == nil {
+		return held
 	}
-	return latest != nil
+	h.latest = m
+	return h.shards.And(m.Idle())
 }
 
-// Add lists a host, with the last heartbeat that the leader has had from it.
-func (x *IdleHosts) Add(host wire.Addr, m Heard) {
+// Add lists a host for a shard, with the last heartbeat that its leader has had from it.
+func (x *IdleHosts) Add(shard wire.Shard, host wire.Addr, m Heard) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.latest[host] = &m
+	if x.hosts[host] == nil {
+		x.hosts[host] = &idleHost{latest: m}
+	}
+	x.hosts[host].shards.Add(shard)
 }
 
-// Latest is for a host that is listed. The time may be after the leader's Now, since that is read once in each turn.
+// Latest is for a host that some shard has listed. The time may be after a leader's Now, since that is read once in each turn.
 func (x *IdleHosts) Latest(host wire.Addr) Heard {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return *x.latest[host]
+	return x.hosts[host].latest
 }
 
-// Remove is Latest, and lets the host's further heartbeats through.
-func (x *IdleHosts) Remove(host wire.Addr) Heard {
+// Remove is Latest, and lets the host's further heartbeats through to a shard.
+func (x *IdleHosts) Remove(shard wire.Shard, host wire.Addr) Heard {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	latest := x.latest[host]
-	delete(x.latest, host)
-	return *latest
+	latest := x.hosts[host].latest
+	x.remove(shard, host)
+	return latest
 }
 
-// Clear removes every host.
-func (x *IdleHosts) Clear() {
+// Clear removes every host from a shard.
+func (x *IdleHosts) Clear(shard wire.Shard) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	clear(x.latest)
+	for host := range x.hosts {
+		x.remove(shard, host)
+	}
+}
+
+func (x *IdleHosts) remove(shard wire.Shard, host wire.Addr) {
+	h := x.hosts[host]
+	if h.shards.Remove(shard); h.shards == (wire.ShardSet{}) {
+		delete(x.hosts, host)
+	}
 }

@@ -113,6 +113,8 @@ func (d *Dice) scalar(field protoreflect.FieldDescriptor, was protoreflect.Value
 		return protoreflect.ValueOfEnum(protoreflect.EnumNumber(d.Roll(64) - 1))
 	case protoreflect.Int64Kind:
 		return protoreflect.ValueOfInt64(int64(d.number(uint64(was.Int()))))
+	case protoreflect.DoubleKind:
+		return protoreflect.ValueOfFloat64(Pick(d, 0, -1, 0.5, float64(d.Roll(256)), 1e9, math.Inf(1), math.NaN()))
 	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		return protoreflect.ValueOfUint32(uint32(d.number(was.Uint())))
 	default:

@@ -29,6 +29,8 @@ function draw(field: DescField): unknown {
     case ScalarType.UINT32:
     case ScalarType.FIXED32:
       return pick(0, 1, 128, 2 ** 28, 2 ** 31, 2 ** 32 - 1);
+    case ScalarType.DOUBLE:
+      return pick(0, 0.1, -2.5, 1e300);
     case ScalarType.INT64:
       return pick(0n, -1n, 1n << 35n, -(1n << 63n), (1n << 63n) - 1n);
     default:

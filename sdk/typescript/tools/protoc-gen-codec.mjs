@@ -48,6 +48,7 @@ const SCALARS = {
   [ScalarType.UINT64]: ["uint64", VARINT, "0n"],
   [ScalarType.INT64]: ["int64", VARINT, "0n"],
   [ScalarType.FIXED64]: ["fixed64", FIXED64, "0n"],
+  [ScalarType.DOUBLE]: ["double", FIXED64, "0"],
   [ScalarType.STRING]: ["string", BYTES, '""'],
   [ScalarType.BYTES]: ["bytes", BYTES, "NO_BYTES"],
 };

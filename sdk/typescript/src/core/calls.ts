@@ -275,6 +275,8 @@ export class Calls {
     this.#admitted.count(call, 1);
     this.#actor.shard.admitted.count(call, 1);
     this.queued.push(call);
+    const { load } = this.#actor.shard.host;
+    if (load) load.arrived++;
   }
 
   #askFor({ receipt }: Call): void {

@@ -12,6 +12,7 @@
 import type { Message } from "../wire/frame.js";
 import type { Page, ReadPage } from "../wire/messages.js";
 import type { CacheBudget } from "./cache.js";
+import type { Load } from "./load.js";
 import type { Pacer } from "./pacer.js";
 import type { Pauses } from "./pauses.js";
 import type { Allowance } from "./receipts.js";
@@ -36,6 +37,8 @@ export interface Host {
   readonly cache?: CacheBudget;
   /** Without it, suspects run like any other actor, and so are never quarantined. */
   readonly trials?: Trials;
+  /** Without it, the host is never asked to spread its actors. */
+  readonly load?: Load;
   /** Without it, all the time that passes counts against handlers. */
   readonly pauses?: Pauses;
   /** While it is true, new calls are refused and no actor is loaded. */

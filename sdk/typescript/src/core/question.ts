@@ -10,6 +10,12 @@ const LONGEST_PATIENCE = 8 * RESEND_EVERY;
 /** How long to wait for a State that is known to have been sent, in milliseconds, before asking for it. */
 const STATE_PATIENCE = 50;
 
+/**
+ * Returns a fraction that differs from actor to actor. Large Saves that a leader has dropped together would otherwise come back
+ * together each time, and it has room for only a few at once.
+ */
+const jitter = (id: string): number => ([...id].reduce((sum, c) => sum + c.charCodeAt(0), 0) % 16) / 16;
+
 /** How far the leader has got through this host's Saves. */
 export interface Progress {
   /** When the last that it answered was sent. */
@@ -79,7 +85,9 @@ export class Question {
     if (this.#repeats === 0 && this.#isSave) shard.progress.newestAt = this.#sentAt;
     this.#askedIn = shard.term;
     this.#askedAfter = shard.reconnections;
-    this.#againAt = this.#sentAt + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
+    let wait = Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
+    if (this.#ticket && this.#repeats > 0) wait -= (wait / 2) * jitter(this.#actor.id);
+    this.#againAt = this.#sentAt + wait;
   }
 
   /** Puts off the first Load, because the State is known to be on its way. */

@@ -126,6 +126,7 @@ export class Runner {
     } else if (overrun) {
       this.#abandon(turn);
       this.#settle(turn, overrun, overrun);
+      if (this.#movesAfter(turn)) this.#actor.stop();
     }
   }
 
@@ -303,8 +304,15 @@ export class Runner {
     turn.retire();
     if (turn.lostSends) for (const close of turn.lostSends.splice(0)) close();
     if (over) return;
-    this.#actor.advance();
+    if (this.#movesAfter(turn)) this.#actor.stop();
+    else this.#actor.advance();
     this.#actor.shard.host.trials?.advance();
+  }
+
+  /** Adds a call's handler to the host's load. A stream mostly waits, and counts for nothing. */
+  #movesAfter({ call }: Turn): boolean {
+    const { host } = this.#actor.shard;
+    return call?.ran !== undefined && !call.stream && host.load?.endTurn(this.#actor, call.ran, host.now()) === true;
   }
 
   /** Counts a handler that is given up on, until it returns. */

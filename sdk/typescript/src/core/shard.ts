@@ -78,6 +78,8 @@ export class Shard {
   #earlier = [this.#witnessed];
   /** While this is not 0, it is added to the fence of every call: the shard may have lost receipts with no witness. */
   rejoinFence = 0n;
+  /** As in the last lease. */
+  spread: Lease["spread"];
   #stage: "serving" | "draining" | "closed" = "serving";
   #drain: Drain | undefined;
 
@@ -296,6 +298,8 @@ export class Shard {
     const lapsed = !this.leased;
     this.#lapsedTicks = 0;
     this.rejoinFence = m.rejoinFence;
+    this.spread = m.spread;
+    this.host.load?.onLease(m);
     this.tasks.allowed ||= m.clusterVersion >= 2;
     this.passesOnlyReads ||= m.clusterVersion >= 3;
     this.#leasedUntil = Math.max(this.#leasedUntil, toMilliseconds(m.askedAt + m.duration));

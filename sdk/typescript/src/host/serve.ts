@@ -4,6 +4,7 @@ import { create } from "@bufbuild/protobuf";
 import { CacheBudget } from "../core/cache.js";
 import { Clog } from "../core/clog.js";
 import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
+import { Load } from "../core/load.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
 import { Pauses } from "../core/pauses.js";
@@ -64,6 +65,7 @@ class Server implements Host {
   readonly cache: CacheBudget;
   readonly answers = new RecentAnswers();
   readonly trials = new Trials(now);
+  readonly load = new Load();
   readonly pauses = new Pauses(now, cpuTime, pausedTime);
   readonly now = now;
   readonly wall = Date.now;
@@ -210,12 +212,14 @@ class Server implements Host {
     this.#shards.forEach((shard, n) => {
       if (shard.idle) idleShards[n >> 3] = (idleShards[n >> 3] ?? 0) | (1 << (n & 7));
     });
+    const askedAt = now();
     return create(HeartbeatSchema, {
       idleShards,
+      concurrency: this.load.report(askedAt),
       hungActors: BigInt(hung.length),
       failingTaskKeys: this.#shards.flatMap((shard) => shard.tasks.failing).slice(0, MAX_HUNG_KEYS),
       hungKeys: hung.slice(0, MAX_HUNG_KEYS),
-      askedAt: toNanoseconds(now()),
+      askedAt: toNanoseconds(askedAt),
       load: BigInt(this.#awake),
       draining: this.#stage !== "serving",
       full: this.#full,

@@ -71,6 +71,11 @@ export class Writer {
     for (let i = 0; i < 8; i++) this.#buffer[this.#at++] = halves.getUint8(i);
   }
 
+  double(value: number): void {
+    halves.setFloat64(0, value, true);
+    this.fixed64(halves.getBigUint64(0, true));
+  }
+
   bytes(value: Uint8Array): void {
     this.uint32(value.length);
     this.raw(value);
@@ -196,6 +201,11 @@ export class Reader {
     const from = this.#pass(8);
     for (let i = 0; i < 8; i++) halves.setUint8(i, this.#buffer[from + i] as number);
     return halves.getBigUint64(0, true);
+  }
+
+  double(): number {
+    this.fixed64();
+    return halves.getFloat64(0, true);
   }
 
   bytes(): Uint8Array {
