@@ -278,7 +278,8 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	// A host can exaggerate only its own transit, and the least counts.
 	g.transitAt, r.tenant.transit = g.now, transit
 	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
-	if r.standing >= placed {
+	// An actor that is stopping refuses calls while its last handler runs. That one would pass for a slow handler between each two.
+	if r.standing >= placed && m.Error.GetCode() != wire.CodeStaleRoute {
 		saving := time.Duration(m.SavingUs) * time.Microsecond
 		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable() || m.Error.GetCode() == wire.CodeCallCycle)
 		if r.Method == wire.SocketMethod && m.Error == nil {

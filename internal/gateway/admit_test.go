@@ -385,6 +385,25 @@ func TestOnePauseIsNotTakenForASlowActor(t *testing.T) {
 	}
 }
 
+func TestOneSlowHandlerOfAStoppingActorRefusesNoCall(t *testing.T) {
+	c := newCrowd(t)
+	c.submit(callOf(0))
+	slow := c.take()
+	c.wait(450 * ms)
+	c.submit(callOf(0))
+	c.answer(c.take(), &wire.Reply{Error: wire.Errorf(wire.CodeStaleRoute, "it is stopping")})
+	c.wait(450 * ms)
+	c.answer(slow, &wire.Reply{HeldUs: wire.Microseconds(900 * ms)})
+	c.leaderAnswers(runs(x, host2, 2))
+	c.replies = nil
+	for range 50 {
+		c.submit(callOf(0))
+	}
+	if len(c.replies) > 0 {
+		t.Errorf("refused %d calls for one slow handler", len(c.replies))
+	}
+}
+
 func TestAHotActorGainsPlacesOnlyWhileItsCallsDoNotQueue(t *testing.T) {
 	c := newCrowd(t)
 	c.spendBurstPlaces()

@@ -8,7 +8,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// idleStage has one host with a short lease in a, which has been idle for longer than a session lasts.
+// idleStage has two hosts in a. The second is full. The first has a short lease, and has been idle for longer than a session lasts.
 type idleStage struct {
 	*stage
 	host *host
@@ -17,13 +17,16 @@ type idleStage struct {
 func newIdleStage(t *testing.T) *idleStage {
 	s := &idleStage{stage: newStage(t, 3)}
 	s.host = s.hosts[wire.HostAddr(0)]
-	s.hosts[wire.HostAddr(1)].frozen = true
+	s.hosts[wire.HostAddr(1)].full = true
 	s.host.lease = wire.ShortestLease
 	s.deploy(s.host, 0)
 	s.run(time.Second)
 	s.createAsleep(1)
 	s.host.idles = true
-	s.run(3 * lead.LongestLease)
+	session := s.host.session
+	if s.run(3 * lead.LongestLease); s.host.session != session {
+		t.Fatal("an idle host was declared dead")
+	}
 	if s.now < s.host.leasedUntil {
 		t.Fatal("an idle host is still given leases")
 	}
