@@ -127,10 +127,11 @@ type server struct {
 
 	checksState bool // see stateWatch
 
-	receipts int // in all shards, at the last tick
-	beatNow  chan struct{}
-	idle     atomic.Bool // it ticks only at each heartbeat
-	tickNow  chan struct{}
+	receipts   int           // in all shards, at the last tick
+	tickIdleAt time.Duration // when the shards that are idle next get a tick
+	beatNow    chan struct{}
+	idle       atomic.Bool // it ticks only at each heartbeat
+	tickNow    chan struct{}
 	links
 	relief
 }
@@ -145,7 +146,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	}
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
 	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
-	s.cfg.Retries, s.cfg.Answers.Mutex = new(throttle.Budget), new(sync.Mutex)
+	s.cfg.Retries, s.cfg.Answers.Mutex, s.cfg.Load.Mutex = new(throttle.Budget), new(sync.Mutex), new(sync.Mutex)
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	// This check reports a late change that only a type's own encoding can see, as one inside a closure that its handler made, which would be lost silently.
 	// It is off by default because it decodes the state once more for each call, and ends the host if a map is being written just then.
@@ -291,8 +292,15 @@ func (s *server) tick() {
 	s.relieveMemory()
 	s.shareCache()
 	receipts := 0
-	shards := s.allShards()
+	shards, now := s.allShards(), s.now()
+	tickIdle := now >= s.tickIdleAt
+	if tickIdle {
+		s.tickIdleAt = now + recheckEvery
+	}
 	for _, sh := range shards {
+		if sh.idle.Load() && !tickIdle {
+			continue
+		}
 		sh.do(func(core *host.Shard, now time.Duration) {
 			core.Tick(now)
 			receipts += core.ShareReceipts(s.receipts)
@@ -305,6 +313,15 @@ func (s *server) tick() {
 func (s *server) eachShard(event func(core *host.Shard, now time.Duration)) {
 	for _, sh := range s.allShards() {
 		sh.do(event)
+	}
+}
+
+// eachShardInUse leaves out those that are idle.
+func (s *server) eachShardInUse(event func(core *host.Shard, now time.Duration)) {
+	for _, sh := range s.allShards() {
+		if !sh.idle.Load() {
+			sh.do(event)
+		}
 	}
 }
 

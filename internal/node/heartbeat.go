@@ -1,16 +1,19 @@
 package node
 
 import (
+	"net"
 	"slices"
 
 	"golang.org/x/time/rate"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster/health"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 
-// A heartbeat is a few bytes long, and every shard that the node leads answers it. A host needs to send two a second,
+// A heartbeat is a few bytes long, and every shard that the node leads may have to answer it. A host needs to send two a second,
 // and one more for each new leader. Any beyond this rate are dropped.
 const heartbeatsPerSecond, spareHeartbeats = 8, 16
 
@@ -24,6 +27,7 @@ type hostHeartbeats struct {
 	from         *sender
 	limiter      *rate.Limiter
 	last         lastHeartbeat
+	beside       bool
 	// roundTrips is kept here and not by each leader, so that one which has just been elected knows a slow host at once.
 	roundTrips health.Window
 	// These are set by the first heartbeat.
@@ -36,6 +40,13 @@ type hostHeartbeats struct {
 
 func (n *node) newHeartbeats(g *externalConn, from *sender) *hostHeartbeats {
 	return &hostHeartbeats{node: n, externalConn: g, from: from, limiter: rate.NewLimiter(heartbeatsPerSecond, spareHeartbeats+2*len(n.leaders))}
+}
+
+// withinMachine reports whether both ends of a connection have the same address.
+func withinMachine(conn net.Conn) bool {
+	local, _ := conn.LocalAddr().(*net.TCPAddr)
+	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
+	return local != nil && remote != nil && local.IP.Equal(remote.IP)
 }
 
 func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
@@ -68,12 +79,13 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	}
 	level := h.roundTrips.Add(h.externalConn.TakeWorstRoundTrip())
 	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
+	m.Beside = h.beside
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
-	h.passOn(f)
+	h.passOn(f, lead.Heard{Heartbeat: m, At: clock.Now()})
 }
 
-func (h *hostHeartbeats) passOn(f wire.Frame) {
+func (h *hostHeartbeats) passOn(f wire.Frame, heard lead.Heard) {
 	n := h.node
 	led := n.view.Load().Led()
 	if !n.namespaces.Current() { // an operator may have stopped the host, so it gets no lease; but it may know that a shard's disks have gone back
@@ -83,8 +95,11 @@ func (h *hostHeartbeats) passOn(f wire.Frame) {
 		return
 	}
 	f.Size /= uint32(max(1, len(led))) // all the inboxes hold one copy
+	held := n.idleHosts.Hold(f.From, heard)
 	for _, shard := range led {
-		n.leaders[shard].post(h.from, f)
+		if !held.Has(shard) {
+			n.leaders[shard].post(h.from, f)
+		}
 	}
 }
 

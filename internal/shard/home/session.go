@@ -27,6 +27,7 @@ type session struct {
 	name      string
 	version   uint64
 	heardAt   time.Duration
+	idle      bool // see idle.go
 	draining  bool
 	load      uint64 // its awake actors, as it last reported
 	placed    uint64 // by this shard, since then
@@ -38,6 +39,14 @@ type session struct {
 	trial     trial
 	unasked   loadLine
 	witness   witness
+
+	beside bool // see share.go
+
+	// See spread.go.
+	concurrency *wire.Concurrency // nil if its host does not measure that
+	strain      time.Duration     // for how long it has been too busy
+	farOutFor   time.Duration     // and for how long by far
+	spread      *wire.Spread      // what its leases ask, or nil
 
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
@@ -74,9 +83,9 @@ func (h *Home) loadSessions() {
 func (h *Home) addSession(number uint64, stored *wire.Session, p *program) *session {
 	s := &session{program: p, number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
 	s.usualLease = leaseLength(stored.Lease)
-	s.lease = s.usualLease
+	s.lease, s.heardAt = s.usualLease, h.t.Now
 	p.add(s)
-	s.expiry.Fire = func() { h.declareDead(s) }
+	s.expiry.Fire = func() { s.onExpiry(h) }
 	s.silence.Fire = func() { h.onSilence(s) }
 	h.sessions[number], h.byHost[s.host] = s, s
 	h.heard(s)
@@ -110,10 +119,19 @@ func (h *Home) relist(s *session, m *wire.Heartbeat) {
 	}
 }
 
+// note takes what a heartbeat says of its host.
+func (s *session) note(m lead.Heard) {
+	s.heardAt, s.askedAt = max(s.heardAt, m.At), m.AskedAt
+	s.load, s.placed = m.Load, 0
+	s.full = m.Full
+	s.concurrency, s.beside = m.Concurrency, m.Beside
+	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
+}
+
+// heard notes that a host may be granted a lease for its last heartbeat.
 func (h *Home) heard(s *session) {
-	s.heardAt = h.t.Now
-	h.t.Timers.Set(&s.expiry, h.t.Now+clock.Outlast(sessionLength))
-	h.extendLease(s)
+	s.setExpiry(h)
+	s.leaseEnd = max(s.leaseEnd, s.heardAt+clock.Outlast(s.lease))
 	h.endSilence(s)
 }
 
@@ -140,6 +158,8 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	s := h.byHost[host]
 	if s == nil {
 		h.noteReturn(host)
+	} else {
+		s.endIdle(h)
 	}
 	if m.Gone {
 		if s != nil {
@@ -159,11 +179,9 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	if s.relistAt != 0 && h.t.Now >= s.relistAt && !s.suspended() {
 		h.relist(s, m)
 	}
-	s.load, s.placed = m.Load, 0
-	s.full = m.Full
-	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
-	s.askedAt = m.AskedAt
-	h.chooseLease(s)
+	elapsed := max(0, h.t.Now-s.heardAt)
+	s.note(lead.Heard{Heartbeat: m, At: h.t.Now})
+	h.chooseLease(s, elapsed > s.usualLease)
 	h.heard(s)
 	if s.suspended() {
 		h.recallRevoked(s)
@@ -172,7 +190,9 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	if m.Draining && !s.draining {
 		h.noteDraining(s)
 	}
+	h.chooser.review(s, elapsed)
 	h.renew(s, m.Patient)
+	s.goIdle(h, m)
 }
 
 // noteDraining saves that a host is draining. The next leader may hear that its actors have stopped before it hears a
@@ -185,12 +205,14 @@ func (h *Home) noteDraining(s *session) {
 }
 
 func (h *Home) endSession(s *session) {
+	s.endIdle(h)
 	h.t.Delete(lead.Sessions, lead.Number(s.number))
 	h.t.Timers.Stop(&s.expiry)
 	h.endSilence(s)
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
 	h.programs.end(s)
+	h.chooser.forgetSurveys()
 	for _, a := range s.actors {
 		delete(h.awake, a.binding.Key)
 	}

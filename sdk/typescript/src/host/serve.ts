@@ -4,6 +4,7 @@ import { create } from "@bufbuild/protobuf";
 import { CacheBudget } from "../core/cache.js";
 import { Clog } from "../core/clog.js";
 import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
+import { Load } from "../core/load.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
 import { Pauses } from "../core/pauses.js";
@@ -27,6 +28,8 @@ import { BlockingReader, THREAD_BYTES } from "./reader.js";
 import { containHandlerErrors } from "./uncaught.js";
 
 const HEARTBEAT_EVERY = 500;
+/** A shard that is idle gets one tick in so many. */
+const IDLE_TICKS = 50;
 /** A lease with this much left can wait for a lazy answer. */
 const AMPLE_LEASE = 500;
 /** Bounds the actors that a heartbeat names as hung. */
@@ -62,6 +65,7 @@ class Server implements Host {
   readonly cache: CacheBudget;
   readonly answers = new RecentAnswers();
   readonly trials = new Trials(now);
+  readonly load = new Load();
   readonly pauses = new Pauses(now, cpuTime, pausedTime);
   readonly now = now;
   readonly wall = Date.now;
@@ -81,6 +85,7 @@ class Server implements Host {
   #shards: Shard[] = [];
   #stage: "serving" | "draining" | "gone" = "serving";
   #admitted = false;
+  #ticks = 0;
   #lastBeat = 0;
   #beatDue = false;
   /** As the homes were last told. */
@@ -184,15 +189,16 @@ class Server implements Host {
     this.pauses.tick();
     this.#relieveMemory();
     if (now() - this.#lastBeat >= HEARTBEAT_EVERY - TICK_EVERY / 2) {
-      this.#sendBeat(this.#shards.every((shard) => shard.leaseLeft >= AMPLE_LEASE));
+      this.#sendBeat(this.#shards.every((shard) => shard.idle || shard.leaseLeft >= AMPLE_LEASE));
     }
-    for (const shard of this.#shards) shard.tick();
+    const ticksIdle = ++this.#ticks % IDLE_TICKS === 0;
+    for (const shard of this.#shards) if (ticksIdle || !shard.idle) shard.tick();
     // A shard that has given a lease knows this host's methods. Until all do, a call may be told that there are none.
     if (
       !this.#admitted &&
       !this.#reader?.starting &&
       this.#shards.length > 0 &&
-      this.#shards.every((shard) => shard.leased)
+      this.#shards.every((shard) => shard.idle || shard.leased)
     ) {
       this.#admitted = true;
       this.#settings.log.info(`berth: hosting ${[...this.kinds.keys()].join(", ")} in ${this.datacenter}`);
@@ -202,11 +208,18 @@ class Server implements Host {
 
   #beat(): Heartbeat {
     const hung = this.#shards.flatMap((shard) => [...shard.runaways.hung].reverse());
+    const idleShards = new Uint8Array(Math.ceil(this.#shards.length / 8));
+    this.#shards.forEach((shard, n) => {
+      if (shard.idle) idleShards[n >> 3] = (idleShards[n >> 3] ?? 0) | (1 << (n & 7));
+    });
+    const askedAt = now();
     return create(HeartbeatSchema, {
+      idleShards,
+      concurrency: this.load.report(askedAt),
       hungActors: BigInt(hung.length),
       failingTaskKeys: this.#shards.flatMap((shard) => shard.tasks.failing).slice(0, MAX_HUNG_KEYS),
       hungKeys: hung.slice(0, MAX_HUNG_KEYS),
-      askedAt: toNanoseconds(now()),
+      askedAt: toNanoseconds(askedAt),
       load: BigInt(this.#awake),
       draining: this.#stage !== "serving",
       full: this.#full,
