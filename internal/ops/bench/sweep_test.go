@@ -31,9 +31,9 @@ func (refuser) close() {}
 
 func TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered(t *testing.T) {
 	for othersFor, want := range map[time.Duration]time.Duration{
-		0:                  report.MaxWait,
-		20 * time.Second:   20*time.Second + report.MaxWait,
-		2 * repeatFor: repeatFor,
+		0:                report.MaxWait,
+		20 * time.Second: 20*time.Second + report.MaxWait,
+		2 * repeatFor:    repeatFor,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := &generator{w: new(workload.Workload), zero: time.Now().Add(-time.Hour), history: check.NewHistory(check.Run{})}
@@ -105,6 +105,9 @@ func TestTheSweepTellsASlowRecoveryFromOneThatNeverEnds(t *testing.T) {
 			}
 			if record := (<-slow).record; record.Failed() != c.failed || g.facts.SweptLate != c.late {
 				t.Errorf("after %v for %v, it ended as %v, and %d reads count as late", c.with, c.lasts, record.Code, g.facts.SweptLate)
+			}
+			if err := (&report.Report{Facts: g.facts}).Err(); (err != nil) != (c.late > 0) {
+				t.Errorf("with %d late reads the verdict is %v", c.late, err)
 			}
 		})
 	}

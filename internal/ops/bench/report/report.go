@@ -165,6 +165,8 @@ func (r *Report) Err() error {
 		return fmt.Errorf("the final sweep gave up with %d keys unread, so what was acknowledged may be lost", r.Unswept)
 	case r.Check.Failures.Unverified() > 0:
 		return fmt.Errorf("%d reads of the final sweep failed, so what was acknowledged may be lost", r.Check.Failures.Unverified())
+	case r.SweptLate > 0:
+		return fmt.Errorf("nothing was lost, but %d reads of the final sweep were answered only when they were repeated", r.SweptLate)
 	case r.FaultErrors > 0:
 		return fmt.Errorf("%d faults were not applied or undone as the workload asks", r.FaultErrors)
 	}
