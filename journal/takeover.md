@@ -1,69 +1,91 @@
 # Taking over a home with one decision
 <!-- topic: The standby copy -->
 
-**This is a design and a model. None of it is built.**
-
 ## The problem
 
-Each of a lost home's actors pays for its own consensus, a search of every datacenter, a rewrite and a new copy. That is about a millisecond of CPU in all, and three wide-area round trips.
-A failover can afford it, since [few actors are called in its first seconds](callers-first-after-a-loss.md). A declaration cannot. At a quarter of the peak its callers need several thousand adoptions a second, and are prompt only after 6 to 8 s.
-If the lost datacenter's users reconnect elsewhere, some calls fail for 20 s.
+At [full size](where-the-time-goes.md#a-lost-datacenter), calls to a lost home's actors never became prompt after its declaration. 288,423 of 817,973 failed, and so did 21,686 reads of the final sweep. The nodes' logs say why.
 
-A prototype for timing only, which kept none of the invariants below, took 230 µs for each actor in place of 960, and 0.06 commits in place of 0.62. With survivors short of cores it failed 2 operations where adoption failed 613 to 1,204.
-That needed standbys that were spread over the datacenters. With one standby for all shards it failed 5,843, most of them the survivors' own. Each figure is of one run.
+| What showed | Cause |
+|---|---|
+| Calls and the sweep's reads failed as `unavailable`, with 43% of the cores idle | **Our own limiter.** Nine of the twelve generators' first failures say that the actor "waits its turn". [Headroom](recovering-with-no-room.md) halves a leader's adoptions, down to two at a time, whenever any survivor's writes queue for 40 ms. On those machines the slowest did so before the loss too. We infer that the limit stayed near its floor, since no node logs it. |
+| 63,142 refusals | By the nodes' own counts, 89% were in two datacenters. One had all the copies, and was also seeding the other with its own state. |
+| "Shards lost their leaders" | **A wrong guess.** All 44 changes were handovers by [placement](placing-leaders.md), of 54 ms at the median and 192 at most. |
+
+The limiter cannot simply go. An adoption costs every datacenter a vote, a commit and a search, so any of them may be the one that has no room, and no leader can tell its own share of a distant queue.
+If the work were all in one place, that node's own budget could pace it.
 
 ## The design
 
-1. **A row.** The decision that ends a lease, or follows a declaration, adds a row to `/failover/<home>`. It maps key prefixes to *heirs*, which are normally their standbys. Every version of that key carries all rows.
-2. **A binding's meaning** is what the rows make of it, applied in order: the heir as its home, with the next range of generations. Its version does not change, and nothing is sent.
-3. **A survey.** After each row every shard asks a majority once. A voter saves the row, and then shows its versions in flight, and the marks and holders' names that it has saved for that home.
-4. **Doubted keys** are those that are marked or in flight. The heir first claims a version that changes nothing. Without a majority of *sure* voters every key is doubted, which costs what an adoption does.
-5. **Promotion.** At an actor's first use the heir takes its own copy as the state, if the survey shows that nobody can have a newer one. Otherwise it searches, as today. So safety never depends on who the heir is.
+A shard decides under `/takeovers` that a lost home's actors of some kinds go to one *heir*, which is the standby that has their copies. [Standbys are spread by shard](spread-standbys.md), so heirs are too.
 
-### Invariants
+1. **Pending.** The first version names the home, the heir and the kinds. Whoever knows it votes no more on those actors.
+2. **A census.** Each survivor surveys every other, after that has stopped voting. It learns their decisions, and tells the heir which keys had a version in flight.
+3. **Decided.** The second version adds the takeover to a list, with those keys as exceptions, and with all that the heir would have put in a claim of its own. If a survivor is silent, or 5 s pass, anybody calls it off.
+4. **An inherited version.** An orphan's next version is now a pure function of its binding and that list. A shard works it out when it first needs it, and writes it like any other decision. It sends nothing.
+5. **Inventories.** Each other survivor reads its records of copies once, and tells the heir which of those actors it has any of. The heir takes its own copy of all the rest with no search.
 
-1. A home proposes a change only once a majority has saved its mark. A voter acknowledges no mark or name once it knows of the row.
-2. A voter drops a mark only once it has applied the home's feed that far. The marks of an ended lease stay, even if the home returns.
-3. A voter that has rejoined is not sure until it has had that home's marks, names and feed again.
-4. No shard acts on a meaning before its own survey, which begins again with each row.
-5. Only decided bindings are stored or sent, and never meanings.
-6. A holder acknowledges only the home that the binding means.
-7. A meaning depends on nothing but the binding and the rows.
+Adoption stays for failovers, for the roll from 0.3.0, for exceptions, and for kinds that the heir cannot run. Both ways make their version with one function.
 
-### What four more cases add
+### Why it is safe
 
-The first model had none of these. Each rule here has a broken variant that the model catches.
+A version is chosen only by a majority. So once every survivor has stopped voting, each version that has been chosen shows in some answer, as a decision or as a vote. Everyone learns the first kind, and the second is an exception.
+Any other claim has not been chosen, and never will be, since nobody votes. That holds even if an old disk brings the claim back.
 
-| Case | Rule | Without it |
-|---|---|---|
-| A declaration | Ordinary kinds name no holders. So the heir promotes only once **every** survivor has reported what it has acknowledged, and none has more. | A replicated call's write is in a datacenter outside the majority. |
-| | A report says whether its sender has rejoined. | The holder of the newest copy has lost it, and reports nothing. |
-| A list of datacenters | An heir outside the list passes the actor on, and **marks it first,** like any move. | That heir is taken over too, its own heir runs the actor, and then the claim wins. |
-| A change of voters | A voter is sure under a set of voters only once it has saved a Grant that **the home sent under that set.** | A mark is on old voters only, and the survey asks new ones. |
-| | The record of the new voters carries every row that the old ones decided. | New voters acknowledge marks and names for a lease that has ended. |
-| | A row names the voters that decided it. | An heir surveys the old voters, while the mark is on the new. |
-| Old disks | A holder that has rejoined does not promote. | It promotes an older copy, or none. |
-| | A rejoin relearns every row before the shard grants anything. | A voter answers a survey, forgets the row, and acknowledges a mark. |
-| | A home that has rejoined lists again the marks that its own survey shows. | Its Grants erase them while its forgotten claim can still win. |
+| Case | Rule |
+|---|---|
+| A shard forgets that it has stopped voting | The record is a decision, so its rejoin finds it. If that came too early, the peers that it surveyed know of its new life, and every census that hears so starts again. |
+| A shard forgets its census | Its rejoin reads the same decisions from peers that have ended theirs. If they had not, their word tells the heir of its new life, and only that life's census counts. It inherits nothing while it rejoins. |
+| The heir inherits a version, tells nobody, and is lost | Everyone else works out the same version, and adopts or inherits that. Generations go on rising. |
+| A lookup while it is pending | It waits. The heir may already have a version that no majority has heard of. |
+| A create or move into the lost home is decided late | The takeover covers that binding too. The heir has no copy from that stay, so it searches. |
+| The heir is evacuated, or falls outside a list | Their searches, and backups, look at the version that a binding is going to have. |
+| A newer copy is elsewhere | Its holder's inventory names it. A holder that may have lost copies gives none, and an heir that has rejoined uses none. |
 
-Two of those cost time. One silent survivor sends every ordinary actor to the search, which waits for it as it does today. And if the voters change while a home is silent, nobody is ever sure for it, so all its keys are doubted.
+The simulator has these as seven invariants, in `test/sim/takeover.go`. Its seeds lose one to three datacenters, often the heir among them, and strike while a takeover is pending.
+A second reader attacked the census and could not break it. Of three doubts, two became tests. The third is under [what it costs](#what-it-costs).
 
-## The model
+## Options
 
-`go run ./experiments/takeover` follows one key through two takeovers, among three or five datacenters. It has no clock, and lets any claim that was ever made win.
-**The design passes 400,000 random walks, and all 25 broken variants are caught:** 22 by walks and three by scripts. The rarest took 175,000 walks, so a bug as rare as that could well have been missed.
-The first model was also searched to the end in six small cases. `-states` does that, and it has not been run since the extension.
+| Option | Why not |
+|---|---|
+| [Change no version, and read each binding through the takeover](takeover-by-meanings.md) | We had designed and modelled that. No hook fires for such a key, and five packages rest on those hooks. It also rests on saved marks, for which its model needed nine more rules. A real version that each shard learns by itself saves the same messages, and needs none of that. |
+| Survey only a majority | A shard that was left out could inherit a binding that a vote had replaced. And the recovery of such an actor [waits for everyone](bugs/recovery-waits-for-everyone.md) anyway. |
+| Let the versions in flight end, as a change of voters does | Votes would go on after a shard's census, so an old disk's claim could still win. |
+| Take over in a failover too | It must work with a survivor silent, and with a home that comes back. [Its time does not depend on the number of actors](callers-first-after-a-loss.md). |
+| Have the census read the whole change log | A failover has just filled that: up to 44,000 bindings in each shard at full size, at 150 a round trip. It reads only the takeover's kinds. |
+| In place of inventories, compare each holder's last beat with the heir's watermark | It needs no scan, but one detour in the last seconds would send every actor to the search. It also says nothing true of a home that has gone back to old disks. |
+| Pace the heir by its budget alone | We built that first. On a busy machine the budget stays at its floor, which we put at 1,300 actors a second for a node of four cores. The heir now goes beyond that while its own writes do not queue. |
 
-**Our mistake.** The extended model first failed, in walk 294,116. An heir whose own lease had ended got a write through, after its successor had passed the actor on and before the next home had searched.
-That loses nothing, since the search finds the write, and adoption allows the same. The check was too strict, and now applies only to a home whose lease has not ended. That walk had also passed for the catch of one broken variant, which now has a script.
+## Figures
 
-**It leaves out** prefixes, `local` writes, receipts, the watermark itself, the home's own state going back, and the joint phase of a change of voters. Consensus, a rejoin's survey and the search are each one correct step.
-It does not show that a list is ever met. Whoever wrote the rules also wrote the model, and nobody else has attacked either.
+The simulator counts what one recovered actor costs the whole cluster, which is the same on any machine. The figures for adoption are its ceilings, less the 40% that those allow.
+
+| | Packets | Bytes sent | Commits | Syncs | Bytes logged | Allocations |
+|---|---|---|---|---|---|---|
+| Adoption | 76 | 14,200 | 12.3 | 26.2 | 2,520 | 1,730 |
+| Takeover | 29 | 8,900 | 3.4 | 8.5 | 2,030 | 1,130 |
+
+These runs of `region-loss.json` had scale 0.03, 90,000 actors, one standby for all shards, and the whole cluster on four cores of a machine that was shared and very busy. Each is one run. No call that fell due after the declaration failed, and none had a violation.
+
+| Build | `declared_recovery_s` | Survivors' p99 before; declared, ms | Nodes' extra cores in the next 20 s: the holder; the other three |
+|---|---|---|---|
+| Adoption | 3.5 | 25; 83 | 0.19; 0.20 |
+| A takeover, with a search for each actor | 5.1 | 25; 67 | 0.23; 0.02 |
+| And inventories | 5.3 | 27; 55 | 0.23; under 0.02 |
+| And beyond the budget while no write queues, beside a compiler | 4.7, and a `recovery_s` of 17 | 36; 152 | 0.18; under 0.02 |
+
+So the other survivors are spared nearly all the work. The takeover was slower there, since one node was the heir of every shard, and went by its budget.
+
+## What it costs
+
+- **Calls wait while it is pending,** for three round trips and their commits.
+- **Actors no longer follow their first caller.** If a lost datacenter's users reconnect far from the heir, each call crosses the wide area until the actor is moved.
+- **Actors that never saved are recovered too,** where adoption left them alone until they were called. Until the heir's sweep has come to one, the loss of the heir would leave it [held](bugs/lag-hides-orphans.md). The status counts that time as lag.
+- Every survivor writes each inherited binding in the end, on its budget.
+- The function that makes the version is now a format. A release that changed its result would split the datacenters.
 
 ## What stands in the way
 
-- **No `OnBinding` fires for an inherited key.** Eviction, quotas, alarms, posts and the holder's fence all rest on it. They would have to run at a key's first use.
-- Seeding, backups, listings, salvage, residency and evacuation read bindings themselves, and must all use the meaning.
-- Alarms need an index of copies by when they are due.
-- An actor now follows its first caller. Under a takeover it goes to the heir, so standbys must be spread first, and the heir must refuse inherited actors' calls before its own.
-- Invariants 1 to 3 are safe by themselves, but nothing reads what they keep until the survey exists, so no test of the product could show them broken. They belong in the simulator first.
+- The heir still rewrites each state from its copy, and sends it whole to its own standby.
+- The sweep for uncalled actors still waits whenever the heir's writes queue for 20 ms, but for one actor a second.
+- Clients that met the cut try again only [after 2 s and 7.7 s](cut.md#what-to-do-with-a-doomed-call), so the last of those come back seconds after the takeover.

@@ -172,6 +172,21 @@ func TestCallsThatWaitForAnAdoptionKeepNoOtherOut(t *testing.T) {
 	}
 }
 
+func TestCallsThatWaitedForATakeoverAskAgainSoonAfterItsEnd(t *testing.T) {
+	c := newCrowd(t)
+	c.submit(call())
+	for refusals := range 3 {
+		c.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
+		for len(c.sent) == 0 && refusals < 2 {
+			c.wait(maxBackoff / 4)
+		}
+	}
+	c.g.recall(&wire.Answer{Binding: &wire.Binding{Takeovers: new(wire.Takeovers)}})
+	if c.wait(2 * maxBackoff); len(c.sent) != 1 {
+		t.Errorf("%d asked again", len(c.sent))
+	}
+}
+
 func TestAThrottledClientWaitsForAnAdoptionOutsideItsWindow(t *testing.T) {
 	s, m := newStage(t), call()
 	m.FailsOver, m.Throttled = true, true

@@ -31,3 +31,16 @@ func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
 	g.retryWithin(r, 2*maxBackoff<<min(r.refused, 2)) // thousands may wait, and each question costs the leader a read
 	r.refused++
 }
+
+// onTakeover shortens the pauses of the requests that have waited while a takeover was pending.
+func (g *Gateway) onTakeover(record *wire.Takeovers) {
+	if record.Pending != nil {
+		return
+	}
+	for _, number := range g.pending.numbers() {
+		if r := g.pending.get(number); r != nil && r.away && r.to == 0 && r.blocked == 0 {
+			r.refused = 0
+			g.retryWithin(r, 2*maxBackoff)
+		}
+	}
+}

@@ -56,3 +56,10 @@ func (s scraper) failover(p page) {
 		lastAt(f.lastAt, d.Name)
 	}
 }
+
+// logTakeovers logs those that have just been decided.
+func logTakeovers(log *slog.Logger, shard wire.Shard, c *cluster.Cluster, decided []*wire.Takeover) {
+	for _, t := range decided {
+		log.Warn("a lost home's actors go to their heir", "shard", shard, "home", c.Datacenters[t.Home].Name, "heir", c.Datacenters[t.Heir].Name, "kinds", len(t.Kinds))
+	}
+}

@@ -23,6 +23,7 @@ func (l *leader) publishStats(now time.Duration) {
 	stats := l.core.Stats()
 	if before := l.stats.Swap(stats); before != nil {
 		logFailovers(l.node.log, l.shard, l.node.nodes(), before.Failovers, stats.Failovers)
+		logTakeovers(l.node.log, l.shard, l.node.nodes(), stats.Takeovers[min(len(before.Takeovers), len(stats.Takeovers)):])
 		for dc, was := range before.Standings {
 			if was.Leased && !stats.Standings[dc].Leased {
 				l.node.metrics.note(event.FreshnessLapsed)

@@ -62,12 +62,31 @@ func (s *backupStage) destroyDatacenter(dc wire.DC, declaredAfter time.Duration)
 // tryCall returns a datacenter's answer to one attempt at a call.
 func (s *backupStage) tryCall(dc wire.DC, key string) *wire.Answer {
 	s.Helper()
-	return s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key}).(*wire.Answer)
+	return s.route(dc, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key})
+}
+
+// route asks about a call as a gateway would in a takeover: it waits while one is pending, and then follows the actor to its heir.
+func (s *backupStage) route(dc wire.DC, m *wire.Ask) *wire.Answer {
+	s.Helper()
+	for limit := s.now + wire.MaxTimeout; ; {
+		answer := s.ask(dc, m).(*wire.Answer)
+		switch b := answer.Binding; {
+		case b.GetAdoption().GetInherited() && answer.Error == nil && b.Home != dc:
+			dc = b.Home
+		case !s.takeovers || !strings.Contains(answer.Error.GetDetail(), "waits its turn") || s.now > limit:
+			return answer
+		}
+	}
 }
 
 // stored returns all the entries that an actor's present home has of it.
 func (s *backupStage) stored(key string) []*wire.Entry {
 	b := s.leaders[s.anyBut()].dir.Binding(key)
+	for _, l := range s.leaders { // an heir tells nobody
+		if known := l.dir.Binding(key); known.GetAdoption().GetInherited() && known.Version > b.Version {
+			b = known
+		}
+	}
 	entries, _ := states.Open(s.leaders[b.Home].t).Page(states.Of(b), []byte(wire.RestorationKey+"\x00"), 1<<30)
 	return entries
 }

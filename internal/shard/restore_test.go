@@ -55,7 +55,7 @@ func (s *backupStage) ask(dc wire.DC, question wire.Message) (answer wire.Messag
 func (s *backupStage) call(dc wire.DC) *host {
 	s.Helper()
 	version := s.leaders[dc].dir.Binding(savedKey).GetVersion()
-	answer := s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Create: true, Home: dc, Version: version}).(*wire.Answer)
+	answer := s.route(dc, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Create: true, Home: dc, Version: version})
 	if answer.Error != nil && answer.Error.Code != wire.CodeHeld {
 		s.Fatal(answer.Error)
 	}

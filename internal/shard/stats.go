@@ -28,6 +28,8 @@ type Stats struct {
 	SetAside        *wire.SetAsideReport
 	Residency       *wire.ResidencyReport
 	Standby         *wire.StandbyReport // nil if no namespace is copied
+
+	Takeovers directory.Inheritance
 }
 
 // Stats describes the leader as it is now.
@@ -41,7 +43,7 @@ func (l *Leader) Stats() *Stats {
 	stats.Failovers, stats.MissingVersions = l.dir.Failover.Report(), l.home.MissingVersions()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
-	stats.SetAside = l.holder.SetAside()
+	stats.SetAside, stats.Takeovers = l.holder.SetAside(), l.dir.Takeovers.Decided()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if !settings.Known() && l.t.SavedStandby != nil {

@@ -92,7 +92,9 @@ type Binding struct {
 	// Set if an import made the actor. It stays through moves, and in the tombstone.
 	Import *Import `protobuf:"bytes,211,opt,name=import,proto3" json:"import,omitempty"`
 	// Set by a move whose generation is far above that of the state which it took, as it is after a restart.
-	Descent       *Descent `protobuf:"bytes,171,opt,name=descent,proto3" json:"descent,omitempty"`
+	Descent *Descent `protobuf:"bytes,171,opt,name=descent,proto3" json:"descent,omitempty"`
+	// Only under the key that decides who inherits the actors of lost homes. Only from the cluster's version 4.
+	Takeovers     *Takeovers `protobuf:"bytes,40,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *Binding) GetDescent() *Descent {
 	return nil
 }
 
+func (x *Binding) GetTakeovers() *Takeovers {
+	if x != nil {
+		return x.Takeovers
+	}
+	return nil
+}
+
 // Import says where a new actor is to get its state from. See internal/shard/home/import.go.
 type Import struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -418,7 +427,9 @@ type Adoption struct {
 	// There are at most directory.MaxEarlierAdoptions.
 	Earlier []*FormerHome `protobuf:"bytes,9,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// By its proposer's setting, a copy from a lower version than this has outlasted an "off".
-	CopiedSince   uint64 `protobuf:"varint,171,opt,name=copied_since,json=copiedSince,proto3" json:"copied_since,omitempty"`
+	CopiedSince uint64 `protobuf:"varint,171,opt,name=copied_since,json=copiedSince,proto3" json:"copied_since,omitempty"`
+	// It follows from a Takeover, and nobody has voted on it.
+	Inherited     bool `protobuf:"varint,20,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +532,13 @@ func (x *Adoption) GetCopiedSince() uint64 {
 		return x.CopiedSince
 	}
 	return 0
+}
+
+func (x *Adoption) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 // Descent says that the state with one revision is the very one that a move gave to the binding with a generation.
@@ -916,11 +934,235 @@ func (x *Failover) GetKinds() []string {
 	return nil
 }
 
+// Takeovers is one shard's record of who inherits the actors of lost homes. See internal/shard/directory/takeover.go.
+type Takeovers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. It only grows.
+	Decided []*Takeover `protobuf:"bytes,1,rep,name=decided,proto3" json:"decided,omitempty"`
+	// The next version either adds this to the others, or calls it off. Meanwhile nobody votes on the actors that it covers.
+	Pending       *Takeover `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takeovers) Reset() {
+	*x = Takeovers{}
+	mi := &file_berth_v1_binding_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeovers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeovers) ProtoMessage() {}
+
+func (x *Takeovers) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeovers.ProtoReflect.Descriptor instead.
+func (*Takeovers) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Takeovers) GetDecided() []*Takeover {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *Takeovers) GetPending() *Takeover {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+// Takeover gives an heir the actors of some kinds whose home has been declared lost, but for those that fail over.
+type Takeover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	// The first life of that home that has not been declared lost.
+	FirstLife uint32 `protobuf:"varint,2,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	Heir      uint32 `protobuf:"varint,3,opt,name=heir,proto3" json:"heir,omitempty"`
+	// Sorted.
+	Kinds []*InheritedKind `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// The rest is set in the version that decides it. The hashes of the keys that it leaves out, sorted.
+	Exceptions []uint64 `protobuf:"fixed64,5,rep,packed,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// These are what the heir would then have put in a claim of its own: its life, and its wall clock in milliseconds since 1970.
+	HeirLife uint32 `protobuf:"varint,6,opt,name=heir_life,json=heirLife,proto3" json:"heir_life,omitempty"`
+	At       uint64 `protobuf:"varint,7,opt,name=at,proto3" json:"at,omitempty"`
+	// By datacenter: the losses that had been declared, and those that had been released.
+	LostLives     []uint32 `protobuf:"varint,8,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
+	ReleasedLives []uint32 `protobuf:"varint,9,rep,packed,name=released_lives,json=releasedLives,proto3" json:"released_lives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takeover) Reset() {
+	*x = Takeover{}
+	mi := &file_berth_v1_binding_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeover) ProtoMessage() {}
+
+func (x *Takeover) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
+func (*Takeover) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Takeover) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Takeover) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
+func (x *Takeover) GetHeir() uint32 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
+func (x *Takeover) GetKinds() []*InheritedKind {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Takeover) GetExceptions() []uint64 {
+	if x != nil {
+		return x.Exceptions
+	}
+	return nil
+}
+
+func (x *Takeover) GetHeirLife() uint32 {
+	if x != nil {
+		return x.HeirLife
+	}
+	return 0
+}
+
+func (x *Takeover) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Takeover) GetLostLives() []uint32 {
+	if x != nil {
+		return x.LostLives
+	}
+	return nil
+}
+
+func (x *Takeover) GetReleasedLives() []uint32 {
+	if x != nil {
+		return x.ReleasedLives
+	}
+	return nil
+}
+
+// InheritedKind is one kind of a Takeover.
+type InheritedKind struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "namespace/name".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// As in Adoption.
+	CopiedSince   uint64 `protobuf:"varint,2,opt,name=copied_since,json=copiedSince,proto3" json:"copied_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritedKind) Reset() {
+	*x = InheritedKind{}
+	mi := &file_berth_v1_binding_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedKind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedKind) ProtoMessage() {}
+
+func (x *InheritedKind) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedKind.ProtoReflect.Descriptor instead.
+func (*InheritedKind) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *InheritedKind) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *InheritedKind) GetCopiedSince() uint64 {
+	if x != nil {
+		return x.CopiedSince
+	}
+	return 0
+}
+
 var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xbc\b\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xef\b\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -958,10 +1200,11 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12/\n" +
 	"\bfailover\x18\xb5\x01 \x01(\v2\x12.berth.v1.FailoverR\bfailover\x12)\n" +
 	"\x06import\x18\xd3\x01 \x01(\v2\x10.berth.v1.ImportR\x06import\x12,\n" +
-	"\adescent\x18\xab\x01 \x01(\v2\x11.berth.v1.DescentR\adescent\"4\n" +
+	"\adescent\x18\xab\x01 \x01(\v2\x11.berth.v1.DescentR\adescent\x121\n" +
+	"\ttakeovers\x18( \x01(\v2\x13.berth.v1.TakeoversR\ttakeovers\"4\n" +
 	"\x06Import\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\x06R\x05state\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"\xd7\x02\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\xf5\x02\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -978,7 +1221,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"undeclared\x18\b \x01(\bR\n" +
 	"undeclared\x12.\n" +
 	"\aearlier\x18\t \x03(\v2\x14.berth.v1.FormerHomeR\aearlier\x12\"\n" +
-	"\fcopied_since\x18\xab\x01 \x01(\x04R\vcopiedSince\"p\n" +
+	"\fcopied_since\x18\xab\x01 \x01(\x04R\vcopiedSince\x12\x1c\n" +
+	"\tinherited\x18\x14 \x01(\bR\tinherited\"p\n" +
 	"\aDescent\x12\x18\n" +
 	"\aarrival\x18\x01 \x01(\x04R\aarrival\x12\x1e\n" +
 	"\n" +
@@ -1022,7 +1266,27 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\bR\x05heard\x12\x16\n" +
 	"\x06actors\x18\x04 \x01(\x03R\x06actors\x12\x14\n" +
-	"\x05kinds\x18\x05 \x03(\tR\x05kindsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x05kinds\x18\x05 \x03(\tR\x05kinds\"g\n" +
+	"\tTakeovers\x12,\n" +
+	"\adecided\x18\x01 \x03(\v2\x12.berth.v1.TakeoverR\adecided\x12,\n" +
+	"\apending\x18\x02 \x01(\v2\x12.berth.v1.TakeoverR\apending\"\x93\x02\n" +
+	"\bTakeover\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1d\n" +
+	"\n" +
+	"first_life\x18\x02 \x01(\rR\tfirstLife\x12\x12\n" +
+	"\x04heir\x18\x03 \x01(\rR\x04heir\x12-\n" +
+	"\x05kinds\x18\x04 \x03(\v2\x17.berth.v1.InheritedKindR\x05kinds\x12\x1e\n" +
+	"\n" +
+	"exceptions\x18\x05 \x03(\x06R\n" +
+	"exceptions\x12\x1b\n" +
+	"\their_life\x18\x06 \x01(\rR\bheirLife\x12\x0e\n" +
+	"\x02at\x18\a \x01(\x04R\x02at\x12\x1d\n" +
+	"\n" +
+	"lost_lives\x18\b \x03(\rR\tlostLives\x12%\n" +
+	"\x0ereleased_lives\x18\t \x03(\rR\rreleasedLives\"F\n" +
+	"\rInheritedKind\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
+	"\fcopied_since\x18\x02 \x01(\x04R\vcopiedSinceB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_binding_proto_rawDescOnce sync.Once
@@ -1036,37 +1300,44 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_berth_v1_binding_proto_goTypes = []any{
-	(*Binding)(nil),    // 0: berth.v1.Binding
-	(*Import)(nil),     // 1: berth.v1.Import
-	(*Adoption)(nil),   // 2: berth.v1.Adoption
-	(*Descent)(nil),    // 3: berth.v1.Descent
-	(*FormerHome)(nil), // 4: berth.v1.FormerHome
-	(*Destroy)(nil),    // 5: berth.v1.Destroy
-	(*Stay)(nil),       // 6: berth.v1.Stay
-	(*Failover)(nil),   // 7: berth.v1.Failover
-	(*Namespace)(nil),  // 8: berth.v1.Namespace
-	(*Roster)(nil),     // 9: berth.v1.Roster
-	(*Closure)(nil),    // 10: berth.v1.Closure
+	(*Binding)(nil),       // 0: berth.v1.Binding
+	(*Import)(nil),        // 1: berth.v1.Import
+	(*Adoption)(nil),      // 2: berth.v1.Adoption
+	(*Descent)(nil),       // 3: berth.v1.Descent
+	(*FormerHome)(nil),    // 4: berth.v1.FormerHome
+	(*Destroy)(nil),       // 5: berth.v1.Destroy
+	(*Stay)(nil),          // 6: berth.v1.Stay
+	(*Failover)(nil),      // 7: berth.v1.Failover
+	(*Takeovers)(nil),     // 8: berth.v1.Takeovers
+	(*Takeover)(nil),      // 9: berth.v1.Takeover
+	(*InheritedKind)(nil), // 10: berth.v1.InheritedKind
+	(*Namespace)(nil),     // 11: berth.v1.Namespace
+	(*Roster)(nil),        // 12: berth.v1.Roster
+	(*Closure)(nil),       // 13: berth.v1.Closure
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
 	2,  // 1: berth.v1.Binding.untold_failover:type_name -> berth.v1.Adoption
-	8,  // 2: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	11, // 2: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
 	6,  // 3: berth.v1.Binding.stays:type_name -> berth.v1.Stay
 	2,  // 4: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
-	9,  // 5: berth.v1.Binding.roster:type_name -> berth.v1.Roster
-	10, // 6: berth.v1.Binding.closure:type_name -> berth.v1.Closure
+	12, // 5: berth.v1.Binding.roster:type_name -> berth.v1.Roster
+	13, // 6: berth.v1.Binding.closure:type_name -> berth.v1.Closure
 	7,  // 7: berth.v1.Binding.failover:type_name -> berth.v1.Failover
 	1,  // 8: berth.v1.Binding.import:type_name -> berth.v1.Import
 	3,  // 9: berth.v1.Binding.descent:type_name -> berth.v1.Descent
-	4,  // 10: berth.v1.Adoption.earlier:type_name -> berth.v1.FormerHome
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 10: berth.v1.Binding.takeovers:type_name -> berth.v1.Takeovers
+	4,  // 11: berth.v1.Adoption.earlier:type_name -> berth.v1.FormerHome
+	9,  // 12: berth.v1.Takeovers.decided:type_name -> berth.v1.Takeover
+	9,  // 13: berth.v1.Takeovers.pending:type_name -> berth.v1.Takeover
+	10, // 14: berth.v1.Takeover.kinds:type_name -> berth.v1.InheritedKind
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -1082,7 +1353,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -325,7 +325,9 @@ type Survey struct {
 	// The sender is in no hurry, and wants a page that is small enough not to delay either side's callers.
 	Paced bool `protobuf:"varint,27,opt,name=paced,proto3" json:"paced,omitempty"`
 	// As in Progress.
-	FirstLives    []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
+	FirstLives []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
+	// If there are any, the change log is read only for these kinds, which are sorted. Only from the cluster's version 4.
+	Kinds         []string `protobuf:"bytes,40,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *Survey) GetFirstLives() []uint32 {
 	return nil
 }
 
+func (x *Survey) GetKinds() []string {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
 type Surveyed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -468,9 +477,11 @@ type Surveyed struct {
 	// On the first page of a survey that is not paced: the marks of other homes than the asker, and of the sender itself.
 	OthersMarks []*HomesMarks `protobuf:"bytes,172,rep,name=others_marks,json=othersMarks,proto3" json:"others_marks,omitempty"`
 	// Those of third homes were too many, so the answer is no part of a quorum.
-	MarksLeftOut  bool `protobuf:"varint,173,opt,name=marks_left_out,json=marksLeftOut,proto3" json:"marks_left_out,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarksLeftOut bool `protobuf:"varint,173,opt,name=marks_left_out,json=marksLeftOut,proto3" json:"marks_left_out,omitempty"`
+	// The version of the record of takeovers that the answerer had saved before it read its votes.
+	TakeoversKnown uint64 `protobuf:"varint,40,opt,name=takeovers_known,json=takeoversKnown,proto3" json:"takeovers_known,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Surveyed) Reset() {
@@ -643,6 +654,13 @@ func (x *Surveyed) GetMarksLeftOut() bool {
 	return false
 }
 
+func (x *Surveyed) GetTakeoversKnown() uint64 {
+	if x != nil {
+		return x.TakeoversKnown
+	}
+	return 0
+}
+
 // HomesMarks has one home's marks, as of one of its Grants.
 type HomesMarks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -751,8 +769,10 @@ type Renew struct {
 	// The holder's own entries of Bulletins.
 	LossReportedIn uint32 `protobuf:"varint,172,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
 	BackedUpAt     uint64 `protobuf:"varint,173,opt,name=backed_up_at,json=backedUpAt,proto3" json:"backed_up_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only to the heir of a pending takeover, once the holder has finished its census.
+	Census        *TakeoverCensus `protobuf:"bytes,40,opt,name=census,proto3" json:"census,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Renew) Reset() {
@@ -993,6 +1013,13 @@ func (x *Renew) GetBackedUpAt() uint64 {
 		return x.BackedUpAt
 	}
 	return 0
+}
+
+func (x *Renew) GetCensus() *TakeoverCensus {
+	if x != nil {
+		return x.Census
+	}
+	return nil
 }
 
 // FailoverNews is the part of a Renew that concerns failover leases.
@@ -1809,6 +1836,61 @@ func (x *Bulletins) GetBackedUpAt() []uint64 {
 	return nil
 }
 
+// TakeoverCensus says that its sender has every decision that there will ever be on the actors of a pending Takeover, but for some keys.
+type TakeoverCensus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the record in which it is pending.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The hashes of those keys, each of which had a version in flight somewhere.
+	InFlight      []uint64 `protobuf:"fixed64,2,rep,packed,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeoverCensus) Reset() {
+	*x = TakeoverCensus{}
+	mi := &file_berth_v1_directory_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeoverCensus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeoverCensus) ProtoMessage() {}
+
+func (x *TakeoverCensus) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_directory_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeoverCensus.ProtoReflect.Descriptor instead.
+func (*TakeoverCensus) Descriptor() ([]byte, []int) {
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TakeoverCensus) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TakeoverCensus) GetInFlight() []uint64 {
+	if x != nil {
+		return x.InFlight
+	}
+	return nil
+}
+
 var File_berth_v1_directory_proto protoreflect.FileDescriptor
 
 const file_berth_v1_directory_proto_rawDesc = "" +
@@ -1831,7 +1913,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bbindings\x18\x02 \x03(\v2\x11.berth.v1.BindingR\bbindings\x12\x16\n" +
 	"\x06pulled\x18\x03 \x01(\bR\x06pulled\"\"\n" +
 	"\x04Pull\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x8c\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa2\x02\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x06R\x05round\x12\x12\n" +
@@ -1844,7 +1926,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x14\n" +
 	"\x05paced\x18\x1b \x01(\bR\x05paced\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
-	"firstLives\"\xcd\x05\n" +
+	"firstLives\x12\x14\n" +
+	"\x05kinds\x18( \x03(\tR\x05kinds\"\xf6\x05\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -1866,11 +1949,12 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\alineage\x18\xd3\x01 \x01(\v2\x11.berth.v1.LineageR\alineage\x12/\n" +
 	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\x128\n" +
 	"\fothers_marks\x18\xac\x01 \x03(\v2\x14.berth.v1.HomesMarksR\vothersMarks\x12%\n" +
-	"\x0emarks_left_out\x18\xad\x01 \x01(\bR\fmarksLeftOut\"G\n" +
+	"\x0emarks_left_out\x18\xad\x01 \x01(\bR\fmarksLeftOut\x12'\n" +
+	"\x0ftakeovers_known\x18( \x01(\x04R\x0etakeoversKnown\"G\n" +
 	"\n" +
 	"HomesMarks\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12%\n" +
-	"\x05grant\x18\x02 \x01(\v2\x0f.berth.v1.GrantR\x05grant\"\xc7\b\n" +
+	"\x05grant\x18\x02 \x01(\v2\x0f.berth.v1.GrantR\x05grant\"\xf9\b\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1908,7 +1992,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bpromises\x18\xab\x01 \x01(\v2\x12.berth.v1.PromisesR\bpromises\x12)\n" +
 	"\x10loss_reported_in\x18\xac\x01 \x01(\rR\x0elossReportedIn\x12!\n" +
 	"\fbacked_up_at\x18\xad\x01 \x01(\x04R\n" +
-	"backedUpAt\"\xc7\x02\n" +
+	"backedUpAt\x120\n" +
+	"\x06census\x18( \x01(\v2\x18.berth.v1.TakeoverCensusR\x06census\"\xc7\x02\n" +
 	"\fFailoverNews\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1a\n" +
@@ -1989,7 +2074,10 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\tBulletins\x12(\n" +
 	"\x10loss_reported_in\x18\x01 \x03(\rR\x0elossReportedIn\x12 \n" +
 	"\fbacked_up_at\x18\x02 \x03(\x04R\n" +
-	"backedUpAtB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"backedUpAt\"G\n" +
+	"\x0eTakeoverCensus\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tin_flight\x18\x02 \x03(\x06R\binFlightB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_directory_proto_rawDescOnce sync.Once
@@ -2003,7 +2091,7 @@ func file_berth_v1_directory_proto_rawDescGZIP() []byte {
 	return file_berth_v1_directory_proto_rawDescData
 }
 
-var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_berth_v1_directory_proto_goTypes = []any{
 	(*Read)(nil),             // 0: berth.v1.Read
 	(*ReadResult)(nil),       // 1: berth.v1.ReadResult
@@ -2022,53 +2110,55 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Copy)(nil),             // 14: berth.v1.Copy
 	(*Copied)(nil),           // 15: berth.v1.Copied
 	(*Bulletins)(nil),        // 16: berth.v1.Bulletins
-	(*Binding)(nil),          // 17: berth.v1.Binding
-	(*Seat)(nil),             // 18: berth.v1.Seat
-	(*Progress)(nil),         // 19: berth.v1.Progress
-	(*Vote)(nil),             // 20: berth.v1.Vote
-	(*Lineage)(nil),          // 21: berth.v1.Lineage
-	(*Promises)(nil),         // 22: berth.v1.Promises
-	(*Loss)(nil),             // 23: berth.v1.Loss
-	(*NamespaceHolders)(nil), // 24: berth.v1.NamespaceHolders
-	(*Entry)(nil),            // 25: berth.v1.Entry
-	(*CopyOrigin)(nil),       // 26: berth.v1.CopyOrigin
-	(*Absence)(nil),          // 27: berth.v1.Absence
-	(*Error)(nil),            // 28: berth.v1.Error
+	(*TakeoverCensus)(nil),   // 17: berth.v1.TakeoverCensus
+	(*Binding)(nil),          // 18: berth.v1.Binding
+	(*Seat)(nil),             // 19: berth.v1.Seat
+	(*Progress)(nil),         // 20: berth.v1.Progress
+	(*Vote)(nil),             // 21: berth.v1.Vote
+	(*Lineage)(nil),          // 22: berth.v1.Lineage
+	(*Promises)(nil),         // 23: berth.v1.Promises
+	(*Loss)(nil),             // 24: berth.v1.Loss
+	(*NamespaceHolders)(nil), // 25: berth.v1.NamespaceHolders
+	(*Entry)(nil),            // 26: berth.v1.Entry
+	(*CopyOrigin)(nil),       // 27: berth.v1.CopyOrigin
+	(*Absence)(nil),          // 28: berth.v1.Absence
+	(*Error)(nil),            // 29: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
-	17, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
-	17, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
-	17, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
-	17, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
-	18, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
-	19, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
-	17, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
-	20, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
-	17, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
+	18, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
+	18, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
+	18, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
+	18, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
+	19, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
+	20, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
+	18, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
+	21, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
+	18, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
 	11, // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
-	21, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
-	22, // 11: berth.v1.Surveyed.promises:type_name -> berth.v1.Promises
+	22, // 10: berth.v1.Surveyed.lineage:type_name -> berth.v1.Lineage
+	23, // 11: berth.v1.Surveyed.promises:type_name -> berth.v1.Promises
 	7,  // 12: berth.v1.Surveyed.others_marks:type_name -> berth.v1.HomesMarks
 	11, // 13: berth.v1.HomesMarks.grant:type_name -> berth.v1.Grant
-	18, // 14: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	19, // 14: berth.v1.Renew.seats:type_name -> berth.v1.Seat
 	10, // 15: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	23, // 16: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
+	24, // 16: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
 	9,  // 17: berth.v1.Renew.failover:type_name -> berth.v1.FailoverNews
-	22, // 18: berth.v1.Renew.promises:type_name -> berth.v1.Promises
-	24, // 19: berth.v1.FailoverNews.holders_apart:type_name -> berth.v1.NamespaceHolders
-	24, // 20: berth.v1.Grant.failover_holders_apart:type_name -> berth.v1.NamespaceHolders
-	18, // 21: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
-	18, // 22: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
-	17, // 23: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	25, // 24: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	26, // 25: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
-	27, // 26: berth.v1.Copy.absences:type_name -> berth.v1.Absence
-	28, // 27: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 18: berth.v1.Renew.promises:type_name -> berth.v1.Promises
+	17, // 19: berth.v1.Renew.census:type_name -> berth.v1.TakeoverCensus
+	25, // 20: berth.v1.FailoverNews.holders_apart:type_name -> berth.v1.NamespaceHolders
+	25, // 21: berth.v1.Grant.failover_holders_apart:type_name -> berth.v1.NamespaceHolders
+	19, // 22: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	19, // 23: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	18, // 24: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	26, // 25: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	27, // 26: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	28, // 27: berth.v1.Copy.absences:type_name -> berth.v1.Absence
+	29, // 28: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }
@@ -2088,7 +2178,7 @@ func file_berth_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_directory_proto_rawDesc), len(file_berth_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

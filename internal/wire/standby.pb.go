@@ -1327,7 +1327,9 @@ type FindCopy struct {
 	Nonce   uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Queries []*CopyQuery           `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
 	// A state of at most this many bytes comes with the answer.
-	InlineBytes   uint32 `protobuf:"varint,3,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
+	InlineBytes uint32 `protobuf:"varint,3,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
+	// In place of queries. Only from the cluster's version 4.
+	Inventory     *InventoryQuery `protobuf:"bytes,40,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1383,13 @@ func (x *FindCopy) GetInlineBytes() uint32 {
 		return x.InlineBytes
 	}
 	return 0
+}
+
+func (x *FindCopy) GetInventory() *InventoryQuery {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
 }
 
 type CopyQuery struct {
@@ -1478,7 +1487,8 @@ type FoundCopy struct {
 	// How long the sender's own actors' writes wait because it has too much to do.
 	QueueingUs uint32 `protobuf:"varint,3,opt,name=queueing_us,json=queueingUs,proto3" json:"queueing_us,omitempty"`
 	// As in the sender's Progress. A Renew with the same news might come after the recovery has ended.
-	LossReportedIn uint32 `protobuf:"varint,4,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	LossReportedIn uint32     `protobuf:"varint,4,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	Inventory      *Inventory `protobuf:"bytes,40,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1539,6 +1549,13 @@ func (x *FoundCopy) GetLossReportedIn() uint32 {
 		return x.LossReportedIn
 	}
 	return 0
+}
+
+func (x *FoundCopy) GetInventory() *Inventory {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
 }
 
 type Found struct {
@@ -2202,6 +2219,158 @@ func (x *ListProbe) GetAnswered() bool {
 	return false
 }
 
+// InventoryQuery is an heir's question, once for all of a lost home's actors, of which of them another datacenter may have a copy.
+type InventoryQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It differs for each takeover that a leader asks about.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// As in the Takeover.
+	Home      uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	FirstLife uint32 `protobuf:"varint,3,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// Sorted, each with the version of its namespace's setting, and the beat of the heir's watermark for that.
+	Kinds         []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	Settings      []uint64 `protobuf:"varint,5,rep,packed,name=settings,proto3" json:"settings,omitempty"`
+	Beats         []uint64 `protobuf:"varint,6,rep,packed,name=beats,proto3" json:"beats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryQuery) Reset() {
+	*x = InventoryQuery{}
+	mi := &file_berth_v1_standby_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryQuery) ProtoMessage() {}
+
+func (x *InventoryQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryQuery.ProtoReflect.Descriptor instead.
+func (*InventoryQuery) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *InventoryQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *InventoryQuery) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *InventoryQuery) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
+func (x *InventoryQuery) GetKinds() []string {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *InventoryQuery) GetSettings() []uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *InventoryQuery) GetBeats() []uint64 {
+	if x != nil {
+		return x.Beats
+	}
+	return nil
+}
+
+// Inventory answers an InventoryQuery. It is true for good, since no copy comes from a home that has been declared lost.
+type Inventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// If this is set, the holder has no copy that the lost home made of any other of those actors, and knows of no reason why
+	// one may have gone missing. Otherwise it must be asked about each.
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The hashes of their keys, sorted.
+	Keys          []uint64 `protobuf:"fixed64,3,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_berth_v1_standby_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory) ProtoMessage() {}
+
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Inventory) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Inventory) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Inventory) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
@@ -2334,24 +2503,26 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x03due\x18\x05 \x01(\x04H\x00R\x03due\x88\x01\x01\x12\x1a\n" +
 	"\bapplying\x18\x06 \x01(\bR\bapplying\x12\x19\n" +
 	"\bheard_at\x18\a \x01(\x04R\aheardAtB\x06\n" +
-	"\x04_due\"r\n" +
+	"\x04_due\"\xaa\x01\n" +
 	"\bFindCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12-\n" +
 	"\aqueries\x18\x02 \x03(\v2\x13.berth.v1.CopyQueryR\aqueries\x12!\n" +
-	"\finline_bytes\x18\x03 \x01(\rR\vinlineBytes\"\xc3\x01\n" +
+	"\finline_bytes\x18\x03 \x01(\rR\vinlineBytes\x126\n" +
+	"\tinventory\x18( \x01(\v2\x18.berth.v1.InventoryQueryR\tinventory\"\xc3\x01\n" +
 	"\tCopyQuery\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x03 \x01(\rR\bhomeLife\x12\x18\n" +
 	"\aarrival\x18\x04 \x01(\x04R\aarrival\x12\x18\n" +
 	"\asetting\x18\x05 \x01(\x04R\asetting\x12$\n" +
-	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"\x93\x01\n" +
+	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"\xc6\x01\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
 	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\x12\x1f\n" +
 	"\vqueueing_us\x18\x03 \x01(\rR\n" +
 	"queueingUs\x12(\n" +
-	"\x10loss_reported_in\x18\x04 \x01(\rR\x0elossReportedIn\"\x9a\x04\n" +
+	"\x10loss_reported_in\x18\x04 \x01(\rR\x0elossReportedIn\x121\n" +
+	"\tinventory\x18( \x01(\v2\x13.berth.v1.InventoryR\tinventory\"\x9a\x04\n" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -2408,7 +2579,19 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"_off_since\"I\n" +
 	"\tListProbe\x12 \n" +
 	"\vdatacenters\x18\x01 \x01(\rR\vdatacenters\x12\x1a\n" +
-	"\banswered\x18\x02 \x01(\bR\bansweredB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\banswered\x18\x02 \x01(\bR\banswered\"\xa1\x01\n" +
+	"\x0eInventoryQuery\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\x12\x1d\n" +
+	"\n" +
+	"first_life\x18\x03 \x01(\rR\tfirstLife\x12\x14\n" +
+	"\x05kinds\x18\x04 \x03(\tR\x05kinds\x12\x1a\n" +
+	"\bsettings\x18\x05 \x03(\x04R\bsettings\x12\x14\n" +
+	"\x05beats\x18\x06 \x03(\x04R\x05beats\"Q\n" +
+	"\tInventory\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keysB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_standby_proto_rawDescOnce sync.Once
@@ -2423,7 +2606,7 @@ func file_berth_v1_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_berth_v1_standby_proto_goTypes = []any{
 	(DeltaRefusal_Reason)(0), // 0: berth.v1.DeltaRefusal.Reason
 	(*Deltas)(nil),           // 1: berth.v1.Deltas
@@ -2449,63 +2632,67 @@ var file_berth_v1_standby_proto_goTypes = []any{
 	(*ReleaseCopies)(nil),    // 21: berth.v1.ReleaseCopies
 	(*CopyVersion)(nil),      // 22: berth.v1.CopyVersion
 	(*ListProbe)(nil),        // 23: berth.v1.ListProbe
-	(*Watermark)(nil),        // 24: berth.v1.Watermark
-	(*Revision)(nil),         // 25: berth.v1.Revision
-	(*Entry)(nil),            // 26: berth.v1.Entry
-	(*Binding)(nil),          // 27: berth.v1.Binding
-	(*Restoration)(nil),      // 28: berth.v1.Restoration
+	(*InventoryQuery)(nil),   // 24: berth.v1.InventoryQuery
+	(*Inventory)(nil),        // 25: berth.v1.Inventory
+	(*Watermark)(nil),        // 26: berth.v1.Watermark
+	(*Revision)(nil),         // 27: berth.v1.Revision
+	(*Entry)(nil),            // 28: berth.v1.Entry
+	(*Binding)(nil),          // 29: berth.v1.Binding
+	(*Restoration)(nil),      // 30: berth.v1.Restoration
 }
 var file_berth_v1_standby_proto_depIdxs = []int32{
 	2,  // 0: berth.v1.Deltas.settings:type_name -> berth.v1.SettingVersion
 	3,  // 1: berth.v1.Deltas.deltas:type_name -> berth.v1.Delta
-	24, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
-	25, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
-	25, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
-	26, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
-	27, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
+	26, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
+	27, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
+	27, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
+	28, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
+	29, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
-	25, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
-	25, // 9: berth.v1.Delta.ancestors:type_name -> berth.v1.Revision
-	28, // 10: berth.v1.CopyTraits.note:type_name -> berth.v1.Restoration
-	25, // 11: berth.v1.CopyTraits.written:type_name -> berth.v1.Revision
+	27, // 8: berth.v1.Delta.recovered_from:type_name -> berth.v1.Revision
+	27, // 9: berth.v1.Delta.ancestors:type_name -> berth.v1.Revision
+	30, // 10: berth.v1.CopyTraits.note:type_name -> berth.v1.Restoration
+	27, // 11: berth.v1.CopyTraits.written:type_name -> berth.v1.Revision
 	6,  // 12: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
 	0,  // 13: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	25, // 14: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	25, // 15: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	27, // 14: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	27, // 15: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
 	4,  // 16: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
 	12, // 17: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
 	8,  // 18: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	25, // 19: berth.v1.CopyRecord.ancestors:type_name -> berth.v1.Revision
-	25, // 20: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	27, // 19: berth.v1.CopyRecord.ancestors:type_name -> berth.v1.Revision
+	27, // 20: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
 	4,  // 21: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
 	11, // 22: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
 	11, // 23: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
 	10, // 24: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
 	11, // 25: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
-	24, // 26: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	26, // 26: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
 	14, // 27: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	27, // 28: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	25, // 29: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	16, // 30: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 31: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	26, // 32: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	11, // 33: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
-	11, // 34: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
-	10, // 35: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
-	11, // 36: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 37: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
-	10, // 38: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
-	25, // 39: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	26, // 40: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	22, // 41: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 42: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	25, // 43: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	25, // 44: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	24, // 28: berth.v1.FindCopy.inventory:type_name -> berth.v1.InventoryQuery
+	29, // 29: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	27, // 30: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	16, // 31: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	25, // 32: berth.v1.FoundCopy.inventory:type_name -> berth.v1.Inventory
+	7,  // 33: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	28, // 34: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	11, // 35: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
+	11, // 36: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
+	10, // 37: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
+	11, // 38: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 39: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
+	10, // 40: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
+	27, // 41: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	28, // 42: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	22, // 43: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 44: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	27, // 45: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	27, // 46: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }
@@ -2526,7 +2713,7 @@ func file_berth_v1_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_standby_proto_rawDesc), len(file_berth_v1_standby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

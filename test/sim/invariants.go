@@ -63,6 +63,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectFailover(g.shard, b)
 		w.inspectGrowth(g, v, b)
 		w.inspectRetirement(g, b)
+		g.inspectTakeover(b)
 	case !same(first, b):
 		w.failf("two decisions: %s commits {%v} after {%v}", dc.name, b, first)
 	}

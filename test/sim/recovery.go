@@ -198,6 +198,7 @@ func (w *world) healAll() {
 	w.widenResidency(alive)
 	w.await(recoveryTime, "no progress", w.unanswered)
 	w.awaitRecoveries(alive)
+	w.awaitTakeovers(alive)
 	w.awaitAlarms(alive)
 	for _, dc := range alive { // a release covers no loss that has yet to show, and damaged disks show theirs only once the store runs
 		w.await(recoveryTime, "no progress", dc.storeProblem)

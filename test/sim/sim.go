@@ -124,6 +124,7 @@ func (w *world) play() (err error) {
 		w.scheduleAmbushes()
 	}
 	w.troubleStandby()
+	w.troubleTakeovers()
 	w.troubleFailover()
 	w.troubleResidency()
 	w.troubleIdleNamespaces()

@@ -25,6 +25,8 @@ type standbyPlan struct {
 	switched bool
 	// kindsWait says that every kind is replicated: see replicatedKindSeeds.
 	kindsWait bool
+	// takeoverFaults strike during a takeover. There are none unless the seed has takeoverSeeds.
+	takeoverFaults []faultKind
 	// A tiny queue makes a sender forget Saves and actors, and send even a counter in pages. A short timeout makes homes change
 	// their standbys. Each is 0 for the default.
 	queueBytes int

@@ -12,7 +12,7 @@ import (
 func TestStandby(t *testing.T) {
 	cover(t, seedsToRun(3), inTurn(standbySeeds, 0, 0, alarmSeeds, longSeeds, 0, spaceSeeds, agentSeeds, SocketSeeds, restoreSeeds),
 		append(slices.DeleteFunc(notesInSource(t, "internal/shard/standby", "internal/shard/recovery"), func(note string) bool {
-			return aboutFailover(note) || aboutEvacuation(note)
+			return aboutFailover(note) || aboutEvacuation(note) || aboutTakeovers(note)
 		}), required(t, func(note string) bool {
 			return aboutStandby(note) && !aboutReplicatedKinds(note)
 		})...))

@@ -147,6 +147,7 @@ func (g *group) apply(b kv.Batch) {
 	g.suspect = g.suspect && len(b) == 0
 	defer g.w.costs.pauseProfile()()
 	endsSessions, clearsFeed, unrecovered := false, false, g.beforeCommit(b)
+	votes := g.votesBeforeCommit()
 	err := b.Each(func(op kv.Op, key, value []byte) {
 		clearsFeed = clearsFeed || op == kv.DeleteRange && string(key) == string(rune(lead.Feed))
 		endsSessions = endsSessions || op != kv.Put && lead.Table(key[0]) == lead.Sessions
@@ -160,6 +161,8 @@ func (g *group) apply(b kv.Batch) {
 	g.inspectCopies(b)
 	g.inspectRecoveries(unrecovered)
 	g.inspectReplicated(b)
+	g.inspectVotes(votes)
+	g.inspectCensus()
 	if endsSessions { // as the end of a rejoin does too
 		g.inspectSessions()
 	}

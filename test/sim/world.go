@@ -161,6 +161,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&standbySeeds != 0 {
 		w.planStandby()
 	}
+	if seed&standbySeeds != 0 && seed&unevenSeeds == takeoverSeeds {
+		w.planTakeovers()
+	}
 	if seed&deploySeeds != 0 {
 		w.planDeploys()
 	}

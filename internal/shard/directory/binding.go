@@ -85,9 +85,9 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	}
 
 	// A decision goes in the feed of whoever made it. A home's feed also has every change to its actors, whoever decided it: its
-	// leases rest on that. Namespaces, holds, voters and failovers go in every feed, since nobody ever asks a majority for them, and they
+	// leases rest on that. Namespaces, holds, voters, failovers and takeovers go in every feed, since nobody ever asks a majority for them, and they
 	// would otherwise be lost with the datacenter that decided them.
-	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey || b.Key == closedKey || b.Roster != nil || b.Failover != nil) {
+	if d.Serving() && (decidedHere || d.Owns(old) || b.Namespace != nil || b.Key == holdKey || b.Key == closedKey || b.Roster != nil || b.Failover != nil || b.Takeovers != nil) {
 		d.publish(b)
 	}
 	switch {
@@ -99,6 +99,8 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 		d.Closure.adopt(b.Closure)
 	case b.Key == votersKey:
 		d.Voters.adopt(b.Roster)
+	case b.Key == takeoversKey:
+		d.Takeovers.adopt(b)
 	}
 	d.checkNewcomer(b)
 	d.announce(record, b)

@@ -17,6 +17,9 @@ import (
 // The asker reads its store once for each binding in a page, on its leader's thread.
 const changePageBytes = 128 << 10
 
+// A binding that is left out of a page counts as this share of its bytes, which bounds the answerer's work.
+const skippedShare = 32
+
 func (d *Directory) loadChangeLog() {
 	d.t.Scan(lead.Changes, "", []byte(lead.Number(d.t.Progress.LogHead)), func(key, _ []byte) bool {
 		d.t.Progress.LogHead = lead.ParseNumber(key) + 1
@@ -29,8 +32,8 @@ func (d *Directory) logChange(b *wire.Binding) {
 	d.t.Progress.LogHead++
 }
 
-// fillChanges reads a page of the log. Positions have gaps, since each life has a range of its own.
-func (d *Directory) fillChanges(page *wire.Surveyed, limit int) {
+// fillChanges reads a page of the log, for only some kinds if any are given. Positions have gaps, since each life has a range of its own.
+func (d *Directory) fillChanges(page *wire.Surveyed, limit int, kinds []string) {
 	if page.Since < d.t.Progress.LogTail {
 		page.Trimmed = true
 		return
@@ -43,6 +46,10 @@ func (d *Directory) fillChanges(page *wire.Surveyed, limit int) {
 		}
 		b := new(wire.Binding)
 		lead.Decode(value, b)
+		if len(kinds) > 0 && !has(kinds, wire.KindOf(b.Key)) {
+			size += 1 + len(value)/skippedShare
+			return true
+		}
 		page.Bindings = append(page.Bindings, b)
 		size += len(value)
 		return true

@@ -22,20 +22,19 @@ type Directory struct {
 	HasHost func(kind string) bool
 	// HostsOf describes those of one kind that may be given actors, or returns nil if there are none.
 	HostsOf func(kind string) *wire.Newest
-	// CopiedVersion returns the version of the host that wrote an actor's copy here, if there is one.
-	CopiedVersion func(*wire.Binding) (version uint64, found bool)
+	// Copies are those that this datacenter holds of other homes' actors.
+	Copies Copies
 	// LateLosses lists the losses that every datacenter must hear of, and HeardOfLosses is given another's list.
 	LateLosses    func() []*wire.Loss
 	HeardOfLosses func([]*wire.Loss)
 	// Declared is called in the batch that saves a declaration of loss, which makes orphans with no change to their bindings.
 	Declared func()
-	// SeededUntil gives the field of that name for the Adoption of an orphan.
-	SeededUntil func(orphan *wire.Binding) uint64
 
 	Voters    *Voters
 	Deletions *Deletions
 	Closure   *Closure
 	Failover  *Failover
+	Takeovers *Takeovers
 	Promises  *Promises
 	Bulletins *Bulletins
 
@@ -73,6 +72,16 @@ type Directory struct {
 	hold        *wire.Binding // under holdKey, or nil; replaced and never changed
 }
 
+// Copies is this datacenter's holder of copies, as the choice of an orphan's next home needs it.
+type Copies interface {
+	// HostVersion returns the version of the host that wrote an actor's copy here, if there is one.
+	HostVersion(*wire.Binding) (version uint64, found bool)
+	// SeededUntil gives the field of that name for the Adoption of an orphan.
+	SeededUntil(orphan *wire.Binding) uint64
+	// LastStandby reports whether this datacenter was the last to have all of a namespace's state from a home, up to one of its lives.
+	LastStandby(home wire.DC, life uint32, namespace string) bool
+}
+
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
@@ -88,7 +97,7 @@ func Open(t *lead.Term) *Directory {
 	d.Closure = &Closure{d: d, record: d.Binding(closedKey).GetClosure()}
 	d.loadLosses()
 	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)
-	d.Failover = newFailover(d)
+	d.Failover, d.Takeovers = newFailover(d), newTakeovers(d)
 	d.Promises, d.Bulletins = newPromises(d), newBulletins(t)
 	d.loadNamespaces()
 	d.loadCreateFences()

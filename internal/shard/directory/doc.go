@@ -19,6 +19,8 @@
 //   - founding.go checks that a shard whose disks say that it is new has never run before.
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //     afterloss.go makes up for its feed.
+//   - takeover.go gives all of a lost home's actors their next version at once, and inheritance.go works that out for one.
+//     census.go makes it safe, and heir.go proposes it.
 //   - failover.go is the lease without which an actor that fails over does not run. failover_end.go says when to end one, and
 //     failover_homes.go counts those actors, and knows when a copy of their state may be missing.
 //   - grow.go takes in a datacenter that is added. voters.go and barrier.go change which ones vote.
@@ -61,7 +63,8 @@
 // saves it before all have checked it, and none refuses after that (node/declare.go). Every message that tells of a
 // life carries it.
 //
-// Its actors are then orphans. Whichever datacenter next needs one gives it a home that runs its kind, with its ID. The
+// Its actors are then orphans. Most go to the datacenter that has their copies, by a takeover (takeover.go). Whichever
+// datacenter next needs any other gives it a home that runs its kind, with its ID. The
 // survivors survey each other, since the lost feed may have reached only some (lost.go). Nodes of one datacenter
 // compare the lives that their disks are from before their stores talk, so a lost datacenter's disk cannot overwrite
 // its replacement's (node/origins.go).

@@ -144,7 +144,7 @@ func (d *Directory) homeForOrphan(q *Query, b *wire.Binding) (wire.DC, *wire.Err
 		except = quorum.Of(b.Home)
 	}
 	// Only a copy says which version of host has written the state, and the one here may not be the newest.
-	copied, hasCopy := d.CopiedVersion(b)
+	copied, hasCopy := d.Copies.HostVersion(b)
 	least, likely := max(b.HostVersion, copied), d.lastHosts(b)
 	n := Needs{Key: b.Key, HostVersion: max(least, likely.HostVersion), FailsOver: b.FailoverLease != 0, Host: Always}
 	if !hasCopy { // the home may have been left with older hosts than the actor has run on

@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -74,6 +75,7 @@ func (d *Directory) learnLoss(dc wire.DC, firstLife uint32) {
 			d.dropSurvey(p)
 		}
 		d.Voters.onLifeEnded()
+		d.Takeovers.onDeclared()
 		d.Declared()
 	}
 }
@@ -169,10 +171,8 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
-	if q.Adoptions != nil && !q.Adoptions.MayAdopt(b) {
-		q.Done(Result{Binding: b, Err: &wire.Error{
-			Code: wire.CodeUnavailable, Detail: "the actor's home is gone, and the actor waits its turn for another", Maybe: q.claimed != "",
-		}})
+	if d.Takeovers.awaited(b) || q.Adoptions != nil && !q.Adoptions.MayAdopt(b) {
+		q.waitsItsTurn(b)
 		return
 	}
 	firstLife := d.firstLife[b.Home]
@@ -181,22 +181,51 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		firstLife = d.Failover.firstLifeAfter(b)
 	}
 	d.t.Note("adopted an orphan")
-	claim := Successor(b)
-	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
-	claim.LostLives = d.Holds().Losses(b)
+	setting := d.t.StandbyOf(wire.NamespaceOf(b.Key))
+	claim := adoption{
+		home: home, life: d.t.Life(home), firstLife: firstLife, holds: d.Holds(), at: d.t.Wall(), copiedSince: setting.CopiedSince(),
+	}.of(b)
 	// A copy may lack writes that an earlier home has yet to find that it lost. A backup brings its own stays.
-	if setting := d.t.StandbyOf(wire.NamespaceOf(b.Key)); setting.Known && !setting.EverOn() {
+	if setting.Known && !setting.EverOn() {
 		claim.Stays = nil
 	}
-	claim.NoteDeparture(b.Home, d.t.Wall()) // or the replacement's next backup would lack it, and yet be whole
-	claim.Generation = GenerationFloor(b, firstLife)
 	claim.FailoverLease = d.Failover.LeaseAfter(b, home)
-	claim.Adoption = &wire.Adoption{
-		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: firstLife,
-		SeededUntil: d.SeededUntil(b), FailoverLease: b.FailoverLease, Undeclared: !d.orphan(b), Earlier: earlierAdoptions(b),
-	}
-	claim.Adoption.CopiedSince = d.t.StandbyOf(wire.NamespaceOf(b.Key)).CopiedSince()
+	claim.Adoption.SeededUntil, claim.Adoption.Undeclared = d.Copies.SeededUntil(b), !d.orphan(b)
 	d.propose(record, claim, []*Query{q})
+}
+
+// adoption is all that an orphan's next version depends on, beside the orphan.
+type adoption struct {
+	home        wire.DC
+	life        uint32 // of that home
+	firstLife   uint32 // of the former home: one in which it has never run the actor
+	holds       Holds
+	at          time.Time
+	copiedSince uint64
+}
+
+// of returns the version that gives an orphan its next home.
+//
+// Every shard works out a takeover's versions with this for itself, and all must agree to the byte. So no change to it may alter
+// what it gives for a takeover that an earlier release has decided.
+func (a adoption) of(b *wire.Binding) *wire.Binding {
+	next := Successor(b)
+	next.Home, next.HomeLife, next.StateLost = a.home, a.life, true
+	next.LostLives = a.holds.Losses(b)
+	next.NoteDeparture(b.Home, a.at) // or the replacement's next backup would lack it, and yet be whole
+	next.Generation = GenerationFloor(b, a.firstLife)
+	next.Adoption = &wire.Adoption{
+		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: a.firstLife,
+		FailoverLease: b.FailoverLease, Earlier: earlierAdoptions(b), CopiedSince: a.copiedSince,
+	}
+	return next
+}
+
+// waitsItsTurn answers a query for an orphan that cannot have its next home just yet. Its gateway asks again.
+func (q *Query) waitsItsTurn(b *wire.Binding) {
+	q.Done(Result{Binding: b, Err: &wire.Error{
+		Code: wire.CodeUnavailable, Detail: "the actor's home is gone, and the actor waits its turn for another", Maybe: q.claimed != "",
+	}})
 }
 
 // renewInPlace leaves an actor whose failover lease has ended with its home and its state, under that home's next lease.

@@ -70,6 +70,8 @@ type Query struct {
 type AdoptionLimit interface {
 	// MayAdopt reports whether there is room for an orphan, and if so takes it.
 	MayAdopt(orphan *wire.Binding) bool
+	// Inherit calls learn if there is room for an orphan of which this datacenter is the heir, and reports whether it has.
+	Inherit(learn func()) bool
 }
 
 // Result is the answer to a Query.
@@ -94,6 +96,8 @@ func (d *Directory) advance(q *Query) {
 	switch {
 	case b.Erased():
 		q.fail(wire.DeletedNamespace(wire.NamespaceOf(q.Key)))
+	case q.Need != Routine && d.Takeovers.closes(b):
+		d.Takeovers.resolve(q, b)
 	case next != nil && d.mustAwait(q, b):
 		next.waiting = append(next.waiting, q)
 		q.hear(next.candidates...)

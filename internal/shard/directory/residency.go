@@ -39,6 +39,9 @@ func (d *Directory) homeForClaim(q *Query) (wire.DC, *wire.Error) {
 
 // ClaimsOutside reports whether a version is in flight that would give one of a namespace's actors a home outside a list.
 func (d *Directory) ClaimsOutside(namespace string, within wire.Within) bool {
+	if d.InFlight(takeoversKey) {
+		return true
+	}
 	for key, v := range d.open {
 		if wire.NamespaceOf(key) != namespace {
 			continue

@@ -196,10 +196,13 @@ func (d *Directory) onConsensus(from *peer, m *wire.Consensus) {
 			}
 			return
 		}
-		if !d.Failover.mayVote(m.Key) {
+		if !d.Failover.mayVote(m.Key) || d.Takeovers.closes(record.Binding) {
 			return
 		}
 		v = d.openVersion(m.Key, record, nil)
+	} else if d.Takeovers.closes(v.record.Binding) {
+		d.t.Note("withheld a vote during a takeover")
+		return
 	}
 	out := v.instance.Step(from.dc, m)
 	if out.Save != nil && m.Kind != wire.Consensus_CLAIM {
@@ -268,6 +271,11 @@ func (d *Directory) recover(v *version) {
 		}
 		v.waiting = nil
 		d.watch(v)
+		return
+	}
+	if b := v.record.Binding; d.Takeovers.closes(b) {
+		d.watch(v)
+		d.Takeovers.Inherit(b) // a census has shown that this version's claims cannot have won
 		return
 	}
 	if d.consensus.Alone() {

@@ -184,7 +184,10 @@ func (e *Evacuator) readActors(visit func(key []byte) (more bool)) (end bool) {
 	return e.readPage(lead.Bindings, func(key, value []byte) bool {
 		record.Binding.Reset()
 		lead.Decode(value, &record)
-		return !e.dir.Owns(record.Binding) || visit(key)
+		if e.dir.HomeIsLost(record.Binding) { // it may be this home's by a takeover, and yet to be learned
+			record.Binding.Key = string(key)
+		}
+		return !e.dir.Owns(e.dir.Takeovers.Decided().Latest(record.Binding)) || visit(key)
 	})
 }
 

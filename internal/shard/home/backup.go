@@ -53,7 +53,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	c := h.t.Cluster
 	answer := &wire.BackedUp{Seq: m.Seq, Cluster: c.ID, Datacenter: c.Datacenters[h.t.DC()].Name, Shards: uint32(c.Shards), Term: h.t.Number()}
 	reader := &bundleReader{
-		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), prospects: h.Recovery.Prospects(),
+		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(), inheritance: h.dir.Takeovers.Decided(), prospects: h.Recovery.Prospects(),
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)), failoverLease: h.dir.Failover.Held(),
 		obtainableLease: h.dir.Failover.Obtainable(), backups: h.dir.Bulletins.Backups(), holderWait: h.Replicated.holderWait(),
@@ -174,6 +174,7 @@ type bundleReader struct {
 
 	// As they were when the leader took the request.
 	holds             directory.Holds
+	inheritance       directory.Inheritance
 	prospects         recovery.Prospects
 	holderWait        holderWait
 	losses            *wire.Losses
@@ -232,7 +233,7 @@ func (r *bundleReader) readRange() (next []byte) {
 		left := slices.ContainsFunc(r.answersFor, func(dc wire.DC) bool { return leftSince(b, dc, r.coversSince(b)) })
 		if b.Home == here || arriving[b.Key] || left || awaited {
 			r.add(b)
-		} else if r.holds.Orphan(b) && r.holdsCopy(b) {
+		} else if r.holds.Orphan(b) && (r.inheritance.Latest(b).Home == here || r.holdsCopy(b)) {
 			r.omit(b, wire.AwaitsRecovery)
 		}
 		return !r.full()

@@ -98,6 +98,7 @@ func (r *Recoverer) ask(batch []*job) {
 		}
 		if j.search.query == nil {
 			j.search = r.searchFor(j.binding)
+			j.search.answered = uint32(r.inventories.ruleOut(r, j.search.query))
 		}
 		missing := r.mustAnswer(j.binding) &^ j.search.answered
 		for dc := range queries {

@@ -12,6 +12,9 @@ const (
 	// So callers have windows too. They are more patient than the sweep's, but shrink before a queue is long enough for a gateway to refuse.
 	calledWindow, calledQueueing = 128, 200 * time.Millisecond
 
+	// inheritAhead is how far an heir may run ahead of its budget. Calls come in bursts, and one that is turned away loses half a second.
+	inheritAhead = 200 * time.Millisecond
+
 	// The rush that follows a loss is over once no called orphan has been adopted for rushGap. It ends after longestRush in any case,
 	// since rarely used actors go on being called for hours.
 	rushGap, longestRush = time.Second, 10 * time.Second
@@ -94,6 +97,22 @@ func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 		return false
 	}
 	w.begun[b.Key] = work{since: r.t.Now, orphan: true}
+	return true
+}
+
+// Inherit implements directory.AdoptionLimit.
+//
+// Nearly all of an inherited actor's work is its heir's own. So it goes on while that leader's own writes do not queue. If they do,
+// it goes by the node's budget, as work that is overdue. The queue may have another cause, and callers must get a share even so.
+func (r *Recoverer) Inherit(learn func()) bool {
+	r.called.noteAdoption(r.t.Now)
+	hasRoom := r.t.Queueing < busyQueueing && len(r.jobs) < calledWindow
+	hasBudget := r.t.Rest(&r.heir) <= inheritAhead && len(r.jobs) < maxAsking
+	if !hasRoom && !hasBudget {
+		r.called.crowdedUntil = r.t.Now + rushGap
+		return false
+	}
+	r.t.Charge(&r.heir, learn)
 	return true
 }
 

@@ -140,7 +140,7 @@ func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 		r.t.Note("recovered an actor from a copy")
 		j.stage = swapping
 	}
-	r.sweep.charge(j, func() { f.write.Write(entries, last) })
+	r.charge(j, func() { f.write.Write(entries, last) })
 }
 
 // showsLoss reports whether a copy with no entries may be of an actor that had lost its state, and was held for a restore.

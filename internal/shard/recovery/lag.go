@@ -31,7 +31,7 @@ func (e *exposure) watch(r *Recoverer) {
 
 // exposed is true of a declaration that the sweep has yet to take up, too.
 func (r *Recoverer) exposed() bool {
-	return len(r.jobs) > 0 || r.sweep.mayHaveOrphans() || r.sweep.inherited || r.declarations() != r.sweep.cause.declarations
+	return len(r.jobs) > 0 || r.sweep.mayHaveOrphans() || r.sweep.inherited || r.sweep.mayHaveInherited() || r.declarations() != r.sweep.cause.declarations
 }
 
 // Lag returns the lag of the shard's copies, given that of its sender. What has been recovered counts until the sender has passed it.

@@ -9,6 +9,7 @@
 // again with every actor that lacks one.
 //
 //   - ask.go asks the datacenters, in batches, and chooses among their answers.
+//   - inventory.go spares an heir those questions, for the actors of which it has the only copy.
 //   - fetch.go brings a copy that did not come with its answer.
 //   - called.go bounds the adoptions that callers cause.
 //   - sweep.go adopts and recovers the actors that nobody calls, as fast as the node's budget and the other survivors (headroom.go) allow.
@@ -93,17 +94,19 @@ type Recoverer struct {
 	dir  *directory.Directory
 	home Home
 
-	jobs     map[string]*job // by key
-	held     int             // requests, in all jobs
-	nonce    uint64          // in this term's questions, or 0 before the first
-	asking   line
-	fetching line
-	pumping  timer.Timer
-	sweep    sweep
-	called   called
-	headroom headroom
-	exposure exposure
-	settings settingsCheck
+	jobs        map[string]*job // by key
+	held        int             // requests, in all jobs
+	nonce       uint64          // in this term's questions, or 0 before the first
+	asking      line
+	fetching    line
+	pumping     timer.Timer
+	sweep       sweep
+	called      called
+	inventories inventories
+	heir        lead.Job // has no steps, and only counts the work on inherited actors that callers wait for
+	headroom    headroom
+	exposure    exposure
+	settings    settingsCheck
 }
 
 type stage int
@@ -145,7 +148,7 @@ func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
 	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}, called: newCalled()}
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
 	r.headroom.expectFlood(t.Now)
-	r.pumping.Fire = r.pump
+	r.pumping.Fire, r.heir.Debt = r.pump, 1
 	t.Every(lead.ConfirmEvery, func() { r.settings.watch(r) })
 	r.sweep.open(r)
 	return r
@@ -341,6 +344,18 @@ func (r *Recoverer) nudge(j *job) {
 	r.held -= before - len(j.held)
 }
 
+// charge does some of the work of an actor's recovery, and counts it against the budget of whichever began that.
+func (r *Recoverer) charge(j *job, work func()) {
+	switch _, swept := r.sweep.begun[j.binding.Key]; {
+	case swept && !j.urgent:
+		r.t.Charge(&r.sweep.job, work)
+	case j.binding.Adoption.GetInherited():
+		r.t.Charge(&r.heir, work)
+	default:
+		work()
+	}
+}
+
 // commit follows the last write of a recovery.
 func (r *Recoverer) commit(j *job) {
 	r.enter(j, committing, nil)
@@ -391,6 +406,8 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 	}
 	delete(r.sweep.adopting, next.Key)
 	switch {
+	case next.Takeovers.GetPending() != nil:
+		r.inventories.ask(r)
 	case r.dir.Owns(next) && r.Awaits(next):
 		r.sweep.unfinished()
 		if r.begin(next) == nil {
@@ -412,6 +429,10 @@ func (r *Recoverer) Receive(from wire.DC, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.FoundCopy:
 		r.dir.Bulletins.NoteLoss(from, m.LossReportedIn)
+		if m.Inventory != nil {
+			r.inventories.take(r, from, m.Inventory)
+			return
+		}
 		r.noteQueueing(time.Duration(m.QueueingUs) * time.Microsecond)
 		for _, found := range m.Found {
 			if m.Nonce == r.nonce {

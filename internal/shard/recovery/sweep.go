@@ -77,7 +77,10 @@ type cause struct {
 }
 
 // declarations returns a number that rises whenever actors become orphans, by an operator's word or by a failover.
-func (r *Recoverer) declarations() uint64 { return r.dir.Declarations() + r.dir.Failover.Endings() }
+// It also rises with each step of a takeover, which may have held a pass up.
+func (r *Recoverer) declarations() uint64 {
+	return r.dir.Declarations() + r.dir.Failover.Endings() + r.dir.Takeovers.Version()
+}
 
 func (r *Recoverer) hasOrphans(home wire.DC) bool {
 	return r.dir.EverDeclared(home) || r.dir.Failover.Orphans(home) > 0
@@ -207,6 +210,12 @@ func (s *sweep) mayHaveOrphans() bool {
 	return s.cause.declarations > 0 && (s.again || len(s.adopting) > 0 || s.phase != resting && s.phase != allBindings)
 }
 
+// mayHaveInherited reports whether this datacenter may have yet to recover an actor that is its own by a takeover.
+// Even one that had saved nothing would be held for a restore, if its heir were lost first.
+func (s *sweep) mayHaveInherited() bool {
+	return s.phase != resting && slices.ContainsFunc(s.r.dir.Takeovers.Decided(), func(t *wire.Takeover) bool { return t.Heir == s.r.t.DC() })
+}
+
 func (s *sweep) save(sum uint64) {
 	if sum != s.saved {
 		s.saved = sum
@@ -248,15 +257,6 @@ func (s *sweep) step() {
 	}
 }
 
-// charge does some of the work of an actor's recovery, and counts it against the sweep's budget if the sweep began that.
-func (s *sweep) charge(j *job, work func()) {
-	if _, swept := s.begun[j.binding.Key]; swept && !j.urgent {
-		s.r.t.Charge(&s.job, work)
-	} else {
-		work()
-	}
-}
-
 // mayGoOn reports whether this step may look at another actor.
 func (s *sweep) mayGoOn() bool { return !s.full() && !s.yields() && s.reads < sweepReads }
 
@@ -277,6 +277,8 @@ func (s *sweep) goBackForAlarms() {
 func (s *sweep) yields() bool {
 	r := s.r
 	switch {
+	case r.dir.Takeovers.UnderWay(): // its end begins another pass
+		return true
 	case s.phase == dueOrphans:
 		return r.noHeadroom() && len(s.begun) >= int(r.headroom.limit)/2
 	case r.Rush(), r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
@@ -373,8 +375,9 @@ func (s *sweep) readBindings() (touched bool) {
 	}
 	for ; len(s.bindings) > 0 && s.mayGoOn(); s.bindings = s.bindings[1:] {
 		b := s.bindings[0]
+		touched = touched || s.r.dir.Takeovers.Decided().Covers(b)
 		// A failover is not over until someone has adopted the actors that have saved nothing.
-		if s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && (s.r.dir.Failover.WouldHaveCopy(b) || s.hasCopy(b)) {
+		if s.r.dir.Takeovers.Decided().Covers(b) || s.r.dir.Owns(b) && (s.r.dir.Orphan(b) || s.r.metLoss(b)) || s.r.dir.Orphan(b) && (s.r.dir.Failover.WouldHaveCopy(b) || s.hasCopy(b)) {
 			s.take(b.Key)
 		}
 	}
@@ -383,12 +386,22 @@ func (s *sweep) readBindings() (touched bool) {
 		s.phase, s.restTo = resting, s.r.t.Now+s.pause
 		s.inherited = false
 	}
-	return len(s.begun) > begun
+	return touched || len(s.begun) > begun
 }
 
 func (s *sweep) hasCopy(b *wire.Binding) bool {
 	s.reads++
 	return s.r.Holder.HasCopy(b.Key)
+}
+
+// inherit learns an orphan's next version. In its heir that begins its recovery.
+func (s *sweep) inherit(b *wire.Binding) {
+	r := s.r
+	s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{since: r.t.Now}, r.t.Now, r.t.Now
+	if r.dir.Takeovers.Inherit(b); r.dir.Orphan(r.dir.Binding(b.Key)) { // the heir has been lost too, or this shard is rejoining
+		s.failAdoption(b.Key)
+	}
+	r.t.FlushIfFull()
 }
 
 // take begins to adopt or to recover an actor, if it needs that and nobody has begun.
@@ -403,6 +416,9 @@ func (s *sweep) take(key string) {
 	// A home that has only lost its failover lease still has the state, and needs no copy to take the actor back.
 	takesBack := r.dir.Owns(b) && r.dir.Orphan(b)
 	switch {
+	case r.dir.Takeovers.Decided().Covers(b):
+		r.t.Note("took up an orphan that nobody had called after a takeover")
+		s.inherit(b)
 	case !takesBack && !setting.EverOn():
 	case !takesBack && r.dir.Orphan(b) && !setting.On && (!r.dir.Holds().Orphan(b) || !r.Holder.HasCopy(key)): // it waits for its home, or for a restore
 	case r.dir.Orphan(b):

@@ -130,7 +130,7 @@ func (s *search) readPage() (keys []string, next []byte) {
 			next = bytes.Clone(key)
 			return false
 		}
-		if s.wants(table, value) {
+		if s.wants(table, key, value) {
 			keys = append(keys, string(key))
 		}
 		return true
@@ -138,11 +138,12 @@ func (s *search) readPage() (keys []string, next []byte) {
 	return keys, next
 }
 
-func (s *search) wants(table lead.Table, value []byte) bool {
+func (s *search) wants(table lead.Table, key, value []byte) bool {
 	switch table {
 	case lead.Bindings:
 		var r wire.Record
 		lead.Decode(value, &r)
+		r.Binding.Key = s.namespace + "/" + string(key)
 		return s.outside(r.Binding)
 	case lead.Copies:
 		var r wire.CopyRecord
@@ -157,7 +158,9 @@ func (s *search) wants(table lead.Table, value []byte) bool {
 }
 
 // outside leaves out the actors of a home that is lost, since whoever adopts them obeys the list. Any other orphan's home has its state.
+// An heir may have been named before there was a list.
 func (s *search) outside(b *wire.Binding) bool {
+	b = s.k.dir.Takeovers.Decided().Latest(b)
 	return b.Live() && !s.within.Allows(b.Home) && !s.k.dir.HomeIsLost(b)
 }
 

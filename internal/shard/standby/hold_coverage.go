@@ -110,6 +110,12 @@ func (h *Holder) SeededUntil(orphan *wire.Binding) uint64 {
 	return w.Watermark.CompleteUntil
 }
 
+// LastStandby implements directory.Copies.
+func (h *Holder) LastStandby(home wire.DC, life uint32, namespace string) bool {
+	w := h.coverage.latest(home, life, namespace, false)
+	return w != nil && w.Watermark.Setting == h.t.StandbyOf(namespace).Version && w.Compare(h.coverage.announced(home, life, namespace)) >= 0
+}
+
 // maxPassedOn is how many watermarks one frame passes on.
 const maxPassedOn = 1024
 
