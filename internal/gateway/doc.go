@@ -29,8 +29,9 @@
 //     80 ms (base/limiter/limiter.go).
 //  3. Queue. What is over the limit waits in an admission queue for its namespace, and the namespace with least under
 //     way goes first (queue.go, tenant.go). The queue holds about two seconds of work, so a burst or a stall fails
-//     nothing. If it overflows, the overload is lasting: the queue is then kept short, and the rest is refused on
-//     arrival. Callers with no window are then also refused while work waits over 150 ms for a processor, since their
+//     nothing. It holds less the longer it has stood without draining (patience.go). If it overflows, the overload is lasting: the queue
+//     is then kept to about one round trip, and the rest is refused on arrival.
+//     Callers with no window are then also refused while work waits over 150 ms for a processor, since their
 //     refusals wait there too. A modest namespace whose own calls meet no queue is never held back.
 //  4. Client. Before it has to refuse, the gateway marks its replies as congested. The Go client then shrinks its
 //     window for that shard and namespace, and refuses the excess itself (sdkcore/throttle/window.go). It stops
@@ -48,7 +49,8 @@
 // (base/loop/turnstile.go: AwaitTurn).
 //
 // A queue that only one destination has must not hold back calls to the others. So each host and each remote home has a
-// limiter of its own, as do creates, and these refuse at once. A host whose large states have waited 2 s for their turn
+// limiter of its own, as do creates, and these refuse at once. They let the backlog of a stall drain.
+// A host whose large states have waited 2 s for their turn
 // to load counts as full, and gets no more actors until it has caught up (shard/home/loadline.go). Each namespace may
 // also have limits (docs/operations/limits.md) of its own.
 //

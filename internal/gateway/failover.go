@@ -21,7 +21,7 @@ func (g *Gateway) onFailover(home wire.DC) {
 // or such requests would soon hold every place under the limit, and calls to the survivors' own actors would be refused.
 func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
 	// It would still count in its client's window, which such calls would soon fill. The client repeats it, and waits outside that.
-	if r.FailsOver && (r.Throttled || g.now < r.tenant.queue.shedUntil) {
+	if r.FailsOver && (r.Throttled || r.tenant.queue.patience.shedding()) {
 		g.fail(r, m.Error)
 		return
 	}

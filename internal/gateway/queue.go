@@ -8,8 +8,9 @@ import (
 )
 
 // A request that is over the gateway's limit is either refused at once, or queued and then served. A burst, a stall or an
-// election must fail nothing, so a namespace's queue may hold a few seconds of its usual work. A queue that outgrows that
-// shows lasting overload. The namespace is then shedding: its queue is kept short, and the rest is refused on arrival.
+// election must fail nothing, so a namespace's queue may hold two seconds of its usual work. But a queue that stands only delays
+// every call, so it may hold less the longer it has stood (patience.go). With no patience left the namespace is shedding: its queue
+// holds one limit's worth, and the rest is refused on arrival.
 
 const (
 	// A burst may be as much as the namespace has had served in about this long, and its oldest request this old.
@@ -20,28 +21,35 @@ const (
 	modestFactor = 4
 	// See swamped.
 	maxRunWait, maxReadWait = 500 * time.Millisecond, 250 * time.Millisecond
-	// Shedding ends once no request has had to wait or been refused for this long.
-	shedTime = 10 * time.Second
 	// See shortOfCores.
 	refusingTime, refusingRunWait = time.Second, 150 * time.Millisecond
-	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
-	shedQueue = 4
 	// At least this part of a queue is under way. A quarter of a full burst stood long enough for hosts to repeat their Saves.
 	drainTrips = 10
 )
 
 // admissionQueue holds one namespace's requests that are waiting for room under the limit.
 type admissionQueue struct {
-	requests  []*request // oldest first; some may have ended
-	cost      int        // of those that have not
-	served    int        // the cost of the requests that ended in about the last burstTime
-	shedUntil time.Duration
+	requests []*request // oldest first; some may have ended
+	cost     int        // of those that have not
+	served   int        // the cost of the requests that ended in about the last burstTime
+	patience patience
 	// refusingUntil is refusingTime after the last request that found the queue full, or the node short of cores.
 	refusingUntil time.Duration
 }
 
 // age is called every reviewEvery.
-func (q *admissionQueue) age() { q.served -= q.served / int(burstTime/reviewEvery) }
+func (q *admissionQueue) age(now time.Duration) {
+	q.served -= q.served / int(burstTime/reviewEvery)
+	q.patience.review(q.sojourn(now))
+}
+
+// sojourn is how long the oldest request has waited.
+func (q *admissionQueue) sojourn(now time.Duration) time.Duration {
+	if oldest := q.oldest(); oldest != nil {
+		return now - oldest.arrived
+	}
+	return 0
+}
 
 // oldest returns nil if no request is waiting.
 func (q *admissionQueue) oldest() *request {
@@ -80,12 +88,14 @@ func (g *Gateway) queueFull(m *wire.Request, own *tenant) bool {
 	if own.modest {
 		allowance *= modestFactor
 	}
-	burst := q.cost < allowance && g.now-q.oldest().arrived < burstTime && !g.swamped()
-	if burst && !m.Throttled && g.now >= q.shedUntil {
+	longest := q.patience.longestWait()
+	if q.cost < int(time.Duration(allowance)*longest/burstTime) && q.sojourn(g.now) < longest && !g.swamped() && !m.Throttled {
 		return false
 	}
-	q.shedUntil = g.now + shedTime
-	room := shedQueue * g.limit.Limit()
+	room := g.limit.Limit()
+	if q.cost > room/2 {
+		q.patience.exhaust()
+	}
 	if m.Resumed { // it has only its sender's word for that, so the extra room is bounded
 		room += allowance
 	}
@@ -101,7 +111,7 @@ func (g *Gateway) swamped() bool {
 // congested reports whether a namespace's clients should send less. Half a limit's worth is left in the queue, to take the
 // place of the requests that a commit releases together.
 func (g *Gateway) congested(own *tenant) bool {
-	return g.now < own.queue.shedUntil && (own.queue.cost > g.limit.Limit()/2 || g.swamped())
+	return own.queue.patience.shedding() && (own.queue.cost > g.limit.Limit()/2 || g.swamped())
 }
 
 // hasRoom lets a long queue drain in a few round trips, however low the limit has fallen since it formed.

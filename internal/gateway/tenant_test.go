@@ -16,6 +16,7 @@ type mill struct {
 	queue           []wire.Frame
 	served, refused map[string]int
 	cost, credit    int // of one of the modest namespace's calls, over the flood's
+	stalled         bool
 }
 
 func newMill(t *testing.T) *mill {
@@ -64,7 +65,7 @@ func (m *mill) run(d time.Duration, flood, modest int) {
 		m.offer("modest", modest)
 		m.wait(ms)
 		n := 0
-		for m.credit = min(m.credit, 0) + 5; m.credit > 0 && n < len(m.queue); n++ {
+		for m.credit = min(m.credit, 0) + 5; !m.stalled && m.credit > 0 && n < len(m.queue); n++ {
 			if m.credit--; m.queue[n].To == hostOf["modest"] {
 				m.credit -= m.cost
 			}

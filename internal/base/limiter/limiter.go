@@ -30,6 +30,8 @@ const (
 	floorTime = time.Second
 	// What is tolerated fades over this many rounds in which a queue stands.
 	fadeRounds = 30
+	// A queue is draining if its wait falls by this part of the time that passes.
+	leastDrain = 10
 )
 
 // RequestCost is what a request costs besides its body, in bytes that take about as long to carry.
@@ -52,6 +54,10 @@ type Limiter struct {
 	tolerated time.Duration // beyond that
 	standing  time.Duration // the last round's least wait, over the base
 	newest    time.Duration // when the latest request to be answered was sent
+
+	// draining says that the queue has shrunk in every round since the limiter shut, with no cut. Only an owner that must
+	// refuse the excess has that patience.
+	draining bool
 
 	limit   float64
 	floored time.Duration // since when it has been minLimit
@@ -114,6 +120,7 @@ func (v *Limiter) Observe(now, sent, wait time.Duration, load int) {
 	if now-v.began < roundTime || v.samples < roundSamples {
 		return
 	}
+	v.draining = v.draining && v.standing-(v.least-v.base) >= (now-v.began)/leastDrain
 	v.standing = v.least - v.base
 	v.tolerated = min(v.tolerated, v.standing)
 	switch {
@@ -122,6 +129,7 @@ func (v *Limiter) Observe(now, sent, wait time.Duration, load int) {
 		v.adjust(now)
 	case v.excess() > margin:
 		v.limit, v.floored = max(minLimit, float64(v.peak)), now
+		v.draining = !v.Queued
 		v.adjust(now)
 	}
 	if !v.asked && !v.Queued { // a burst is draining, and the limit would follow it down to nothing
@@ -167,6 +175,7 @@ func (v *Limiter) adjust(now time.Duration) {
 	// This bonus is a larger part of a small limit, and so evens them out.
 	bonus := math.Sqrt(v.limit * RequestCost)
 	switch {
+	case excess > 0 && v.draining: // a cut would refuse what a stall has only delayed
 	case excess > 0:
 		// A cut shows only a whole wait later, and the answers until then must not make it twice.
 		cut := min(float64(v.done)*float64(excess)/float64(span+v.least), v.limit/2)
