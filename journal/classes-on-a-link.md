@@ -56,10 +56,18 @@ One run of each, at the same time, on four cores of a shared machine. The parts 
 | Replicated writes during the move, p50 and p99 | 41% over 1 s | 102 and 172 ms, against 45 and 51 with no move |
 | An entry that takes a link 3 s, in the store's simulator | An election | None |
 
+## Hosts' connections
+
+A lease lasts 1.2 s, so a second of large calls or replies on a host's connection stopped all of its actors. Now a `Lease` or a `Heartbeat` goes at the end of the frame that is leaving, and the kernel holds at most 512 KB unsent.
+The simulator already delivered hosts' frames in any order. The TypeScript host does the same for its heartbeats, but cannot limit its kernel's buffer.
+
+Fragments would spare the wait for that one frame. But hosts of earlier releases take none, and a node would have to charge a tenant for frames that are half assembled.
+Without them nothing may be passed by a ping, which is why there is no background class here. This was tested for order, and not timed on a narrow link.
+
 ## What is left
 
 - A queue in a router, or in the receiver's socket, is beyond the classes' reach.
-- Connections to hosts and clients have one class, since the host protocol promises order.
+- On the connections of hosts and clients, a small call still waits behind large ones.
 - Calls that are over 3 s behind on a link are dropped, though [the link stays](bugs/a-backlog-closed-its-link.md).
 - The log has no classes. A Renew leaves only after its shard's commit, so commits that take 3 s still cause [a failover](bugs/flood-of-creates-caused-a-failover.md).
 - The simulator of the whole system does not send `Delayed`.

@@ -7,6 +7,7 @@ import (
 )
 
 // Class says what a frame waits for on a link between two nodes. Frames of one class keep their order.
+// A host's connection has only the first two.
 type Class uint8
 
 const (
@@ -38,8 +39,12 @@ func (f Frame) Class() Class {
 		if len(m.Body) >= largeBody && !f.Ordered() {
 			return Background
 		}
-	case *Status, *Renew, *Grant, *Delayed:
+	case *Status, *Renew, *Grant, *Delayed, *Lease:
 		return Control
+	case *Heartbeat:
+		if !m.Gone { // that one ends the session which the Saves before it need
+			return Control
+		}
 	case *Replication:
 		if m.Control {
 			return Control

@@ -46,15 +46,16 @@ func (c *Conn) OnDelay(tell func(notice wire.Frame)) {
 	c.onDelay = tell
 }
 
-// queueApart is Send for a frame that is not of the class of calls. The caller has the lock.
-func (c *Conn) queueApart(f wire.Frame, length int) bool {
-	q := &c.classes
-	switch {
-	case f.Class() == wire.Background:
+// enqueue puts a frame in the queue of its class, and reports whether that had room. The caller has the lock.
+func (c *Conn) enqueue(f wire.Frame, length int) bool {
+	switch q := &c.classes; {
+	case c.hasClasses && f.Class() == wire.Background:
 		if c.account.apart >= maxQueue || !c.account.affordApart(length, cap(c.queue), f) {
 			return false
 		}
 		q.background = append(q.background, &backgroundFrame{bytes: f.AppendMeasured(nil, length), queued: clock.Now(), maxAge: f.MaxAge(), notice: f.Notice()})
+	case !c.hasClasses && !c.ofHost || f.Class() != wire.Control:
+		return c.queueCall(f, length)
 	case len(q.control) >= maxQueue:
 		return false
 	default:
@@ -62,10 +63,6 @@ func (c *Conn) queueApart(f wire.Frame, length int) bool {
 			q.controlDue = clock.Now() + wire.ControlPatience
 		}
 		q.control = f.AppendMeasured(q.control, length)
-	}
-	if !c.woken {
-		c.woken = true
-		c.driver.wake()
 	}
 	return true
 }

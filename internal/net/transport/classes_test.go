@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -13,13 +14,15 @@ import (
 )
 
 // link returns both ends of a connection between nodes. Only the first is running.
-func link(t testing.TB) (from, to *Conn) {
+func link(t testing.TB) (from, to *Conn) { return connect(t, wire.Hello_NODE) }
+
+func connect(t testing.TB, role wire.Hello_Role) (from, to *Conn) {
 	conns := make(chan *Conn)
 	s := listen(t, func(c *Conn, _ *wire.Hello) {
 		conns <- c
 		<-t.Context().Done()
 	})
-	from, _, err := Dial(t.Context(), s.address, s.ca.Client(), &wire.Hello{Role: wire.Hello_NODE})
+	from, _, err := Dial(t.Context(), s.address, s.ca.Client(), &wire.Hello{Role: role, Addr: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,6 +163,70 @@ func TestACallThatPingsHavePassedSaysItsAge(t *testing.T) {
 			t.Fatalf("that it is a fragment is %t, and its age is %v", ok, fragment.Age)
 		}
 		sealed = sealed[frameLength(sealed):]
+	}
+}
+
+// A host's SDK may be of any release, and so takes no fragments.
+func TestALeaseWaitsForOneLargeFrameAtMost(t *testing.T) {
+	const backlog = 6
+	for _, c := range []struct{ large, control wire.Message }{
+		{&wire.Request{Body: make([]byte, 3*maxSealed)}, new(wire.Lease)},
+		{&wire.Reply{Body: make([]byte, 3*maxSealed)}, new(wire.Heartbeat)},
+	} {
+		from, next := drivenByHand(t)
+		from.hasClasses, from.ofHost = false, true
+		send(t, from, slices.Repeat([]wire.Message{c.large}, backlog)...)
+		frames := next()
+		send(t, from, c.control, &wire.Heartbeat{Gone: true})
+		for from.tookInParts || !from.nothingQueued() {
+			frames = append(frames, next()...)
+		}
+		frames = slices.DeleteFunc(frames, func(f wire.Frame) bool { _, is := f.Body.(*wire.Ping); return is })
+		if len(frames) != backlog+2 || frames[1].Class() != wire.Control {
+			t.Fatalf("of %d frames, the second is a %T", len(frames), frames[1].Body)
+		}
+		if last, _ := frames[backlog+1].Body.(*wire.Heartbeat); !last.GetGone() {
+			t.Error("a host's last heartbeat passed other frames")
+		}
+	}
+}
+
+func TestAHeartbeatPassesWhatTheKernelHasNotTaken(t *testing.T) {
+	const backlog = 24
+	host, node := connect(t, wire.Hello_HOST)
+	send(t, host, slices.Repeat([]wire.Message{&wire.Reply{Body: make([]byte, 1<<20)}}, backlog)...)
+	send(t, host, new(wire.Heartbeat))
+	if placeOf[*wire.Heartbeat](receive(t, node, 4)) < 0 {
+		t.Error("it waited behind four large replies")
+	}
+}
+
+// Each class in turn is sent faster than the link carries it, and the others must still get through in a few steps.
+func TestAFloodOfOneClassStarvesNoOther(t *testing.T) {
+	page := make([]byte, leastAllowance/2)
+	small := map[wire.Class]wire.Message{wire.Control: new(wire.Status), wire.Calls: new(wire.Replication), wire.Background: new(wire.Copy)}
+	for flooded, flood := range map[wire.Class]wire.Message{
+		wire.Control:    &wire.Replication{Data: page, Control: true},
+		wire.Calls:      &wire.Replication{Data: page},
+		wire.Background: &wire.Copy{Entries: []*wire.Entry{{Value: page}}},
+	} {
+		for _, ofHost := range []bool{false, true} {
+			from, next := drivenByHand(t)
+			from.hasClasses, from.ofHost = !ofHost, ofHost
+			for step := range 6 {
+				send(t, from, slices.Repeat([]wire.Message{flood}, 20)...)
+				for class, m := range small {
+					if class == flooded || ofHost && flooded != wire.Control && class != wire.Control {
+						continue // it keeps its place in the flood
+					}
+					send(t, from, m)
+					from.classes.controlDue = 0 // as after ControlPatience
+					if !slices.ContainsFunc(next(), func(f wire.Frame) bool { return reflect.TypeOf(f.Body) == reflect.TypeOf(m) && f.Length() < len(page) }) {
+						t.Fatalf("at step %d of a flood of class %d, one of class %d was left behind", step, flooded, class)
+					}
+				}
+			}
+		}
 	}
 }
 

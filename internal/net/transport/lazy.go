@@ -41,7 +41,7 @@ func (s *sweeps) sweep() {
 	s.mu.Unlock()
 	for _, c := range due {
 		c.mu.Lock()
-		if len(c.queue) > 0 && !c.woken && c.lazySince < count {
+		if !c.nothingQueued() && !c.woken && c.lazySince < count {
 			c.woken = true
 			c.driver.wake()
 		}

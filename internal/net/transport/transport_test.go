@@ -32,7 +32,7 @@ func listen(t testing.TB, serve func(*Conn, *wire.Hello)) server {
 	ca := pkitest.New(t)
 	config := ca.Node("dc", "server")
 	admit := func(hello *wire.Hello, state tls.ConnectionState) (*wire.Welcome, error) {
-		if hello.Role == wire.Hello_HOST {
+		if hello.Role == wire.Hello_HOST && hello.Addr == 0 {
 			return nil, errors.New("no hosts today")
 		}
 		datacenter, node := pki.Peer(state).Datacenter, pki.Peer(state).Node

@@ -6,7 +6,6 @@ import { checkServerIdentity, connect, type SecureContext, type TLSSocket } from
 import { create } from "@bufbuild/protobuf";
 import {
   Decoder,
-  Encoder,
   type Frame,
   MAX_FRAME,
   MAX_FRAME_AGE,
@@ -18,6 +17,7 @@ import {
 import { Hello_Role, HelloSchema, type Ping, type Welcome } from "../wire/messages.js";
 import { Pings } from "../wire/pings.js";
 import { now } from "./clock.js";
+import { Outlet } from "./outlet.js";
 import { PeerClock } from "./peer-clock.js";
 import { Unsent } from "./unsent.js";
 
@@ -45,7 +45,7 @@ export class Connection {
   readonly #socket: TLSSocket;
   readonly #listener: Listener;
   readonly #decoder = new Decoder();
-  readonly #encoder = new Encoder();
+  readonly #outlet: Outlet;
   readonly #nodeClock = new PeerClock();
   #phase: "greeting" | "open" | "closed" = "greeting";
   #timer: NodeJS.Timeout;
@@ -65,6 +65,7 @@ export class Connection {
         return this.barred ? new Error(BARRED) : checkServerIdentity(name, certificate);
       },
     }).setNoDelay();
+    this.#outlet = new Outlet(this.#socket);
     this.#timer = setTimeout(() => this.#break("the node did not answer"), GREET_TIMEOUT);
     this.ended = new Promise((resolve) => {
       let cause: Error | undefined;
@@ -80,8 +81,8 @@ export class Connection {
     this.#socket.on("data", (chunk) => this.#read(chunk));
     const speaks = { protocol: PROTOCOL, oldestProtocol: OLDEST_PROTOCOL };
     const sentAt = toNanoseconds(now());
-    this.#encoder.add(0, create(HelloSchema, { ...speaks, role: Hello_Role.HOST, addr, token, sentAt }));
-    this.#socket.write(this.#encoder.take());
+    this.#outlet.add(0, create(HelloSchema, { ...speaks, role: Hello_Role.HOST, addr, token, sentAt }));
+    this.#outlet.flush();
   }
 
   get barred(): boolean {
@@ -90,8 +91,8 @@ export class Connection {
 
   /** Loses the message if the connection is closed or far behind. Whoever waits for it asks again. */
   send(shard: number, message: Message): void {
-    if (this.#phase !== "open" || this.#socket.writableLength + this.#encoder.size >= MAX_UNSENT) return;
-    this.#encoder.add(shard, message);
+    if (this.#phase !== "open" || this.#outlet.size >= MAX_UNSENT) return;
+    this.#outlet.add(shard, message);
     unsent.add(this);
   }
 
@@ -102,7 +103,7 @@ export class Connection {
 
   close(): void {
     if (this.#phase === "closed") return;
-    this.flush();
+    if (this.#phase === "open") this.#outlet.flush(Number.POSITIVE_INFINITY);
     this.#phase = "closed";
     this.#socket.end();
     clearTimeout(this.#timer);
@@ -117,8 +118,8 @@ export class Connection {
   /** Writes what has been sent, and a ping if one is due. */
   flush(): void {
     if (this.#phase !== "open") return;
-    this.#pings.addTo(this.#encoder, now());
-    if (this.#encoder.size > 0) this.#socket.write(this.#encoder.take());
+    this.#pings.addTo(this.#outlet.encoder, now());
+    this.#outlet.flush();
   }
 
   #read(chunk: Buffer): void {
