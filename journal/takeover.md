@@ -87,5 +87,5 @@ So the other survivors are spared nearly all the work. The takeover was slower t
 ## What stands in the way
 
 - The heir still rewrites each state from its copy, and sends it whole to its own standby.
-- The sweep for uncalled actors still waits whenever the heir's writes queue for 20 ms, but for one actor a second.
+- For its first ten minutes, the sweep for uncalled actors takes only one a second while writes queue for 20 ms. After that only the budget paces it.
 - Clients that met the cut try again only [after 2 s and 7.7 s](cut.md#what-to-do-with-a-doomed-call), so the last of those come back seconds after the takeover.

@@ -120,6 +120,21 @@ func TestTheSweepWaitsWhileWritesQueue(t *testing.T) {
 	}
 }
 
+func TestAnOverdueSweepAfterATakeoverGoesOnThoughWritesQueue(t *testing.T) {
+	const orphans = 800 // more than it takes in ten minutes, at one a second
+	s := newCopiedStage(t, 0)
+	holder, wait := s.standbyOf(0), 30*time.Millisecond
+	for i := range orphans {
+		s.leaders[holder].dir.Learn(&wire.Binding{Key: orphan(i), Version: 1, Id: fmt.Sprintf("%020d", i)})
+	}
+	s.queueSaves(holder, &wait)
+	s.destroyDatacenter(0, prologue)
+	s.run(10*time.Minute + 10*time.Second)
+	if dir := s.leaders[holder].dir; !dir.Owns(dir.Binding(orphan(99))) {
+		t.Fatal("starved: the last orphan still waits")
+	}
+}
+
 // callFrom makes one attempt at a call, and does not wait for its answer.
 func (s *failoverStage) callFrom(caller wire.DC, key string) {
 	s.send(wire.Frame{From: wire.NodeAddr(caller, gatewayNode), To: wire.LeaderAddr(caller), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key}})

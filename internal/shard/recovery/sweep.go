@@ -281,6 +281,8 @@ func (s *sweep) yields() bool {
 		return true
 	case s.phase == dueOrphans:
 		return r.noHeadroom() && len(s.begun) >= int(r.headroom.limit)/2
+	case r.t.Now-s.causedAt >= overdueAfter: // writes may queue for some other reason, and for good. The budget still paces it
+		return r.t.Now < r.called.crowdedUntil
 	case r.Rush(), r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
 		return true
 	}
