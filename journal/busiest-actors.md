@@ -29,4 +29,4 @@ It reports them until a host of that version comes, or for five minutes after th
 
 ## What is missing
 
-The console does not show the busiest actors. Alarms and tasks are not counted. A kind is named only once one of its actors has failed to wake: a home does not know the versions of those that sleep.
+Alarms and tasks are not counted. A kind is named only once one of its actors has failed to wake: a home does not know the versions of those that sleep.

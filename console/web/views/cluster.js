@@ -3,9 +3,10 @@
 import { h } from "../dom.js";
 import { age, bytes, capital, DASH, integer } from "../format.js";
 import { rateAt } from "../history.js";
+import { busiest } from "./busiest.js";
 import { processSwitch } from "./faults.js";
 import { linkBetween } from "./map.js";
-import { badge, card, empty, skeleton, tone } from "./parts.js";
+import { badge, card, empty, scrolling, skeleton, tone } from "./parts.js";
 
 /** `berth dev` knows at once, and for certain, that a process is down. */
 function withProcess(item, dev) {
@@ -32,10 +33,9 @@ export function hostsOf({ status, dev }) {
 
 export function clusterView(cluster) {
   if (!cluster.status) return card({ title: "Nodes" }, skeleton(8));
-  return h(".cluster", shards(cluster.status), roundTrips(cluster), nodes(cluster), hosts(cluster));
+  const { status } = cluster;
+  return h(".cluster", shards(status), roundTrips(cluster), nodes(cluster), hosts(cluster), busiest(status));
 }
-
-const scrolling = (table) => h(".scroll", { tabindex: 0 }, table);
 
 function shards(status) {
   const key = (state) => h("span.key", h("i.pip", { class: tone(state) }), capital(state));

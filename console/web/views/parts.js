@@ -20,6 +20,8 @@ export const card = ({ title, note, ...props }, ...body) =>
 
 export const empty = (title, ...more) => h(".empty", h("strong", title), more);
 
+export const scrolling = (table) => h(".scroll", { tabindex: 0 }, table);
+
 export const skeleton = (rows) =>
   h(
     ".skeleton",

@@ -76,6 +76,26 @@ test("it shows the cluster and its load, and a storm gets one ID", async (t) => 
   }
 });
 
+test("the busiest actor is named, and its key is only text", async (t) => {
+  const key = `busy/<img src=x onerror="alert(1)">`;
+  const page = await open(browser, t, `${address}/#/cluster`);
+  let wanted = true;
+  const calling = (async () => {
+    while (wanted) await (await fetch(`${counter(key)}/call/add`, { method: "POST" })).text();
+  })();
+  try {
+    await page.getByLabel("Order").selectOption("calls");
+    await click(page, "Count calls");
+    await see(page, ".busiest tbody tr:first-child", key);
+  } finally {
+    wanted = false;
+    await calling;
+  }
+  await screenshot(page, "busiest");
+  await page.click(".busiest tbody tr:first-child a");
+  await see(page, ".actor h2", key);
+});
+
 test("an actor is found, called, moved and destroyed, and its key is only text", async (t) => {
   const key = `find/<img src=x onerror="alert(1)"> //?#%2F é`;
   const { id } = await (await fetch(counter(key), { method: "PUT" })).json();
