@@ -30,7 +30,26 @@ It wraps a handler and not a writer, so that nodes and hosts share it. In a node
 Both cases above now pass, in one run each on a shared machine. `TestANodeWhoseLogNobodyReadsStillLeads` and `TestAHostGoesOnWhileNobodyReadsItsLog` keep them so.
 A line now costs a goroutine's start and two switches, which was not timed: nodes log no request by itself.
 
+## TypeScript
+
+We had written here that Node.js waits for a pipe. **That was wrong,** and a test of it would have passed. Node 20 on Linux does this:
+
+| Standard error is | A write that finds it full |
+|---|---|
+| A pipe or a socket | Is kept in memory, without bound |
+| The same, once a child process has inherited it | Stops the process. Starting the child clears the flag that both share |
+| A terminal that is not read, as in a container with one | Stops the process |
+
+| Option | Verdict |
+|---|---|
+| A queue and `fs.write`, as in Go | Not built. The host's lines would leave `console`, which programs and their log collectors replace, would lose their order with the program's own, and could be lost in a crash. |
+| Open `/dev/stderr` again, without blocking | Not built. It fails for a socket, and for a pipe that another user made. |
+| **Set the stream not to block before each line, and drop lines once 1 MiB wait** | Built. A healthy log is written at once, as before. It needs a method that Node has long kept but does not document. |
+
+A terminal is set to block again once it has caught up, or the program's own output could be cut short at its exit. A line then says how many were dropped.
+`unread-log.test.ts` has both kinds of pipe. The terminal was tried once, with a pseudo-terminal that nothing read.
+
 ## What is left
 
 - The runtime writes a panic's own text straight to standard error. If that is stuck the process freezes instead of ending, and its peers treat it as they do any frozen one.
-- A TypeScript host logs through `console`, which Node.js writes synchronously to a pipe. It stops as a whole, so its lease lapses and its actors wake elsewhere.
+- A TypeScript host still waits for a log that is a file on a hung disk. It stops as a whole, so its lease lapses and its actors wake elsewhere.

@@ -14,3 +14,47 @@ export function escaping(log: Log): Log {
   const at = (level: keyof Log) => (message: string) => log[level](message.replace(UNSAFE, shown));
   return { info: at("info"), warn: at("warn"), error: at("error") };
 }
+
+/** A standard stream with this much waiting takes no more of the host's lines. */
+const MAX_UNREAD = 1 << 20;
+
+/** Node keeps this undocumented method for packages that need it. A file has none. */
+type Standard = NodeJS.WriteStream & { readonly _handle?: { setBlocking?(blocking: boolean): void } };
+
+/**
+ * The console, for a host that must go on while nobody reads it. Node waits for a terminal, and for a pipe that a child process
+ * has inherited. For any other pipe it keeps lines without bound. See journal/a-log-that-nobody-reads.md.
+ */
+export function nonBlockingConsole(): Log {
+  const [toOutput, toErrors] = [nonBlocking(process.stdout), nonBlocking(process.stderr)];
+  return {
+    info: (message) => toOutput("info", message),
+    warn: (message) => toErrors("warn", message),
+    error: (message) => toErrors("error", message),
+  };
+}
+
+function nonBlocking(stream: Standard): (level: keyof Log, message: string) => void {
+  let dropped = 0;
+  // The program's own output to a terminal must still be whole when it exits.
+  const restore = () => {
+    if (stream.writableLength === 0) stream._handle?.setBlocking?.(true);
+  };
+  const reportDropped = (level: keyof Log) => {
+    const count = dropped;
+    dropped = 0;
+    write(level, `berth: ${count} lines were dropped, because nobody was reading the log`);
+  };
+  const write = (level: keyof Log, message: string) => {
+    if (stream.writableLength >= MAX_UNREAD) {
+      if (++dropped === 1) stream.once("drain", () => reportDropped(level));
+      return;
+    }
+    stream._handle?.setBlocking?.(false);
+    console[level](message);
+    if (!stream.isTTY) return;
+    if (stream.writableLength === 0) restore();
+    else stream.write("", restore);
+  };
+  return write;
+}

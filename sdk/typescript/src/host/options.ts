@@ -4,7 +4,7 @@ import { hostname } from "node:os";
 import { createSecureContext, type SecureContext } from "node:tls";
 import { type TokenSource, Tokens } from "../token.js";
 import { parseAddress } from "./connection.js";
-import { escaping } from "./log.js";
+import { escaping, nonBlockingConsole } from "./log.js";
 import { chooseBudget, chooseCache } from "./memory.js";
 
 /** How soon a token under a new key replaces one that has long to live, in milliseconds. */
@@ -56,7 +56,7 @@ export interface ServeOptions {
   readonly ready?: () => void;
   /** Ends the host, in good order. If left out, SIGINT or SIGTERM does, and the process exits within 5 s more, unless it listens for that itself. */
   readonly signal?: AbortSignal;
-  /** Hears of connections, and of bugs in handlers. If left out, the console. */
+  /** Hears of connections, and of bugs in handlers, and must not block. If left out, the console, without waiting for its reader. */
   readonly log?: Log;
 }
 
@@ -133,7 +133,7 @@ export function settle(options: ServeOptions): Settings {
     memory,
     cache: chooseCache(options.cache, process.env.BERTH_HOST_CACHE, memory),
     ready: options.ready ?? (() => {}),
-    log: escaping(options.log ?? console),
+    log: escaping(options.log ?? nonBlockingConsole()),
   };
 }
 
