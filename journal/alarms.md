@@ -30,7 +30,9 @@ The first cursor only follows the clock. Moving it back for an alarm that is set
 
 ## Pacing a backlog
 
-A shard starts at most 32 rings in 10 ms, less those of the last 75 ms that are unanswered. A plain window would have been simpler, but 32 hooks of 4 s each would
+This was the first design, and [the window now follows the shard](pacing-alarms.md).
+
+A shard started at most 32 rings in 10 ms, less those of the last 75 ms that are unanswered. A plain window would have been simpler, but 32 hooks of 4 s each would
 hold a shard to 8 alarms a second. On a simulated stage (`go test ./internal/shard -run 'Alarms|Ring'`) 600 alarms start within 0.2 s if hosts answer, and within 1.6 s if none does.
 By arithmetic, a million take 26 s on twelve shards that keep up, and about 200 s on twelve that are overloaded.
 
@@ -44,7 +46,7 @@ was 110 to 250, so that calls were slow with no alarms at all. These figures sho
 | 50,000 | 4,096 | 66, 261 ms | 2.3, 4.3 s | 12.9 s |
 
 Each is one run, and the load fell between the first two. Six more runs at 50,000 gave no figure: two paced ones had not finished their alarms after 12 s, and the rest timed out or were refused.
-So a backlog with no pacing can hold calls up for seconds, but **it has not been shown that this pace protects them**. To compare, change `ringWindow` in `internal/shard/home/ring.go`.
+So a backlog with no pacing can hold calls up for seconds, but **it has not been shown that this pace protects them**.
 
 ## Checking
 

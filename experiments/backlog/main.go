@@ -2,6 +2,7 @@
 //
 // It starts `berth dev`, gives sleeping reminders of one datacenter an alarm for the same instant,
 // and times calls to counters there, at a steady rate, before the alarms and while they run.
+// One more reminder is due a second after the others.
 package main
 
 import (
@@ -33,6 +34,7 @@ var (
 	binary = flag.String("binary", "bin/berth", "the berth program")
 	port   = flag.Int("port", dev.DefaultPort, "the first of 500 free ports")
 	actors = flag.Int("actors", 50_000, "how many have an alarm")
+	alone  = flag.Bool("one-shard", false, "have one node with one shard, in place of five datacenters")
 	watch  = flag.Duration("watch", 30*time.Second, "how long to go on calling once they are due")
 )
 
@@ -49,7 +51,11 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	cluster, err := dev.Start(ctx, dev.Options{Dir: dir, Port: *port, Binary: *binary})
+	options := dev.Options{Dir: dir, Port: *port, Binary: *binary}
+	if *alone {
+		options.Datacenters, options.NodesPerDC, options.Shards = 1, 1, 1
+	}
+	cluster, err := dev.Start(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -71,15 +77,18 @@ func measure(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	call(ctx, c, time.Now().Add(time.Second))
-	due := time.Now().Add(time.Since(began)/2 + 2*quiet) // setting them needs no other datacenter
+	due := time.Now().Add(2*time.Since(began) + 2*quiet)
 	if err := each(func(i int) error { return ref(i).CallJSON(ctx, "remind", reminder.Note{At: due}, nil) }); err != nil {
+		return err
+	}
+	if err := ref(*actors).CallJSON(ctx, "remind", reminder.Note{At: due.Add(time.Second)}, nil); err != nil {
 		return err
 	}
 	time.Sleep(time.Until(due.Add(-quiet)))
 	before, during := call(ctx, c, due), call(ctx, c, due.Add(*watch))
 
-	late := make([]time.Duration, *actors)
-	err := each(func(i int) error {
+	late := make([]time.Duration, *actors+1)
+	check := func(i int) error {
 		var in reminder.Inbox
 		if err := ref(i).CallJSON(ctx, "inbox", nil, &in); err != nil {
 			return err
@@ -89,12 +98,14 @@ func measure(ctx context.Context, c *client.Client) error {
 		}
 		late[i] = in.Due[0].At.Sub(due)
 		return nil
-	})
-	if err != nil {
+	}
+	if err := errors.Join(each(check), check(*actors)); err != nil {
 		return err
 	}
+	late, other := late[:*actors], late[*actors]-time.Second
 	during = during[:min(len(during), 1+int(slices.Max(late).Seconds()*callsPerS))]
 	fmt.Printf("calls before: %s\ncalls during: %s\nalarms late:  %s\n", summary(before), summary(during), summary(late))
+	fmt.Printf("%.0f alarms a second; the one that was due a second later was %v late\n", float64(*actors)/slices.Max(late).Seconds(), other.Round(time.Millisecond))
 	return nil
 }
 

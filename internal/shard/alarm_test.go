@@ -72,8 +72,100 @@ func TestABacklogOfAlarmsIsPaced(t *testing.T) {
 		t.Errorf("the home has %d things in memory for %d awake actors whose alarms are not due", n, actors)
 	}
 	s.wantRung(t, 5*tick, 1, 32)
-	s.wantRung(t, 100*time.Millisecond, 300, 330)
-	s.wantRung(t, 200*time.Millisecond, actors, actors)
+	s.wantRung(t, 15*tick, 33, 96) // the window grows only by what has been answered
+	s.wantRung(t, 100*time.Millisecond, actors, actors)
+}
+
+// listed returns how many alarms the home has taken, out of so many. The stage's hosts do not repeat a Save that it drops.
+func (s *alarmStage) listed(t *testing.T, set int) (count int) {
+	s.run(s.due - tick - s.now)
+	s.leaders[0].t.Scan(lead.Alarms, "", nil, func(_, _ []byte) bool { count++; return true })
+	if count < set*99/100 {
+		t.Fatalf("%d of %d alarms are listed", count, set)
+	}
+	return count
+}
+
+// serveAt has the hosts together run so many hooks in each tick, in order, and returns the most that have ever waited.
+func (s *alarmStage) serveAt(perTick int) (longest *int) {
+	var queue []func()
+	queued := map[string]bool{}
+	longest = new(int)
+	s.hook(func(h *host, m *wire.Ring) {
+		if !queued[m.Key] {
+			queued[m.Key], queue = true, append(queue, func() { s.setAlarm(h, m, 0) })
+			*longest = max(*longest, len(queue))
+		}
+	})
+	var serve func()
+	serve = func() {
+		for n := 0; n < perTick && len(queue) > 0; n++ {
+			queue[0]()
+			queue = queue[1:]
+		}
+		s.after(tick, serve)
+	}
+	serve()
+	return longest
+}
+
+// A call would wait behind the same queue.
+func TestABacklogGoesAsFastAsItsHostsAndKeepsTheirQueueShort(t *testing.T) {
+	t.Parallel()
+	for _, perTick := range []int{1, 4, 12} {
+		const ticks = 400
+		s := newAlarmStage(t, perTick*ticks)
+		longest := s.serveAt(perTick)
+		listed := s.listed(t, perTick*ticks)
+		s.wantRung(t, ticks*tick*5/4, listed, listed)
+		if allowed := 32 + perTick*int(20*time.Millisecond/tick); *longest > allowed {
+			t.Errorf("%d rings waited for hosts that run %d in a tick; want at most %d", *longest, perTick, allowed)
+		}
+	}
+}
+
+func TestAnAlarmAmidABacklogIsOnTime(t *testing.T) {
+	t.Parallel()
+	const actors = 12_000
+	s := newAlarmStage(t, actors)
+	// The stage's hosts say in each heartbeat that they have only one kind.
+	s.homeEvery(500*time.Millisecond, func() {
+		beat := &wire.Heartbeat{Methods: []string{kind[:len(kind)-1] + "z/add"}, AskedAt: int64(s.now)}
+		s.deliver(wire.Frame{From: wire.HostAddr(77), To: wire.LeaderAddr(0), Body: beat}, tick)
+	})
+	s.run(600 * time.Millisecond)
+	others := []struct {
+		key string
+		due time.Duration
+	}{
+		{kind[:len(kind)-1] + "z/at the same time", s.due},
+		{kind[:len(kind)-1] + "z/later", s.due + 300*time.Millisecond},
+		{kind + "of the same kind, later", s.due + time.Second},
+	}
+	for _, o := range others {
+		s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Ask{Op: wire.Op_GET_OR_CREATE, Key: o.key, Create: true}})
+	}
+	s.run(200 * time.Millisecond)
+	send := s.leaders[0].t.Transmit
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		if m, rings := f.Body.(*wire.Ring); rings && f.To == wire.HostAddr(77) {
+			s.onRing(&host{addr: f.To, term: s.leaders[0].t.Number()}, m)
+		} else {
+			send(f)
+		}
+	}
+	for _, o := range others {
+		s.setFor(o.key, o.due)
+	}
+	s.serveAt(4)
+	listed := s.listed(t, actors+len(others))
+	s.wantRung(t, 1100*time.Millisecond, actors/4, actors/2)
+	for _, o := range others {
+		if at, rung := s.rungAt[o.key]; !rung || at-o.due > 50*time.Millisecond {
+			t.Errorf("%q is not on time: it has been rung (%v) %v after it was due", o.key, rung, at-o.due)
+		}
+	}
+	s.wantRung(t, 3500*time.Millisecond, listed, listed)
 }
 
 func TestUnansweredRingsSlowABacklogAndDoNotStopIt(t *testing.T) {

@@ -22,6 +22,10 @@ func (l listing) due() uint64 { return binary.BigEndian.Uint64([]byte(l[:dueLeng
 func (l listing) key() string { return string(l[dueLength:]) }
 
 func (l listing) namespace() string { return wire.NamespaceOf(l.key()) }
+func (l listing) kind() string      { return wire.KindOf(l.key()) }
+
+// endOfRun returns what follows all the listings of the same kind that are due at the same time.
+func (l listing) endOfRun() listing { return l[:dueLength+len(l.kind())] + listing(rune('/'+1)) }
 
 // listingOf returns where an actor belongs in the index, or "" if it has no alarms.
 func (h *Home) listingOf(b *wire.Binding) listing {
@@ -69,6 +73,9 @@ func (h *Home) unlistAlarm(b *wire.Binding) {
 func (h *Home) unlist(l listing) {
 	h.t.Write(kv.Delete, lead.Alarms, string(l), nil, nil)
 	if r := h.ringer.rings[l]; r != nil {
+		if r.recent() {
+			h.ringer.window.onAnswer(h.t.Now - r.firstAt)
+		}
 		h.endRing(r)
 	}
 }

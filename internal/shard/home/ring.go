@@ -8,27 +8,25 @@ import (
 	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
 // To ring an actor is to wake it and tell its host that an alarm is due. The ringer reads the index with two cursors. The
 // front follows the wall clock and never waits, so alarms that cannot run hold up no others. Those stay in the index, and
-// the rear goes over them again and again. Each namespace has a rear of its own, which waits when the namespace has no room.
+// the rear goes over them again and again. So does a backlog: what the front has no room for, it leaves to the rear.
+// Each kind has a rear of its own, which waits when it has no room. ringline.go says whose turn it is, and ringwindow.go how many go.
 //
 // It writes nothing that it has read off the wall clock, so a wrong clock does no harm that outlasts it.
 const (
-	// A backlog starts at most ringWindow rings in each step, less those that are recent and unanswered.
-	// So it slows down when hosts or disks do, and a call waits behind few of them.
-	ringStep   = 10 * time.Millisecond
-	ringWindow = 32
-	// The rears read at least this many in a step.
-	rearShare = ringWindow / 4
 	// maxRings bounds those that are in line or unanswered. Namespaces share it.
 	maxRings = 8 << 10
-	// In a step the front passes over at most this many alarms of namespaces that have their share, and leaves them to their rears.
-	// The rears together pass over as many of other namespaces, and each that has a turn counts for rearTurn of those.
+	// In a step the front passes over at most this many alarms that have no room, and leaves them to their rears.
+	// The rears together pass over as many of other kinds. To start reading the index counts for scanCost of those.
 	maxPassed = 1 << 10
-	rearTurn  = 32
+	scanCost  = 32
+	// After passing over so many of one kind that are due at the same time, a cursor seeks the end of those.
+	longRun = 8
 
 	// A ring is repeated after firstRepeat, since the host's clock may be a little behind, and then after twice as long each time.
 	// That stops at 0.8 s. If this node's clock is far ahead, the alarm is as late as the wait in which it falls due.
@@ -50,6 +48,7 @@ type ringer struct {
 	line   ringLine
 	shares limiter.Shares // of the rings that are in either of those
 	recent int
+	window ringWindow
 
 	front listing // all before it have been rung, or left to the rear
 	next  uint64  // none from there on is due before this
@@ -57,20 +56,21 @@ type ringer struct {
 	// if their host has died too. So they are read as a rear reads, and thousands of them make no alarm late.
 	inherited span
 
-	rears   map[string]*rear // by namespace
+	rears   map[string]*rear // by kind
 	turns   []*rear
 	passing int // those of them that are in a pass
 
-	timer   timer.Timer
-	stepped time.Duration
+	timer, sender timer.Timer
+	stepped       time.Duration
+	room          int // for rings, in what is left of that step
 }
 
-// rear goes back over the alarms of one namespace that have not run.
+// rear goes back over the alarms of one kind that have not run.
 type rear struct {
-	namespace string
-	pass      span          // what is left of it, or empty between passes
-	missed    span          // the next pass
-	startAt   time.Duration // and when that may start
+	kind    string
+	pass    span          // what is left of it, or empty between passes
+	missed  span          // the next pass
+	startAt time.Duration // and when that may start
 }
 
 // span is the listings in [from, to). It is empty if from is "".
@@ -80,6 +80,7 @@ type span struct{ from, to listing }
 type ring struct {
 	listing listing
 	tries   int
+	firstAt time.Duration // of those
 	repeat  timer.Timer
 	inLine  bool
 
@@ -88,39 +89,10 @@ type ring struct {
 
 func (r *ring) recent() bool { return 0 < r.tries && r.tries <= recentTries }
 
-// ringLine has the rings that are yet to be sent, of which some may have ended. Namespaces take turns, each with its oldest.
-type ringLine struct {
-	byNamespace map[string][]*ring
-	turns       []string
-	length      int
-}
-
-func (q *ringLine) push(r *ring) {
-	namespace := r.listing.namespace()
-	if len(q.byNamespace[namespace]) == 0 {
-		q.turns = append(q.turns, namespace)
-	}
-	q.byNamespace[namespace] = append(q.byNamespace[namespace], r)
-	r.inLine, q.length = true, q.length+1
-}
-
-func (q *ringLine) pop() *ring {
-	namespace := q.turns[0]
-	own := q.byNamespace[namespace]
-	r := own[0]
-	if own[0], q.turns = nil, q.turns[1:]; len(own) == 1 {
-		delete(q.byNamespace, namespace)
-	} else {
-		q.byNamespace[namespace], q.turns = own[1:], append(q.turns, namespace)
-	}
-	r.inLine, q.length = false, q.length-1
-	return r
-}
-
 func (h *Home) loadAlarms() {
 	k := &h.ringer
 	k.rings, k.front, k.next, k.timer.Fire = map[listing]*ring{}, listing(lead.Number(wire.DueAtWork+1)), noAlarm, h.stepRinger
-	k.line.byNamespace, k.rears = map[string][]*ring{}, map[string]*rear{}
+	k.line, k.rears, k.sender.Fire = newRingLine(), map[string]*rear{}, h.sendRings
 	h.t.Scan(lead.Alarms, "", nil, func(first, _ []byte) bool {
 		if listing(first) < k.front {
 			k.inherited = span{listing(first), k.front}
@@ -139,25 +111,25 @@ func (h *Home) onListed(l listing) {
 		k.next = l.due()
 	case k.shares.Admits(l.namespace(), maxRings/2): // the other half is the cursors', or actors that ring without end could take it all
 		h.t.Note("rang an alarm that was set for the past")
-		h.lineUp(l)
+		h.lineUp(l, false)
 	default:
-		k.miss(l)
+		k.miss(span{l, l + "\x00"})
 	}
 	h.armRinger()
 }
 
-func (k *ringer) miss(l listing) {
-	r := k.rears[l.namespace()]
+// miss leaves some listings of one kind to its rear, and returns that.
+func (k *ringer) miss(s span) *rear {
+	r := k.rears[s.from.kind()]
 	if r == nil {
-		r = &rear{namespace: l.namespace()}
-		k.rears[r.namespace], k.turns = r, append(k.turns, r)
+		r = &rear{kind: s.from.kind()}
+		k.rears[r.kind], k.turns = r, append(k.turns, r)
 	}
-	if r.missed.from == "" || l < r.missed.from {
-		r.missed.from = l
+	if r.missed.from == "" || s.from < r.missed.from {
+		r.missed.from = s.from
 	}
-	if l >= r.missed.to {
-		r.missed.to = l + "\x00"
-	}
+	r.missed.to = max(r.missed.to, s.to)
+	return r
 }
 
 // armRinger sets the timer for the next step, unless the shard has no alarms.
@@ -178,7 +150,12 @@ func (h *Home) armRinger() {
 // stepRinger moves both cursors on, and sends as many rings as the window has room for.
 func (h *Home) stepRinger() {
 	k, now := &h.ringer, wire.Millis(h.t.Wall())
+	k.window.step(h.t.Now - k.stepped)
 	k.stepped = h.t.Now
+	k.room = min(k.window.size()-k.recent, mostInStep)
+	if h.t.Backlog() > 0 { // answers do not show that, since a Save is one before it has committed
+		k.room = leastWindow - k.recent
+	}
 	if k.front.due() > now {
 		h.t.Note("went back for alarms with the wall clock")
 		k.front, k.next = listing(lead.Number(now)), now
@@ -187,90 +164,143 @@ func (h *Home) stepRinger() {
 	h.stepRears()
 	if k.inherited.from != "" {
 		var next uint64
-		if k.inherited.from, next = h.readIndex(k.inherited, nil, k.rearAllowance()); next != 0 {
+		if k.inherited.from, next = h.readIndex(k.inherited, nil, newAllowance(true)); next != 0 {
 			k.inherited = span{}
 		}
 	}
 	if k.next <= now {
-		k.front, k.next = h.readIndex(span{k.front, listing(lead.Number(now + 1))}, nil, &allowance{2 * ringWindow, maxPassed})
+		k.front, k.next = h.readIndex(span{k.front, listing(lead.Number(now + 1))}, nil, newAllowance(false))
 	}
-	for room := ringWindow - k.recent; room > 0 && k.line.length > 0 && !h.t.Congested(); room-- {
+	h.sendRings()
+	h.armRinger()
+}
+
+// sendRings uses some of the step's room. It leaves the rest to later turns, so that calls pass between.
+func (h *Home) sendRings() {
+	k := &h.ringer
+	var due []*ring
+	for ; k.room > 0 && k.line.length > 0 && len(due) < ringsInTurn && !h.t.Congested(); k.room-- {
 		if r := k.line.pop(); k.rings[r.listing] == r {
-			h.ring(r)
+			due = append(due, r)
 		} else {
 			k.shares.Add(r.listing.namespace(), -1)
 		}
 	}
-	h.armRinger()
+	if len(due) == ringsInTurn {
+		h.t.Timers.Set(&k.sender, h.t.Now+time.Millisecond)
+		h.prefetchRings(due)
+	}
+	for _, r := range due {
+		if k.rings[r.listing] == r {
+			h.ring(r)
+		}
+	}
+}
+
+// prefetchRings reads side by side what some rings will need. Such reads are most of what a backlog costs the leader's thread.
+func (h *Home) prefetchRings(rings []*ring) {
+	for _, r := range rings {
+		if key := r.listing.key(); h.dir.Cold(key) {
+			h.t.Want(lead.Bindings, key)
+		}
+	}
+	h.t.Prefetch()
+	for _, r := range rings {
+		if b := h.dir.Binding(r.listing.key()); h.dir.Owns(b) {
+			if h.states.Want(states.Of(b), wire.DueKey); h.Cold(b.Key) {
+				h.t.Want(lead.Placements, b.Key)
+			}
+		}
+	}
+	h.t.Prefetch()
 }
 
 // allowance is how many more listings a step may line up, and pass over.
-type allowance struct{ lineUp, pass int }
-
-func (k *ringer) rearAllowance() *allowance {
-	return &allowance{max(rearShare, ringWindow-k.line.length), maxPassed}
+type allowance struct {
+	lineUp, pass int
+	late         bool // which lanes they join
 }
 
-// stepRears lets the rears take turns, and forgets those that have nothing to do.
+func newAllowance(late bool) *allowance { return &allowance{maxInLane, maxPassed, late} }
+
+// stepRears lets the rears take turns, and forgets those that have nothing to do. One that finds no room keeps its place.
 func (h *Home) stepRears() {
-	k := &h.ringer
-	left := k.rearAllowance()
+	k, left := &h.ringer, newAllowance(true)
+	var waiting []*rear
 	for n := len(k.turns); n > 0 && left.lineUp > 0 && left.pass > 0; n-- {
 		r := k.turns[0]
 		k.turns[0], k.turns = nil, k.turns[1:]
 		if r.pass.from == "" && h.t.Now >= r.startAt {
 			if r.missed.from == "" {
-				delete(k.rears, r.namespace)
+				delete(k.rears, r.kind)
 				continue
 			}
 			r.pass, r.missed, k.passing = r.missed, span{}, k.passing+1
+			r.startAt = math.MaxInt64 // until the pass ends, or the front hurries it
 		}
-		k.turns = append(k.turns, r)
-		if r.pass.from == "" || !k.shares.Admits(r.namespace, maxRings) {
+		// It waits for half of its lane, since to start reading costs as much as a hundred listings.
+		if own := (lane{r.kind, true}); r.pass.from == "" || !k.hasRoom(own) || len(k.line.lanes[own]) > maxInLane/2 {
+			waiting = append(waiting, r)
 			continue
 		}
+		k.turns = append(k.turns, r)
 		var next uint64
 		r.pass.from, next = h.readIndex(span{r.pass.from, min(r.pass.to, k.front)}, r, left)
-		if left.pass -= rearTurn; next != 0 {
+		if next != 0 {
 			h.t.Note("went back over alarms that had not run")
-			r.pass, r.startAt, k.passing = span{}, h.t.Now+rearPause, k.passing-1
+			r.pass, r.startAt, k.passing = span{}, min(r.startAt, h.t.Now+rearPause), k.passing-1
 		}
+	}
+	if len(waiting) > 0 {
+		k.turns = append(waiting, k.turns...)
 	}
 }
 
-// readIndex lines up some of a span's listings, for a rear or else for the front. A rear passes over those of other namespaces,
+func (k *ringer) hasRoom(in lane) bool {
+	return k.line.hasRoom(in) && k.shares.Admits(wire.NamespaceOf(in.kind), maxRings)
+}
+
+// readIndex lines up some of a span's listings, for a rear or else for the front. A rear passes over those of other kinds,
 // and the front those that have no room. It returns where to go on, and when the first after the span is due, or 0 if it did not get that far.
 func (h *Home) readIndex(s span, r *rear, left *allowance) (from listing, next uint64) {
-	from, next = s.from, noAlarm
-	h.t.Scan(lead.Alarms, "", []byte(from), func(key, _ []byte) bool {
-		l := listing(key)
-		switch own := r == nil || l.namespace() == r.namespace; {
-		case l >= s.to:
-			next = max(1, l.due())
-		case left.lineUp <= 0:
-			next = 0
-		case own && h.ringer.shares.Admits(l.namespace(), maxRings):
-			h.lineUp(l)
-			from, left.lineUp = l+"\x00", left.lineUp-1
-		case left.pass <= 0 || own && r != nil:
-			next = 0
-		default:
-			if own {
-				h.ringer.miss(l)
+	k := &h.ringer
+	from = s.from
+	for seek := true; seek; {
+		seek, next, left.pass = false, noAlarm, left.pass-scanCost
+		run := 0
+		h.t.Scan(lead.Alarms, "", []byte(from), func(key, _ []byte) bool {
+			l := listing(key)
+			switch own := r == nil || l.kind() == r.kind; {
+			case l < from: // it is in a run that has been passed over
+				run, left.pass = run+1, left.pass-1
+				seek = run >= longRun
+			case l >= s.to:
+				next = max(1, l.due())
+			case left.lineUp <= 0:
+				next = 0
+			case own && k.hasRoom(lane{l.kind(), left.late}):
+				h.lineUp(l, left.late)
+				from, left.lineUp = l+"\x00", left.lineUp-1
+			case left.pass <= 0 || own && r != nil:
+				next = 0
+			default:
+				from, run, left.pass = l.endOfRun(), 0, left.pass-1
+				if own {
+					k.miss(span{l, from}).startAt = 0 // these have not been tried, so they need no pause
+				}
 			}
-			from, left.pass = l+"\x00", left.pass-1
-		}
-		return next == noAlarm
-	})
+			return next == noAlarm && !seek
+		})
+	}
 	return from, next
 }
 
-func (h *Home) lineUp(l listing) {
+func (h *Home) lineUp(l listing, late bool) {
 	if k := &h.ringer; k.rings[l] == nil && !h.working.holds(l) {
 		r := &ring{listing: l}
 		r.repeat.Fire = func() { h.ring(r) }
 		k.rings[l] = r
-		k.line.push(r)
+		k.line.push(r, lane{l.kind(), late})
 		k.shares.Add(l.namespace(), 1)
 	}
 }
@@ -322,6 +352,9 @@ func timeForTries(tries int) time.Duration {
 }
 
 func (h *Home) tryAgain(r *ring) {
+	if r.tries == 0 {
+		r.firstAt = h.t.Now
+	}
 	h.t.Timers.Set(&r.repeat, h.t.Now+timeForTries(r.tries+1)-timeForTries(r.tries))
 	h.setTries(r, r.tries+1)
 }
@@ -338,7 +371,7 @@ func (h *Home) setTries(r *ring, tries int) {
 // giveUp leaves an alarm to the rear.
 func (h *Home) giveUp(r *ring) {
 	h.endRing(r)
-	h.ringer.miss(r.listing)
+	h.ringer.miss(span{r.listing, r.listing + "\x00"})
 }
 
 func (h *Home) endRing(r *ring) {

@@ -46,3 +46,10 @@ func (t *Term) Prefetch() {
 		t.fetched[key] = found[i]
 	}
 }
+
+// inTurn is a Config.Parallel that has one thread.
+func inTurn(n int, do func(i int)) {
+	for i := range n {
+		do(i)
+	}
+}

@@ -110,6 +110,9 @@ func Open(t *lead.Term) *Table { return &Table{t: t, erasing: map[Copy]bool{}} }
 // Read returns one entry, which must not be changed. Of the writes that are not yet durable it sees only Put and Delete.
 func (s *Table) Read(c Copy, key string) ([]byte, bool) { return s.t.Read(lead.States, c.prefix()+key) }
 
+// Want is lead.Term.Want for an entry that is about to be Read.
+func (s *Table) Want(c Copy, key string) { s.t.Want(lead.States, c.prefix()+key) }
+
 // Get is Read for an entry that is a message.
 func (s *Table) Get(c Copy, key string, m wire.Message) bool {
 	return s.t.Get(lead.States, c.prefix()+key, m)

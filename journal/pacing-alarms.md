@@ -1,0 +1,44 @@
+# Pacing alarms
+<!-- topic: Speed -->
+
+## The problem
+
+A shard started at most 32 rings in 10 ms. It rang 2,900 alarms a second with under one core busy, where it could wake 9,500 actors.
+And the index is read in order of time, so among a million that were due together an unrelated alarm was 97 s late. Only namespaces took turns.
+
+## How many
+
+| | Verdict |
+|---|---|
+| A larger constant | [Tried before](alarms.md#pacing-a-backlog): with hardly any limit, calls waited for seconds. |
+| The node's [budget for background work](background-budget.md) | Not built. It sees only the leader's thread, and a backlog may as well fill a host. |
+| Halve the window when answers are late | Not built. "Late" needs a constant, and an answer takes 2 ms on one machine and 50 on others. |
+| **As many as were answered in the quickest answer's time and one step more** | Built. |
+
+A ring takes a call's way, so what queues for rings queues for calls. While nothing does, each step answers all of the last, and the window grows. It stops once about 10 ms of work wait at the slowest part, whichever that is.
+The old 32 are added to it, so a backlog of slow hooks is no slower than it was. On a simulated stage, hosts that take 1,000, 4,000 and 12,000 a second are kept at least four fifths busy, with at most 20 ms and 32 rings waiting.
+
+## Whose turn
+
+Turns in the line are not enough, since an alarm must first be found, behind a million others in the index.
+
+- The front lines up 512 of a kind, and leaves the rest to that kind's rear. Those that are due in the same millisecond are adjacent, so it seeks past them.
+- What the front finds and what a rear finds wait in different lanes, which take turns. **Turns among kinds alone would have missed the case that was measured,** in which the late alarm was of the same kind.
+- A rear pauses for 2 s between passes, for the sake of alarms that cannot run. It does not for those that only found no room.
+
+## What each step gained
+
+100,000 alarms on one shard, beside 1,200 calls a second. Each is one run, on three or four cores of a shared machine that lost about a quarter of its time to other guests.
+
+| | Alarms a second | Calls to awake actors: p50, p99 in ms | The other alarm was late by |
+|---|---|---|---|
+| The window and the lanes | 6,400 | 15, 73 | under 0.1 s |
+| At most 32 rings in a turn of the leader, whose records are read side by side | 6,200 | 8, 41 | the same |
+| A rear reads 256 listings at a time, and not a step's worth | 6,800 | 7, 35 | the same |
+
+We expected the second to raise the rate, and it only shortened the calls' wait. The profile then showed a sixth of the leader's time in starting to read the index, which the third removed.
+
+## What stands in the way
+
+The leader's thread is nearly full, and half of that is reading each actor's first page and revision, as for any wake. The time at which an actor is due is read twice, which is an eighth more. A cache for that was written, and dropped as not worth its state.
+A kind whose own alarms fall due faster than a shard can ring them has no way to tell an urgent one: half of its turns go to the newest, and half to the oldest.
