@@ -53,13 +53,14 @@ func (n *node) hostsHeardBy(other wire.Addr) *wire.HeardHosts {
 	return nil
 }
 
-// statusFor adds this node's hosts and work to a Status, if it is for a node of the same datacenter.
+// statusFor adds this node's hosts, sockets and work to a Status, if it is for a node of the same datacenter.
 func (n *node) statusFor(other wire.Addr, l *link, status *wire.Status) *wire.Status {
 	if other.DC() != n.self.DC() {
 		return status
 	}
 	status = status.CloneVT()
 	status.Hosts = n.hostLinks.Load().For(l.status.Load().GetHosts())
+	status.Sockets = n.socketCount.Load()
 	status.Work = make([]uint64, len(status.Leads))
 	for shard, term := range status.Leads {
 		if term != 0 {

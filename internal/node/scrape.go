@@ -105,7 +105,8 @@ func (s scraper) requests(p page) {
 	p.metric("berth_pending_requests", "Requests under way at this gateway.")(float64(pending))
 	p.metric("berth_calls_in_line", "Calls that wait here for a busy actor.")(float64(stats.InLine))
 	p.metric("berth_streams", "Streamed replies that pass through this gateway.")(float64(stats.Streams))
-	p.metric("berth_sockets", "WebSockets that this gateway holds.")(float64(s.countSockets()))
+	_, sockets := s.countSockets()
+	p.metric("berth_sockets", "WebSockets that this gateway holds.")(float64(sockets))
 	p.metric("berth_traces_declined_total", "Sampled requests that were not traced, being over traces_per_second.")(float64(s.tracer.Declined()))
 }
 

@@ -51,11 +51,13 @@ func (n *node) closeSockets() {
 	}
 }
 
-func (n *node) countSockets() (count int) {
-	for _, l := range n.lanes {
-		l.withSockets(func(all *sockets.Sockets) { count += all.Count() })
+func (n *node) countSockets() (byLane []int, count int) {
+	byLane = make([]int, len(n.lanes))
+	for i, l := range n.lanes {
+		l.withSockets(func(all *sockets.Sockets) { byLane[i] = all.Count() })
+		count += byLane[i]
 	}
-	return count
+	return byLane, count
 }
 
 // serveWeb gives the Go client its WebSockets and tasks' output, on the port and under the TLS that it uses for all else.

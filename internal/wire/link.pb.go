@@ -715,7 +715,9 @@ type Status struct {
 	// Only for nodes of the sender's datacenter.
 	Hosts *HeardHosts `protobuf:"bytes,220,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// Also only for those: for each shard that the sender leads, a running count of the work that it has done for it.
-	Work          []uint64 `protobuf:"varint,221,rep,packed,name=work,proto3" json:"work,omitempty"`
+	Work []uint64 `protobuf:"varint,221,rep,packed,name=work,proto3" json:"work,omitempty"`
+	// Also only for those, and absent while it should get no traffic.
+	Sockets       *SocketCount `protobuf:"bytes,230,opt,name=sockets,proto3" json:"sockets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +843,67 @@ func (x *Status) GetWork() []uint64 {
 	return nil
 }
 
+func (x *Status) GetSockets() *SocketCount {
+	if x != nil {
+		return x.Sockets
+	}
+	return nil
+}
+
+// SocketCount says how many WebSockets a node holds. See internal/cluster/balance/sockets.go.
+type SocketCount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// It has lately started.
+	Newcomer      bool `protobuf:"varint,2,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SocketCount) Reset() {
+	*x = SocketCount{}
+	mi := &file_berth_v1_link_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SocketCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SocketCount) ProtoMessage() {}
+
+func (x *SocketCount) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SocketCount.ProtoReflect.Descriptor instead.
+func (*SocketCount) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SocketCount) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SocketCount) GetNewcomer() bool {
+	if x != nil {
+		return x.Newcomer
+	}
+	return false
+}
+
 // HeardHosts says which hosts a node hears, so that another can tell a dead link from a dead host. See internal/cluster/health.
 type HeardHosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -856,7 +919,7 @@ type HeardHosts struct {
 
 func (x *HeardHosts) Reset() {
 	*x = HeardHosts{}
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +931,7 @@ func (x *HeardHosts) String() string {
 func (*HeardHosts) ProtoMessage() {}
 
 func (x *HeardHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +944,7 @@ func (x *HeardHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeardHosts.ProtoReflect.Descriptor instead.
 func (*HeardHosts) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeardHosts) GetSum() uint64 {
@@ -932,7 +995,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_berth_v1_link_proto_msgTypes[9]
+	mi := &file_berth_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1007,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[9]
+	mi := &file_berth_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1020,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Health) GetSlow() bool {
@@ -1051,7 +1114,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_berth_v1_link_proto_msgTypes[10]
+	mi := &file_berth_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1126,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[10]
+	mi := &file_berth_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1139,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sealed) GetFrame() []byte {
@@ -1143,7 +1206,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_berth_v1_link_proto_msgTypes[11]
+	mi := &file_berth_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1218,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[11]
+	mi := &file_berth_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1231,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replication) GetData() []byte {
@@ -1211,7 +1274,7 @@ type Delayed struct {
 
 func (x *Delayed) Reset() {
 	*x = Delayed{}
-	mi := &file_berth_v1_link_proto_msgTypes[12]
+	mi := &file_berth_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1286,7 @@ func (x *Delayed) String() string {
 func (*Delayed) ProtoMessage() {}
 
 func (x *Delayed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[12]
+	mi := &file_berth_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1299,7 @@ func (x *Delayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delayed.ProtoReflect.Descriptor instead.
 func (*Delayed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Delayed) GetSeq() uint64 {
@@ -1311,7 +1374,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\xfd\x02\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xaf\x03\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12%\n" +
 	"\x0ehears_by_index\x18\xd2\x01 \x03(\rR\fhearsByIndex\x12\x14\n" +
@@ -1325,7 +1388,11 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\bversions\x18_ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x17\n" +
 	"\x06copied\x18\xd3\x01 \x01(\bR\x06copied\x12+\n" +
 	"\x05hosts\x18\xdc\x01 \x01(\v2\x14.berth.v1.HeardHostsR\x05hosts\x12\x13\n" +
-	"\x04work\x18\xdd\x01 \x03(\x04R\x04work\"J\n" +
+	"\x04work\x18\xdd\x01 \x03(\x04R\x04work\x120\n" +
+	"\asockets\x18\xe6\x01 \x01(\v2\x15.berth.v1.SocketCountR\asockets\"?\n" +
+	"\vSocketCount\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1a\n" +
+	"\bnewcomer\x18\x02 \x01(\bR\bnewcomer\"J\n" +
 	"\n" +
 	"HeardHosts\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x16\n" +
@@ -1373,7 +1440,7 @@ func file_berth_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_link_proto_goTypes = []any{
 	(Hello_Role)(0),     // 0: berth.v1.Hello.Role
 	(*Hello)(nil),       // 1: berth.v1.Hello
@@ -1384,32 +1451,34 @@ var file_berth_v1_link_proto_goTypes = []any{
 	(*Origin)(nil),      // 6: berth.v1.Origin
 	(*Ping)(nil),        // 7: berth.v1.Ping
 	(*Status)(nil),      // 8: berth.v1.Status
-	(*HeardHosts)(nil),  // 9: berth.v1.HeardHosts
-	(*Health)(nil),      // 10: berth.v1.Health
-	(*Sealed)(nil),      // 11: berth.v1.Sealed
-	(*Replication)(nil), // 12: berth.v1.Replication
-	(*Delayed)(nil),     // 13: berth.v1.Delayed
-	nil,                 // 14: berth.v1.Origins.ShardsEntry
-	(*Roster)(nil),      // 15: berth.v1.Roster
+	(*SocketCount)(nil), // 9: berth.v1.SocketCount
+	(*HeardHosts)(nil),  // 10: berth.v1.HeardHosts
+	(*Health)(nil),      // 11: berth.v1.Health
+	(*Sealed)(nil),      // 12: berth.v1.Sealed
+	(*Replication)(nil), // 13: berth.v1.Replication
+	(*Delayed)(nil),     // 14: berth.v1.Delayed
+	nil,                 // 15: berth.v1.Origins.ShardsEntry
+	(*Roster)(nil),      // 16: berth.v1.Roster
 }
 var file_berth_v1_link_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
-	15, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
+	16, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
 	3,  // 2: berth.v1.Hello.versions:type_name -> berth.v1.Versions
-	15, // 3: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
+	16, // 3: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
 	3,  // 4: berth.v1.Welcome.versions:type_name -> berth.v1.Versions
-	14, // 5: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
+	15, // 5: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
 	5,  // 6: berth.v1.Origins.superseded:type_name -> berth.v1.Process
 	5,  // 7: berth.v1.Origins.linked:type_name -> berth.v1.Process
-	10, // 8: berth.v1.Status.health:type_name -> berth.v1.Health
+	11, // 8: berth.v1.Status.health:type_name -> berth.v1.Health
 	3,  // 9: berth.v1.Status.versions:type_name -> berth.v1.Versions
-	9,  // 10: berth.v1.Status.hosts:type_name -> berth.v1.HeardHosts
-	6,  // 11: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 10: berth.v1.Status.hosts:type_name -> berth.v1.HeardHosts
+	9,  // 11: berth.v1.Status.sockets:type_name -> berth.v1.SocketCount
+	6,  // 12: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_link_proto_init() }
@@ -1424,7 +1493,7 @@ func file_berth_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_link_proto_rawDesc), len(file_berth_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

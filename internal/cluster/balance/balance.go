@@ -4,7 +4,8 @@
 // is relied on for safety: nodes that disagree only make two moves at once, or one that is undone.
 // Replicas are evened out by their count (balance.go), and leaders by their cost over each node's speed (leaders.go).
 // A Balancer follows what those cost, and paces the moves (balancer.go).
-// The package also says when a new node may be given replicas, and when a leaving one may go (roster.go).
+// The package also says when a new node may be given replicas, and when a leaving one may go (roster.go),
+// and how many WebSockets a node should close for the sake of one that has just started (sockets.go).
 package balance
 
 import (

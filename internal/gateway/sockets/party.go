@@ -140,6 +140,7 @@ func (p *party) admits(id string, epoch uint64) bool {
 // join adds an open socket. The party may be past the first post that it is to get.
 func (p *party) join(k *Socket, home wire.DC, epoch uint64) {
 	p.audience.add(k)
+	p.s.open.add(k)
 	switch {
 	case p.id == "":
 		p.id, p.epoch, p.home = k.actor, epoch, home
@@ -159,6 +160,7 @@ func (p *party) join(k *Socket, home wire.DC, epoch uint64) {
 func (p *party) leave(k *Socket) {
 	k.held.discard()
 	p.audience.remove(k)
+	p.s.open.remove(k)
 }
 
 // rewind has the party follow again from a post that it may have passed.

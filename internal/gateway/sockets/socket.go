@@ -41,6 +41,7 @@ type Socket struct {
 	phase   phase
 	next    uint64 // the first post that it has not had, unless it subscribes
 	place   int    // in its party's audience
+	onRoll  int
 	held    held
 
 	unhandled []*wire.SocketEvent // oldest first; the last may be its close

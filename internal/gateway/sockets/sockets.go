@@ -69,6 +69,7 @@ type Sockets struct {
 	Config
 	timers   timer.Queue
 	count    limiter.Shares
+	open     roll
 	joinable map[string]*party          // by key
 	parties  map[string]*party          // by name
 	channels []*channel                 // by datacenter; nil unless something is followed there
