@@ -43,11 +43,19 @@ func (g *generator) timeStep(name string, began time.Time) {
 // countPhases reads this machine's counters as each phase begins, and as the last one ends.
 func (g *generator) countPhases(ctx context.Context) {
 	var all []report.Counters
+	var network networkInterface
+	if g.machine != nil {
+		network = g.machine.network
+	}
 	for phase := range len(g.w.Phases) + 1 {
 		g.await(ctx, g.w.PhaseStart(phase))
 		c, err := readCounters()
 		if err != nil { // as on macOS, where the report lacks these figures
 			return
+		}
+		// The machine's own count has a tunnel's segments too, if its traffic goes through one.
+		if packets := network.counters().TxPackets; packets > 0 {
+			c.TCPSegments = float64(packets)
 		}
 		c.AtS = g.now().Seconds()
 		all = append(all, c)

@@ -30,14 +30,20 @@ func findInterface(address string) networkInterface {
 	return ""
 }
 
-// traffic returns the bytes that the interface has carried, or zeros if they cannot be read.
-func (n networkInterface) traffic() (sent, received int64) {
+// counters are zero if they cannot be read.
+func (n networkInterface) counters() procfs.NetDevLine {
 	self, err := procfs.Self()
 	if err != nil || n == "" {
-		return 0, 0
+		return procfs.NetDevLine{}
 	}
 	all, _ := self.NetDev()
-	return int64(all[string(n)].TxBytes), int64(all[string(n)].RxBytes)
+	return all[string(n)]
+}
+
+// traffic returns the bytes that the interface has carried.
+func (n networkInterface) traffic() (sent, received int64) {
+	c := n.counters()
+	return int64(c.TxBytes), int64(c.RxBytes)
 }
 
 // copyBuffer is the size of each read and write of a bare copy.
