@@ -40,3 +40,14 @@ func packages(t *testing.T, patterns ...string) (dirs []string) {
 	}
 	return slices.Compact(dirs)
 }
+
+// The meter's knobs are for a working copy only, so this fails until the last has been taken out.
+func TestNothingImportsAnExperiment(t *testing.T) {
+	for _, dir := range packages(t, "internal/*", "internal/*/*", "internal/*/*/*", "actor", "actor/*", "client", "cmd/*") {
+		for _, imported := range load(t, dir).Imports {
+			if strings.HasPrefix(imported, module+"experiments/") {
+				t.Errorf("%s imports %s", dir, imported)
+			}
+		}
+	}
+}

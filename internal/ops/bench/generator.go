@@ -204,6 +204,9 @@ func (g *generator) fixZero(ctx context.Context) (err error) {
 		}
 		g.machine.loaded.Store(true)
 	}
+	if g.Watcher != nil {
+		g.Watcher.Starting(g.zero)
+	}
 	g.say("Time 0 is at %s. The run lasts %v.", g.facts.Started.Format("15:04:05.000 MST"), g.w.End())
 	return nil
 }

@@ -6,8 +6,10 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/ops/bench/workload"
+	"berth.dev/berth/internal/ops/check"
 	"berth.dev/berth/internal/ops/dev"
 )
 
@@ -26,7 +28,16 @@ type Options struct {
 
 	Output
 
-	Retiring string // a datacenter that will be gone by the sweep
+	Retiring string  // a datacenter that will be gone by the sweep
+	Watcher  Watcher // optional
+}
+
+// Watcher follows the load as it runs, for a tool that measures more finely than the report.
+type Watcher interface {
+	// Starting is told when time 0 will be.
+	Starting(zero time.Time)
+	// Ended hears of each operation of the load, with its wait. It runs concurrently, and must neither block nor keep the record.
+	Ended(op *check.Op, wait time.Duration)
 }
 
 // Output says where a run tells of itself.

@@ -28,4 +28,5 @@ func processName(pid int) string {
 // readsCPUTime is false, since that of another process needs cgo here.
 const readsCPUTime = false
 
-func cpuTime(int) time.Duration { return 0 }
+// CPUTime is always 0 here.
+func CPUTime(int) time.Duration { return 0 }

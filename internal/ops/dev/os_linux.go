@@ -27,8 +27,8 @@ func processName(pid int) string {
 
 const readsCPUTime = true
 
-// cpuTime returns what another process has used, or 0 if it has ended. Unlike /proc, its clock counts in less than 10 ms.
-func cpuTime(pid int) time.Duration {
+// CPUTime returns what another process has used, or 0 if it has ended. Unlike /proc, its clock counts in less than 10 ms.
+func CPUTime(pid int) time.Duration {
 	const scheduledTime = 2 // with the rest, this is how clock_getcpuclockid names a process's clock
 	var t unix.Timespec
 	_ = unix.ClockGettime(int32(^pid<<3|scheduledTime), &t)

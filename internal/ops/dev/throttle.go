@@ -94,7 +94,7 @@ func (c *child) throttle(t Throttle, name string) {
 	go func() {
 		ticker, began := time.NewTicker(governEvery), time.Now()
 		defer ticker.Stop()
-		g, last := newGovernor(t, name, cpuTime(c.pid)), syscall.SIGCONT
+		g, last := newGovernor(t, name, CPUTime(c.pid)), syscall.SIGCONT
 		for {
 			select {
 			case <-ticker.C:
@@ -104,7 +104,7 @@ func (c *child) throttle(t Throttle, name string) {
 				return
 			}
 			signal := syscall.SIGCONT
-			if g.stops(time.Since(began), cpuTime(c.pid)) {
+			if g.stops(time.Since(began), CPUTime(c.pid)) {
 				signal = syscall.SIGSTOP
 			}
 			if signal != last && !c.signalWhileSlowing(ended, signal) {
