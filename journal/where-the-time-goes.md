@@ -51,7 +51,7 @@ Setup took 332 s in all, and the check of 108 million operations 75 s, on one ma
 | Nodes' machines | 27% | 27% | 7% | 1% | 39% |
 | Hosts' and generators' | 21% | 21% | 9% | 0% | 49% |
 
-An operation cost 9.3 TCP segments and 3,888 bytes written, and over the whole run 263 µs of CPU.
+An operation cost 9.3 TCP segments, [most of them a tunnel's](coalescing.md), and 3,888 bytes written, and over the whole run 263 µs of CPU.
 
 **Why the last were last: more work.** Two nodes of us-west had 16 or 17% of the calls, and 79 to 89% of the slowest. That datacenter is the standby of two homes, so its nodes wrote 90 MB/s, beside 60 and 31 elsewhere.
 Its leaders also went from 7, 1, 7, 1 to 8, 0, 8, 0 and 11, 0, 5, 0, because placement took nodes that were only late for weak ones.

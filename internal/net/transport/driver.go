@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"time"
 
 	"berth.dev/berth/internal/base/clock"
 )
@@ -56,6 +57,7 @@ func (d *plainDriver) write() {
 		runtime.Gosched() // whoever is ready to run may have more to send
 		d.writing.Lock()
 		d.send(d.socket.Write) // what a flush has left
+		time.Sleep(d.conn.untilWrite(clock.Now()))
 		d.seal()
 		d.send(d.socket.Write)
 		if d.err != nil {
@@ -76,11 +78,12 @@ func (d *plainDriver) flush() {
 		return
 	}
 	defer d.writing.Unlock()
-	if len(d.unsent) == 0 {
+	held := len(d.unsent) > 0 || d.conn.untilWrite(clock.Now()) > 0
+	if !held {
 		d.seal()
 		d.send(socket.writeNow)
 	}
-	if len(d.unsent) > 0 || d.err != nil || d.last {
+	if held || len(d.unsent) > 0 || d.err != nil || d.last {
 		d.wake()
 	}
 }
