@@ -31,11 +31,11 @@ func (c *contention) read() (computed, denied time.Duration) {
 }
 
 // deniedSince takes the longer of two waits, which overlap: for cores that other machines steal, and in the kernel's queue.
-// The queue counts only while the cores have next to no idle time. Otherwise it is mostly the time that an idle virtual core
-// takes to wake, which limits nothing, and which grows as the process has less to do.
+// Beside idle time both are mostly the time that a virtual core takes to wake, which limits nothing, and which grows as the
+// process has less to do. So what is stolen is set against all the time that is left, and the queue counts only with next to none idle.
 func (r contentionReading) deniedSince(before contentionReading) time.Duration {
 	ran, busy, idle := r.ran-before.ran, r.busy-before.busy, r.idle-before.idle
-	denied := time.Duration(float64(ran) * max(0, r.stolen-before.stolen) / max(busy, ran.Seconds()))
+	denied := time.Duration(float64(ran) * max(0, r.stolen-before.stolen) / max(busy+idle, ran.Seconds()))
 	if idle < busy/20 {
 		return max(denied, r.queued-before.queued)
 	}

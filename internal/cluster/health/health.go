@@ -15,7 +15,7 @@
 // Incidents that recur lower the speed too, and make it recover more slowly (memory.go).
 //
 // It also tells its capacity, which is its speed without regard to links and disks, and whether it is full: refusing calls.
-// Those count once the datacenter is busy, since a late answer is better than none.
+// Those count once the datacenter is busy, since a late answer is better than none. Capacity comes back in seconds if the node is needed.
 //
 // A node whose measures are very bad at present calls itself slow, if most of its datacenter is far faster. It is then
 // not ready, and is the last choice of clients, relays and gateways abroad. After ten minutes its replicas leave it too.
@@ -145,7 +145,7 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 	}
 	seen.peersIncidents = m.peersIncidents
 	m.memory.observe(period, seen)
-	byCores.spike, byCores.peersIncidents = false, m.peersIncidents
+	byCores.spike, byCores.peersIncidents, byCores.needed = false, m.peersIncidents, needed(peers)
 
 	if slices.ContainsFunc(peers, (*wire.Health).GetFull) {
 		m.crowdedUntil = now + crowdedFor
@@ -163,6 +163,21 @@ func (m *Monitor) Sample(now time.Duration, r Readings, peers []*wire.Health) {
 		byCores.speed = min(byCores.speed, seen.speed)
 	}
 	m.capacity.observe(period, byCores)
+}
+
+// needed reports whether a datacenter can ill spare a node that is well again: another is full, or with this one over a quarter
+// would be out. Stolen cores go from machine to machine, and the last to have had them must take over from the next.
+func needed(peers []*wire.Health) bool {
+	out := 1
+	for _, peer := range peers {
+		if peer.GetFull() {
+			return true
+		}
+		if capacity := peer.GetCapacity(); capacity > 0 && capacity < troubledBelow {
+			out++
+		}
+	}
+	return out > max(1, (len(peers)+1)/4)
 }
 
 // sampleLinks goes by the best link. A commit needs only one follower, and a bad link to one peer may be that peer's fault.

@@ -377,6 +377,25 @@ func TestCapacityFallsForCoresAndNotForLinks(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsWellAgainTakesOverFromTheNextWhoseCoresAreStolen(t *testing.T) {
+	d := newDatacenter(4)
+	first, next := d.machines[0], d.machines[1]
+	for range 3 {
+		first.denied = 2
+		d.run(20 * time.Second)
+		first.denied = 0
+		d.run(20 * time.Second)
+	}
+	if h := first.Health(); h.Capacity > 0.5 {
+		t.Fatalf("after its third relapse, with the others well, a node says %v", h)
+	}
+	next.denied = 2
+	d.run(8 * time.Second)
+	if was, is := first.Health(), next.Health(); was.Capacity < troubledBelow || is.Capacity > 0.5 {
+		t.Fatalf("the node that is well says %v, and the next %v", was, is)
+	}
+}
+
 func TestALateNodeIsNotSlowWhileItsNeighboursAreFull(t *testing.T) {
 	d := newDatacenter(4)
 	d.machines[0].link = 30 * ms

@@ -10,6 +10,9 @@ const (
 	// What it has above the least must first pass with no incident.
 	leastHalfLife, mostHalfLife = 5 * time.Second, 40 * time.Second
 
+	// neededHalfLife takes their place while a node is needed.
+	neededHalfLife = 2 * time.Second
+
 	// dipHalfLife is how fast it is forgotten that the speed has dipped.
 	dipHalfLife = 2 * time.Minute
 
@@ -31,6 +34,7 @@ type observation struct {
 	ceiling         float64 // beyond which lost speed does not come back yet
 	spike, unseated bool
 	peersIncidents  float64 // the median of their counts
+	needed          bool    // the others cannot do without the node, so its past does not hold it back
 }
 
 // memory turns observations into a speed that falls at once, and recovers the more slowly the more often it has fallen.
@@ -49,9 +53,12 @@ func (m *memory) troubled() bool { return m.speed < troubledBelow }
 func (m *memory) observe(period time.Duration, o observation) {
 	m.incidents, m.dips = m.incidents*fade(period, incidentHalfLife), m.dips*fade(period, dipHalfLife)
 	recovered := 1 - (1-m.speed)*fade(period, m.halfLife)
-	if m.calmFor < m.halfLife-leastHalfLife {
+	if o.needed {
+		recovered, o.ceiling = 1-(1-m.speed)*fade(period, neededHalfLife), 1
+	} else if m.calmFor < m.halfLife-leastHalfLife {
 		recovered = m.speed
-	} else if recovered >= restoredAt {
+	}
+	if recovered >= restoredAt {
 		recovered = 1
 	}
 	if !m.troubled() && o.speed < troubledBelow {
