@@ -1,4 +1,4 @@
-# Needs Go, Node.js 20 or later, and make.
+# Needs Go, Node.js 20 or later, Python 3.11 or later, and make.
 # Other tools are built into bin/, at the versions that tools/ pins.
 
 GENERATORS := bin/buf bin/protoc-gen-go bin/protoc-gen-go-vtproto
@@ -16,36 +16,37 @@ IDLE := nice -n 19
 # This only ends a package that hangs. Each test has limits of its own.
 TEST := go test -timeout $(if $(SMALL),80m,50m)
 
-.PHONY: build release browser nginx promtool sqlite3 typescript tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
-.PHONY: check check-units check-e2e check-sim check-mutants test build-e2e test-units test-store test-allocations test-pure test-e2e test-sim test-mutants test-typescript
+.PHONY: build release browser nginx promtool sqlite3 typescript python tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
+.PHONY: check check-units check-e2e check-sim check-mutants test build-e2e test-units test-store test-allocations test-pure test-e2e test-sim test-mutants test-typescript test-python
 
 build:
 	go build -buildvcs=auto -o bin/berth ./cmd/berth
 
-# A release's packages: the command for each of PLATFORMS, and the TypeScript SDK's tarball. Go fetches its SDK from git.
+# A release's packages: the command for each of PLATFORMS, the TypeScript SDK's tarball, and Python's wheel. Go fetches its SDK from git.
 PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 # Berth reaches known flaws in the HTTP and TLS code of earlier versions. Go fetches this one if it is not installed.
 # go.mod does not ask for it, so that tests need no download. Keep deploy/Dockerfile in step.
 RELEASE_GO ?= go1.26.12
 RELEASE = $(shell node -p 'require("./package.json").version')
-release: sdk/typescript/node_modules/.package-lock.json
+release: sdk/typescript/node_modules/.package-lock.json python
 	rm -rf bin/release sdk/typescript/dist && mkdir -p bin/release
 	for p in $(PLATFORMS); do \
 		GOTOOLCHAIN=$(RELEASE_GO) CGO_ENABLED=0 GOOS=$${p%/*} GOARCH=$${p#*/} go build -trimpath -buildvcs=auto -o bin/release/berth-$(RELEASE)-$${p%/*}-$${p#*/} ./cmd/berth || exit; \
 	done
 	npm pack --loglevel=warn --pack-destination bin/release ./sdk/typescript
+	cd sdk/python && ../../bin/python/bin/python -m hatchling build --target wheel --directory ../../bin/release
 
 # Each quoted list is a lane, and lanes run side by side.
 STAGES = MAKE='$(MAKE)' SERIAL=$(SMALL) tools/stages.sh
 
 # What a branch runs before it is merged. It leaves out the race detector, most of e2e, and the running of the mutants.
 check:
-	@$(STAGES) typescript then check-e2e 'test-typescript check-units' 'check-generated lint check-mutants' check-sim
+	@$(STAGES) typescript python then check-e2e 'test-typescript test-python check-units' 'check-generated lint check-mutants' check-sim
 
 check-units:
 	$(TEST) -short $(SHARE) $(SLOWEST) $(UNITS)
 
-check-e2e: typescript
+check-e2e: typescript python
 	$(TEST) ./test/e2e -run '^TestConformance(AfterALossWithNoCopy)?$$'
 
 check-sim:
@@ -57,8 +58,8 @@ check-mutants:
 # The clusters of e2e have the machine to themselves. Beside the simulators they took as much longer as those take alone, and met stalls of seconds.
 # The other tests that have clocks come first.
 test:
-	@$(STAGES) 'typescript tldraw' browser 'nginx promtool sqlite3' build-e2e \
-		then test-units 'test-typescript test-allocations' 'check-generated check-journal lint test-pure' \
+	@$(STAGES) 'typescript tldraw' python browser 'nginx promtool sqlite3' build-e2e \
+		then test-units 'test-typescript test-allocations' test-python 'check-generated check-journal lint test-pure' \
 		then test-store test-sim test-mutants \
 		then test-e2e
 
@@ -106,6 +107,21 @@ test-typescript: typescript
 	npm --prefix sdk/typescript test
 	sdk/typescript/node_modules/.bin/biome ci --config-path sdk/typescript examples/agent/*.ts examples/yjs/*.ts test/tldraw/*.ts
 
+# The tests in test/e2e/ and the audit run this Python, which imports the package from this checkout.
+python: bin/python/.installed
+bin/python/.installed: sdk/python/requirements-dev.txt tools/install-python.sh
+	tools/install-python.sh $(CURDIR)/bin/python
+	@touch $@
+
+# The test kit needs the command. It has a build of its own, since another lane may be running bin/berth.
+test-python: python
+	bin/python/bin/ruff check --no-cache
+	bin/python/bin/ruff format --no-cache --check
+	cd sdk/python && ../../bin/python/bin/mypy --cache-dir ../../bin/python/mypy berth tests/typed.py e2e/probe.py \
+		$(addprefix ../../examples/python/,agent.py chat.py counter.py)
+	go build -o bin/python/berth ./cmd/berth
+	BERTH_COMMAND=$(CURDIR)/bin/python/berth bin/python/bin/pytest -q -p no:cacheprovider -c sdk/python/pyproject.toml sdk/python/tests examples/python
+
 tldraw: typescript test/tldraw/node_modules
 	npm --prefix test/tldraw run build
 
@@ -140,7 +156,7 @@ test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 # The simulators fill every core for hours. At the usual priority they would starve the real processes beside them.
 SIMULATORS := test/sim internal/store internal/shard/consensus internal/shard internal/ops/check
 SOAK := go test -count=1 -timeout=0 -p 2
-soak: browser nginx promtool sqlite3 tldraw
+soak: python browser nginx promtool sqlite3 tldraw
 	@$(STAGES) soak-processes soak-simulators
 
 soak-processes:

@@ -19,6 +19,7 @@ import (
 	"berth.dev/berth/internal/base/logqueue"
 	"berth.dev/berth/internal/net/bearer"
 	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/sdkcore/foreign"
 	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/sdkcore/throttle"
 	"berth.dev/berth/internal/wire"
@@ -157,6 +158,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.logOverruns()
 	s.tokens = bearer.Keep(cfg.Token)
 	s.watchMemory(cfg)
+	foreign.OfferPause(values, s.pause)
 	s.connect(cfg.Nodes, cfg.TLS, pki.NoteRoots(cfg.CAFile))
 	return s, nil
 }

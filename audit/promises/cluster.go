@@ -161,7 +161,7 @@ func (r *run) startClients(dc string) {
 		urls = append(urls, r.nodes[n].URL)
 	}
 	command := []string{r.releases.host("", r.host), "bridge", r.bridge(dc), dc + "=" + r.addresses(dc) + "=" + strings.Join(urls, ",")}
-	if r.rec.TypeScript {
+	if r.rec.TypeScript || strings.HasSuffix(r.host, ".py") {
 		// Its one thread needs a tenth of a core, which is more than its share beside a starved cluster, and the load does not wait for it.
 		// Without the right to raise a priority, nice says so in the log and runs it as it is. See journal/bugs/audit-bridge-starves.md.
 		command = append([]string{"nice", "-n", "-10"}, command...)

@@ -32,7 +32,7 @@ func must(err error) {
 func main() {
 	var (
 		berth    = flag.String("berth", "berth", "the product's binary")
-		host     = flag.String("host", "audit-host", "the binary built from host/main.go, or host/host.mjs")
+		host     = flag.String("host", "audit-host", "the binary built from host/main.go, host/host.mjs or host/host.py")
 		old      = flag.String("old", "", "for -stage and the scenario upgrade, a folder with the last release's berth and audit-host")
 		stage    = flag.String("stage", "", "play the scenario at this stage of an upgrade: mixed, split, newhosts or finished")
 		port     = flag.Int("port", 18000, "the first of 500 ports")

@@ -24,6 +24,7 @@ import (
 	"berth.dev/berth/internal/base/memory"
 	"berth.dev/berth/internal/node/telemetry"
 	"berth.dev/berth/internal/ops/bench/testactor"
+	"berth.dev/berth/internal/ops/sidecar"
 )
 
 type hostCmd struct {
@@ -36,11 +37,21 @@ type hostCmd struct {
 	// Metrics lets Prometheus and a deploy's probe see the host. It is off by default because it opens a port that needs no token.
 	// Turn it on wherever hosts are monitored. Counting added no allocation to a call; the gain was not measured (journal/observing.md).
 	Metrics string `placeholder:"[HOST]:PORT" help:"Serve /metrics and /readyz here; on loopback if no host is given, and only then /debug/pprof too."`
+
+	Command []string `arg:"" optional:"" passthrough:"partial" help:"Your program, such as: -- python app.py. With none, it hosts the examples."`
 }
 
 func (c *hostCmd) Validate() error {
 	if c.Count < 1 {
 		return errors.New("--count must be at least 1")
+	}
+	if len(c.Command) > 0 && c.Command[0] == "--" {
+		if c.Command = c.Command[1:]; len(c.Command) == 0 {
+			return errors.New("no command follows --")
+		}
+	}
+	if len(c.Command) > 0 && c.Count > 1 {
+		return errors.New("--count is only for the examples: run this command once for each host, under a name of its own")
 	}
 	return nil
 }
@@ -65,6 +76,9 @@ func (c *hostCmd) Run(ctx context.Context) error {
 			config.Name = fmt.Sprintf("%s-%d", c.Name, n+1)
 		}
 		hosts.Go(func() error {
+			if len(c.Command) > 0 {
+				return sidecar.Serve(serving, config, c.Command)
+			}
 			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), counter.Failover(), archive.Kind(), database.Kind(),
 				reminder.Kind(), ticker.Kind(), whiteboard.Kind(),
 				testactor.Kind(), testactor.Failover(), testactor.Board())
@@ -72,6 +86,11 @@ func (c *hostCmd) Run(ctx context.Context) error {
 	}
 	return hosts.Wait()
 }
+
+// testKitCmd is started by berth.testing, in Python.
+type testKitCmd struct{}
+
+func (testKitCmd) Run(ctx context.Context) error { return sidecar.ServeKit(ctx) }
 
 // serveMetrics serves for as long as the process lives, so that a drain can be watched too.
 func serveMetrics(address string, ready func() bool) error {

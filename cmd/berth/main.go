@@ -35,7 +35,8 @@ type commands struct {
 	Upgrade   upgradeCmd   `cmd:"" help:"Finish an upgrade to a new release."`
 	Backup    backupCmd    `cmd:"" help:"Back up a datacenter's actor state while it serves."`
 	Restore   restoreCmd   `cmd:"" help:"Give actors that have lost their state that of a backup."`
-	Host      hostCmd      `cmd:"" help:"Host the example counter and the benchmark's actor."`
+	Host      hostCmd      `cmd:"" help:"Host the actors of a Python program, or else the examples."`
+	TestKit   testKitCmd   `cmd:"" hidden:"" help:"Run actors in memory, for the Python package's test kit."`
 
 	Version    versionCmd    `cmd:"" help:"Print the release and the commit, as 'berth --version' does."`
 	Completion completionCmd `cmd:"" help:"Print what makes a shell complete these commands."`

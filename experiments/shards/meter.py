@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """meter.py CLUSTER.JSON SECONDS [PID of a further host process]... prints cores, and TCP segments a second, by role."""
+
 import collections
 import json
 import re
@@ -33,4 +34,9 @@ def read():
 before, began = read()
 time.sleep(float(sys.argv[2]))
 after, ended = read()
-print(", ".join(f"{name} {(after[name] - before[name]) / (ended - began):.{2 if 'cores' in name else 0}f}" for name in sorted(after)))
+print(
+    ", ".join(
+        f"{name} {(after[name] - before[name]) / (ended - began):.{2 if 'cores' in name else 0}f}"
+        for name in sorted(after)
+    )
+)

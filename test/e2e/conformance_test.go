@@ -44,18 +44,21 @@ type harmfulStory struct {
 	tell     func(*story)
 }
 
-func TestConformance(t *testing.T) {
+func allStories() map[string]func(*story) {
 	all := maps.Clone(stories)
 	all["old-host"] = tellOldHost // which old nodes cannot tell
-	conform(t, start(t, 3), all, harmfulStory{"leaders", usWest, tellLeaders})
+	return all
+}
+
+func TestConformance(t *testing.T) {
+	conform(t, start(t, 3), buildProbes(t), allStories(), harmfulStory{"leaders", usWest, tellLeaders})
 }
 
 func TestConformanceAfterALossWithNoCopy(t *testing.T) {
-	conform(t, startUncopied(t, 3), nil, harmfulStory{"loss", euCentral, tellLoss})
+	conform(t, startUncopied(t, 3), buildProbes(t), nil, harmfulStory{"loss", euCentral, tellLoss})
 }
 
-func conform(t *testing.T, w *world, stories map[string]func(*story), harmful harmfulStory) {
-	languages := buildProbes(t)
+func conform(t *testing.T, w *world, languages []language, stories map[string]func(*story), harmful harmfulStory) {
 	tell := func(name, dc string, i int, tell func(*story)) {
 		t.Run(name+"/"+languages[i].name, func(t *testing.T) {
 			own := *w

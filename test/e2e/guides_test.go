@@ -21,7 +21,7 @@ import (
 
 // TestGuides does what each page tells its reader to, with the files and commands that it shows.
 //
-// A fenced block that starts with a comment such as "// room.go" is a file. A sh block is commands. In a console block they
+// A fenced block that starts with a comment such as "// room.go" or "# room.py" is a file. A sh block is commands. In a console block they
 // follow "$ ", and each must print the lines under it, in order, where "…" stands for anything. The pages share
 // one cluster, which stands in for their `berth dev`, and whose ports replace the usual ones.
 func TestGuides(t *testing.T) {
@@ -47,7 +47,22 @@ func TestGuides(t *testing.T) {
 			r.copySources(filepath.Join(root, folder), filepath.Join(r.dir, "berth", folder))
 		}
 		link(r, binary, "bin/berth")
-		r.skip = "go -C berth install ./cmd/berth" // the page for Go runs it
+		r.skip = []string{"go -C berth install ./cmd/berth"} // the page for Go runs it
+	})
+	// Its tools are there already, and no test installs from a registry. The package's own tests install it from a wheel and from git.
+	withPython := func(r *reader) {
+		link(r, binary, "bin/berth")
+		r.env = append(r.env, "PATH="+strings.Join([]string{filepath.Join(r.dir, "bin"), filepath.Dir(python(r.T)), os.Getenv("PATH")}, ":"))
+	}
+	follow("docs/start-python.md", func(r *reader) {
+		withPython(r)
+		r.skip = []string{"go -C berth install ./cmd/berth", "python3 -m venv .venv && . .venv/bin/activate", "pip install ../berth/sdk/python pytest"}
+	})
+	follow("examples/python/README.md", func(r *reader) {
+		withPython(r)
+		r.skip = []string{"pip install ../../sdk/python langgraph pytest"}
+		r.dir = filepath.Join(r.dir, "examples")
+		r.copySources(filepath.Join(root, "examples/python"), r.dir)
 	})
 	for _, example := range []string{"examples/agent", "examples/yjs"} {
 		follow(example+"/README.md", func(r *reader) {
@@ -62,7 +77,7 @@ func TestGuides(t *testing.T) {
 
 var (
 	fencedBlock = regexp.MustCompile("(?ms)^```(\\w*)\n(.*?)^```$")
-	fileComment = regexp.MustCompile(`^// (\S+)\n`)
+	fileComment = regexp.MustCompile(`^(?://|#) (\S+)\n`)
 	usualPort   = regexp.MustCompile(`localhost:(77\d\d)`)
 )
 
@@ -73,7 +88,7 @@ type reader struct {
 	*world
 	dir       string
 	env       []string
-	skip      string // a command
+	skip      []string // commands
 	stopHosts func()
 }
 
@@ -122,7 +137,7 @@ func (r *reader) enter(command, shown string) {
 	want := regexp.MustCompile("(?s)" + strings.NewReplacer("…", ".*", "\n", "\n.*").Replace(quoted))
 	command, stays := strings.CutSuffix(command, leaveRunning)
 	switch {
-	case command == r.skip:
+	case slices.Contains(r.skip, command):
 	case strings.TrimSpace(command) == "berth dev":
 		r.must(os.Symlink(r.options.Dir, filepath.Join(r.dir, dev.DefaultDir)))
 	case stays:
@@ -199,7 +214,7 @@ func (r *reader) copySources(from, to string) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{dev.DefaultDir, "dist", "generated", "node_modules"}, entry.Name()):
+		case entry.IsDir() && slices.Contains([]string{dev.DefaultDir, "__pycache__", "dist", "generated", "node_modules"}, entry.Name()):
 			return fs.SkipDir
 		case !entry.Type().IsRegular():
 			return nil

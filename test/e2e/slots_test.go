@@ -48,7 +48,7 @@ var (
 	longestWait sync.WaitGroup
 
 	// busiestTests use several times the processor time of other clusters of their size.
-	busiestTests = []string{"TestConformance", "TestNodesKeepToTheirMemoryBudget", "TestHostsKeepToTheirMemoryBudget", "TestTldraw"}
+	busiestTests = []string{"TestConformance", "TestPythonConformance", "TestNodesKeepToTheirMemoryBudget", "TestHostsKeepToTheirMemoryBudget", "TestTldraw"}
 )
 
 func allCores() int64 { return int64(*clusters) * coresPerCluster }

@@ -9,7 +9,8 @@ import (
 // Hosts of the last release may stay after the cluster's upgrade. Here one runs eu-west, and repeats must still write once.
 func tellOldHost(s *story) {
 	probes := (&oldWorld{old: releases.Last().Build(s)}).oldProbes()
-	old := s.host(probes[slices.IndexFunc(probes, func(l language) bool { return l.name == s.next.name })], euWest)
+	next := slices.IndexFunc(probes, func(l language) bool { return l.name == s.next.name })
+	old := s.host(probes[max(next, 0)], euWest) // that release had no Python
 	s.serves(s.first, s.dc, "k", "batches", "far")
 	s.serves(old, euWest, "batches", "far")
 

@@ -10,6 +10,13 @@ import (
 	"berth.dev/berth/internal/base/release"
 )
 
+func TestThePythonPackageIsOfThisRelease(t *testing.T) {
+	want := `__version__ = "` + strings.Replace(release.Number, "-dev", ".dev0", 1) + "\"\n"
+	if got := read(t, "sdk/python/berth/_version.py"); got != want {
+		t.Errorf("it has %q; want %q", got, want)
+	}
+}
+
 // The package.json at the top is what npm installs from a git URL, so it must describe the same package as the SDK's own.
 func TestBothPackageFilesDescribeThisRelease(t *testing.T) {
 	read := func(path string) (fields map[string]any) {

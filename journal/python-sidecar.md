@@ -1,0 +1,75 @@
+# Python, as a child of the Go host
+<!-- topic: What an actor can do, and how it is seen -->
+
+## The problem
+
+Agents are written in Python, and Berth could host only Go and TypeScript. Tried as a new user would, a web backend needed 50 lines of its own for pins, attempts, fences and resuming an output, and an agent needed a host to be written first.
+
+## Where the protocol lives
+
+| Option | Lone read, p50 | Writes a second | Size | |
+|---|---|---|---|---|
+| A third host, in Python | 0.42 to 0.64 ms | 3,400 to 4,200 | TypeScript's is 13,400 lines, and every later fix is made again | Timed as 93 lines that handle no fault, so a floor |
+| The Go host, with a Python child | 0.70 to 0.90 ms | 3,300 to 3,500 | 430 lines as a spike | Chosen |
+
+Those are three runs of each spike, on two cores of a busy machine. A native host would save 0.3 ms, and no more than a tenth of the writes.
+The choice paid at once. While this was written, the rule for inner calls whose bodies change was rewritten in both hosts, and Python passed its new story with no change.
+
+The Go side is `internal/ops/sidecar`. It uses the public API of `actor`, but for six methods and a pause in `sdkcore/foreign`.
+
+## A blocked child must be a frozen host
+
+In the spike, one `time.sleep(7)` in an `async def` failed another actor's call with `actor_timeout`, which is final. Go went on renewing its lease, and timing handlers that could not run.
+
+| Option | Why not |
+|---|---|
+| Send no heartbeat while pings go unanswered | The lease lapses after 1.2 s, but a handler with less time than that left still fails for good. |
+| Stop the ticks too | A shard gives back a gap between any two events, and each arriving call is an event. Under load it would see no gap. |
+| Teach the core a state "my handlers cannot run" | A second meaning of a pause, in pure code that the simulator would have to cover. |
+| **Hold every shard's lock** | Chosen. To the core it is exactly a frozen process, which it and its tests already know. It is 14 lines. |
+
+The host pings every 100 ms, and pauses if one is unanswered at the next. The answer comes from the event loop, so a plain `def` that blocks on its own thread pauses nothing.
+Three things follow.
+
+- The link's reader must never take a shard's lock, or it would not read the answer that ends the pause. So each scope has an inbox that never blocks.
+- Calls that were written to the socket before the pause would start when the child wakes, perhaps long after their actors have left. Each carries the end of its lease on the child's own clock, and asks the host again if that has passed.
+- When the child dies the host stays paused until it exits. A handler that returned an error then would fail its call for good.
+
+## One context for `def` and `async def`
+
+Every read is a round trip to Go. The spike made each an `await`, which a plain `def` cannot use. Two context classes would have doubled the API, and its types.
+Instead the loop's thread can read the socket in the middle of a handler, because handling a frame never runs the program's code. So what Go has in memory (keys, alarms, connections, tasks) is an ordinary call in both.
+Only what may wait for the network has two forms, and the blocking one is refused on the loop. Writes are held back, and leave with the result.
+
+Threads start on demand. A pool of fixed size deadlocks once it is full of handlers that call other actors, and the standard one keeps the process alive while a handler hangs.
+
+## A read that does not pay for the whole state
+
+The spike sent the typed state with every call, and a read of 100 KB took 11 ms.
+
+| Option | Why not |
+|---|---|
+| Keep the decoded object, and compare it after each call | The comparison still grows with the state. A reference that a failed or finished handler kept would change the next call's state. |
+| Keep it, in lists and dicts that notice changes | `heapq.heappush` and other C code change a list's subclass without calling it. That write would be lost silently. |
+| Methods that declare that they only read | A wrong declaration corrupts the cache with no sign. |
+| **Keep the JSON, split by field, and decode a field at its first use** | Chosen. Every call still gets fresh objects, and a field that was not used cannot have changed. |
+
+The host names a large state by a tag, which it gives to one sequence of bytes only. So neither side needs to know whether a write was saved, or where the actor has been. The child asks for the bytes if it lacks the tag.
+
+## Values
+
+pydantic would have been one call, but it writes NaN as null, and a date in an `Any` as a string, with no error. A host would also need it installed. So the codec follows type hints itself, and refuses what would come back changed.
+A pydantic model is written by pydantic, and then read back and compared. Saved dataclasses are restored without `__init__`, since a `__post_init__` that converts a unit would convert it again at every call.
+
+The conformance story for inputs required that 637831257272814405 be refused, since Go and TypeScript would round it. Python does not, so for Python the story requires it back exactly.
+
+## The clients
+
+The retries are written once, in the asynchronous client, and the synchronous one runs that on a thread. Like TypeScript's over HTTP, it finds the actor first and pins every attempt.
+It remembers an ID for one second after an answer, which spares a busy key every second request. For longer, an unanswered attempt could tie a call to an actor that was destroyed long before.
+It does not ask two nodes at once. After a second of silence it asks the node for `/healthz`, and leaves it only if that fails, so there is never an answer that must be disregarded.
+
+## What went wrong
+
+- A reverse scan started each page at the last key that it had yielded, and dropped that one. A value that filled a page by itself then came back for ever. The conformance story for lazy keys found it; it was the only one of 100 that failed on the first run.
+- Leaving a stream's loop in the synchronous client did not hang up. The generator had been started off the loop's thread, so the loop did not know that it had to close it.
