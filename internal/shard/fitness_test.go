@@ -94,7 +94,6 @@ func TestASleeperFailsOverFromTheOnlyDatacenterWithNewerHosts(t *testing.T) {
 }
 
 func TestAnActorThatHasOnlyReadOnANewerHostFailsOverToNoOlder(t *testing.T) {
-	knownbug.Expect(t, "failover-lowers-the-version", "it runs on version 2, after 3")
 	s := newUnevenStage(t, true)
 	s.replaceHosts(func(h *host) { h.version = 3 }, dcA)
 	if h := s.wantRunning("one"); h.version != 3 {
@@ -104,6 +103,46 @@ func TestAnActorThatHasOnlyReadOnANewerHostFailsOverToNoOlder(t *testing.T) {
 	s.run(5 * time.Second)
 	if home := s.latest().Home; home != dcA && s.tryCall(home, savedKey).Host != 0 {
 		t.Error("it runs on version 2, after 3")
+	}
+}
+
+func TestAnActorThatHasNeverSavedFailsOverToNoOlderHost(t *testing.T) {
+	knownbug.Expect(t, "failover-lowers-the-version", "it runs on version 2, after 3")
+	const key = kind + "blank"
+	s := newUnevenStage(t, true)
+	s.replaceHosts(func(h *host) { h.version = 3 }, dcA)
+	s.create(key)
+	s.run(time.Second)
+	s.cut[dcA] = true
+	s.run(5 * time.Second)
+	if home := s.leaders[dcB].dir.Binding(key).Home; home != dcA && s.tryCall(home, key).Host != 0 {
+		t.Error("it runs on version 2, after 3")
+	}
+}
+
+// The wake's own frame is lost, and so is its leader.
+func TestAnActorAnswersOnANewerHostOnlyOnceItsCopyShowsThatVersion(t *testing.T) {
+	s := newUnevenStage(t, true)
+	s.replaceHosts(func(h *host) { h.version = 3 }, dcA)
+	s.dropDeltas()
+	h := s.wantRunning("one")
+	s.electOn(dcA, s.diskOf(dcA))
+	s.drops = nil
+	s.run(3 * time.Second)
+	l, confirmed := s.leaders[dcA], false
+	transmit := l.t.Transmit
+	l.t.Transmit = func(f wire.Frame) {
+		if _, ok := f.Body.(*wire.CopyConfirmed); ok {
+			if version, _ := s.leaders[dcB].holder.HostVersion(s.latest()); version != 3 {
+				t.Errorf("confirmed while the copy shows version %d", version)
+			}
+			confirmed = true
+		}
+		transmit(f)
+	}
+	s.say(h, &wire.AwaitCopy{Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, LastSave: h.woken.LastSave})
+	if s.run(time.Second); !confirmed {
+		t.Error("never confirmed")
 	}
 }
 

@@ -45,12 +45,20 @@ type homesStandby struct {
 }
 
 func (s homesStandby) Await(b *wire.Binding, done func(copied bool)) {
-	s.Senders.Await(b, func(at standby.Copied, copied bool) {
+	s.Senders.Await(b, s.onceNamed(b, done))
+}
+
+func (s homesStandby) AwaitVersion(b *wire.Binding, hostVersion uint64, done func(copied bool)) {
+	s.Senders.AwaitVersion(b, hostVersion, s.onceNamed(b, done))
+}
+
+func (s homesStandby) onceNamed(b *wire.Binding, done func(copied bool)) func(standby.Copied, bool) {
+	return func(at standby.Copied, copied bool) {
 		// A failover may not ask a holder that has yet to be named. An actor that is being enrolled has no lease so far.
 		if copied && at.Revision != nil && (b.FailoverLease != 0 || s.l.home.Failover.Enrolling(b.Key)) {
 			s.l.dir.Failover.Name(b, at.Holder, done)
 		} else {
 			done(copied)
 		}
-	})
+	}
 }

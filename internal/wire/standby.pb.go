@@ -305,6 +305,8 @@ type Delta struct {
 	Ancestors []*Revision `protobuf:"bytes,21,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// Some receipts whose keys Berth chose have been left out. In a transfer the last page says so for all.
 	OmitsReceipts bool `protobuf:"varint,12,opt,name=omits_receipts,json=omitsReceipts,proto3" json:"omits_receipts,omitempty"`
+	// If not 0, the actor has been placed on a host of this version, though it may have saved nothing there. It only raises that in traits.
+	HostVersion   uint64 `protobuf:"varint,40,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *Delta) GetOmitsReceipts() bool {
 		return x.OmitsReceipts
 	}
 	return false
+}
+
+func (x *Delta) GetHostVersion() uint64 {
+	if x != nil {
+		return x.HostVersion
+	}
+	return 0
 }
 
 // CopyTraits is what a new home must know of an actor besides its entries. A holder keeps it, and does not read it.
@@ -2395,7 +2404,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\r_backlog_debt\"H\n" +
 	"\x0eSettingVersion\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x86\x04\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa9\x04\n" +
 	"\x05Delta\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -2411,7 +2420,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x04more\x18\v \x01(\bR\x04more\x129\n" +
 	"\x0erecovered_from\x18\x14 \x01(\v2\x12.berth.v1.RevisionR\rrecoveredFrom\x120\n" +
 	"\tancestors\x18\x15 \x03(\v2\x12.berth.v1.RevisionR\tancestors\x12%\n" +
-	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\"\xce\x01\n" +
+	"\x0eomits_receipts\x18\f \x01(\bR\romitsReceipts\x12!\n" +
+	"\fhost_version\x18( \x01(\x04R\vhostVersion\"\xce\x01\n" +
 	"\n" +
 	"CopyTraits\x12!\n" +
 	"\fhost_version\x18\x01 \x01(\x04R\vhostVersion\x12\x1f\n" +

@@ -104,6 +104,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.More = m.More
 	r.RecoveredFrom = m.RecoveredFrom.CloneVT()
 	r.OmitsReceipts = m.OmitsReceipts
+	r.HostVersion = m.HostVersion
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -951,6 +952,13 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Ancestors) > 0 {
 		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
@@ -3003,6 +3011,9 @@ func (m *Delta) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HostVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4555,6 +4566,25 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostVersion", wireType)
+			}
+			m.HostVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,10 +58,11 @@ func (k *key) checkStops(l *life) {
 
 // checkHostVersions leaves out an actor that has lost its state, and with it the reason for the rule.
 func (k *key) checkHostVersions(l *life) {
-	var newest, lastWrite *Op // of the generations so far
+	var newest *Op // of the generations so far
+	hasWritten := false
 	for _, g := range l.generations {
-		if newest != nil && k.mayFollowFailover(newest, g.first) { // a copy has only the version that last saved
-			newest = lastWrite
+		if newest != nil && !hasWritten && k.mayFollowFailover(newest, g.first) { // it may have no copy to show its version
+			newest = nil
 		}
 		earlier := newest
 		for _, op := range g.ops {
@@ -70,10 +71,8 @@ func (k *key) checkHostVersions(l *life) {
 			case earlier != nil && op.HostVersion < earlier.HostVersion:
 				k.violate(P3, []*Op{earlier, op}, "%v ran on a host of version %d after one of version %d", l.id, op.HostVersion, earlier.HostVersion)
 				return
-			case op.Has(Write):
-				newest, lastWrite = op, op
 			default:
-				newest = op
+				newest, hasWritten = op, hasWritten || op.Has(Write)
 			}
 		}
 	}

@@ -148,6 +148,9 @@ func (k *FailoverKinds) suits(s *session, b *wire.Binding) bool {
 func (k *FailoverKinds) onBinding(old, next *wire.Binding, stays bool) {
 	h := k.h
 	k.enroller.onBinding(next)
+	if h.dir.Owns(old) && old.FailoverLease != 0 && (!stays || next.FailoverLease == 0) {
+		risenVersions{h}.forget(old)
+	}
 	switch {
 	case !h.dir.Owns(old):
 	case !stays:

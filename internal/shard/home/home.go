@@ -128,6 +128,8 @@ type actor struct {
 	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
 	creditFullAt time.Duration // when it will have all of fenceBurst again
 	turnEndsAt   time.Duration // see turn.go
+
+	versionCopied bool // see risen.go
 }
 
 // gatewaySet is some of this datacenter's nodes. Nodes share bits if there are many, so it may include others too.
@@ -302,6 +304,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		a.movedFrom = h.chooser.arrive(b.Key)
 		a.afresh = h.startsAfresh(b) && h.states.Blank(states.Of(b))
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
+		risenVersions{h}.onWake(a, last)
 		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
 		h.sendFirstPage(a, gateway, blank)
 	}

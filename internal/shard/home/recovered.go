@@ -193,7 +193,7 @@ func (w *copyWriter) finish() {
 	_, last := h.placement(b)
 	h.charge(b.Key, last.size, w.size)
 	h.countTakenOver(b, w.copy.Revision, last.size, w.size)
-	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: max(last.hostVersion, w.copy.Traits.GetHostVersion())}, w.size)
+	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: max(last.hostVersion, w.copy.HostVersion)}, w.size)
 	if w.swap != nil {
 		w.swap.commit(b, w.partial, note, w.done)
 		return

@@ -27,6 +27,7 @@ type search struct {
 	holder        wire.DC       // of that
 	savedBy       time.Duration // its last Save was made before this
 	completeUntil uint64        // as in its record
+	hostVersion   uint64        // the highest in any copy. Two of one revision may differ in that
 	// A copy may lack the receipts of calls whose idempotency keys Berth chose. It is then used only once they would have expired.
 	// Otherwise a repeat of a call that it has saved would take effect again.
 	usableAt time.Duration
@@ -169,6 +170,7 @@ func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
 // But one may have receipts that the other lacks.
 func (s *search) consider(from wire.DC, found *wire.Found, now time.Duration, local bool) {
 	savedBy := now - time.Duration(found.UnchangedMs)*time.Millisecond
+	s.hostVersion = max(s.hostVersion, found.Record.Traits.GetHostVersion())
 	usableAt := time.Duration(0)
 	if found.UnusableMs > 0 {
 		usableAt = now + time.Duration(found.UnusableMs)*time.Millisecond
@@ -237,7 +239,7 @@ func (r *Recoverer) choose(j *job) {
 	default:
 		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
 		j.fetch = fetch{holder: s.holder, beside: own != nil, copy: Copy{
-			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: declared, Complete: complete,
+			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: declared, Complete: complete, HostVersion: s.hostVersion,
 			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted,
 		}}
 		best := s.best

@@ -70,6 +70,8 @@ type Copy struct {
 	// It has every write that was answered before CompleteUntil, and none from after WrittenUntil. In milliseconds since 1970.
 	CompleteUntil, WrittenUntil uint64
 	Traits                      *wire.CopyTraits
+	// HostVersion is the highest on which any copy shows the actor to have run.
+	HostVersion uint64
 	// Accepted says that an operator has agreed to the loss of later writes, by declaring the former home lost.
 	Accepted bool
 	// Complete says that it has every write that was ever answered. See complete.go.

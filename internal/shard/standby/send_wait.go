@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -25,7 +26,8 @@ type Copied struct {
 	Beat   uint64
 	Holder wire.DC
 
-	number states.SaveNumber
+	number      states.SaveNumber
+	hostVersion uint64 // as in the delta
 }
 
 // waiter waits for a holder to have a state, or a later one of the same binding.
@@ -33,10 +35,11 @@ type waiter struct {
 	binding *wire.Binding
 	number  states.SaveNumber
 	// If afterBeat is not 0, only the standby counts, and only in a frame with a later beat.
-	afterBeat uint64
-	expires   time.Duration
-	detoured  *outbound
-	done      func(Copied, bool) // nil once it is over
+	afterBeat   uint64
+	hostVersion uint64 // that the copy must show
+	expires     time.Duration
+	detoured    *outbound
+	done        func(Copied, bool) // nil once it is over
 }
 
 // waits is a sender's waiters.
@@ -51,17 +54,17 @@ type waits struct {
 	lastResortUntil time.Duration
 }
 
-func (s *sender) await(b *wire.Binding, done func(Copied, bool)) {
+func (s *sender) await(b *wire.Binding, hostVersion uint64, done func(Copied, bool)) {
 	if !s.waitable(b) {
 		done(Copied{}, false)
 		return
 	}
 	number := s.states.Last(b.Id)
-	if copied, ok := s.alreadyCopied(b, number); ok {
+	if copied, ok := s.alreadyCopied(b, number); ok && (hostVersion == 0 || copied.Revision == nil) {
 		done(copied, true)
 		return
 	}
-	s.wait(&waiter{binding: b, number: number, done: done})
+	s.wait(&waiter{binding: b, number: number, hostVersion: hostVersion, done: done})
 }
 
 func (s *sender) confirm(b *wire.Binding, done func(Copied, bool)) {
@@ -69,7 +72,12 @@ func (s *sender) confirm(b *wire.Binding, done func(Copied, bool)) {
 		done(Copied{}, false)
 		return
 	}
-	s.wait(&waiter{binding: b, number: s.states.Last(b.Id), afterBeat: s.t.OwnBeat(), done: done})
+	// The copy that is to go may be the only one to show the actor's latest version.
+	var p wire.Placement
+	if b.FailoverLease != 0 {
+		s.t.Get(lead.Placements, b.Key, &p)
+	}
+	s.wait(&waiter{binding: b, number: s.states.Last(b.Id), afterBeat: s.t.OwnBeat(), hostVersion: p.HostVersion, done: done})
 }
 
 func (s *sender) waitable(b *wire.Binding) bool {
@@ -127,7 +135,8 @@ func (o *outbound) attach(w *waiter) {
 		a.whole, a.keepUntil = a.whole || isNew, s.t.Now+detourLife
 	}
 	a.waiters = append(a.waiters, w)
-	a.probe = a.probe || a.caughtUp() || w.afterBeat != 0
+	a.probe = a.probe || a.caughtUp() || w.afterBeat != 0 || w.hostVersion > a.hostVersion
+	a.hostVersion = max(a.hostVersion, w.hostVersion)
 	if w.afterBeat != 0 {
 		return
 	}
@@ -228,7 +237,7 @@ func (w *waiter) over() bool { return w.done == nil }
 // satisfy ends the waits that an actor's latest acknowledgement covers.
 func (k *waits) satisfy(a *queued) {
 	for _, w := range a.waiters {
-		if !w.number.After(a.acked.number) && a.acked.Beat > w.afterBeat {
+		if !w.number.After(a.acked.number) && a.acked.Beat > w.afterBeat && a.acked.hostVersion >= w.hostVersion {
 			k.finish(w, a.acked, true)
 		}
 	}
