@@ -128,10 +128,21 @@ func TestAnOverdueSweepAfterATakeoverGoesOnThoughWritesQueue(t *testing.T) {
 		s.leaders[holder].dir.Learn(&wire.Binding{Key: orphan(i), Version: 1, Id: fmt.Sprintf("%020d", i)})
 	}
 	s.queueSaves(holder, &wait)
+	s.drops = func(f wire.Frame) bool { return isSurvey(f) && !holdCensus(f) } // or it would learn what the others' sweeps have done
 	s.destroyDatacenter(0, prologue)
-	s.run(10*time.Minute + 10*time.Second)
-	if dir := s.leaders[holder].dir; !dir.Owns(dir.Binding(orphan(99))) {
-		t.Fatal("starved: the last orphan still waits")
+	left := func() (n int) {
+		for i := range orphans {
+			if dir := s.leaders[holder].dir; !dir.Owns(dir.Binding(orphan(i))) {
+				n++
+			}
+		}
+		return n
+	}
+	if s.run(10*time.Minute - 10*time.Second); left() < 100 {
+		t.Fatalf("the story needs a sweep that has given way, and only %d orphans are left", left())
+	}
+	if s.run(20 * time.Second); left() > 0 {
+		t.Fatalf("starved: %d orphans still wait", left())
 	}
 }
 
