@@ -56,18 +56,22 @@ One run of each, at the same time, on four cores of a shared machine. The parts 
 | Replicated writes during the move, p50 and p99 | 41% over 1 s | 102 and 172 ms, against 45 and 51 with no move |
 | An entry that takes a link 3 s, in the store's simulator | An election | None |
 
-## Hosts' connections
+## Hosts' and clients' connections
 
 A lease lasts 1.2 s, so a second of large calls or replies on a host's connection stopped all of its actors. Now a `Lease` or a `Heartbeat` goes at the end of the frame that is leaving, and the kernel holds at most 512 KB unsent.
 The simulator already delivered hosts' frames in any order. The TypeScript host does the same for its heartbeats, but cannot limit its kernel's buffer.
 
 Fragments would spare the wait for that one frame. But hosts of earlier releases take none, and a node would have to charge a tenant for frames that are half assembled.
-Without them nothing may be passed by a ping, which is why there is no background class here. This was tested for order, and not timed on a narrow link.
+Without them a frame cannot say its age, so a ping may pass only a reply, which is harmless however late.
+
+That is enough for clients. Large replies that kept a client's link 4 s behind held back its echoes, so it hung up and repeated every call. Now a backlog of them takes turns with the rest, one reply at a time, with any SDK.
+An echo counts the wait of the replies that it has passed into its round trip, since a client limits its large calls by that.
+All this was tested for order, and not timed on a narrow link.
 
 ## What is left
 
 - A queue in a router, or in the receiver's socket, is beyond the classes' reach.
-- On the connections of hosts and clients, a small call still waits behind large ones.
+- A small call still waits behind large ones on its way from a client, and each way on a host's connection.
 - Calls that are over 3 s behind on a link are dropped, though [the link stays](bugs/a-backlog-closed-its-link.md).
 - The log has no classes. A Renew leaves only after its shard's commit, so commits that take 3 s still cause [a failover](bugs/flood-of-creates-caused-a-failover.md).
 - The simulator of the whole system does not send `Delayed`.

@@ -7,7 +7,7 @@ import (
 )
 
 // Class says what a frame waits for on a link between two nodes. Frames of one class keep their order.
-// A host's connection has only the first two.
+// Other connections have some of them (net/transport/whole.go).
 type Class uint8
 
 const (

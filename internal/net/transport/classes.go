@@ -48,14 +48,14 @@ func (c *Conn) OnDelay(tell func(notice wire.Frame)) {
 
 // enqueue puts a frame in the queue of its class, and reports whether that had room. The caller has the lock.
 func (c *Conn) enqueue(f wire.Frame, length int) bool {
-	switch q := &c.classes; {
-	case c.hasClasses && f.Class() == wire.Background:
+	switch q, class := &c.classes, c.classOf(f); {
+	case class == wire.Calls:
+		return c.queueCall(f, length)
+	case class == wire.Background:
 		if c.account.apart >= maxQueue || !c.account.affordApart(length, cap(c.queue), f) {
 			return false
 		}
 		q.background = append(q.background, &backgroundFrame{bytes: f.AppendMeasured(nil, length), queued: clock.Now(), maxAge: f.MaxAge(), notice: f.Notice()})
-	case !c.hasClasses && !c.ofHost || f.Class() != wire.Control:
-		return c.queueCall(f, length)
 	case len(q.control) >= maxQueue:
 		return false
 	default:

@@ -191,6 +191,60 @@ func TestALeaseWaitsForOneLargeFrameAtMost(t *testing.T) {
 	}
 }
 
+// Behind such a backlog on a narrow link, the client would hear no echo for 4 s, hang up, and send every call again.
+func TestPingsAndCallsPassAClientsLargeReplies(t *testing.T) {
+	const backlog = 6
+	from, next := drivenByHand(t)
+	from.hasClasses, from.toClient = false, true
+	for seq := range uint64(backlog) {
+		send(t, from, &wire.Reply{Seq: seq, Body: make([]byte, maxSealed)})
+	}
+	frames := next()
+	send(t, from, &wire.Reply{Opened: true, Body: make([]byte, maxSealed)}, new(wire.Part))
+	from.Ping()
+	from.pinged.Store(int64(clock.Now()))
+	for from.tookInParts {
+		frames = append(frames, next()...)
+		send(t, from, new(wire.Status)) // the large ones must not wait for a pause in the rest
+	}
+	var large uint64
+	var opened, passed, pinged bool
+	for _, f := range frames {
+		switch m := f.Body.(type) {
+		case *wire.Reply:
+			if opened = opened || m.Opened; !m.Opened && m.Seq != large {
+				t.Fatalf("reply %d came in place of %d", m.Seq, large)
+			} else if !m.Opened {
+				large++
+			}
+		case *wire.Part:
+			passed = opened && large <= 2
+		case *wire.Ping:
+			pinged = pinged || large <= 2 && m.Echo
+		}
+	}
+	if !passed || !pinged || large != backlog || from.account.apart > 0 {
+		t.Errorf("%d large replies came, and %d bytes are still counted. That an echo passed is %t, and a whole stream %t", large, from.account.apart, pinged, passed)
+	}
+}
+
+func TestAnEchoTellsAClientOfTheBacklogThatItPassed(t *testing.T) {
+	const waited = time.Second
+	node, _ := drivenByHand(t)
+	now := clock.Now()
+	node.toClient, node.lastPing, node.classes.background = true, now-pingEvery, []*backgroundFrame{{queued: now - waited}}
+	node.pinged.Store(int64(now))
+	echo, _, err := (&decoder{buf: node.appendPings(nil, now)}).next(wire.MaxFrame)
+	if err != nil {
+		t.Fatal(err)
+	}
+	client := new(Conn)
+	client.heard.Store(int64(now))
+	if client.notePing(echo.Body.(*wire.Ping)); client.RoundTrip() != waited {
+		t.Errorf("the round trip is %v", client.RoundTrip())
+	}
+}
+
 func TestAHeartbeatPassesWhatTheKernelHasNotTaken(t *testing.T) {
 	const backlog = 24
 	host, node := connect(t, wire.Hello_HOST)
