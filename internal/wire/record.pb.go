@@ -1596,8 +1596,13 @@ type Watermark struct {
 	// earlier leases may have left it before that.
 	FailoverLease uint64 `protobuf:"varint,180,opt,name=failover_lease,json=failoverLease,proto3" json:"failover_lease,omitempty"`
 	// Only in a home's own record of a seeding that is under way: it holds for the keys before this one, which are about so many.
-	SeededUntil   []byte `protobuf:"bytes,190,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
-	SeededKeys    uint64 `protobuf:"varint,191,opt,name=seeded_keys,json=seededKeys,proto3" json:"seeded_keys,omitempty"`
+	SeededUntil []byte `protobuf:"bytes,190,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
+	SeededKeys  uint64 `protobuf:"varint,191,opt,name=seeded_keys,json=seededKeys,proto3" json:"seeded_keys,omitempty"`
+	// The lives of the stream's two ends. Release 0.3.0 sets neither.
+	Life        *uint32 `protobuf:"varint,410,opt,name=life,proto3,oneof" json:"life,omitempty"`
+	StandbyLife *uint32 `protobuf:"varint,411,opt,name=standby_life,json=standbyLife,proto3,oneof" json:"standby_life,omitempty"`
+	// If not 0, the stream has gone on from the watermarks of earlier ones, back to this. It dates their copies too.
+	FirstStream   uint64 `protobuf:"varint,412,opt,name=first_stream,json=firstStream,proto3" json:"first_stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1696,27 @@ func (x *Watermark) GetSeededUntil() []byte {
 func (x *Watermark) GetSeededKeys() uint64 {
 	if x != nil {
 		return x.SeededKeys
+	}
+	return 0
+}
+
+func (x *Watermark) GetLife() uint32 {
+	if x != nil && x.Life != nil {
+		return *x.Life
+	}
+	return 0
+}
+
+func (x *Watermark) GetStandbyLife() uint32 {
+	if x != nil && x.StandbyLife != nil {
+		return *x.StandbyLife
+	}
+	return 0
+}
+
+func (x *Watermark) GetFirstStream() uint64 {
+	if x != nil {
+		return x.FirstStream
 	}
 	return 0
 }
@@ -2675,7 +2701,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"stalled_ms\x18\x06 \x01(\x04R\tstalledMs\x12\x16\n" +
 	"\x06failed\x18\a \x01(\rR\x06failed\x12\x14\n" +
-	"\x05among\x18\b \x01(\rR\x05among\"\xb5\x02\n" +
+	"\x05among\x18\b \x01(\rR\x05among\"\xb6\x03\n" +
 	"\tWatermark\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\asetting\x18\x02 \x01(\x04R\asetting\x12\x16\n" +
@@ -2686,7 +2712,12 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x0efailover_lease\x18\xb4\x01 \x01(\x04R\rfailoverLease\x12\"\n" +
 	"\fseeded_until\x18\xbe\x01 \x01(\fR\vseededUntil\x12 \n" +
 	"\vseeded_keys\x18\xbf\x01 \x01(\x04R\n" +
-	"seededKeys\"2\n" +
+	"seededKeys\x12\x18\n" +
+	"\x04life\x18\x9a\x03 \x01(\rH\x00R\x04life\x88\x01\x01\x12'\n" +
+	"\fstandby_life\x18\x9b\x03 \x01(\rH\x01R\vstandbyLife\x88\x01\x01\x12\"\n" +
+	"\ffirst_stream\x18\x9c\x03 \x01(\x04R\vfirstStreamB\a\n" +
+	"\x05_lifeB\x0f\n" +
+	"\r_standby_life\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +
@@ -2822,6 +2853,7 @@ func file_berth_v1_record_proto_init() {
 		return
 	}
 	file_berth_v1_binding_proto_init()
+	file_berth_v1_record_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

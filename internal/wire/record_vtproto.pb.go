@@ -464,10 +464,19 @@ func (m *Watermark) CloneVT() *Watermark {
 	r.DatacentersVersion = m.DatacentersVersion
 	r.FailoverLease = m.FailoverLease
 	r.SeededKeys = m.SeededKeys
+	r.FirstStream = m.FirstStream
 	if rhs := m.SeededUntil; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SeededUntil = tmpBytes
+	}
+	if rhs := m.Life; rhs != nil {
+		tmpVal := *rhs
+		r.Life = &tmpVal
+	}
+	if rhs := m.StandbyLife; rhs != nil {
+		tmpVal := *rhs
+		r.StandbyLife = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2180,6 +2189,27 @@ func (m *Watermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstStream != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStream))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.StandbyLife != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StandbyLife))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Life != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Life))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.SeededKeys != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeededKeys))
 		i--
@@ -3512,6 +3542,15 @@ func (m *Watermark) SizeVT() (n int) {
 	}
 	if m.SeededKeys != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeededKeys))
+	}
+	if m.Life != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Life))
+	}
+	if m.StandbyLife != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.StandbyLife))
+	}
+	if m.FirstStream != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstStream))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7590,6 +7629,65 @@ func (m *Watermark) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SeededKeys |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Life = &v
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyLife", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandbyLife = &v
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstStream", wireType)
+			}
+			m.FirstStream = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstStream |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -109,6 +109,8 @@ type Deltas struct {
 	Awaited bool `protobuf:"varint,8,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Set if its deltas are of the home's backlog, and so background work: from 0 if that can wait to 1 if it is overdue.
 	BacklogDebt *float32 `protobuf:"fixed32,9,opt,name=backlog_debt,json=backlogDebt,proto3,oneof" json:"backlog_debt,omitempty"`
+	// The namespaces for which the home asks what watermark of its own the holder has.
+	AsksWatermarks []string `protobuf:"bytes,10,rep,name=asks_watermarks,json=asksWatermarks,proto3" json:"asks_watermarks,omitempty"`
 	// Callers wait for all of its deltas that write, the holder has said that it has no room, and no other datacenter takes them.
 	LastResort bool `protobuf:"varint,57,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// The datacenters of all its namespaces, as in Namespace. No other may relay it.
@@ -208,6 +210,13 @@ func (x *Deltas) GetBacklogDebt() float32 {
 		return *x.BacklogDebt
 	}
 	return 0
+}
+
+func (x *Deltas) GetAsksWatermarks() []string {
+	if x != nil {
+		return x.AsksWatermarks
+	}
+	return nil
 }
 
 func (x *Deltas) GetLastResort() bool {
@@ -538,8 +547,10 @@ type DeltasAck struct {
 	// As in the frame that it answers.
 	Awaited bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// For a frame of a backlog: how long it will be until the holder's budget for background work allows more.
-	RestUs        uint32 `protobuf:"varint,5,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
-	Datacenters   uint32 `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
+	RestUs uint32 `protobuf:"varint,5,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
+	// Those that were asked for, and that hold for the holder's present disks.
+	Watermarks    []*Watermark `protobuf:"bytes,6,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Datacenters   uint32       `protobuf:"varint,30,opt,name=datacenters,proto3" json:"datacenters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +618,13 @@ func (x *DeltasAck) GetRestUs() uint32 {
 		return x.RestUs
 	}
 	return 0
+}
+
+func (x *DeltasAck) GetWatermarks() []*Watermark {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
 }
 
 func (x *DeltasAck) GetDatacenters() uint32 {
@@ -2384,7 +2402,7 @@ var File_berth_v1_standby_proto protoreflect.FileDescriptor
 
 const file_berth_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xa4\x03\n" +
+	"\x16berth/v1/standby.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\xcd\x03\n" +
 	"\x06Deltas\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12%\n" +
@@ -2397,7 +2415,9 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18\a \x01(\rR\tfirstLife\x12\x18\n" +
 	"\aawaited\x18\b \x01(\bR\aawaited\x12&\n" +
-	"\fbacklog_debt\x18\t \x01(\x02H\x00R\vbacklogDebt\x88\x01\x01\x12\x1f\n" +
+	"\fbacklog_debt\x18\t \x01(\x02H\x00R\vbacklogDebt\x88\x01\x01\x12'\n" +
+	"\x0fasks_watermarks\x18\n" +
+	" \x03(\tR\x0easksWatermarks\x12\x1f\n" +
 	"\vlast_resort\x189 \x01(\bR\n" +
 	"lastResort\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacentersB\x0f\n" +
@@ -2429,13 +2449,16 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"stateBytes\x12)\n" +
 	"\x04note\x18\x03 \x01(\v2\x15.berth.v1.RestorationR\x04note\x12,\n" +
 	"\awritten\x18\x04 \x01(\v2\x12.berth.v1.RevisionR\awritten\x12#\n" +
-	"\routlasted_off\x18\x05 \x01(\bR\foutlastedOff\"\xc1\x01\n" +
+	"\routlasted_off\x18\x05 \x01(\bR\foutlastedOff\"\xf6\x01\n" +
 	"\tDeltasAck\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x122\n" +
 	"\brefusals\x18\x02 \x03(\v2\x16.berth.v1.DeltaRefusalR\brefusals\x12\x17\n" +
 	"\ano_room\x18\x03 \x01(\bR\x06noRoom\x12\x18\n" +
 	"\aawaited\x18\x04 \x01(\bR\aawaited\x12\x17\n" +
-	"\arest_us\x18\x05 \x01(\rR\x06restUs\x12 \n" +
+	"\arest_us\x18\x05 \x01(\rR\x06restUs\x123\n" +
+	"\n" +
+	"watermarks\x18\x06 \x03(\v2\x13.berth.v1.WatermarkR\n" +
+	"watermarks\x12 \n" +
 	"\vdatacenters\x18\x1e \x01(\rR\vdatacenters\"\xec\x01\n" +
 	"\fDeltaRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x125\n" +
@@ -2664,45 +2687,46 @@ var file_berth_v1_standby_proto_depIdxs = []int32{
 	30, // 10: berth.v1.CopyTraits.note:type_name -> berth.v1.Restoration
 	27, // 11: berth.v1.CopyTraits.written:type_name -> berth.v1.Revision
 	6,  // 12: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
-	0,  // 13: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	27, // 14: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	27, // 15: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
-	4,  // 16: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
-	12, // 17: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
-	8,  // 18: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
-	27, // 19: berth.v1.CopyRecord.ancestors:type_name -> berth.v1.Revision
-	27, // 20: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
-	4,  // 21: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
-	11, // 22: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 23: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
-	10, // 24: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
-	11, // 25: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
-	26, // 26: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
-	14, // 27: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	24, // 28: berth.v1.FindCopy.inventory:type_name -> berth.v1.InventoryQuery
-	29, // 29: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	27, // 30: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
-	16, // 31: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	25, // 32: berth.v1.FoundCopy.inventory:type_name -> berth.v1.Inventory
-	7,  // 33: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	28, // 34: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	11, // 35: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
-	11, // 36: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
-	10, // 37: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
-	11, // 38: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
-	11, // 39: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
-	10, // 40: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
-	27, // 41: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	28, // 42: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	22, // 43: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 44: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	27, // 45: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	27, // 46: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	26, // 13: berth.v1.DeltasAck.watermarks:type_name -> berth.v1.Watermark
+	0,  // 14: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
+	27, // 15: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	27, // 16: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	4,  // 17: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
+	12, // 18: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
+	8,  // 19: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
+	27, // 20: berth.v1.CopyRecord.ancestors:type_name -> berth.v1.Revision
+	27, // 21: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	4,  // 22: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
+	11, // 23: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 24: berth.v1.Coverage.announced:type_name -> berth.v1.SeatWatermark
+	10, // 25: berth.v1.Coverage.partial:type_name -> berth.v1.PartialHolder
+	11, // 26: berth.v1.PartialHolder.since:type_name -> berth.v1.SeatWatermark
+	26, // 27: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	14, // 28: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	24, // 29: berth.v1.FindCopy.inventory:type_name -> berth.v1.InventoryQuery
+	29, // 30: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	27, // 31: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	16, // 32: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	25, // 33: berth.v1.FoundCopy.inventory:type_name -> berth.v1.Inventory
+	7,  // 34: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	28, // 35: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	11, // 36: berth.v1.Found.seeded:type_name -> berth.v1.SeatWatermark
+	11, // 37: berth.v1.Found.announced:type_name -> berth.v1.SeatWatermark
+	10, // 38: berth.v1.Found.partial:type_name -> berth.v1.PartialHolder
+	11, // 39: berth.v1.LostWatermarks.watermarks:type_name -> berth.v1.SeatWatermark
+	11, // 40: berth.v1.LostWatermarks.announced:type_name -> berth.v1.SeatWatermark
+	10, // 41: berth.v1.LostWatermarks.partial:type_name -> berth.v1.PartialHolder
+	27, // 42: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	28, // 43: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	22, // 44: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 45: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	27, // 46: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	27, // 47: berth.v1.CopyVersion.recovered_from:type_name -> berth.v1.Revision
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }

@@ -58,6 +58,11 @@ func (m *Deltas) CloneVT() *Deltas {
 		tmpVal := *rhs
 		r.BacklogDebt = &tmpVal
 	}
+	if rhs := m.AsksWatermarks; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AsksWatermarks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -167,6 +172,13 @@ func (m *DeltasAck) CloneVT() *DeltasAck {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Refusals = tmpContainer
+	}
+	if rhs := m.Watermarks; rhs != nil {
+		tmpContainer := make([]*Watermark, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Watermarks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -803,6 +815,15 @@ func (m *Deltas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.AsksWatermarks) > 0 {
+		for iNdEx := len(m.AsksWatermarks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AsksWatermarks[iNdEx])
+			copy(dAtA[i:], m.AsksWatermarks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AsksWatermarks[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.BacklogDebt != nil {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.BacklogDebt))))
@@ -1199,6 +1220,18 @@ func (m *DeltasAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.Watermarks) > 0 {
+		for iNdEx := len(m.Watermarks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Watermarks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.RestUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUs))
@@ -2923,6 +2956,12 @@ func (m *Deltas) SizeVT() (n int) {
 	if m.BacklogDebt != nil {
 		n += 5
 	}
+	if len(m.AsksWatermarks) > 0 {
+		for _, s := range m.AsksWatermarks {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
 	}
@@ -3068,6 +3107,12 @@ func (m *DeltasAck) SizeVT() (n int) {
 	}
 	if m.RestUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestUs))
+	}
+	if len(m.Watermarks) > 0 {
+		for _, e := range m.Watermarks {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Datacenters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenters))
@@ -3965,6 +4010,38 @@ func (m *Deltas) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 			v2 := float32(math.Float32frombits(v))
 			m.BacklogDebt = &v2
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksWatermarks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AsksWatermarks = append(m.AsksWatermarks, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)
@@ -4929,6 +5006,40 @@ func (m *DeltasAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watermarks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Watermarks = append(m.Watermarks, &Watermark{})
+			if err := m.Watermarks[len(m.Watermarks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Datacenters", wireType)

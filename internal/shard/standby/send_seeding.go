@@ -26,7 +26,7 @@ func (s *sender) saveSeeding(ns *namespace) {
 	}
 	until, complete := string(sc.from), ns.stale.earliest(s.now())
 	if len(sc.found) > 0 {
-		until = sc.found[0]
+		until = sc.found[0].key
 	}
 	if sc.withheld != nil {
 		until = min(until, string(sc.withheld))
