@@ -132,8 +132,15 @@ func TestStateStaysInItsNamespacesDatacenters(t *testing.T) {
 	if a := w.do(http.StatusBadRequest, euWest, "POST", "named/call/add?home=us-east", ""); a.Code != "unknown_home" {
 		t.Errorf("a create that names a home outside: %s", a.Body)
 	}
-	// Beside it, a namespace with no list is copied to the nearest datacenter.
-	w.wantOnDisksOf(w.fileInANewNamespace(euWest), europe...)
+	// Beside it, a namespace with no list is copied to one of the near datacenters, by its key's shard.
+	free := w.fileInANewNamespace(euWest)
+	w.until("the text is in a near datacenter too", func() bool {
+		found := w.disksWith(free)
+		if slices.Contains(found, apNortheast) || slices.Contains(found, usWest) {
+			t.Fatalf("the text is in %v", found)
+		}
+		return len(found) > 1 && slices.Contains(found, euWest)
+	})
 	w.wantRefusal("namespace create solo --datacenters eu-west", "the standby needs a second datacenter")
 	if out := w.run(0, "namespace set default --limit connections=5000"); !strings.Contains(out, "eu-west,ap-northeast") {
 		t.Errorf("another change dropped the list:\n%s", out)
