@@ -282,3 +282,45 @@ func TestAHomeThatReturnsLearnsOfItsLostActorsAFewAtATime(t *testing.T) {
 		t.Errorf("it has learned that %d of %d actors have left, and of %d at once", left, actors, most)
 	}
 }
+
+// Either would bring it the same decisions again, outside its budget.
+func TestAHomeThatReturnsNeitherSurveysNorClaimsWhatItsFeedsWillBring(t *testing.T) {
+	const actors = 1500
+	s := newFailoverStage(t)
+	for i := range actors {
+		s.create(fmt.Sprint(kind, i), []*wire.Entry{{Key: []byte("u")}})
+	}
+	s.run(copyTime)
+	s.cut[dcA] = true
+	s.run(20 * time.Second)
+	s.withholdCopies()
+	surveys, claimed, drops := 0, map[string]bool{}, s.drops
+	s.drops = func(f wire.Frame) bool {
+		switch m := f.Body.(type) {
+		case *wire.Feed:
+			if m.Pulled && f.To.DC() == dcA { // as if its budget were small
+				s.deliver(f, 800*tick)
+				return true
+			}
+		case *wire.Survey:
+			if f.From.DC() == dcA {
+				surveys++
+			}
+		case *wire.Consensus:
+			if f.From.DC() == dcA {
+				claimed[m.Key] = true
+			}
+		}
+		return drops(f)
+	}
+	s.cut[dcA] = false
+	s.run(15 * time.Second)
+	for i := range actors {
+		if dir := s.leaders[dcA].dir; dir.Owns(dir.Binding(fmt.Sprint(kind, i))) {
+			t.Fatalf("it has not learned that actor %d has left", i)
+		}
+	}
+	if t.Log(surveys, len(claimed)); surveys > 0 || len(claimed) > actors/20 {
+		t.Errorf("work done twice: %d questions of surveys, and %d claims", surveys, len(claimed))
+	}
+}

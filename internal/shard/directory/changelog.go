@@ -68,15 +68,21 @@ func (d *Directory) noteLogHead(p *peer, head uint64) {
 // Each decision is in the feed of whoever made it. So once every feed is complete up to the time when a peer's log had some
 // head, nothing before that head is missing here. If a feed stays behind, as when its datacenter is down, the peer's log
 // is read instead. A decision that this shard had missed would otherwise stay missing until its maker came back.
+//
+// A feed that is only long, as after this shard's own cut, is waited for. Each peer's log would bring the same decisions again,
+// outside the budget.
 func (d *Directory) followLogs() {
 	for _, p := range d.peers {
 		f := &p.feed
 		behind := func(maker *peer) bool { return !d.lost(maker) && maker.feed.completeAt < f.logHeadAt }
+		stuck := func(maker *peer) bool { return behind(maker) && !d.catchingUpWith(maker) }
 		switch {
 		case f.logHead <= p.seat.Followed:
 		case !slices.ContainsFunc(d.peers, behind):
 			p.seat.Followed = f.logHead
-		case d.t.Now-f.logHeadAt >= silence && d.Hears(p.dc) && !d.t.DiskSpace().RefusesWrites(): // see lacksSpaceFor
+		case !d.Hears(p.dc):
+			f.logHeadAt = d.t.Now // the other feeds may come back with this one
+		case d.t.Now-f.logHeadAt >= silence && slices.ContainsFunc(d.peers, stuck) && !d.t.DiskSpace().RefusesWrites(): // see lacksSpaceFor
 			if p.survey == nil {
 				p.survey = d.newSurvey(p.seat.Followed)
 			}

@@ -27,6 +27,8 @@ type peerFeed struct {
 	pullingUntil       time.Duration
 	// unread is what is left of the page that was pulled last, or nil.
 	unread *wire.Feed
+	// Until this time it counts as catching up, since it has lately taken a step through such a page, or first asked for one.
+	catchingUpUntil time.Duration
 	// The first position of our feed that the peer may lack.
 	confirmed uint64
 	// We have all that its feed had at this time.
@@ -73,8 +75,16 @@ func (d *Directory) learnPulled() {
 			page = &wire.Feed{Position: page.Position, Bindings: page.Bindings[:pulledPerStep]}
 			d.t.Background(&d.pulled, 0)
 		}
+		p.feed.catchingUpUntil = d.t.Now + silence
 		d.applyFeed(p, page)
 	}
+}
+
+// CatchingUp reports whether this shard is working through decisions that it has missed, as after a cut.
+func (d *Directory) CatchingUp() bool { return d.peersThat(d.catchingUpWith) != 0 }
+
+func (d *Directory) catchingUpWith(p *peer) bool {
+	return d.t.Now < p.feed.catchingUpUntil && p.seat.Applied < p.held.position
 }
 
 // applyFeed learns every binding at once, in whatever order. Only the position up to which nothing is missing waits for a gap
@@ -110,6 +120,9 @@ func (d *Directory) catchUp(p *peer) {
 	applied := p.seat.Applied
 	if applied >= p.held.position || d.t.Now < p.feed.pullingUntil || p.feed.unread != nil {
 		return
+	}
+	if repeats := d.t.Now < p.feed.pullingUntil+silence; !repeats && p.held.position-applied > pulledPerStep {
+		p.feed.catchingUpUntil = d.t.Now + silence
 	}
 	p.feed.pullingUntil = d.t.Now + pullTimeout
 	if applied < p.held.tail {

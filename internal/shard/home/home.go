@@ -479,6 +479,9 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		forgetPrecopy(h.t, old.Key)
 	}
 	if h.dir.Owns(old) && !stays {
+		if old.FailoverLease != 0 && directory.Adoption(next) != nil { // all that have failed over will follow
+			h.t.Remember()
+		}
 		a, last := h.placement(old)
 		if a != nil { // only after a failover, or if this home was wrongly declared lost, or an earlier leader ignored its own reservation
 			h.order(wire.Order_EVICT, a)

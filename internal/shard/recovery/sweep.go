@@ -283,6 +283,8 @@ func (s *sweep) yields() bool {
 		return r.noHeadroom() && len(s.begun) >= int(r.headroom.limit)/2
 	case r.t.Now-s.causedAt >= overdueAfter: // writes may queue for some other reason, and for good. The budget still paces it
 		return r.t.Now < r.called.crowdedUntil
+	case s.phase == allBindings && r.dir.CatchingUp(): // a home that returns would claim each of its actors that has left
+		return true
 	case r.Rush(), r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
 		return true
 	}

@@ -19,8 +19,11 @@ const (
 	streamSilence = 5 * time.Second
 	// maxSuspects bounds the keys that wait to be asked about. The sweep finds any others.
 	maxSuspects = 1 << 14
-	// MaxSpares is how many copies a shard asks about at each tick.
+	// MaxSpares is how many copies a shard may ask about at once.
 	MaxSpares = 256
+	// It asks about so many suspects in a step, and rests at least this long after each. A home that returns from a failover has
+	// tens of thousands, and to release one takes as long as several calls.
+	suspectsPerStep, suspectsEvery = 16, 15 * time.Millisecond
 )
 
 // Keep turns the state of an actor that has left this home into a copy, and reports whether it has. Otherwise the caller
@@ -125,13 +128,16 @@ type spares struct {
 	began      time.Duration // a new leader has had no time to hear
 	suspects   []string
 	suspected  map[string]bool
+	job        lead.Job // asks about them, and is charged for the releases
 }
 
 func newSpares(t *lead.Term, dir *directory.Directory, records *records) *spares {
-	return &spares{
+	s := &spares{
 		t: t, dir: dir, records: records, local: func(*wire.SpareCopies) {}, suspected: map[string]bool{},
 		streamedAt: map[source]time.Duration{}, began: t.Now,
 	}
+	s.job.Step = s.ask
+	return s
 }
 
 // source is one of a home's senders.
@@ -176,10 +182,11 @@ func (s *spares) suspect(key string) {
 
 // ask asks once about some of the suspects. If an answer is lost, the sweep finds the copy again.
 func (s *spares) ask() {
-	if len(s.suspects) == 0 {
+	if len(s.suspects) == 0 || !s.dir.Serving() {
 		return
 	}
-	keys := s.suspects[:min(len(s.suspects), MaxSpares)]
+	s.t.Background(&s.job, suspectsEvery)
+	keys := s.suspects[:min(len(s.suspects), suspectsPerStep)]
 	s.suspects = s.suspects[len(keys):]
 	for _, key := range keys {
 		delete(s.suspected, key)
