@@ -76,6 +76,19 @@ func (n *node) mostShardsLed() int {
 	return min(shards, 1+3*shards/max(nodes, 1))
 }
 
+// usualShardsLed is this node's even share of the shards, or how many it is about to lead if that is more. Caches that are sized by
+// this at each election are three times as large as by mostShardsLed, and come to about twice their share if the node gets all.
+func (n *node) usualShardsLed() int {
+	led := 1
+	for _, l := range n.leaders {
+		if l.term.Load() != 0 {
+			led++
+		}
+	}
+	nodes := max(1, len(n.nodes().NodesOf(n.self.DC())))
+	return max(led, (n.cluster.Shards+nodes-1)/nodes)
+}
+
 // reportMemory lists the shares with what each holds now, for the metrics and the status. Caches of routes and bindings are not measured.
 func (n *node) reportMemory() *wire.MemoryReport {
 	b, now := n.memory, n.memory.reading()
