@@ -27,4 +27,4 @@ The audit's scenario `failoverhosts` has never run to its end.
 ## Not built, or not merged
 
 Spread standbys, the ring, batching, fan-out, Python, cheap shards, placing actors and history. [The takeover](takeover.md) is a design and a model. Only some background work is [on the budget](background-budget.md).
-The meter of usage, the console's view of the busiest actors, a stream that outlives a clean restart, and the refusal of an inner call whose body has changed were written, but not tested enough to merge.
+The meter of usage, the console's view of the busiest actors, and the refusal of an inner call whose body has changed were written, but not tested enough to merge.

@@ -16,7 +16,7 @@ The sender (`shard/standby/sender.go`) has no log. It keeps a table of the actor
 | A frame or its answer | The network, or an election at the holder | Sends the Saves again, from the revision that the holder names |
 | An actor's Saves | They did not fit | Sends the state whole, or [its changed keys](catching-up-large-actors.md) |
 | The actor | The table was full, or the leader changed | Scans the placements that were written since the watermark, or that name a host |
-| The watermark | A new standby, a rejoin at either end, or a new setting | Scans the namespace's bindings, which is seeding |
+| The watermark | A new standby, [a loss at either end](restarting-a-stream.md), or a new setting | Scans the namespace's bindings, which is seeding |
 
 ## Decisions
 

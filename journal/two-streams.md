@@ -68,6 +68,5 @@ The log should do better where a long cut overflows that memory and few actors a
 ## What is left
 
 - A whole state is still read on the leader's thread, in steps of 1 to 3 ms. Nothing can yet hand a leader the result of a read on another thread.
-- A restart of either datacenter still seeds the standby again.
 - The heal on throttled nodes has not been run, nor a real home that is short of CPU.
-- Once the backlog's memory overflows, a scan asks about every actor that is awake.
+- Once the backlog's memory overflows, a scan [looks at](restarting-a-stream.md) every actor that is awake.

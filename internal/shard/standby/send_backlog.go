@@ -165,7 +165,9 @@ func (o *outbound) backlogHasWindow() bool {
 func (s *sender) reviewBacklog() {
 	k := &s.main.backlog
 	// A seeding is never overdue. It may take hours, just when the home has taken over a lost datacenter's actors.
-	late := slices.ContainsFunc(s.ordered, func(ns *namespace) bool { return ns.mark.beat != 0 && ns.lag > targetLag })
+	late := slices.ContainsFunc(s.ordered, func(ns *namespace) bool {
+		return (ns.mark.beat != 0 || ns.shortcut.takenAt != 0) && ns.lag > targetLag
+	})
 	s.reviewTrend()
 	if !s.main.flowing() || k.actors == 0 && k.stale.keys == 0 {
 		k.growth = 0
