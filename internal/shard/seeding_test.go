@@ -70,6 +70,7 @@ func TestARestartSeedsTheStandbyAgainOnlyIfDataMayHaveBeenLost(t *testing.T) {
 			s.setStandby(true)
 			s.run(2 * time.Second)
 			idle, asleep, awake, late := s.newSaver("idle"), s.newSaver("asleep"), s.newSaver("awake"), s.newSaver("late")
+			s.writeAtOnce(s.newSavers(40)) // these come first, and fill the queue of a seeding
 			s.put(idle, entry("u", "1"))
 			s.stop(idle)
 			s.run(3 * time.Second)
@@ -81,7 +82,9 @@ func TestARestartSeedsTheStandbyAgainOnlyIfDataMayHaveBeenLost(t *testing.T) {
 			s.run(3 * time.Second)
 			s.loses = isDeltas
 			s.put(late, entry("u", "2"))
+			s.leaders[0].t.StandbyQueueBytes = 4 << 10
 			c.restart(s, home, standby)
+			s.leaders[0].t.StandbyQueueBytes = 4 << 10
 			s.loses = func(f wire.Frame) bool { // or so small a seeding would end before the standby had been asked
 				m, ok := f.Body.(*wire.Deltas)
 				return ok && len(m.Deltas) > 0

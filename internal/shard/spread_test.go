@@ -38,7 +38,9 @@ func newSpreadStage(t *testing.T, shard wire.Shard, version uint32) *spreadStage
 
 func (s *spreadStage) elect() {
 	s.senderStage.elect()
-	s.leaders[0].t.Shard = s.shard
+	six := *s.cluster
+	six.Shards = 6
+	s.leaders[0].t.Cluster, s.leaders[0].t.Shard = &six, s.shard
 }
 
 func (s *spreadStage) stream() *wire.Stream { return s.leaders[0].t.Progress.Streams[0] }
