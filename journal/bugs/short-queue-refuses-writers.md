@@ -21,6 +21,9 @@ If their frame is lost, the state goes from the store. They still count against 
 The extra room must be earned: it is at most what was acknowledged in the last 0.75 s. Otherwise, by arithmetic, a burst on a link of 650 KB a second would lie 1.4 s behind.
 Letting Saves of over a sixteenth of the queue skip the line was weighed, and not tried. Nothing would then slow the writers of small states, so their copy could fall behind without bound.
 
+**The first fix had the bug at a smaller size.** It gave the simulator's queue of 64 bytes only 4 KiB of room. Saves that had been too large to wait for that queue now waited, and two passed in a round trip. Seed 396318005161194581 then made no progress.
+The least room is now 64 KiB.
+
 **Tests.** All three rows pass. `TestAShortQueueSlowsNobodyAndMendsTheLossOfWhatItHasFreed` has 6 MB a second pass through 64 KiB, and loses some frames.
 Three tests of slowed writers failed after the fix, since nobody was slowed: they had used the small window as their bottleneck. Their stage now has a link of the same rate.
 

@@ -60,7 +60,7 @@ func (o *outbound) flowing() bool {
 // steadyRoom is how many bytes of the steady stream's Saves may be unacknowledged.
 func (o *outbound) steadyRoom() int {
 	memory := o.s.queueBytes()
-	return max(memory, min(max(minWindow, roomTimes*memory), maxWindow))
+	return max(memory, min(roomTimes*max(minWindow, memory), maxWindow))
 }
 
 // freeSent frees the entries of an actor's first Saves, which have been sent, if the steady stream is short of memory.
