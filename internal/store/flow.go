@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -295,6 +296,20 @@ func (n *node) proposeWaiting() {
 			}
 		}
 	}
+}
+
+// smallBatch is the part of limits.writeBytes up to which a batch counts as small.
+const smallBatch = 16
+
+func (n *node) small(b kv.Batch) bool { return uint64(len(b)) <= n.writeBytes/smallBatch }
+
+// hasRoomInWrite keeps the log's writes short. A vote, a lease or a small batch waits for the write that is under way and then
+// for its own, and those would otherwise hold all that every shard had to propose. So large batches wait outside the log, where
+// others can pass them, and their shards take turns. The appends of other nodes have been let in by the same rule there.
+func (n *node) hasRoomInWrite(b kv.Batch) bool {
+	room := n.small(b) || n.proposedForWrite < n.writeBytes
+	n.paced = n.paced || !room // the next write begins after the turn in which the last one ends
+	return room
 }
 
 const (

@@ -21,3 +21,38 @@ func TestTheWindowGrowsOnALongPath(t *testing.T) {
 		t.Errorf("the window is %d bytes, for %d in each round trip", f.window, wanted)
 	}
 }
+
+func TestASmallBatchPassesOtherShardsLargeOnes(t *testing.T) {
+	const shards, large = 13, 256 << 10
+	s := newSim(t, 1, 1, shards)
+	s.converge()
+	n, quiet, busy := s.machines[0].node, s.ledgers[0], s.ledgers[1:]
+	n.writeBytes, s.syncSteps = 2*large, 3
+	logged := func() (total uint64) {
+		for _, r := range n.replicas {
+			total += r.log.Total()
+		}
+		return total
+	}
+	s.flushAtOnce()
+	flush, batches := s.afterStep, map[*ledger]int{}
+	s.afterStep = func() {
+		flush()
+		for _, l := range busy {
+			if l.pad("padding", large, 2) {
+				batches[l]++
+			}
+		}
+	}
+	for range 20 {
+		before := logged()
+		if quiet.write(1); logged()-before > 3*(n.writeBytes+large) {
+			t.Fatalf("%d bytes were logged while a small batch waited", logged()-before)
+		}
+	}
+	for _, l := range busy {
+		if batches[l] <= 2 {
+			t.Errorf("shard %d never had its turn", l.shard)
+		}
+	}
+}
