@@ -36,7 +36,7 @@
 // A node receives one snapshot at a time from each sender, and at most three, each as a stream of chunks on the bulk
 // connection. A transfer outlasts an election, and is installed when the present leader confirms that its log goes on
 // from there (snapshot.go). Only the window of chunks limits its rate, since a slower catch-up refused more calls
-// (journal/catching-up.md). The node gets its shards back once all its replicas have caught up. The measurements:
+// (journal/catching-up.md), but both ends charge it to their node's budget. The node gets its shards back once all its replicas have caught up. The measurements:
 // journal/catching-up.md.
 //
 // # Old and empty disks

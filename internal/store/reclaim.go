@@ -68,7 +68,7 @@ func (n *node) beginFlushAll() (done func()) {
 // reclaim compacts the store whenever space is short and there may be garbage in it.
 func (s *Store) reclaim(ctx context.Context) {
 	n, wasShort := s.node, false
-	for pause := tickInterval; sleep(ctx, pause); {
+	for sleep(ctx, tickInterval) {
 		if !wasShort {
 			select {
 			case <-s.spaceShort:
@@ -86,7 +86,7 @@ func (s *Store) reclaim(ctx context.Context) {
 			n.state.LimitGarbage(0)
 		}
 		due := n.compactDue.Swap(false) || !wasShort
-		wasShort, pause = space.short(), tickInterval
+		wasShort = space.short()
 		if !due || !space.short() {
 			continue
 		}
@@ -94,15 +94,11 @@ func (s *Store) reclaim(ctx context.Context) {
 			n.compactDue.Store(true)
 			continue
 		}
-		began := time.Now()
 		err := n.state.Reclaim(ctx)
 		if errors.Is(err, syscall.ENOSPC) {
 			n.compactDue.Store(true)
 		} else if err != nil && ctx.Err() == nil {
 			s.fail(err)
-		}
-		if space.growRoom() > 0 { // nothing is refused yet, so leave the disk to callers for half of the time
-			pause = max(pause, min(time.Since(began), time.Minute))
 		}
 	}
 }

@@ -45,6 +45,9 @@ func DebtAfter(age, due time.Duration) Debt { return Debt(min(1, max(0, float64(
 
 // Account is one piece of work's standing with a Budget. The zero value is ready to use, and it needs no closing.
 type Account struct {
+	// Patient work gains nothing by ending sooner. While it has no debt its rests do not raise the rate, which would turn it into bursts.
+	Patient bool
+
 	readyAt time.Duration
 	debt    Debt
 	listed  bool
@@ -52,7 +55,7 @@ type Account struct {
 
 func (a *Account) weight() float64 { return 1 + (overdueWeight-1)*float64(a.debt) }
 
-// Budget is shared by all of a node's leaders.
+// Budget is shared by all of a node's leaders, and by its store.
 type Budget struct {
 	mu            Locker
 	unit, ceiling float64
@@ -99,7 +102,7 @@ func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt 
 
 	rest := time.Duration(float64(cost) * b.weights / a.weight() / b.rate)
 	a.readyAt = min(max(a.readyAt, now-burst)+rest, now+longestRest)
-	b.rested = b.rested || a.readyAt > now+cost
+	b.rested = b.rested || a.readyAt > now+cost && (!a.Patient || a.debt > 0)
 	return a.readyAt
 }
 

@@ -157,3 +157,16 @@ func TestAPauseInAStepCostsABoundedRest(t *testing.T) {
 		t.Errorf("the rest is %v, want %v", rest, longestRest)
 	}
 }
+
+func TestPatientWorkRaisesTheRateOnlyOnceItHasADebt(t *testing.T) {
+	for debt, rises := range map[Debt]bool{0: false, 0.1: true} {
+		b, a := New(new(sync.Mutex), coresPerUnit), &Account{Patient: true}
+		now := time.Duration(0)
+		for now < 2*time.Second {
+			now = b.Charge(now, a, time.Millisecond, debt)
+		}
+		if rate := b.Stats(now).Rate; rate > firstRate != rises {
+			t.Errorf("with a debt of %v the rate came to %v", debt, rate)
+		}
+	}
+}

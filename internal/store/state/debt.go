@@ -12,6 +12,34 @@ func (db *DB) Debt() Debt {
 	return Debt{Bytes: m.Compact.EstimatedDebt, Running: m.Compact.NumInProgress + m.Flush.NumInProgress}
 }
 
+// watch measures Pebble after each compaction, until the DB is closed. Pebble's own goroutine tells of those under a lock that Metrics takes.
+func (db *DB) watch() {
+	for {
+		select {
+		case <-db.closing:
+			return
+		case <-db.compacted:
+			db.measure()
+		}
+	}
+}
+
+func (db *DB) noteCompaction() {
+	select {
+	case db.compacted <- struct{}{}:
+	default:
+	}
+}
+
+// measure notes how large the data is, and how far compactions are behind.
+func (db *DB) measure() {
+	db.measuring.Lock() // or an older measurement could replace the last, and stand for good
+	defer db.measuring.Unlock()
+	m := db.pebble.Metrics()
+	db.dataBytes.Store(int64(m.Table.Local.LiveSize + m.BlobFiles.LiveSize))
+	db.sublevels.Store(int64(m.Levels[0].Sublevels))
+}
+
 // Level 0 has this many layers when compactions begin to press on writes, and when they stop them. Pebble itself would
 // take writes until it has 200, by when every read is very slow, and would then stop them all at once.
 const pressingSublevels, fullSublevels = 32, 96
@@ -20,7 +48,7 @@ const pressingSublevels, fullSublevels = 32, 96
 // more. It never waits.
 func (db *DB) Pressure() float64 {
 	flushes := fraction(db.buffered.Load(), db.bufferBytes+db.bufferBytes/4, 2*db.bufferBytes)
-	compactions := fraction(db.fs.sublevels.Load(), pressingSublevels, fullSublevels)
+	compactions := fraction(db.sublevels.Load(), pressingSublevels, fullSublevels)
 	return max(flushes, compactions)
 }
 

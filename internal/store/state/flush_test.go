@@ -55,9 +55,9 @@ func TestStopDoesNotWaitForALargeFlushThatHasNoRoom(t *testing.T) {
 }
 
 func TestPressureRisesWithLevelZero(t *testing.T) {
-	db := &DB{fs: new(pacedFS), bufferBytes: 1 << 20}
+	db := &DB{bufferBytes: 1 << 20}
 	for sublevels, want := range map[int64]float64{0: 0, pressingSublevels: 0, 64: 0.5, fullSublevels: 1, 200: 1} {
-		db.fs.sublevels.Store(sublevels)
+		db.sublevels.Store(sublevels)
 		if got := db.Pressure(); got != want {
 			t.Errorf("with %d sublevels the pressure is %v, want %v", sublevels, got, want)
 		}
@@ -65,14 +65,14 @@ func TestPressureRisesWithLevelZero(t *testing.T) {
 }
 
 func TestBuffersGrowWhileWritesAreHeavy(t *testing.T) {
-	db := &DB{fs: new(pacedFS), bufferBytes: 256 << 20}
+	db := &DB{bufferBytes: 256 << 20}
 	for _, step := range []struct{ perPeriod, room, want int64 }{
 		{512 << 10, 1 << 40, minFlushBytes}, {20 << 20, 1 << 40, db.bufferBytes}, {20 << 20, 100 << 20, minFlushBytes}, {0, 1 << 40, minFlushBytes},
 	} {
 		db.SetSpareRoom(step.room)
-		for range 120 {
-			db.fs.given.Add(step.perPeriod)
-			db.fs.endPeriod()
+		for range 600 {
+			db.inflow.given.Add(step.perPeriod / 5)
+			db.Tick()
 		}
 		if got := db.FlushBytes(); got != step.want {
 			t.Errorf("at %d bytes a period the buffers may hold %d; want %d", step.perPeriod, got, step.want)

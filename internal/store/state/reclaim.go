@@ -22,6 +22,13 @@ const reclaimBytes = 32 << 20
 type garbageLimit struct {
 	bits atomic.Uint64
 	none atomic.Bool // during a Scrub
+	// reclaims counts the calls of Reclaim that are under way.
+	reclaims atomic.Int32
+}
+
+// pressing reports whether someone waits for garbage to go.
+func (g *garbageLimit) pressing() bool {
+	return g.bits.Load() != 0 || g.none.Load() || g.reclaims.Load() > 0
 }
 
 // LimitGarbage has blob files rewritten while more than a fraction of them is garbage. Zero restores the default.
@@ -55,6 +62,8 @@ func (g *garbageLimit) govern(o *pebble.Options) {
 // It goes one small range at a time, and a range with nothing above the bottom level costs nothing.
 // It may be called beside any other method but Close.
 func (db *DB) Reclaim(ctx context.Context) error {
+	db.garbage.reclaims.Add(1)
+	defer db.garbage.reclaims.Add(-1)
 	levels, err := db.pebble.SSTables()
 	if err != nil {
 		return classify(err)

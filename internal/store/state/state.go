@@ -17,10 +17,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"berth.dev/berth/internal/base/budget"
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/store/raftlog"
@@ -63,7 +65,10 @@ type Config struct {
 	CacheBytes int64
 	// BufferBytes is the most that all the buffers hold before some are Crowded. At twice that, the DB is Full.
 	BufferBytes int64
-	Log         *slog.Logger
+	// Budget is optional. Background work rests as it says, by the clock Now.
+	Budget *budget.Budget
+	Now    func() time.Duration
+	Log    *slog.Logger
 	// Fail is called, from any goroutine, if a read or background work fails.
 	Fail func(error)
 }
@@ -73,13 +78,17 @@ type DB struct {
 	disk    *disk.Disk
 	options *pebble.Options
 	pebble  *pebble.DB
-	fs      *pacedFS
+	fs      pacedFS
+	pacer   *pacer
 	fail    func(error)
 
 	shards      []pending
 	bufferBytes int64
 	buffered    atomic.Int64 // bytes that are applied and not yet durable
-	dataBytes   atomic.Int64 // in tables and blobs, as of the last flush
+	inflow      inflow
+	dataBytes   atomic.Int64 // in tables and blobs, as of the last flush or compaction
+	sublevels   atomic.Int64 // of level 0, likewise
+	measuring   sync.Mutex
 	spareRoom   atomic.Int64
 	broken      error // why a flush failed, after which another would leave a hole
 
@@ -91,7 +100,8 @@ type DB struct {
 	stopping  atomic.Bool
 	givenUp   chan error // why Flush must not wait for Pebble, which repeats a failed flush for ever
 	closing   chan struct{}
-	regulator sync.WaitGroup
+	compacted chan struct{} // wakes the watcher
+	watcher   sync.WaitGroup
 }
 
 // pending is a shard's writes on their way to Pebble. Either buffer may be nil.
@@ -140,8 +150,9 @@ const (
 
 func openPebble(d *disk.Disk, fsys vfs.FS, cfg Config, why purpose) (_ *DB, err error) {
 	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes}
-	db.givenUp, db.closing = make(chan error, 1), make(chan struct{})
-	db.fs = newPacedFS(checkedFS{fsys, &db.rewriting}, db.behind)
+	db.givenUp, db.closing, db.compacted = make(chan error, 1), make(chan struct{}), make(chan struct{}, 1)
+	db.pacer = &pacer{budget: cfg.Budget, now: cfg.Now, sleep: time.Sleep}
+	db.fs = pacedFS{checkedFS{fsys, &db.rewriting}, db.pacer.newUpkeep(db.flushDebt), db.pacer.newUpkeep(db.compactionDebt)}
 	db.options = db.tune(cfg)
 	db.options.ReadOnly, db.options.DisableConsistencyCheck = why != toWrite, why == toSalvage
 	db.garbage.govern(db.options)
@@ -152,7 +163,7 @@ func openPebble(d *disk.Disk, fsys vfs.FS, cfg Config, why purpose) (_ *DB, err 
 		return nil, errors.Join(err, db.pebble.Close())
 	}
 	db.measure()
-	db.regulator.Go(func() { db.fs.regulate(db.pebble, db.closing) })
+	db.watcher.Go(db.watch)
 	return db, nil
 }
 
@@ -182,7 +193,7 @@ func (db *DB) Apply(shard wire.Shard, mark Mark, batch kv.Batch) error {
 	before := b.bytes
 	err := batch.Each(b.write)
 	db.buffered.Add(int64(b.bytes - before))
-	db.fs.given.Add(int64(len(batch)))
+	db.inflow.given.Add(int64(len(batch)))
 	b.mark, b.malformed = mark, cmp.Or(b.malformed, err)
 	return err
 }
@@ -195,7 +206,7 @@ func (db *DB) Memory() (cached, buffered int64) {
 // Hurry stops pacing and waiting for room, for good, since the node is stopping.
 func (db *DB) Hurry() {
 	db.stopping.Store(true)
-	db.fs.hurry()
+	db.pacer.hurry()
 }
 
 // backgroundError leaves Pebble to retry by itself, which is the cure for a full disk and for nothing else.
@@ -218,7 +229,7 @@ func (db *DB) backgroundError(err error) {
 func (db *DB) Close() error {
 	db.Hurry()
 	close(db.closing)
-	db.regulator.Wait()
+	db.watcher.Wait()
 	db.closeCursors()
 	return db.pebble.Close()
 }
