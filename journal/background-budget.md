@@ -36,3 +36,27 @@ At full size [the heal of a 90 s cut](where-the-time-goes.md#through-the-faults)
 
 Two things went against it. With the sweeps on the budget and the old sender, seed 5477011707827699311 failed, and it passes with the two streams.
 And in the simulator a recovered actor rose from 63 packets to 76 when the sweeps moved, perhaps since shorter steps make smaller batches. That was not traced, and the ceilings on cost accept it.
+
+## The store
+
+Flushes and compactions went at twice the rate of the writes plus 8 MB/s, whatever calls saw, and a goroutine polled Pebble twice a second for that. Reclaiming space rested for half of the time. Both pacers are deleted (`store/state/pace.go`).
+
+| Work | Is charged | Has a debt | Does not rest |
+|---|---|---|---|
+| A flush | Its sorting by the clock, and 8 ns for each byte that it writes | Once the buffers are a sixteenth over their size | At a quarter over, or beside a snapshot |
+| Compactions | 8 ns a byte | From 10 layers in level 0, or while a scrub or a short disk waits | Beyond 16 layers, or beside a snapshot |
+| A snapshot, at both ends | By the clock | Always | Ever: [pacing them lost](catching-up.md#why-snapshots-are-not-paced). Other work makes room for it |
+
+**Flushes and compactions are patient.** While they have no debt their rests do not raise the rate. Otherwise each flush would speed up until calls were half as slow again, and gain nothing by it.
+
+**What it gains by itself is not shown.** One datacenter and its standby ran on four busy cores of a shared machine, with a real disk, in turn. No call failed, and the CPU for an operation was the same within 2%.
+
+| p50 and p99 overhead, ms | Their own pacer | The budget |
+|---|---|---|
+| The peak's mix with half of the calls writing, both builds with [folding](keeping-writes-out-of-pebble.md) | 41, 216; 41, 215 | 31, 176; 33, 195 |
+| Payloads of 1.5 KB, both without | 17, 109; 44, 239 | 34, 211; 35, 199 |
+
+The machine's load average went from 190 to 310 during the second row, so that shows nothing. No run sent a snapshot, or was long enough for compactions to have a debt.
+
+**Moves and backups keep their own pace.** A moving actor is stopped, so its callers do wait for its pages. At the budget's first rate those would go at about 10 MB/s, not 64. Only a large actor's first rounds are background work, and they would not replace the pacer.
+A backup's rate is its operator's flag, and its reads happen aside, where a term cannot time them.
