@@ -55,3 +55,30 @@ Hosts of 0.3.0 never say that they are idle, and are answered as before. Nodes o
 - A call on a route that is out of date can reach a host that is idle, and only under a lease can that ask the home. It would have waited for the next heartbeat, so it now sends one.
 - An idle session's timer fires every 3 s, where a live one's never does. With 200 hosts that would have woken each leader 70 times a second, so those timers fall on the leader's own ticks.
 - TypeScript's timers count ticks, and ran only under a lease. After a month of idleness they would have had 26 million to catch up.
+
+## Measurements
+
+`experiments/shards/run` has two datacenters of four nodes and 200 hosts. Three clusters ran side by side on ten cores each of one machine, with the builds in turn, three times each.
+The machine lost from 1% to 28% of its time to other guests, so only the figures of one run can be compared. "After" includes the [shares by shard](shares-of-hosts.md).
+
+| Cores of nodes and hosts, in each run | 12 shards | 48 | 120 |
+|---|---|---|---|
+| Idle, before | 0.79, 0.64, 0.95 | 1.34, 1.03, 1.33 | 1.75, 1.58, 2.08 |
+| Idle, after | 0.83, 0.92, 0.89 | 0.95, 1.06, 1.05 | 1.20, 1.29, 1.26 |
+| 16,000 operations a second, before | 4.43, 6.32, 6.41 | +14%, +5%, +3% | +26%, +7%, +13% |
+| The same, after | 5.89, 5.52, 6.45 | +4%, +5%, +2% | **+10%, +13%, +5%** |
+
+**The aim of 5% for 120 shards is missed, and met for 48.** What 108 more shards cost when idle fell from about 1.0 core to 0.37, and hosts no longer pay for them: 1.53 to 1.62 cores under load at any count.
+With 12 shards nothing was gained that these runs could show. In the one pair of runs that lost equally little time, a read with 120 shards took 4.0 ms and 19 at p99, where it had taken 5.9 and 31.
+Segments between nodes and hosts fell by 14% when idle, and by about 2% under load in that pair: with no leader moving, the old shares were as good.
+
+## What stands in the way
+
+The 0.37 core is about 1.7 ms a second for each shard of a datacenter, and is most of the gap under load. It is flat: Raft's ticks and heartbeats, four commits a second on three replicas, questions between the stores, and leases between datacenters.
+Decoding each saved `Progress` for its lives was the one large part, at 9%, and is gone.
+
+Silencing an idle Raft group was not built. Those commits prove the lead, on which hosts' leases, freshness leases and the dating of a loss all rest, so a quiet shard needs another proof of it first. And under load no shard is idle.
+What remains then is that each shard batches less.
+
+**So four shards a node stays the default.** On separate machines, in one run each, 64 shards took 188 µs an operation and 16 took 181. But with 64 a slow node needed over 10 s to give up its 24 leaders, and a write's p99 was 2 s where it had been 0.17.
+Leaders must move faster before a default of many shards is safe. A cluster that will grow should still be founded with more.

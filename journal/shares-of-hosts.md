@@ -20,6 +20,7 @@ Release 0.3.0 gave each *node* a share of the hosts, from eight hosts a node on.
 | **Shards and hosts divide one line evenly** | A leader takes its hosts along. Loads are even for any two numbers. | A host that comes or goes shifts its neighbours' borders by up to one host. |
 
 Shards that start out on one node are neighbours on the line. So the rule also serves few hosts: two hosts and three nodes have four busy connections, and not six (`shard/home/share.go`).
+With no leader moving and 200 hosts, it [saves few packets](idle-sessions.md#measurements). Its gain after a move has not been timed.
 Load outranks it as before: an actor leaves the share if that host has a quarter more actors than another, plus 64, or is [overworked](spreading-busy-actors.md).
 
 **Hosts on the leader's machine** are its share instead, if they are at least three quarters of an equal part, and not all. The node goes by the two addresses of the connection.
