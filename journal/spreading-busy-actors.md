@@ -57,6 +57,7 @@ In one of those 32 runs an actor moved twice within five minutes. Three equal ac
 An actor that filled a host lost all 69 of its neighbours within a minute, but for one in one run, and never moved itself.
 
 With real processes on four cores of a shared machine, in one run, the first case had from 0.81 to 1.18 of the mean between 45 and 60 s. The median call took 27 ms, and none failed in that time.
+Two TypeScript hosts whose handlers blocked for 10 ms got 250 calls a second over HTTP, and four joined. Refusals ended within 20 s. From then on the six had 0.79 to 1.19 of the mean in each 10 s. Of 300 actors 192 moved, and none twice.
 
 ## What is left
 

@@ -162,7 +162,7 @@ func tellSpread(s *story) {
 		s.call(key, "add", "", "1")
 		callers.Go(func() {
 			for count := 2; !done.Load(); count++ {
-				a := <-s.begin(key, "pause", "50")
+				a := <-s.begin(key, "pause", "300") // so long that the host is busy even if a slow machine takes seconds over each call
 				if a.Body != strconv.Itoa(count) {
 					s.Errorf("call %d of an actor got %d %s", count, a.Status, a.Body)
 					return
