@@ -4,6 +4,9 @@
 **The questions, written before the run.** With leaders placed by cost over speed, links that drain, a budget for background work and the copy's two streams, do 35 uneven machines carry the whole peak?
 How far is a call from the limit, and in which stage? Does the heal of a 90 s cut still fail calls? How long does a lost datacenter take? One machine cannot say: it carries a third of the load, and its hops cost microseconds.
 
+**The next questions, also written before their run.** With spread standbys, slots for packets, shares of hosts and the mended placement, is the peak carried within twice the limit, beside 0.3.0 on the same machines?
+Does the takeover recover a lost datacenter in 10 s, and does the sweep then find every key? Do 40 million actors get through the brief's faults? Fewer datacenters have no choice of standby, and no majority after a loss.
+
 **The answers.** The median call takes 1.7 to 1.9 times the limit. The slowest 1% take 2.7 times in the best run, and 9 to 12 in the worst, where they wait in the gateways of one datacenter's two busiest nodes.
 The heal no longer collapses, but a lost datacenter is not recovered within a minute of its declaration. There is little room to spare, though two fifths of the cores are idle.
 
