@@ -39,6 +39,10 @@ func (t foreignTurn) BytesInput() bool { return t.call.Request.BytesInput }
 
 func (t foreignTurn) Connection(id string) any { return Conn{t.Context, id} }
 
+func (t foreignTurn) SetNextRun(name string, next func(time.Time) time.Time, due time.Time) error {
+	return t.setNextRun(host.Schedule{Name: name, Next: next}, due)
+}
+
 // pause holds every lock, so that no shard sees an event until it resumes. Each then finds a gap in its time, as after a freeze.
 func (s *server) pause() (resume func()) {
 	s.mu.Lock()

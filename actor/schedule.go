@@ -79,12 +79,19 @@ func (all Schedules[S]) ring(ctx *Context, state *S, alarm Alarm) error {
 	if !ok {
 		return nil
 	}
-	next, err := schedule.times(name).OnRun(ctx.Now(), alarm.At)
-	if err != nil {
+	if err := ctx.setNextRun(schedule.times(name), alarm.At); err != nil {
 		return err
 	}
-	ctx.setSchedule(name, next)
 	return schedule.Run(ctx, state, alarm.At)
+}
+
+// setNextRun is for a run that is about to start, and was due at some time.
+func (c *Context) setNextRun(schedule host.Schedule, due time.Time) error {
+	next, err := schedule.OnRun(c.Now(), due)
+	if err == nil {
+		c.setSchedule(schedule.Name, next)
+	}
+	return err
 }
 
 func (c *Context) setSchedule(name string, next *host.NextRun) {

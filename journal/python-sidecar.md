@@ -15,7 +15,7 @@ Agents are written in Python, and Berth could host only Go and TypeScript. Tried
 Those are three runs of each spike, on two cores of a busy machine. A native host would save 0.3 ms, and no more than a tenth of the writes.
 The choice paid at once. While this was written, the rule for inner calls whose bodies change was rewritten in both hosts, and Python passed its new story with no change.
 
-The Go side is `internal/ops/sidecar`. It uses the public API of `actor`, but for six methods and a pause in `sdkcore/foreign`.
+The Go side is `internal/ops/sidecar`. It uses the public API of `actor`, but for a few methods and a pause in `sdkcore/foreign`.
 
 ## A blocked child must be a frozen host
 
@@ -73,3 +73,4 @@ It does not ask two nodes at once. After a second of silence it asks the node fo
 
 - A reverse scan started each page at the last key that it had yielded, and dropped that one. A value that filled a page by itself then came back for ever. The conformance story for lazy keys found it; it was the only one of 100 that failed on the first run.
 - Leaving a stream's loop in the synchronous client did not hang up. The generator had been started off the loop's thread, so the loop did not know that it had to close it.
+- The audit found schedules that made up for a missed run. The host works out the next time as it gives a run its turn, which in Go is as it starts. Here the run could then wait seconds for a starved child or a lease. The child now says when it starts, and the host works the time out again.

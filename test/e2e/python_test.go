@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -64,7 +65,9 @@ func (h *probeHost) child() *os.Process {
 
 func TestAPythonHostAndItsChildAreOne(t *testing.T) {
 	w, probe := startWith(t, dev.Options{Datacenters: 3, NodesPerDC: 1, Shards: 1, HostsPerDC: 1}), pythonHost(t, probeInPython)
-	for name, tell := range map[string]func(*story){"block": tellBlockedChild, "kill": tellKilledChild, "end": tellEndedChild} {
+	for name, tell := range map[string]func(*story){
+		"block": tellBlockedChild, "kill": tellKilledChild, "end": tellEndedChild, "orphan": tellOrphanedChild, "stuck": tellStuckChild,
+	} {
 		t.Run(name, func(t *testing.T) {
 			own := *w
 			own.T = t
@@ -121,6 +124,30 @@ func tellEndedChild(s *story) {
 	s.first.signal(syscall.SIGUSR2)
 	s.expectFrom(s.first, s.expect(<-held, "2"))
 	s.must(s.first.ended())
+}
+
+// A child that is blocked does not outlive its host. The wait for the host is also one for the end of the output that they share.
+func tellOrphanedChild(s *story) {
+	s.second()
+	blocked := s.begin("k", "block", strconv.Quote(s.first.name))
+	s.first.await("holding")
+	s.first.signal(syscall.SIGKILL)
+	var ended atomic.Bool
+	go func() { _ = s.first.ended(); ended.Store(true) }()
+	s.until("the child has ended", ended.Load)
+	s.expect(<-blocked, "1")
+}
+
+// A host that is told to end does so, though its child stays blocked.
+func tellStuckChild(s *story) {
+	s.second()
+	blocked := s.begin("k", "block", strconv.Quote(s.first.name))
+	s.first.await("holding")
+	s.expect(<-blocked, "1")
+	s.first.signal(syscall.SIGTERM)
+	if s.first.ended() == nil || !strings.Contains(s.first.output(), "cannot be handed over") {
+		s.Error("the host should fail, and say why")
+	}
 }
 
 // The example agent is cut off in its first answer by the death of its Python, and in its second by that of its host.

@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actorsql"
+	"berth.dev/berth/internal/sdkcore/foreign"
 )
 
 // stateless is the typed state of every kind in Go. The program has the real one.
@@ -104,27 +105,30 @@ func (k *kind) addHook(spec *actor.Spec[stateless], name string) {
 }
 
 func (k *kind) schedule(name string, every time.Duration) actor.Schedule[stateless] {
-	s := actor.Schedule[stateless]{Next: actor.Every(every), Run: func(c *actor.Context, _ *stateless, at time.Time) error {
-		_, err := k.handle(c, job{Role: "schedule", Name: name, Details: at.UnixMilli()}, nil)
+	next := actor.Every(every)
+	if every == 0 {
+		next = func(after time.Time) time.Time { return k.askNextRun(name, after) }
+	}
+	return actor.Schedule[stateless]{Next: next, Run: func(c *actor.Context, _ *stateless, at time.Time) error {
+		// The run may wait in the child until the next is due too, and would then be followed by that at once.
+		starting := func() error { return foreign.TurnOf(c).SetNextRun(name, next, at) }
+		_, err := k.handle(c, job{Role: "schedule", Name: name, Details: at.UnixMilli(), starting: starting}, nil)
 		return err
 	}}
-	if every != 0 {
-		return s
+}
+
+func (k *kind) askNextRun(schedule string, after time.Time) time.Time {
+	s := k.open(nil)
+	defer k.scopes.remove(s.number)
+	what := &job{Role: "next", Kind: k.name, Name: schedule, Details: after.UnixMilli()}
+	switch done := k.run(context.Background(), s, what, nil, func(*request) {}); {
+	case done.Error != nil:
+		return after // which the host refuses, so that the schedule is tried again and does not end
+	case done.Number == 0:
+		return time.Time{}
+	default:
+		return time.UnixMilli(done.Number)
 	}
-	s.Next = func(after time.Time) time.Time {
-		scope := k.open(nil)
-		defer k.scopes.remove(scope.number)
-		what := &job{Role: "next", Kind: k.name, Name: name, Details: after.UnixMilli()}
-		switch done := k.run(context.Background(), scope, what, nil, func(*request) {}); {
-		case done.Error != nil:
-			return after // which the host refuses, so that the schedule is tried again and does not end
-		case done.Number == 0:
-			return time.Time{}
-		default:
-			return time.UnixMilli(done.Number)
-		}
-	}
-	return s
 }
 
 func describeAlarm(a actor.Alarm) object {

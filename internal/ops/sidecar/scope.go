@@ -121,6 +121,9 @@ type job struct {
 	StartBy float64 `json:"start_by,omitempty"`
 	// StateTag stands for a typed state that is too large to send with each call.
 	StateTag uint64 `json:"state_tag,omitempty"`
+
+	// starting, if it is set, is called just before the handler starts. The child is made to ask for its lease then.
+	starting func() error
 }
 
 // failure returns the error with which a function has ended, in the form that package actor gives the same code.

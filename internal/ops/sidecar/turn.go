@@ -14,15 +14,16 @@ const pageBytes = 256 << 10
 // turn is a handler that the child is running.
 type turn struct {
 	*kind
-	ctx   *actor.Context
-	inner foreign.Turn
-	state []byte
+	ctx      *actor.Context
+	inner    foreign.Turn
+	state    []byte
+	starting func() error
 }
 
 // handle runs a method, a hook or a transaction.
 // The parts of its "run" are the input, the typed state and its list of shared values. Those of its "done" are the result and the same two.
 func (k *kind) handle(c *actor.Context, what job, input []byte) ([]byte, error) {
-	t := &turn{kind: k, ctx: c, inner: foreign.TurnOf(c)}
+	t := &turn{kind: k, ctx: c, inner: foreign.TurnOf(c), starting: what.starting}
 	state, shared := t.inner.State()
 	if t.state = state; len(state) > largeState {
 		what.StateTag, state = k.states.tag(c.ID(), state), nil
@@ -30,6 +31,9 @@ func (k *kind) handle(c *actor.Context, what job, input []byte) ([]byte, error) 
 	what.Kind, what.Key, what.ID, what.Generation, what.Host = k.name, c.Key(), c.ID(), c.Generation(), c.Host()
 	what.Subject, what.Datacenter, what.Version = c.Subject(), c.Datacenter(), c.HostVersion()
 	what.Streaming, what.BytesInput, what.StartBy = c.Streaming(), t.inner.BytesInput(), (t.inner.StartBy() + k.ahead).Seconds()
+	if what.starting != nil {
+		what.StartBy = -1
+	}
 
 	s := k.open(c)
 	defer close(s.ended)
@@ -94,6 +98,8 @@ func (t *turn) answer(r *request) (value any, parts [][]byte, err error) {
 	case "lease":
 		if t.inner.AwaitLease() != nil {
 			err = errOver
+		} else if t.starting != nil {
+			err = t.starting()
 		}
 	case "time_left":
 		value = t.inner.TimeLeft().Seconds()

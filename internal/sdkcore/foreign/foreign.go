@@ -22,6 +22,8 @@ type Turn interface {
 	TimeLeft() time.Duration
 	// BytesInput reports whether the caller meant the body as bytes, and not as JSON.
 	BytesInput() bool
+	// SetNextRun works out again, as of now, when the schedule that is running is next due.
+	SetNextRun(name string, next func(after time.Time) time.Time, due time.Time) error
 	// Connection returns the actor.Conn with an ID. It reads nothing, so it works after the generation has ended too.
 	Connection(id string) any
 }
