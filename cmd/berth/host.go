@@ -79,7 +79,7 @@ func (c *hostCmd) Run(ctx context.Context) error {
 			if len(c.Command) > 0 {
 				return sidecar.Serve(serving, config, c.Command)
 			}
-			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), counter.Failover(), archive.Kind(), database.Kind(),
+			return actor.Serve(serving, config, counter.Kind(), counter.Replicated(), counter.Failover(), counter.Following(), archive.Kind(), database.Kind(),
 				reminder.Kind(), ticker.Kind(), whiteboard.Kind(),
 				testactor.Kind(), testactor.Failover(), testactor.Board())
 		})

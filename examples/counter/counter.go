@@ -3,6 +3,7 @@ package counter
 
 import (
 	"encoding/json"
+	"time"
 
 	"berth.dev/berth/actor"
 )
@@ -26,6 +27,13 @@ func Replicated() actor.Kind {
 func Failover() actor.Kind {
 	s := spec()
 	s.Name, s.Durability, s.AutoFailover = "failover-counter", actor.Replicated, true
+	return s
+}
+
+// Following returns default/following-counter. It moves to its callers once they have been in another datacenter for 20 s.
+func Following() actor.Kind {
+	s := spec()
+	s.Name, s.FollowCallers = "following-counter", 20*time.Second
 	return s
 }
 

@@ -151,7 +151,7 @@ func (a *ask) change(r directory.Result) {
 	default:
 		a.handed = true
 		a.l.home.Change(home.Change{
-			Op: a.Op, Binding: r.Binding, Target: a.Home, Token: a.Token, KeepToken: a.KeepToken,
+			Op: a.Op, Binding: r.Binding, Target: a.Home, Token: a.Token, KeepToken: a.KeepToken, Pins: !a.from.IsLeader(),
 			Failed: func(err *wire.Error) { a.refuseChange(r.Binding, err) },
 			Done: func(generation uint64) {
 				a.l.t.Send(a.from, &wire.Answer{Seq: a.Seq, Binding: r.Binding, Generation: generation, Done: true})

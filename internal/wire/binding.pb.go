@@ -94,7 +94,11 @@ type Binding struct {
 	// Set by a move whose generation is far above that of the state which it took, as it is after a restart.
 	Descent *Descent `protobuf:"bytes,171,opt,name=descent,proto3" json:"descent,omitempty"`
 	// Only under the key that decides who inherits the actors of lost homes. Only from the cluster's version 4.
-	Takeovers     *Takeovers `protobuf:"bytes,40,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	Takeovers *Takeovers `protobuf:"bytes,40,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// The actor's last move was one that a caller asked for, so it does not follow its callers.
+	Pinned bool `protobuf:"varint,220,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// How many of Berth's own moves in a row have taken it back to a datacenter that it had lately left.
+	Returns       uint32 `protobuf:"varint,221,opt,name=returns,proto3" json:"returns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +355,20 @@ func (x *Binding) GetTakeovers() *Takeovers {
 		return x.Takeovers
 	}
 	return nil
+}
+
+func (x *Binding) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
+}
+
+func (x *Binding) GetReturns() uint32 {
+	if x != nil {
+		return x.Returns
+	}
+	return 0
 }
 
 // Import says where a new actor is to get its state from. See internal/shard/home/import.go.
@@ -1162,7 +1180,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xef\b\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\x1a\x15berth/v1/roster.proto\"\xa3\t\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -1201,7 +1219,9 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\bfailover\x18\xb5\x01 \x01(\v2\x12.berth.v1.FailoverR\bfailover\x12)\n" +
 	"\x06import\x18\xd3\x01 \x01(\v2\x10.berth.v1.ImportR\x06import\x12,\n" +
 	"\adescent\x18\xab\x01 \x01(\v2\x11.berth.v1.DescentR\adescent\x121\n" +
-	"\ttakeovers\x18( \x01(\v2\x13.berth.v1.TakeoversR\ttakeovers\"4\n" +
+	"\ttakeovers\x18( \x01(\v2\x13.berth.v1.TakeoversR\ttakeovers\x12\x17\n" +
+	"\x06pinned\x18\xdc\x01 \x01(\bR\x06pinned\x12\x19\n" +
+	"\areturns\x18\xdd\x01 \x01(\rR\areturns\"4\n" +
 	"\x06Import\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\x06R\x05state\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\"\xf5\x02\n" +

@@ -695,6 +695,8 @@ type Reply struct {
 	SavingUs uint32 `protobuf:"varint,15,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`
 	// Host to gateway: the part in which its handler ran, if that did.
 	HandlerUs uint32 `protobuf:"varint,19,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
+	// Host to gateway: the actor's kind follows its callers, once they have been elsewhere for this many seconds.
+	FollowsAfter uint32 `protobuf:"varint,20,opt,name=follows_after,json=followsAfter,proto3" json:"follows_after,omitempty"`
 	// Gateway to client: the gateway is in lasting overload, and more of this namespace's requests are queued than it needs.
 	// A client that then sends less is spared refusals.
 	Congested bool `protobuf:"varint,55,opt,name=congested,proto3" json:"congested,omitempty"`
@@ -832,6 +834,13 @@ func (x *Reply) GetSavingUs() uint32 {
 func (x *Reply) GetHandlerUs() uint32 {
 	if x != nil {
 		return x.HandlerUs
+	}
+	return 0
+}
+
+func (x *Reply) GetFollowsAfter() uint32 {
+	if x != nil {
+		return x.FollowsAfter
 	}
 	return 0
 }
@@ -1661,6 +1670,113 @@ func (x *Answer) GetMayFailOver() bool {
 	return false
 }
 
+// Callers tells a shard's leader where the calls came from that one of its datacenter's gateways has lately passed to hosts.
+// It has only actors that follow their callers. See internal/shard/follow.
+type Callers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actors        []*ActorCalls          `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Callers) Reset() {
+	*x = Callers{}
+	mi := &file_berth_v1_call_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Callers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Callers) ProtoMessage() {}
+
+func (x *Callers) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_call_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Callers.ProtoReflect.Descriptor instead.
+func (*Callers) Descriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Callers) GetActors() []*ActorCalls {
+	if x != nil {
+		return x.Actors
+	}
+	return nil
+}
+
+type ActorCalls struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Key          string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ByDatacenter []uint32               `protobuf:"varint,2,rep,packed,name=by_datacenter,json=byDatacenter,proto3" json:"by_datacenter,omitempty"`
+	// As in Reply.follows_after.
+	AfterSeconds  uint32 `protobuf:"varint,3,opt,name=after_seconds,json=afterSeconds,proto3" json:"after_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActorCalls) Reset() {
+	*x = ActorCalls{}
+	mi := &file_berth_v1_call_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActorCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActorCalls) ProtoMessage() {}
+
+func (x *ActorCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_call_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActorCalls.ProtoReflect.Descriptor instead.
+func (*ActorCalls) Descriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ActorCalls) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ActorCalls) GetByDatacenter() []uint32 {
+	if x != nil {
+		return x.ByDatacenter
+	}
+	return nil
+}
+
+func (x *ActorCalls) GetAfterSeconds() uint32 {
+	if x != nil {
+		return x.AfterSeconds
+	}
+	return 0
+}
+
 var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
@@ -1727,7 +1843,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xc5\x04\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xea\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1746,7 +1862,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
 	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x1d\n" +
 	"\n" +
-	"handler_us\x18\x13 \x01(\rR\thandlerUs\x12\x1c\n" +
+	"handler_us\x18\x13 \x01(\rR\thandlerUs\x12#\n" +
+	"\rfollows_after\x18\x14 \x01(\rR\ffollowsAfter\x12\x1c\n" +
 	"\tcongested\x187 \x01(\bR\tcongested\x12\x1d\n" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12\x16\n" +
@@ -1847,7 +1964,14 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12)\n" +
 	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\x12#\n" +
-	"\rmay_fail_over\x18\xb4\x01 \x01(\bR\vmayFailOver*\xc7\x01\n" +
+	"\rmay_fail_over\x18\xb4\x01 \x01(\bR\vmayFailOver\"7\n" +
+	"\aCallers\x12,\n" +
+	"\x06actors\x18\x01 \x03(\v2\x14.berth.v1.ActorCallsR\x06actors\"h\n" +
+	"\n" +
+	"ActorCalls\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
+	"\rby_datacenter\x18\x02 \x03(\rR\fbyDatacenter\x12#\n" +
+	"\rafter_seconds\x18\x03 \x01(\rR\fafterSeconds*\xc7\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +
@@ -1881,20 +2005,22 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_berth_v1_call_proto_goTypes = []any{
-	(Op)(0),         // 0: berth.v1.Op
-	(*Request)(nil), // 1: berth.v1.Request
-	(*Family)(nil),  // 2: berth.v1.Family
-	(*Work)(nil),    // 3: berth.v1.Work
-	(*Trace)(nil),   // 4: berth.v1.Trace
-	(*Reply)(nil),   // 5: berth.v1.Reply
-	(*Timing)(nil),  // 6: berth.v1.Timing
-	(*Error)(nil),   // 7: berth.v1.Error
-	(*Ticket)(nil),  // 8: berth.v1.Ticket
-	(*Ask)(nil),     // 9: berth.v1.Ask
-	(*Answer)(nil),  // 10: berth.v1.Answer
-	(*Binding)(nil), // 11: berth.v1.Binding
+	(Op)(0),            // 0: berth.v1.Op
+	(*Request)(nil),    // 1: berth.v1.Request
+	(*Family)(nil),     // 2: berth.v1.Family
+	(*Work)(nil),       // 3: berth.v1.Work
+	(*Trace)(nil),      // 4: berth.v1.Trace
+	(*Reply)(nil),      // 5: berth.v1.Reply
+	(*Timing)(nil),     // 6: berth.v1.Timing
+	(*Error)(nil),      // 7: berth.v1.Error
+	(*Ticket)(nil),     // 8: berth.v1.Ticket
+	(*Ask)(nil),        // 9: berth.v1.Ask
+	(*Answer)(nil),     // 10: berth.v1.Answer
+	(*Callers)(nil),    // 11: berth.v1.Callers
+	(*ActorCalls)(nil), // 12: berth.v1.ActorCalls
+	(*Binding)(nil),    // 13: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
@@ -1902,21 +2028,22 @@ var file_berth_v1_call_proto_depIdxs = []int32{
 	4,  // 2: berth.v1.Request.trace:type_name -> berth.v1.Trace
 	6,  // 3: berth.v1.Request.timing:type_name -> berth.v1.Timing
 	7,  // 4: berth.v1.Reply.error:type_name -> berth.v1.Error
-	11, // 5: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	13, // 5: berth.v1.Reply.binding:type_name -> berth.v1.Binding
 	6,  // 6: berth.v1.Reply.timing:type_name -> berth.v1.Timing
 	0,  // 7: berth.v1.Ask.op:type_name -> berth.v1.Op
-	11, // 8: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	13, // 8: berth.v1.Ask.learned:type_name -> berth.v1.Binding
 	8,  // 9: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
 	7,  // 10: berth.v1.Answer.error:type_name -> berth.v1.Error
-	11, // 11: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	13, // 11: berth.v1.Answer.binding:type_name -> berth.v1.Binding
 	5,  // 12: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	11, // 13: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	13, // 13: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
 	8,  // 14: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 15: berth.v1.Callers.actors:type_name -> berth.v1.ActorCalls
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_call_proto_init() }
@@ -1931,7 +2058,7 @@ func file_berth_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,8 +20,8 @@ type kindSpec struct {
 	Schedules  map[string]float64
 	Migrations []string
 
-	TaskTries                                                     int
-	KeepTasks, SleepAfter, CallTimeout, StreamTimeout, StreamIdle float64
+	TaskTries                                                                    int
+	KeepTasks, SleepAfter, CallTimeout, StreamTimeout, StreamIdle, FollowCallers float64
 
 	ResumeTasksAfterLoss, Lazy, Replicated, AutoFailover, BoundSockets bool
 }
@@ -43,7 +43,7 @@ func (p *program) define(s kindSpec) actor.Kind {
 		TaskTries: s.TaskTries, KeepTasks: duration(s.KeepTasks), ResumeTasksAfterLoss: s.ResumeTasksAfterLoss,
 		SleepAfter: duration(s.SleepAfter), CallTimeout: duration(s.CallTimeout),
 		StreamTimeout: duration(s.StreamTimeout), StreamIdle: duration(s.StreamIdle),
-		Lazy: s.Lazy, AutoFailover: s.AutoFailover, BoundSockets: s.BoundSockets,
+		Lazy: s.Lazy, AutoFailover: s.AutoFailover, BoundSockets: s.BoundSockets, FollowCallers: duration(s.FollowCallers),
 	}
 	if s.Replicated {
 		spec.Durability = actor.Replicated

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/shard/directory"
-	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/residency"
 	"berth.dev/berth/internal/wire"
@@ -19,8 +18,6 @@ const (
 	// so no queue that the evacuation builds pauses one for a second.
 	minWindow, maxWindow = 32, 768
 	quickMove            = 700 * time.Millisecond
-	// Stopped actors share the way abroad, so the window also bounds their bytes. One that is copied first stops for few of them.
-	windowBytes, precopiedBytes = 8 << 20, 2 << 20
 )
 
 // window is the moves that are under way, and the next batch.
@@ -85,13 +82,8 @@ func (w *window) advance() {
 		if !w.dir.Owns(b) {
 			continue
 		}
-		var p wire.Placement
-		w.t.Get(lead.Placements, b.Key, &p)
-		bytes := p.StateBytes + p.ReceiptBytes
-		if bytes >= home.PrecopyBytes {
-			bytes = precopiedBytes
-		}
-		if len(w.moving) > 0 && w.bytes+bytes > windowBytes || !w.begin(b) {
+		bytes := residency.StoppedBytes(w.t, b)
+		if len(w.moving) > 0 && w.bytes+bytes > residency.MaxStoppedBytes || !w.begin(b) {
 			return
 		}
 		w.moving[b.Key], w.bytes = move{w.t.Now, bytes}, w.bytes+bytes

@@ -44,6 +44,8 @@ type Change struct {
 	Token   uint64  // the same in every attempt
 	// KeepToken puts the token in the binding. For a move that takes a new version even if the actor is in Target already.
 	KeepToken bool
+	// Pins says that a caller has asked for a move. An actor that it takes elsewhere no longer follows its callers.
+	Pins bool
 	// NewVersion has a move take one too, but keeps no token.
 	NewVersion bool
 	// Fresh says that the token has just been drawn, which spares looking for it in the history.
@@ -351,6 +353,7 @@ func (h *Home) stop(c *change) {
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
 		tombstone.LostLives, tombstone.PastLosses, tombstone.SecondCopies, tombstone.Leftover = nil, nil, nil, false
+		tombstone.Pinned, tombstone.Returns = false, 0
 		tombstone.Adoption, tombstone.UntoldFailover, tombstone.FailoverLease = nil, nil, 0
 		if c.KeepToken {
 			tombstone.Destroys = h.destroysAfter(c.Change)

@@ -250,6 +250,9 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	if r := h.states.Last(moved.Id).Revision(c.Binding); moved.Generation > r.Generation+states.LargestContinuation { // or holders would set their copies aside
 		moved.Descent = &wire.Descent{Arrival: r.Arrival, Generation: r.Generation, Seq: r.Seq, MovedAs: moved.Generation}
 	}
+	if moved.Pinned, moved.Returns = c.Pins, 0; !c.Pins {
+		moved.Returns = c.Binding.ReturnsAfterMoveTo(c.Target, h.t.Wall())
+	}
 	moved.NoteDeparture(h.t.DC(), h.t.Wall())
 	h.propose(c, moved)
 }

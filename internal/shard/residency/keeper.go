@@ -186,6 +186,11 @@ func (k *Keeper) Move(b *wire.Binding, failed func(*wire.Error)) bool {
 	return k.moveExcept(b, quorum.Of(k.t.DC()), failed)
 }
 
+// MoveTo is Move for one datacenter. If that cannot take the actor, nothing happens.
+func (k *Keeper) MoveTo(b *wire.Binding, target wire.DC) bool {
+	return k.moveExcept(b, ^quorum.Of(target), func(*wire.Error) {})
+}
+
 func (k *Keeper) moveExcept(b *wire.Binding, refused quorum.Set, failed func(*wire.Error)) bool {
 	if k.Moving(b.Key) || k.dir.InFlight(b.Key) || k.dir.Binding(b.Key).Version != b.Version {
 		return true

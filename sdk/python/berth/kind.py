@@ -45,6 +45,8 @@ class Kind(Generic[S]):
             write, and stops the kind in a cut. Set it if state must outlive its home (journal/replicated-calls.md).
         auto_failover: Has a replicated actor go on elsewhere a few seconds after its home is lost. It is off because
             such an actor stops in a cut. Set it if no operator is to be needed (journal/automatic-failover.md).
+        follow_callers: Moves an actor to another datacenter once most of its calls have come from there for this long.
+            It is off because a move ends streams. Set it if an actor's users move (journal/following-callers.md).
         bound_sockets: Closes each socket when its actor leaves the host. It is off so that sockets outlast a move or a
             deploy. Set it if the program keeps connections in memory (journal/bugs/late-send-leaves-gap.md).
         resume_tasks_after_loss: Has tasks go on from an older state, and not fail. It is off because steps that had
@@ -70,6 +72,7 @@ class Kind(Generic[S]):
         lazy: bool = False,
         replicated: bool = False,
         auto_failover: bool = False,
+        follow_callers: Duration | None = None,
         bound_sockets: bool = False,
         resume_tasks_after_loss: bool = False,
         copy_shared_values: bool = False,
@@ -80,6 +83,8 @@ class Kind(Generic[S]):
             raise ValueError("auto_failover needs replicated=True, or a failover would lose answered writes")
         if seconds(call_timeout) > 10:
             raise ValueError(f"call_timeout is {seconds(call_timeout)} s, and the most is 10: do the work in a task")
+        if follow_callers is not None and not 5 <= seconds(follow_callers) <= 24 * 3600:
+            raise ValueError(f"follow_callers is {seconds(follow_callers)} s, and must be from 5 s to 24 hours")
         if task_tries < 1:
             raise ValueError("task_tries must be at least 1")
         self.name, self.namespace = check_name(name), check_name(namespace)
@@ -99,6 +104,7 @@ class Kind(Generic[S]):
             "lazy": lazy,
             "replicated": replicated,
             "autoFailover": auto_failover,
+            "followCallers": 0 if follow_callers is None else seconds(follow_callers),
             "boundSockets": bound_sockets,
             "resumeTasksAfterLoss": resume_tasks_after_loss,
         }

@@ -19,6 +19,7 @@ NAME, env = sys.argv[1], os.environ.get
 DURABILITY: dict[str, Any] = {
     "replicated": bool(env("PROBE_REPLICATED") or env("PROBE_FAILOVER")),
     "auto_failover": bool(env("PROBE_FAILOVER")),
+    "follow_callers": 5 if env("PROBE_FOLLOW") else None,
 }
 
 

@@ -85,6 +85,7 @@ const probe = actor({
   boundSockets: Boolean(process.env.PROBE_BOUND),
   durability: process.env.PROBE_REPLICATED || process.env.PROBE_FAILOVER ? "replicated" : "local",
   autoFailover: Boolean(process.env.PROBE_FAILOVER),
+  ...(process.env.PROBE_FOLLOW ? { followCallers: 5000 } : {}),
   methods: {
     add,
     get: (c) => c.state,

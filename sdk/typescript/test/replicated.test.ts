@@ -81,3 +81,9 @@ test("an older node's answer does not pass for a replicated one", async () => {
     retryable: true,
   });
 });
+
+test("a wait for callers that is out of range is refused", () => {
+  for (const followCallers of [0, 20, Number.NaN, true as unknown as number]) {
+    throws(() => compile([actor({ name: "k", followCallers, methods: { get() {} } })], console), /followCallers/);
+  }
+});

@@ -317,6 +317,7 @@ export class Calls {
     if (released && (!reply.error || released.failedForGood)) reply.unsaved = !released.wrote && !released.fenced;
     if (released && reply.error) reply.error.endsDoubt = released.fenced && released.canEndDoubt;
     if (released && this.#actor.kind?.replicated) reply.replicated = !reply.error || reply.error.code === "actor_error";
+    if (released && this.#actor.kind?.followsAfter) reply.followsAfter = this.#actor.kind.followsAfter;
     if (released?.request.replicated) reply.lastSave = toArray(this.#actor.storage.lastSave);
     shard.send(attempt.node, reply);
   }

@@ -76,6 +76,8 @@ export interface Kind {
   readonly lazy: boolean;
   /** Besides, it goes to another datacenter when its home is out of reach. */
   readonly failsOver?: boolean;
+  /** Unless it is 0, for how many seconds an actor's callers must be in another datacenter before it moves there. */
+  readonly followsAfter?: number;
   /** Its hook for waking sets alarms that must start even if the actor is never called. */
   readonly scheduled?: boolean;
   readonly tasks: KindTasks;

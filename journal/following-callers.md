@@ -1,0 +1,43 @@
+# Following callers
+<!-- topic: Speed -->
+
+## The problem
+
+An actor stays where it was made. Two users in Tokyo saw each other's strokes on a board in Virginia after 161 ms, and after a move by hand it took 9. Nothing said which actors to move, since a handler is not told where a call came from.
+
+## Who counts
+
+| | Verdict |
+|---|---|
+| The host | Not built. Every SDK would need the policy, and a host's memory ends when its actor sleeps, as those with few calls do. |
+| The callers' gateways | Not built. Each sees only its own datacenter, and what matters is the share. |
+| **The home's gateways, which tell the leader once a second** | Built. A call from abroad already comes through one, which knows its sender. |
+
+The kind's wish travels in each reply, as three bytes. A mark among the host's methods was the other way, but gateways have no catalog, and would have had to count every actor's calls. Now other kinds pay one comparison.
+It also follows a deploy by itself: once the hosts stop saying it, nothing is counted.
+
+## When to move
+
+A share over a fixed window fails actors with few calls. Of those that have four calls in 20 s from two datacenters alike, one in sixteen has all four from abroad, and it would move in some window soon.
+So each actor has a cumulative sum: one up for a call from the candidate, three down for any other, and a new start at zero. It must reach 24, and have stayed above zero for the kind's wait.
+Even callers reach that about once in a million calls, and an actor whose callers have all gone needs only 24. One sum serves any rate, in 40 bytes.
+
+We did not weigh round trips. With over three quarters of the calls from one place, the triangle inequality makes the mean gain at least half of the round trip to it.
+The price is that users who are split between two neighbouring datacenters do not draw an actor across an ocean.
+
+The sum has no ceiling. So after a burst from one place, a trickle from another must first outweigh it, or wait ten minutes with no call. A test of ours tripped over that, and we left it so: a ceiling breaks on reports of different sizes.
+
+## What is on disk
+
+Two fields of a binding, which a move writes anyway: whether a caller asked for it, and how many of Berth's own moves in a row were returns. When the actor left each datacenter was there already.
+A leader of 0.3.0 would move by hand and not pin, so nothing follows before `berth upgrade finish`.
+
+## The result
+
+With 3,000 actors that were called once a second, on four shared cores, all 2,700 whose users had gone were there after 32 s. None of the other 300 moved, and no call failed (`go run ./experiments/follow`).
+
+## What is missing
+
+- The simulator and the audit have no kind that follows. They check the same moves as an evacuation's, and the policy is checked on a stage of five leaders.
+- A pin can be lifted only by an evacuation or a list, and a move to where the actor is already does not pin it.
+- Sockets that only listen count for nothing, so a board goes to those who draw.
