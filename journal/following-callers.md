@@ -38,6 +38,6 @@ With 3,000 actors that were called once a second, on four shared cores, all 2,70
 
 ## What is missing
 
-- The simulator and the audit have no kind that follows. They check the same moves as an evacuation's, and the policy is checked on a stage of five leaders.
+- The audit has no kind that follows. The simulator has (`test/sim/follow.go`), but not among its mixed features, so never beside a list, an evacuation, a restore or the real store.
 - A pin can be lifted only by an evacuation or a list, and a move to where the actor is already does not pin it.
 - Sockets that only listen count for nothing, so a board goes to those who draw.

@@ -53,7 +53,7 @@ func (w *world) counterKind() *hosting.Kind {
 	return &hosting.Kind{
 		Name: namespace + "/" + actorName, Methods: []string{method, wire.SocketMethod},
 		SleepAfter: w.plan.sleepAfter, CallTimeout: w.plan.callTimeout, Restores: w.plan.restores, Replicated: w.plan.standby.kindsWait,
-		BoundSockets: w.instances != nil, Lazy: w.lazy != nil,
+		BoundSockets: w.instances != nil, Lazy: w.lazy != nil, FollowsAfter: w.followsAfter(),
 		FailsOver: w.failovers.used && !w.failovers.optionOff,
 	}
 }

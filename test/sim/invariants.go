@@ -60,6 +60,7 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectBirth(v, b)
 		w.inspectHome(b)
 		w.inspectEvacuation(g, b)
+		w.inspectFollowing(v, b)
 		w.inspectFailover(g.shard, b)
 		w.inspectGrowth(g, v, b)
 		w.inspectRetirement(g, b)

@@ -194,11 +194,11 @@ func (w *world) everInstead(outside, inside wire.DC) bool {
 	return w.everClosed(outside) || slices.ContainsFunc(w.residency.ever, func(within wire.Within) bool { return !within.Allows(outside) && within.Allows(inside) })
 }
 
-// noteMoveIn puts in the history a move that the operator has asked for by changing the list.
+// noteMoveIn puts in the history a move that the operator has asked for by changing the list, or that follows the callers.
 func (g *group) noteMoveIn(f wire.Frame) {
 	w := g.w
 	m, isCopy := f.Body.(*wire.Copy)
-	if !isCopy || !w.everInstead(g.dc.index, f.To.DC()) || w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] {
+	if !isCopy || !w.everInstead(g.dc.index, f.To.DC()) && !w.mayDrawActors(f.To.DC()) || w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] {
 		return
 	}
 	w.residency.moves[revised{id: m.Binding.Id, generation: m.Generation}] = true

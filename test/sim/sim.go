@@ -29,6 +29,7 @@
 // one with growthSeeds adds datacenters and changes the voters (growth.go), and with retirementSeeds too retires one (retirement.go);
 // one with lazySeeds loads keys on demand, into a tiny cache (lazy.go), and with sqlSeeds too runs SQLite on those (sql.go);
 // one with evacuationSeeds empties a datacenter (evacuation.go);
+// one with followSeeds has actors that follow their callers (follow.go);
 // one with importSeeds imports actors of another cluster (imports.go), and with deletionSeeds too deletes their namespace (deletion.go);
 // one with turnoverSeeds and storeSeeds adds and removes nodes (turnover.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
@@ -109,6 +110,7 @@ func (w *world) play() (err error) {
 		w.surgeAmidFaults()
 	}
 	w.turmoil = true
+	w.moveCrowd()
 	w.offerWork()
 	if w.agents != nil {
 		w.offerQuests()

@@ -130,7 +130,7 @@ func (w *world) offerWork() {
 }
 
 func (w *world) offer(dc *datacenter, k *key, kind wire.Op) {
-	if w.plan.oneHome {
+	if dc = w.withCrowd(dc); w.plan.oneHome {
 		dc = w.datacenters[0]
 	}
 	if !w.turmoil || k.reserved || k.waiting[dc.index] >= maxWaiting || dc.loss != nil {

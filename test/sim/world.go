@@ -53,6 +53,7 @@ type world struct {
 	standbySetting standbySetting
 	residency      residency
 	evacuation     evacuation
+	crowd          crowd
 	growth         growth
 	turnover       turnover
 	retirement     retirement
@@ -215,6 +216,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.evacuation.used = seed&evacuationSeeds != 0 && w.plan.datacenters > 1
 	if seed&receiptSeeds != 0 {
 		w.planReceipts()
+	}
+	if seed&followSeeds == followSeeds {
+		w.planFollowing()
 	}
 	number := seed &^ features
 	if w.plan.standby.used { // in any other seed that bit is part of the number
