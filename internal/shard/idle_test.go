@@ -97,3 +97,23 @@ func TestALeaderThatIsHeldUpGrantsNothingForALaterHeartbeat(t *testing.T) {
 		t.Fatalf("broken lease: it ends %v after the leader's last commit", s.host.leasedUntil-s.now)
 	}
 }
+
+func TestAnIdleSessionForgetsThatItsHostWasTooBusy(t *testing.T) {
+	s := newIdleStage(t)
+	other := s.hosts[wire.HostAddr(1)]
+	s.host.idles, s.host.concurrency = false, &wire.Concurrency{Mean: 10}
+	other.full, other.concurrency = false, new(wire.Concurrency)
+	if s.run(10 * time.Second); s.host.spread == nil {
+		t.Fatal("a busy host was not asked to spread")
+	}
+	s.host.idles = true
+	s.run(time.Second)
+	s.host.concurrency, other.full = new(wire.Concurrency), true
+	s.run(time.Minute)
+	if _, err := s.wakeActor(); err != nil {
+		t.Fatal(err)
+	}
+	if s.run(10 * tick); s.host.spread != nil {
+		t.Fatal("its next lease asks it to spread a load that it had a minute ago")
+	}
+}

@@ -23,6 +23,7 @@ func (s *session) goIdle(h *Home, m *wire.Heartbeat) {
 		return
 	}
 	s.idle = true
+	s.spread, s.strain, s.farOutFor = nil, 0, 0 // its next lease may be hours away, and must not ask for a step that is long over
 	h.t.IdleHosts.Add(h.t.Shard, s.host, lead.Heard{Heartbeat: m, At: s.heardAt})
 	s.setExpiry(h)
 }
