@@ -69,6 +69,10 @@ The retries are written once, in the asynchronous client, and the synchronous on
 It remembers an ID for one second after an answer, which spares a busy key every second request. For longer, an unanswered attempt could tie a call to an actor that was destroyed long before.
 It does not ask two nodes at once. After a second of silence it asks the node for `/healthz`, and leaves it only if that fails, so there is never an answer that must be disregarded.
 
+The first version was on httpx. In the audit, on starved cores, its requests outlived their deadlines, and some started after them. Alone, with 300 requests of 4 s to a node that never answers, 70 ended only when that node went away, after 12 s.
+Their cancellation had been lost. I did not trace where, but suspect anyio's cancel scopes around a connect. The client already went round httpx's pool, so it now uses asyncio's streams with h11, which is httpx's own parser.
+All 300 then ended at 4 s. It also knows exactly whether a request was sent, and reads the time that is left only once it is connected.
+
 ## What went wrong
 
 - A reverse scan started each page at the last key that it had yielded, and dropped that one. A value that filled a page by itself then came back for ever. The conformance story for lazy keys found it; it was the only one of 100 that failed on the first run.

@@ -5,6 +5,8 @@ import contextlib
 import http.server
 import json
 import socket
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -25,17 +27,22 @@ def problem(code, executed="no", retryable=True, **more):
 
 
 class Node(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
     def serve(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.seen.append({"method": self.command, "path": self.path, "body": body, **self.headers})
         if (answer := self.server.script.pop(0)) is HANG_UP:
+            self.close_connection = True
             return
         status, body = answer
+        body = body if isinstance(body, bytes) else json.dumps(body).encode()
         self.send_response(status)
         self.send_header("Berth-Actor-Id", self.headers.get("Berth-Actor-Id", ""))
         self.send_header("Berth-Host", "host")
+        self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        self.wfile.write(body if isinstance(body, bytes) else json.dumps(body).encode())
+        self.wfile.write(body)
 
     do_GET = do_PUT = do_POST = do_DELETE = serve
 
@@ -46,7 +53,7 @@ class Node(http.server.BaseHTTPRequestHandler):
 @contextlib.contextmanager
 def scripted(*script):
     """Gives a node's URL, and the requests that it sees. It must be asked for all of its script."""
-    with http.server.HTTPServer(("127.0.0.1", 0), Node) as node:
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
         node.script, node.seen = list(script), []
         threading.Thread(target=node.serve_forever, args=(0.01,)).start()
         try:
@@ -142,7 +149,7 @@ def test_a_reader_goes_on_from_its_last_event():
 def test_a_frozen_node_is_left_and_the_next_is_told_of_the_repeat():
     async def call(urls):
         async with berth.AsyncClient(urls) as client:
-            client._nodes.url = client._nodes._urls[0]
+            client._nodes.current = client._nodes._all[0]
             return await client.actor("counter", "../a b", id=FIRST).call("add")
 
     with socket.create_server(("127.0.0.1", 0)) as frozen, scripted((200, 1)) as (url, seen):
@@ -158,3 +165,21 @@ def test_a_call_that_never_left_says_so():
         with client, pytest.raises(berth.Unavailable) as e:
             client.actor("counter", "a", timeout=0.2).call("add")
     assert (e.value.retryable, e.value.maybe_executed) == (True, False)
+
+
+def test_a_forked_process_uses_a_client_without_harming_its_parents():
+    program = """
+import berth, os, sys
+with berth.Client(sys.argv[1]) as client:
+    actor = client.actor("counter", "a", id="1" * 20)
+    print(actor.call("add"), flush=True)
+    if os.fork() == 0:
+        print(actor.call("add"), flush=True)
+        os._exit(0)
+    os.wait()
+    print(actor.call("add"))
+"""
+    with scripted((200, 1), (200, 2), (200, 3)) as (url, seen):
+        assert subprocess.check_output([sys.executable, "-c", program, url], text=True).split() == ["1", "2", "3"]
+    assert column(seen, "Berth-Attempt") == ["first"] * 3
+    assert len(set(column(seen, "Idempotency-Key"))) == 3

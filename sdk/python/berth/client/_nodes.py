@@ -6,14 +6,14 @@ import collections
 import contextlib
 import dataclasses
 import json
+import os
 import random
 import ssl
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from typing import Any
 
-import httpx
-
 from ..errors import BerthError, received
+from ._http import BROKEN, Connection, Origin
 
 _PATIENCE = 1.0
 """A node that has been silent for so many seconds may be frozen, and is then asked whether it is alive."""
@@ -79,13 +79,14 @@ class ServerEvent:
     step: str
 
 
+@dataclasses.dataclass
 class Answer:
-    """A successful response. One that streams holds its connection until it is closed."""
+    """A response, whose headers' names are in lower case. A stream holds its connection until it is read."""
 
-    def __init__(self, response: httpx.Response, connection: httpx.AsyncHTTPTransport | None) -> None:
-        self.status, self.headers = response.status_code, response.headers
-        self.body = b"" if connection else response.content
-        self._response, self._connection = response, connection
+    status: int
+    headers: dict[str, str]
+    body: bytes = b""
+    connection: Connection | None = None
 
     def json(self) -> Any:
         try:
@@ -94,18 +95,17 @@ class Answer:
             raise Refusal("unavailable", "the answer is not a node's", retryable=True, maybe=True) from None
 
     async def events(self) -> AsyncGenerator[ServerEvent, None]:
-        """Ends when the response does, breaks or falls silent."""
+        """Ends when the response does, breaks or falls silent. However it ends, it hangs up."""
+        assert self.connection
         unread = b""
-        with contextlib.suppress(httpx.TransportError, OSError):
-            async for chunk in self._response.aiter_raw():
-                *blocks, unread = (unread + chunk).split(b"\n\n")
+        with contextlib.closing(self.connection) as connection, contextlib.suppress(*BROKEN):
+            while True:
+                async with asyncio.timeout(_MAX_SILENCE):
+                    if (piece := await connection.read()) is None:
+                        return
+                *blocks, unread = (unread + piece).split(b"\n\n")
                 for event in filter(None, map(_parse_event, blocks)):
                     yield event
-
-    async def aclose(self) -> None:
-        if self._connection:
-            await self._response.aclose()
-            await self._connection.aclose()
 
 
 def _parse_event(block: bytes) -> ServerEvent | None:
@@ -122,96 +122,108 @@ def _parse_event(block: bytes) -> ServerEvent | None:
     return ServerEvent(kind, data, event_id, step)
 
 
-class Nodes:
-    """Stays with one node until that fails, or says that it is slow.
+_inherited: list[object] = []
+"""Connections from before a fork. To close them would take them out of the parent's event loop too."""
 
-    Each request has a connection to itself. httpx's own pool looks at every connection for each request that it
-    starts or ends, which with a hundred callers costs more than the requests do.
-    """
+
+class Nodes:
+    """Stays with one node until that fails, or says that it is slow. Each request has a connection to itself."""
 
     def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        self._urls = [httpx.URL(url) for url in urls]
-        for url in self._urls:
-            if url.scheme not in ("http", "https") or not url.host:
-                raise ValueError(f"{url} is not a node's URL, such as http://localhost:7710")
-        self.url = random.choice(self._urls)
-        secure = any(url.scheme == "https" for url in self._urls)
-        self.tls = tls or (httpx.create_ssl_context() if secure else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
-        self._idle: list[httpx.AsyncHTTPTransport] = []
+        self._all = [Origin(url) for url in urls]
+        self.current = random.choice(self._all)
+        self.tls = tls or (ssl.create_default_context() if any(node.secure for node in self._all) else None)
+        self._idle: dict[Origin, list[Connection]] = collections.defaultdict(list)
+        self._probes: dict[Origin, asyncio.Task[bool]] = {}
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._probes: dict[httpx.URL, asyncio.Task[bool]] = {}
+        self._pid = os.getpid()
 
-    def leave(self, url: httpx.URL) -> None:
-        if url is self.url:
-            self.url = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+    def leave(self, node: Origin) -> None:
+        if node is self.current:
+            self.current = self._all[(self._all.index(node) + 1) % len(self._all)]
 
     async def aclose(self) -> None:
-        if self._loop is asyncio.get_running_loop():
-            for probe in list(self._probes.values()):
-                probe.cancel()
-            while self._idle:
-                await self._idle.pop().aclose()
+        self._adopt(asyncio.get_running_loop())
+        for probe in list(self._probes.values()):
+            probe.cancel()
+        for idle in self._idle.values():
+            while idle:
+                idle.pop().close()
+        await asyncio.sleep(0)  # in which the loop closes their sockets
+
+    def _adopt(self, loop: asyncio.AbstractEventLoop) -> None:
+        """A connection belongs to the loop that has opened it."""
+        if loop is not self._loop:
+            if self._pid != os.getpid():
+                _inherited.append((self._idle, self._probes))
+            self._loop, self._pid, self._idle, self._probes = loop, os.getpid(), collections.defaultdict(list), {}
 
     async def send(self, request: Request, deadline: float) -> Answer:
-        """Fails only with a Refusal."""
-        loop, url = asyncio.get_running_loop(), self.url
-        if loop is not self._loop:  # a connection belongs to the loop that has opened it
-            self._loop, self._idle, self._probes = loop, [], {}
-        left = deadline - loop.time()
-        timeout_ms = max(1, int(1000 * (left - min(left / 10, _MAX_MARGIN))))
+        """Returns only a success, and fails only with a Refusal."""
+        loop, node, sent = asyncio.get_running_loop(), self.current, False
+        self._adopt(loop)
         try:
             async with asyncio.timeout_at(deadline) as limit:
-                with self._watched(url, limit):
-                    response, connection = await self._exchange(url, request, {"Berth-Timeout-Ms": str(timeout_ms)})
-        except (httpx.TransportError, OSError) as error:  # which includes TimeoutError
-            self.leave(url)
-            raise _unanswered(url, request, error) from error
-        if "Berth-Node-Slow" in response.headers:
-            self.leave(url)
-        if response.is_success:
-            return Answer(response, connection)
-        refusal = refusal_from(response.content, response.status_code, streams=request.streams)
-        refusal.actor_id = response.headers.get("Berth-Actor-Id")
+                connection = await self._connect(node)
+                # The time is read only now, or a slow connect would let the request start after its deadline.
+                if (left := deadline - loop.time()) <= 0:
+                    connection.close()
+                    raise TimeoutError
+                timeout = {"Berth-Timeout-Ms": str(max(1, int(1000 * (left - min(left / 10, _MAX_MARGIN)))))}
+                with self._watched(node, limit):
+                    sent = True
+                    answer = await self._exchange(node, connection, request, timeout)
+        except BROKEN as error:
+            self.leave(node)
+            raise _unanswered(node, request, error, sent=sent) from error
+        if "berth-node-slow" in answer.headers:
+            self.leave(node)
+        if answer.status < 300:
+            return answer
+        refusal = refusal_from(answer.body, answer.status, streams=request.streams)
+        refusal.actor_id = answer.headers.get("berth-actor-id")
         if refusal.code == "unavailable" and not refusal.fence:  # a fence is not the node's doing
-            self.leave(url)
+            self.leave(node)
         raise refusal
 
+    async def _connect(self, node: Origin) -> Connection:
+        while idle := self._idle[node]:
+            if (connection := idle.pop()).is_fresh():
+                return connection
+            connection.close()
+        async with asyncio.timeout(_CONNECT_TIMEOUT if len(self._all) > 1 else None):
+            return await Connection.open(node, self.tls)
+
     async def _exchange(
-        self, url: httpx.URL, request: Request, headers: dict[str, str]
-    ) -> tuple[httpx.Response, httpx.AsyncHTTPTransport | None]:
-        """Returns the connection too, if the response is yet to be read."""
-        connection = self._idle.pop() if self._idle else httpx.AsyncHTTPTransport(verify=self.tls)
-        extensions = {
-            "target": url.raw_path.rstrip(b"/") + request.target.encode(),
-            "timeout": {"connect": _CONNECT_TIMEOUT, "read": _MAX_SILENCE if request.streams else None},
-        }
-        sent = httpx.Request(
-            request.method, url, headers=request.headers | headers, content=request.body, extensions=extensions
-        )
+        self, node: Origin, connection: Connection, request: Request, headers: dict[str, str]
+    ) -> Answer:
         try:
-            response = await connection.handle_async_request(sent)
-            if request.streams and response.is_success:
-                return response, connection
-            await response.aread()
+            answer = Answer(
+                *await connection.exchange(request.method, request.target, request.headers | headers, request.body)
+            )
+            if request.streams and answer.status < 300:
+                answer.connection = connection
+                return answer
+            answer.body = await connection.read_all()
         except BaseException:
-            await connection.aclose()
+            connection.close()
             raise
-        if len(self._idle) < _MOST_IDLE:
-            self._idle.append(connection)
+        if connection.rest() and len(self._idle[node]) < _MOST_IDLE:
+            self._idle[node].append(connection)
         else:
-            await connection.aclose()
-        return response, None
+            connection.close()
+        return answer
 
     @contextlib.contextmanager
-    def _watched(self, url: httpx.URL, limit: asyncio.Timeout) -> Any:
+    def _watched(self, node: Origin, limit: asyncio.Timeout) -> Iterator[None]:
         """Ends an attempt early if its node is frozen and there is another. One that is only slow goes on."""
         loop, waiting = asyncio.get_running_loop(), True
         timer: asyncio.TimerHandle | None = None
 
         def suspect() -> None:
-            if url not in self._probes:
-                self._probes[url] = loop.create_task(self._is_alive(url))
-            self._probes[url].add_done_callback(judge)
+            if node not in self._probes:
+                self._probes[node] = loop.create_task(self._is_alive(node))
+            self._probes[node].add_done_callback(judge)
 
         def judge(probe: asyncio.Task[bool]) -> None:
             nonlocal timer
@@ -222,7 +234,7 @@ class Nodes:
             else:
                 limit.reschedule(loop.time())
 
-        if len(self._urls) > 1:
+        if len(self._all) > 1:
             timer = loop.call_later(_PATIENCE, suspect)
         try:
             yield
@@ -231,22 +243,21 @@ class Nodes:
             if timer:
                 timer.cancel()
 
-    async def _is_alive(self, url: httpx.URL) -> bool:
+    async def _is_alive(self, node: Origin) -> bool:
         try:
             async with asyncio.timeout(_PROBE_TIMEOUT):
-                await self._exchange(url, Request("GET", "/healthz", {}), {})
-        except (httpx.TransportError, OSError):
+                await self._exchange(node, await self._connect(node), Request("GET", "/healthz", {}), {})
+        except BROKEN:
             return False
         finally:
-            self._probes.pop(url, None)
+            self._probes.pop(node, None)
         return True
 
 
-def _unanswered(url: httpx.URL, request: Request, error: Exception) -> Refusal:
-    sent = not isinstance(error, (httpx.ConnectError, httpx.ConnectTimeout))
+def _unanswered(node: Origin, request: Request, error: Exception, *, sent: bool) -> Refusal:
     # A node sends nothing until a stream's first part, so its handler may have started long ago.
     maybe = sent and request.method != "GET"
     opened = maybe and request.streams
     code = "stream_broken" if opened else "timeout" if isinstance(error, TimeoutError) else "unavailable"
     why = f": {error}" if str(error) else ""
-    return Refusal(code, f"no answer from the node at {url}{why}", retryable=True, maybe=maybe, stream_opened=opened)
+    return Refusal(code, f"no answer from the node at {node}{why}", retryable=True, maybe=maybe, stream_opened=opened)

@@ -231,7 +231,7 @@ class AsyncActor:
             request.headers["Accept"], request.streams = "text/event-stream", True
             answer = await self._change(request, creates=self._options.get("create", True))
             broken = Refusal("stream_broken", "the stream ended before its result", retryable=True, maybe=True)
-            async with contextlib.aclosing(answer), contextlib.aclosing(answer.events()) as events:
+            async with contextlib.aclosing(answer.events()) as events:
                 async for event in events:
                     if event.name == "problem":
                         broken = refusal_from(event.data)
@@ -240,7 +240,7 @@ class AsyncActor:
                         stream.result = call.result(event.data)
                         return
                     yield call.part(event.data)
-            raise dataclasses.replace(broken, actor_id=answer.headers.get("Berth-Actor-Id")).error()
+            raise dataclasses.replace(broken, actor_id=answer.headers.get("berth-actor-id")).error()
 
         return AsyncStream(read)
 
@@ -264,7 +264,7 @@ class AsyncActor:
                     if not _may_pass(error.code, error.retryable) or time.monotonic() - heard_at > _OUTPUT_PATIENCE:
                         raise
                 else:
-                    async with contextlib.aclosing(answer), contextlib.aclosing(answer.events()) as events:
+                    async with contextlib.aclosing(answer.events()) as events:
                         async for event in events:
                             if event.name == "result":
                                 stream.result = unpack(event.data, result_of, "the result")
@@ -325,7 +325,7 @@ class AsyncActor:
         except _DestroyedBefore as done:
             return str(done)
         self._client._recent.forget(self._target(""))
-        return answer.headers["Berth-Actor-Id"]
+        return answer.headers["berth-actor-id"]
 
     async def move(self, home: str) -> ActorInfo:
         """Rehomes the actor, with its ID, state, alarms, tasks and sockets."""
@@ -353,12 +353,12 @@ class AsyncActor:
         if wants_copy := self._options.get("replicated"):
             request.headers["Berth-Durability"] = "replicated"
         answer = await self._change(request, creates=self._options.get("create", True))
-        actor_id, home, host = (answer.headers.get(f"Berth-{name}", "") for name in ("Actor-Id", "Home", "Host"))
-        replicated = answer.headers.get("Berth-Durability") == "replicated"
+        actor_id, home, host = (answer.headers.get(f"berth-{name}", "") for name in ("actor-id", "home", "host"))
+        replicated = answer.headers.get("berth-durability") == "replicated"
         if wants_copy and not replicated:
             detail = "the call has succeeded, but no node has confirmed that its state is in a second datacenter"
             raise received("not_replicated", detail, retryable=True, maybe=True, actor_id=actor_id)
-        return Reply(answer.body, actor_id, home, host, int(answer.headers.get("Berth-Generation", 0)), replicated)
+        return Reply(answer.body, actor_id, home, host, int(answer.headers.get("berth-generation", 0)), replicated)
 
     async def _change(self, request: Request, *, creates: bool) -> Answer:
         """Gets a request done that may change the actor. `_retries.py` says why this is safe."""
@@ -395,7 +395,7 @@ class AsyncActor:
                     pin = None  # or else the pin was our own, and nothing has happened under it
                     headers.pop("Berth-Fence", None)
                 raise
-            if answer.headers.get("Berth-Host"):  # which is empty if the actor has been destroyed since
+            if answer.headers.get("berth-host"):  # which is empty if the actor has been destroyed since
                 client._recent.remember(key, pin)
             return answer
 
@@ -452,12 +452,12 @@ class AsyncActor:
         target = self._target("/connect", **own, **{"berth-create": "" if options.get("create", True) else "false"})
         if query:
             target += ("&" if "?" in target else "?") + urllib.parse.urlencode(query, quote_via=urllib.parse.quote)
-        node = nodes.url
+        node = nodes.current
         settings = {"additional_headers": headers, "max_size": _MAX_MESSAGE, "open_timeout": timeout, "proxy": None}
         try:
             yield (
-                "ws" + str(node).removeprefix("http").rstrip("/") + target,
-                settings | ({"ssl": nodes.tls} if node.scheme == "https" else {}),
+                "ws" + str(node).removeprefix("http") + target,
+                settings | ({"ssl": nodes.tls} if node.secure else {}),
             )
         except InvalidStatus as error:
             refusal = refusal_from(bytes(error.response.body), error.response.status_code)
