@@ -57,6 +57,8 @@ The longer log grows for two minutes, so all of a run writes to new blocks, and 
 
 **On 14 virtual machines,** one run each, an operation wrote 3,519, 2,904 and 2,761 bytes at 1, 1.4 and 1.8 times the peak's load on a node, against 3,611, 3,404 and 3,287. That run lost 18% of its time to steal, and 13 to 25% of its calls failed, against 1 to 9%.
 
+**Losses of unsynced writes,** by shutting ext4 down with no flush, cost it nothing in 20 rounds on one node and on three, with 126,000 checked writes.
+
 **A restart** after a crash, with the buffers of a node of 6 GiB, on four shared cores (`BenchmarkRestart`, in the patch): 14.0 and 16.2 s with 2.2 GB of log, against 2.9 and 1.9 s with 0.8 GB. Reading the log was 2.5 s of that.
 We believe that the rest is flushes, since the patch stops folding once the buffers are nearly full, which a replay brings about at once.
 

@@ -16,6 +16,15 @@ up to 4 MiB for each shard, and so more with more shards. We found that by readi
 
 A write thus has about 2 MiB and one batch from each node that leads some of its shards, and all the small batches. In `TestASmallBatchPassesOtherShardsLargeOnes`, a small batch commits within three such writes while twelve shards write all that they may.
 
+## Measured
+
+This and [the store's budget](background-budget.md#the-store) ran together, in turn with the build before them, on four cores of a busy machine with a real disk. No call failed. **They show neither a gain nor a loss,** and the load was too light to fill a write often.
+
+| p99 overhead, ms | Before | After |
+|---|---|---|
+| 500 calls a second of 64 KB, for 4 s | 138, 103, 52 | 85, 60, 161 |
+| `big-states.json` with 75 actors awake, for 12 s | 295, 349 | 648, 226 |
+
 ## What it does not do
 
-It was not timed on a real disk. One batch may still be 14 MiB. A lease still waits behind its own shard's batches. And a follower whose disk is slower than its leaders' still gathers up to 2 MiB for each shard.
+One batch may still be 14 MiB. A lease still waits behind its own shard's batches. And a follower whose disk is slower than its leaders' still gathers up to 2 MiB for each shard.
