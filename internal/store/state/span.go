@@ -36,6 +36,15 @@ func (es erasures) overlapping(s span) (first, end int) {
 	return first, end
 }
 
+// hideAllBefore returns the entry before which all that is in a span has been erased at once, or 0. A table that is cleared now and
+// then, as that of votes is, would otherwise have all its dead writes sorted by a new leader's scan.
+func (es erasures) hideAllBefore(s span) int {
+	if e, ok := es.find(s.from); ok && s.to != nil && bytes.Compare(s.to, e.to) <= 0 {
+		return e.before
+	}
+	return 0
+}
+
 // add lays a later erasure over the others.
 func (es *erasures) add(e erasure) {
 	if bytes.Compare(e.from, e.to) >= 0 {

@@ -30,12 +30,12 @@ type layer struct {
 }
 
 // A scan that stops early, as one for a page of a large state does, must not pay to sort all that lies beyond.
-// So a layer is sorted in helpings, which double.
-const firstHelping = 256
+// So a layer is sorted in helpings, which grow fast, since each looks at every stretch that is left.
+const firstHelping, helpingGrowth = 256, 4
 
 func (l *layer) refill() {
 	for len(l.left) == 0 && len(l.unsorted) > 0 {
-		l.helping = min(max(firstHelping, 2*l.helping), len(l.entries))
+		l.helping = min(max(firstHelping, helpingGrowth*l.helping), len(l.entries))
 		if l.back {
 			l.left, l.unsorted = l.takeLast(l.unsorted, l.helping)
 		} else {

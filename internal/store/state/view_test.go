@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
 )
 
 const bigActor = string(kv.Bulk) + "one-big-actor/"
@@ -211,5 +212,46 @@ func TestAScanPassesOverRunsThatEndBeforeItsSpan(t *testing.T) {
 		if l.refill(); len(l.left) == 0 || !bytes.Equal(l.next(), key(i)) {
 			t.Fatalf("the scan misses %s", key(i))
 		}
+	}
+}
+
+// withDeadVotes returns a DB whose buffer has had so many creates' votes, and has been cleared of them after every so many.
+func withDeadVotes(t testing.TB, creates, sweepEvery int) *DB {
+	db := openSized(t, vfs.NewMem(), "data", 1<<20, 1<<30)
+	for n := range creates {
+		var batch kv.Batch
+		if n%sweepEvery == 0 {
+			batch.Add(kv.DeleteRange, []byte(string(lead.Votes)), []byte(string(lead.Votes+1)))
+		}
+		batch.Add(kv.Put, bindingKey(lead.Votes, n), make([]byte, 70))
+		batch.Add(kv.Put, bindingKey(lead.Bindings, n), make([]byte, 70))
+		batch.Add(kv.Delete, bindingKey(lead.Votes, n), nil)
+		batch.Add(kv.Put, []byte(string(lead.Changes)+lead.Number(uint64(n))), make([]byte, 70))
+		apply(t, db, 0, batch)
+	}
+	return db
+}
+
+func TestAScanOfAClearedTableSortsOnlyWhatWasWrittenSince(t *testing.T) {
+	db := withDeadVotes(t, 1000, 900)
+	var live kv.Batch
+	live.Add(kv.Put, []byte("vlive"), []byte("vote"))
+	apply(t, db, 0, live)
+	model{"vlive": "vote"}.checkScan(t, db.Reader(0), "v", "w")
+	if found := db.shards[0].filling.stretches(span{[]byte("v"), []byte("w")}); len(found) > 2*100+1 {
+		t.Errorf("%d stretches are to be sorted", len(found))
+	}
+	changes := 0
+	db.Reader(0).Scan([]byte("j"), []byte("w"), func(_, _ []byte) bool { changes++; return true })
+	if changes != 1000+1 {
+		t.Errorf("a scan that is wider than the table saw %d keys", changes)
+	}
+}
+
+// BenchmarkDeadVotes scans a table that has been left empty, as a new leader does under many creates.
+func BenchmarkDeadVotes(b *testing.B) {
+	db := withDeadVotes(b, 200_000, 40_000)
+	for b.Loop() {
+		db.Reader(0).Scan([]byte(string(lead.Votes)), []byte(string(lead.Votes+1)), func(_, _ []byte) bool { return true })
 	}
 }
