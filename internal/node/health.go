@@ -69,7 +69,7 @@ func (w *turnWatch) check(l *leader) {
 	if turn%2 == 0 {
 		turn = 0
 	}
-	if hung := w.Check(turn, healthEvery); hung != w.hung {
+	if hung := w.Check(turn, turn == l.openingTurn.Load(), healthEvery); hung != w.hung {
 		w.hung = hung
 		l.node.store.SetHung(l.shard, hung)
 		if hung {
