@@ -45,6 +45,9 @@ With 4 ms added inside each datacenter, all packets cross the proxy, which then 
 
 Delaying acknowledgements changed nothing in those runs. Where a node and a host exchanged about 30 calls a second, it took the node's bare ones from 0.45 for an operation to 0.28, in one run.
 
+A light load is no slower. The builds from before and after ran side by side on four busy cores, once each, at 300 calls a second, and differ in other ways too.
+A read took 0.94 and 0.95 ms at p50, and a write 1.96 and 2.08. With 3 ms added to each round trip, they took 7.36 and 7.38, and 14.91 and 14.99.
+
 ### On separate machines
 
 Two datacenters of the full-size layout ran once with each build, on 14 machines whose hosts' and generators' cores were a fifth to a third stolen. Segments here still include the tunnel's.
