@@ -19,7 +19,7 @@ So Berth sends about 3 segments for an operation. Most are on hosts' connections
 
 ## The numbers
 
-These are from [the meter](cost-meter.md), on 32 cores that did nothing else, with two datacenters of three nodes and disks in memory. Each cell has two runs. Slots were forced, except in the rows of the first rule. The rule that was kept has not run there.
+These are from [the meter](cost-meter.md), on 32 cores that did nothing else, with two datacenters of three nodes and disks in memory. Each cell has two runs. Slots were forced, except in the rows of the first rule. The rule that was kept did not run there.
 
 | 65,000 operations a second, 200 hosts | Segments | µs, from 331 and 336 | Read at p50, ms | Write |
 |---|---|---|---|---|
@@ -50,16 +50,18 @@ A read took 0.94 and 0.95 ms at p50, and a write 1.96 and 2.08. With 3 ms added 
 
 ### On separate machines
 
-Two datacenters of the full-size layout ran once with each build, on 14 machines whose hosts' and generators' cores were a fifth to a third stolen. Segments here still include the tunnel's.
+Two datacenters of the full-size layout ran once with each build, on 14 machines whose hosts' and generators' cores were a fifth to a third stolen. Segments include the tunnel's, except in one row.
 
 | At the peak; 1.4 times it; 1.8 times | Segments | Failed, % | A read at p50, ms | At p99 | A bare round trip |
 |---|---|---|---|---|---|
 | Before | 8.5; 7.1; 6.4 | 0.9; 2.4; 8.8 | 29; 33; 54 | 2,492; 5,149; 6,877 | 5.4; 5.4; 7.8 |
 | The first rule with slots of up to 1 ms | 7.3; 6.9; 6.0 | 0; 8.1; 2.7 | 28; 38; 80 | 1,522; 5,927; 7,311 | 5.2; 6.6; 8.8 |
 | Of up to 4 ms | 7.8; 7.6; 5.7 | **0; 0; 0.16** | 38; 51; 81 | **301; 832; 2,105** | 7.0; 8.3; 9.8 |
+| **The rule that was kept,** with better placement of leaders | 2.4; 1.8; 1.5, at the interface | **0; 0; 0** | 30; 50; 46 | 185; 333; 702 | 6.2; 8.3; 6.8 |
+| That placement with no slots | 7.4; 6.5; 5.9 | 0.2; 1.6; 11.8 | 64; 89; 287 | 814; 4,256; 9,322 | 12.6; 10.4; 10.9 |
 
-Both new builds also had an early form of [no standing queue](no-standing-queue.md). The last had the most stolen, but these machines change by the minute: another build with no slots failed 13% of the peak in between.
-So 4 ms was chosen on one run. A busy node's 16 busiest connections were already written only 800 times a second, so 1 ms is too short. In the first two runs the slowest calls came from one generator, or went through one node, that had lost cores.
+The last row had far more stolen, so it is no fair control. The builds with slots also had an early form of [no standing queue](no-standing-queue.md). These machines change by the minute: another build with no slots failed 13% of the peak in between.
+So 4 ms rests on two runs. A busy node's 16 busiest connections were already written only 800 times a second, so 1 ms is too short. In the first two runs the slowest calls came from one generator, or went through one node, that had lost cores.
 One such generator had 2 MB waiting in its socket, with a window of 20 packets, a round trip of 115 ms, and losses. With longer slots it needs a quarter of the window.
 
 ## What lost

@@ -29,7 +29,7 @@
 //     80 ms (base/limiter/limiter.go).
 //  3. Queue. What is over the limit waits in an admission queue for its namespace, and the namespace with least under
 //     way goes first (queue.go, tenant.go). The queue holds about two seconds of work, so a burst or a stall fails
-//     nothing. It holds less the longer it has stood without draining (patience.go). If it overflows, the overload is lasting: the queue
+//     nothing. It holds less the longer it has been growing (patience.go). If it overflows, the overload is lasting: the queue
 //     is then kept to about one round trip, and the rest is refused on arrival.
 //     Callers with no window are then also refused while work waits over 150 ms for a processor, since their
 //     refusals wait there too. A modest namespace whose own calls meet no queue is never held back.

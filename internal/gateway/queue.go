@@ -8,8 +8,8 @@ import (
 )
 
 // A request that is over the gateway's limit is either refused at once, or queued and then served. A burst, a stall or an
-// election must fail nothing, so a namespace's queue may hold two seconds of its usual work. But a queue that stands only delays
-// every call, so it may hold less the longer it has stood (patience.go). With no patience left the namespace is shedding: its queue
+// election must fail nothing, so a namespace's queue may hold two seconds of its usual work. But a queue that goes on growing only delays
+// every call, so it may hold less the longer it has grown (patience.go). With no patience left the namespace is shedding: its queue
 // holds one limit's worth, and the rest is refused on arrival.
 
 const (
@@ -38,9 +38,9 @@ type admissionQueue struct {
 }
 
 // age is called every reviewEvery.
-func (q *admissionQueue) age(now time.Duration) {
+func (q *admissionQueue) age(now time.Duration, cost int) {
 	q.served -= q.served / int(burstTime/reviewEvery)
-	q.patience.review(q.sojourn(now))
+	q.patience.review(q.sojourn(now), cost)
 }
 
 // sojourn is how long the oldest request has waited.

@@ -43,7 +43,7 @@ func (m *mill) stall(share float64, length time.Duration) *sojourns {
 
 // A load just over the capacity would take minutes to overflow a queue of two seconds.
 func TestNoQueueStands(t *testing.T) {
-	for _, share := range []float64{1, 1.02, 1.2, 3} {
+	for _, share := range []float64{1.02, 1.2, 3} {
 		m := newMill(t)
 		m.offerAt(0.5, 3*time.Second)
 		m.offerAt(2, 900*ms)
@@ -75,6 +75,30 @@ func TestABurstIsCarriedHoweverSlowlyItsQueueDrains(t *testing.T) {
 	after := m.offerAt(0.95, 30*time.Second)
 	if last := m.offerAt(0.95, 5*time.Second); burst.refused+after.refused+last.refused > 0 || after.longest < 1500*ms {
 		t.Errorf("in the burst: %+v, after it: %+v, and at last: %+v", burst, after, last)
+	}
+}
+
+// Refusing them would fail a job that is being carried, and its repeats would take what the node has left.
+func TestCallersWhoEachWaitForTheirAnswersAreNotRefused(t *testing.T) {
+	const callers = 5000 // a second's work
+	m := newMill(t)
+	m.offerAt(0.9, 5*time.Second)
+	underWay, refused := 0, 0
+	for end := m.now + 20*time.Second; m.now < end; m.run(ms, 0, 0) {
+		for range min(callers-underWay, 10) {
+			request := call()
+			request.Key = "flood/counter/" + strconv.Itoa(int(m.g.Random()%crowdSize))
+			underWay++
+			m.g.Submit(m.now, request, func(r *wire.Reply) {
+				if underWay--; r.Error != nil || r.Congested {
+					refused++
+				}
+			})
+		}
+		m.route()
+	}
+	if queued := m.g.byNamespace["flood"].queue.sojourn(m.now); refused > 0 || queued < 500*ms {
+		t.Errorf("%d were refused or warned, and the oldest has been queued for %v", refused, queued)
 	}
 }
 

@@ -90,7 +90,7 @@ func (t *tenants) review(now, nodeLag time.Duration) {
 		asked, askers = asked+one.asked, askers+min(one.asked, 1)
 	}
 	for namespace, one := range t.byNamespace {
-		one.queue.age(now)
+		one.queue.age(now, one.cost)
 		one.reviewRoom(now, nodeLag)
 		one.idleReviews++
 		if one.asked > 0 || !one.idle() {
