@@ -203,11 +203,11 @@ func (r *run) post(ctx context.Context, rate float64) error {
 	posts := openLoop(ctx, rate, *length, r.postOne)
 	others.Wait()
 	delivered, took := int64(-1), time.Duration(0)
-	for quiet := 0; quiet < 10; time.Sleep(100 * time.Millisecond) {
-		if _, waits := r.ask(false); waits.TotalCount() == delivered {
-			quiet++
-		} else {
-			delivered, took, quiet = waits.TotalCount(), max(*length, time.Since(began)), 0
+	want := posts.waits.TotalCount() * int64(*socketCount / *boardCount)
+	// A kernel that is short of memory for its sockets drops packets, and TCP may wait for many seconds before it sends them again.
+	for ; delivered < want && time.Since(began) < took+*length+time.Minute && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if _, waits := r.ask(false); waits.TotalCount() != delivered {
+			delivered, took = waits.TotalCount(), max(*length, time.Since(began))
 		}
 	}
 	cpu = r.nodesCPU() - cpu
@@ -215,7 +215,7 @@ func (r *run) post(ctx context.Context, rate float64) error {
 	_, electionsAfter := r.metric(elections)
 	fmt.Printf("%v posts a second: %.0f deliveries a second, %s; %.2f µs of the nodes' CPU each; closes %v; %.0f elections\n  posts: %s\n  other shards' calls: %s\n",
 		rate, float64(delivered)/took.Seconds(), describe(waits), cpu*1e6/float64(delivered), t.Closes, electionsAfter-electionsBefore, posts, calls)
-	if want := posts.waits.TotalCount() * int64(*socketCount / *boardCount); t.Gaps > 0 || len(t.Closes) == 0 && delivered < want {
+	if t.Gaps > 0 || len(t.Closes) == 0 && delivered < want {
 		return fmt.Errorf("sockets skipped posts: %d gaps, and %d deliveries of %d", t.Gaps, delivered, want)
 	}
 	return nil
