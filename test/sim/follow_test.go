@@ -1,9 +1,15 @@
 package sim
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestFollowing(t *testing.T) {
 	const copied = standbySeeds
 	cover(t, seedsToRun(12), inTurn(followSeeds, 0, copied, linkSeeds, alarmSeeds, SocketSeeds, deploySeeds, copied|replicatedKindSeeds, copied|replicatedKindSeeds|failoverSeeds),
-		[]string{"sim: an actor followed its callers", "sim: an actor followed its callers back"})
+		required(t, aboutFollowing))
 }
+
+// aboutFollowing tells the notes that TestFollowing must reach.
+func aboutFollowing(note string) bool { return strings.Contains(note, "followed its callers") }

@@ -89,7 +89,7 @@ func TestSeeds(t *testing.T) {
 	cover(t, seedsToRun(1), inTurn(0), required(t, func(note string) bool {
 		return !aboutPages(note) && !aboutSQL(note) && !aboutImports(note) && !aboutRetirement(note) && !aboutTasks(note) && !aboutSchedules(note) && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
 			!aboutSurges(note) && !aboutSpace(note) && !aboutReservations(note) && !aboutLinks(note) && !aboutAfresh(note) &&
-			!aboutStandby(note) && !aboutTakeovers(note) && !aboutFailover(note) && !aboutResidency(note) && !aboutEvacuation(note) && !aboutShapes(note) && !aboutGrowth(note) && !aboutTurnover(note) && note != everyHostFull && note != passedOverUnfit && note != declined
+			!aboutStandby(note) && !aboutTakeovers(note) && !aboutFailover(note) && !aboutResidency(note) && !aboutEvacuation(note) && !aboutFollowing(note) && !aboutShapes(note) && !aboutGrowth(note) && !aboutTurnover(note) && note != everyHostFull && note != passedOverUnfit && note != declined
 	}))
 }
 
