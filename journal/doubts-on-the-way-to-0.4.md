@@ -7,8 +7,10 @@ The links, the placing of leaders, the standby's sender and the pacing of backgr
 ## Open
 
 - **After [a loss at full size](where-the-time-goes.md#a-lost-datacenter), 21,686 reads of the final sweep failed.** No loss was seen, but none is ruled out for those keys. Run it again with a longer wait, and with 0.3.0 as a control.
-- **The roll from 0.3.0 may refuse calls.** One outside run had 45 refusals, and `TestAnUpgradeFailsNoCall` failed twice on branches, all on a starved machine. The new sender delays Saves, which could be the cause. It was not traced.
-- **A healed datacenter can [refuse its own calls](bugs/returning-home-refuses-its-own.md).** One cut of 90 s broke P5 28,620 times. The bound on the sender's reads is a guess at the cause, and that run was not repeated.
+- **The roll from 0.3.0 may refuse calls.** One outside run had 45 refusals, and `TestAnUpgradeFailsNoCall` failed twice on branches, all on a starved machine. A second such run had 13, with its four cores shared with other tests, and was traced.
+  They were the client's own refusals, after gateways had told it to send less. Of the 353 refusals in that roll, 224 were by gateways that were behind, 126 by clients, and one for the standby's copy. Two more rolls in that run refused nothing. There was no control with 0.3.0 alone.
+  A cut with every other datacenter on 0.3.0 (`catchup 2 split`) passed.
+- **A healed datacenter can [refuse its own calls](bugs/returning-home-refuses-its-own.md).** One cut of 90 s broke P5 28,620 times. That was traced and made smaller, but not ended, and the run was not repeated at its size.
 - **The tests of `85e448d4` failed on a machine that lost up to half of its time to steal.** Three failures were faults in the sender's scan and in two tests, and are mended.
   Both short audits, two tests of `client`, two of full disks, the chaos test and two conformance stories failed too. Starvation is the likely cause, since reads took 40 s and more, and the order of the stages was changed for it. No limit was.
   Two details deserve a look: both audits were late only for resident actors, and one slow answer's `Server-Timing` gave all of its time to the gateway.
@@ -26,5 +28,5 @@ The audit's scenario `failoverhosts` has never run to its end.
 
 ## Not built, or not merged
 
-Spread standbys, the ring, batching, fan-out, Python, cheap shards, placing actors and history. [The takeover](takeover.md) is a design and a model. Only some background work is [on the budget](background-budget.md).
+The ring, batching, fan-out, Python, cheap shards, placing actors and history. [The takeover](takeover.md) is a design and a model. Only some background work is [on the budget](background-budget.md).
 The meter of usage, the console's view of the busiest actors, and the refusal of an inner call whose body has changed were written, but not tested enough to merge.

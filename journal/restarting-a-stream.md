@@ -36,8 +36,10 @@ One shard on one node, 330,000 actors of which all had a host, and 3,000 writes 
 | Release 0.3.0, measured earlier on other cores | 75 s |
 | With both changes | 18 s, 24 s |
 | With the scan counted as overdue, as after an election | 19 s |
+| On four quiet cores: without these changes, in one run | 24 s |
+| There, with them and with pages four times as long, in three runs | **8 s** each |
 
-The standby was sent 166 whole states and no seeding. Later writes were copied meanwhile.
+In all of these runs, before and after, the node refused thousands of the calls that had waited for it. The standby was sent 166 whole states and no seeding in the run that counted them. Later writes were copied meanwhile.
 
 ## What is left
 

@@ -59,6 +59,30 @@ The log replays every write, and new ones wait behind it, so it gains only by wh
 This case favours merging: each actor is written ten times, and all fit the backlog's memory. The stage also charges nothing for reading a whole state, or for writing the log.
 The log should do better where a long cut overflows that memory and few actors are written twice. That was not measured, and nor was either on real processes.
 
+## The targets, on quiet cores
+
+The cases ran side by side on one quiet machine, each on cores of its own. The first column is one run of the build that this page describes. The second is three runs with [spread standbys](spread-standbys.md), [restarts](restarting-a-stream.md) and that day's other changes.
+
+| Case | Target | Then | Later |
+|---|---|---|---|
+| 20,000 writes a second to 150,000 actors, and a cut of 10 s: the lag is under 1 s again, with none refused since the heal | 30 s | 6 s | 5, 5, 5 |
+| Writes then lost with the home that were over 1 s old, among 5,000 actors | None | None | None |
+| The lag of a home on two shared cores that is offered 40,000 writes a second | About 1 s | 0.2 to 0.4 s | 0.1 to 0.4 |
+| New actors a second on one shard, against the standby off | 0.8 | 0.92 | 0.91, 0.83, 1.00 |
+| The lag after a restart, with 330,000 actors | Seconds | 24 s | 8, 8, 8 |
+| `uneven-heal.json`: failed after the heal, of 600,000 | None | 32,538 | 0, 0, **31,759** |
+| There, failed in the 8 s before the cut | | 17,709 | 0, 3,082, 0 |
+| There, the oldest write when it was copied, after a cut of 20 s | 80 s | 60 to 90 s | 30 to 45 in each |
+
+So the heal on throttled nodes still fails in one run of three, which was not traced. In the other two its p99 was 372 and 1,046 ms, beside 748 before the cut in the second. `cutoff.json` was not measured.
+
+## A cheaper copy
+
+**The holder's cache** of copies' records was divided among all the shards that a node holds, of which it leads a third. It is now divided among those that it leads. That was not timed. An earlier trial of four times the cache took a holder's reads from 18 µs a write to 7.
+
+**Leaving out the replies that callers have was not built.** It would need no new kind of receipt: nobody waits for a repeat of such a call, so an empty reply would do. But a busy shard sends a Save after about 10 ms, by arithmetic, which is before its caller can say so.
+Deltas would have to wait, and every SDK name its answered calls, for an estimated 2 to 6 µs of an operation's 230.
+
 ## What it costs
 
 - A sender may take five times its queue's bytes, where it took three. The node's share rose from 2/64 to 3/64, so a queue is a tenth smaller.
@@ -68,5 +92,4 @@ The log should do better where a long cut overflows that memory and few actors a
 ## What is left
 
 - A whole state is still read on the leader's thread, in steps of 1 to 3 ms. Nothing can yet hand a leader the result of a read on another thread.
-- The heal on throttled nodes has not been run, nor a real home that is short of CPU.
 - Once the backlog's memory overflows, a scan [looks at](restarting-a-stream.md) every actor that is awake.
