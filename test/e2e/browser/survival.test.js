@@ -11,6 +11,7 @@ after(() => browser.close());
 
 const HOME = "us-west";
 const copiesOf = (dc) => `[aria-label='Copies of ${dc}']`;
+const UP_TO_DATE = /→ [a-z, -]+\s*Up to date/; // a home's shards may have several standbys
 
 test("a board comes back with every stroke after its datacenter is destroyed and declared lost", async (t) => {
   const ann = await enter(browser, t, "harbour", HOME);
@@ -37,7 +38,7 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   await page.getByLabel("Token").fill(manifest().token);
   await strokesAreOverdue;
   await Promise.all([page.waitForEvent("load"), click(page, "Sign in")]);
-  await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
+  await see(page, copiesOf(HOME), UP_TO_DATE);
   await page.getByRole("button", { name: `Destroy ${HOME}…` }).dblclick();
   await see(page, "dialog", "gone for good");
   await page.getByRole("button", { name: "Erase the disks" }).dispatchEvent("click", { detail: 2 });
@@ -66,7 +67,7 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   const { id, home } = await inspect("harbour");
   assert.equal(id, before.id);
   assert.notEqual(home, HOME);
-  await see(page, copiesOf(home), /→ \S+\s*Up to date/);
+  await see(page, copiesOf(home), UP_TO_DATE);
   await screenshot(bob, "survival-back");
 
   const show = (key) => open(browser, t, `${manifest().console}/#/actors?namespace=default&name=counter&key=${key}`);
@@ -74,15 +75,15 @@ test("a board comes back with every stroke after its datacenter is destroyed and
   await see(recovered, ".actor .badge", "from a copy");
   await see(recovered, ".stored", "Complete up to");
   await screenshot(recovered, "survival-recovered");
-  const orphan = await show("uncalled");
-  await see(orphan, ".actor .badge", "no home");
-  assert.equal(await orphan.locator(`.controls option[value=${HOME}]`).count(), 0);
-  await orphan.getByLabel("Method").fill("add");
-  await click(orphan, "Call");
-  await see(orphan, "dt:text-is('Home') + dd", /\w/);
+  const inherited = await show("uncalled");
+  await see(inherited, "dt:text-is('Home') + dd", /us-east|ap-northeast/); // its heir, though nobody has called it
+  assert.equal(await inherited.locator(`.controls option[value=${HOME}]`).count(), 0);
+  await inherited.getByLabel("Method").fill("add");
+  await click(inherited, "Call");
+  await see(inherited, ".stored pre", '"count": 1');
 
   await click(page, `Rebuild ${HOME}`);
-  await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
+  await see(page, copiesOf(HOME), UP_TO_DATE);
   await screenshot(page, "survival-rebuilt");
 
   // The pages' pings are writes, so the board's home always has some that are yet to be sent.
