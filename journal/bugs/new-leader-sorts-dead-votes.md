@@ -8,7 +8,8 @@ and a scan sorted them before it dropped the ones that had been cleared. It did 
 
 **Fix.** A scan passes over the buffered writes that came before an erasure of its whole span (`store/state/span.go: hideAllBefore`), and its helpings grow fourfold.
 With 200,000 creates in the buffer, `BenchmarkDeadVotes` takes 49 ms, and took 401. The logs do not show that this was the whole second.
+So a term's first turn now has 5 s too, since giving the shard away cannot shorten it.
 
 **Wrong guess.** That flushes, newly on the budget, had stalled commits. No node logged a slow flush or write, or that compactions were behind.
 
-**Test.** `TestAScanOfAClearedTableSortsOnlyWhatWasWrittenSince`.
+**Test.** `TestAScanOfAClearedTableSortsOnlyWhatWasWrittenSince` and `TestATermsFirstTurnMayTakeLonger`.
