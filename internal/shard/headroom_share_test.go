@@ -13,6 +13,7 @@ import (
 func TestTheSweepsLargeStatesLeaveCallersSomeHeadroom(t *testing.T) {
 	const orphans, pages = 12, 24
 	s := newCopiedStage(t, 0)
+	s.takeovers = false
 	var saves [][]*wire.Entry
 	for i := range pages {
 		saves = append(saves, []*wire.Entry{{Key: fmt.Append(nil, "u", i), Value: make([]byte, wire.PageBytes)}})

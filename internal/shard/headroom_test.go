@@ -37,6 +37,7 @@ func (s *backupStage) queueSaves(dc wire.DC, wait *time.Duration) {
 
 func TestCallersAdoptFewOrphansWhileAnotherSurvivorsWritesQueue(t *testing.T) {
 	s := newCopiedStage(t, 0)
+	s.takeovers = false
 	holder, wait := s.standbyOf(0), 50*time.Millisecond
 	caller := s.anyBut(0, holder)
 	s.destroyDatacenter(0, prologue)
@@ -59,6 +60,7 @@ func TestCallersAdoptFewOrphansWhileAnotherSurvivorsWritesQueue(t *testing.T) {
 
 func TestALeaderThatIsShortOfCoresBeginsWithFewAdoptions(t *testing.T) {
 	s := newCopiedStage(t, 0)
+	s.takeovers = false
 	caller := s.anyBut(0, s.standbyOf(0))
 	s.leaders[caller].t.ShortOfCores = func() bool { return true }
 	s.destroyDatacenter(0, prologue)

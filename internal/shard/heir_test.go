@@ -424,8 +424,8 @@ func TestAfterATakeoverTheHeirKeepsItsPaceThoughWritesQueue(t *testing.T) {
 	}
 }
 
-// These stories are of adoptions when they run by themselves.
-func TestStoriesOfALossHoldInATakeover(t *testing.T) {
+// Most of these stories meet a takeover when they run by themselves.
+func TestStoriesOfALossWithNoTakeover(t *testing.T) {
 	for _, story := range []func(*testing.T){
 		TestABackupNamesAnActorWhoseStateIsOnlyInACopy,
 		TestARecoveredActorHasItsBriefReceiptsOrWaits,

@@ -63,6 +63,7 @@ func TestARecoveryDoesNotWaitForADatacenterThatNeverHeldACopy(t *testing.T) {
 func TestAnOrphanThatSavedNothingStartsEmptyThoughItsAdopterHasYetToHearSo(t *testing.T) {
 	knownbug.Expect(t, "lag-hides-orphans", "wrong hold: .*held_for_restore")
 	s := newCopiedStage(t, 0)
+	s.takeovers = false
 	s.getOrCreate(dcA, "blank")
 	standby := s.standbyOf(dcA)
 	adopter := s.anyBut(standby)

@@ -347,6 +347,7 @@ func TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newCopiedStage(t, 0)
+			s.takeovers = false
 			c.story(s)
 			savedBy := s.wall()
 			s.destroyDatacenter(0, receiptsExpire)
@@ -542,6 +543,7 @@ func TestOnlyABackupThatIsNewerThanTheCopyReplacesIt(t *testing.T) {
 
 func TestOrphansAreAdoptedByUrgency(t *testing.T) {
 	s := newCopiedStage(t, 0)
+	s.takeovers = false
 	written := &wire.Entry{Key: []byte("u"), Value: []byte("v")}
 	for i := range 150 {
 		s.create(fmt.Sprint(kind, "idle", i), []*wire.Entry{written})

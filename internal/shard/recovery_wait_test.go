@@ -157,6 +157,7 @@ func TestCallersAdoptOrphansOnlyAsFastAsTheHolderKeepsUp(t *testing.T) {
 	}{{0, 500, 1024}, {150 * time.Millisecond, 32, 32}} {
 		t.Run(c.commitDelay.String(), func(t *testing.T) {
 			s := newCopiedStage(t, 0)
+			s.takeovers = false
 			caller := s.anyBut(0, s.standbyOf(0))
 			s.destroyDatacenter(0, prologue)
 			s.run(receiptsExpire)

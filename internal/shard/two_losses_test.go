@@ -266,6 +266,7 @@ func TestAnActorIsHeldIfItsLastHolderIsLostAfterItsHome(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+			s.takeovers = false
 			s.setStandby(true)
 			s.run(prologue)
 			former := s.standbyOf(0)
