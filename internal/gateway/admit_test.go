@@ -187,6 +187,28 @@ func TestCallsThatWaitedForATakeoverAskAgainSoonAfterItsEnd(t *testing.T) {
 	}
 }
 
+func TestACallThatAnHeirHasNoRoomForWaitsOutsideTheWayToIt(t *testing.T) {
+	s := newStage(t)
+	s.hearRemote()
+	s.submit(call())
+	s.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 2, Id: x, Home: there}})
+	forwarded := takeSent[*wire.Request](s, nodeThere)
+	orphan, refusal := &wire.Binding{Key: key, Version: 1, Id: x, Home: yonder}, wire.Errorf(wire.CodeUnavailable, "not yet")
+	s.g.Receive(s.now, wire.Frame{From: nodeThere, Body: &wire.Reply{Seq: forwarded.Seq, Binding: orphan, Error: refusal}})
+	if len(s.sent) != 0 || s.g.load != 0 || s.g.wayTo(nodeThere).load != 0 {
+		t.Fatalf("%d frames were sent, and the call has a load of %d here and %d on its way", len(s.sent), s.g.load, s.g.wayTo(nodeThere).load)
+	}
+	s.wait(2 * maxBackoff)
+	forwarded = takeSent[*wire.Request](s, nodeThere)
+
+	// The same gateway, as an heir's.
+	s.g.Receive(s.now, wire.Frame{From: nodeThere, Body: forwarded})
+	s.leaderAnswers(&wire.Answer{Binding: orphan, Error: refusal})
+	if reply := takeSent[*wire.Reply](s, nodeThere); !waitsItsTurn(reply.Error, reply.Binding, 0) {
+		t.Errorf("it is given back as %v", reply)
+	}
+}
+
 func TestAThrottledClientWaitsForAnAdoptionOutsideItsWindow(t *testing.T) {
 	s, m := newStage(t), call()
 	m.FailsOver, m.Throttled = true, true

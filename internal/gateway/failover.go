@@ -17,9 +17,19 @@ func (g *Gateway) onFailover(home wire.DC) {
 	}
 }
 
+// waitsItsTurn reports whether a datacenter's refusal is of an orphan for which it has no room yet.
+func waitsItsTurn(err *wire.Error, b *wire.Binding, from wire.DC) bool {
+	return err.GetCode() == wire.CodeUnavailable && !err.Maybe && b.Live() && b.Home != from
+}
+
 // awaitAdoption has a request ask again for an orphan that the shard has no room to adopt yet. Meanwhile it is no part of the load,
 // or such requests would soon hold every place under the limit, and calls to the survivors' own actors would be refused.
 func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
+	// It would fill its own gateway's way to this heir, which calls to this home's own actors share. So it waits there, outside that.
+	if r.forwarded() {
+		g.finish(r, &wire.Reply{Binding: m.Binding, Error: m.Error})
+		return
+	}
 	// It would still count in its client's window, which such calls would soon fill. The client repeats it, and waits outside that.
 	if r.FailsOver && (r.Throttled || r.tenant.queue.patience.shedding()) {
 		g.fail(r, m.Error)

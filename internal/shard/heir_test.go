@@ -411,13 +411,23 @@ func TestAfterATakeoverTheHeirKeepsItsPaceThoughWritesQueue(t *testing.T) {
 		}
 		s.run(100 * time.Millisecond)
 	}
-	if inherited := s.askHeir(heir, 10_000, 10_400); inherited == 0 || inherited > 200 {
-		t.Errorf("not paced: it takes %d of a flood at once", inherited)
+	flood := 0
+	for i := range 10 {
+		flood += s.askHeir(heir, 10_000+100*i, 10_100+100*i)
+		s.run(100 * time.Millisecond)
+	}
+	if flood == 0 || flood > 550 {
+		t.Errorf("not paced: it takes %d of a flood in a second", flood)
+	}
+	wait = 100 * time.Millisecond
+	s.run(2 * time.Second)
+	if inherited := s.askHeir(heir, 15_000, 15_100); inherited == 0 || inherited > 4 {
+		t.Errorf("crowded out: it takes %d at once while its gateways refuse calls", inherited)
 	}
 	wait = 0
 	s.run(time.Second)
 	for i := range 4 {
-		if inherited := s.askHeir(heir, 20_000+100*i, 20_100+100*i); inherited < 100 {
+		if inherited := s.askHeir(heir, 20_000+100*i, 20_060+100*i); inherited < 60 {
 			t.Fatalf("held back: with no queue, the heir takes only %d called actors in step %d", inherited, i)
 		}
 		s.run(100 * time.Millisecond)

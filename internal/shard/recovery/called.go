@@ -12,6 +12,10 @@ const (
 	// So callers have windows too. They are more patient than the sweep's, but shrink before a queue is long enough for a gateway to refuse.
 	calledWindow, calledQueueing = 128, 200 * time.Millisecond
 
+	// An heir has at most so many recoveries under way when a caller begins one. Each takes two commits, so slow ones slow it.
+	inheritWindow, leastInheritWindow = 64, 4
+	// refusingQueueing is the wait at a leader beyond which its gateways admit less.
+	refusingQueueing = 80 * time.Millisecond
 	// inheritAhead is how far an heir may run ahead of its budget. Calls come in bursts, and one that is turned away loses half a second.
 	inheritAhead = 200 * time.Millisecond
 
@@ -103,12 +107,15 @@ func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 // Inherit implements directory.AdoptionLimit.
 //
 // Nearly all of an inherited actor's work is its heir's own. So it goes on while that leader's own writes do not queue. If they do,
-// it goes by the node's budget, as work that is overdue. The queue may have another cause, and callers must get a share even so.
+// it goes by the node's budget, as work that is overdue, since the queue may have another cause. Once they queue for so long that
+// its gateways refuse calls, it all but stops: each actor also lets in the calls that have waited for it, which no budget counts.
 func (r *Recoverer) Inherit(learn func()) bool {
 	r.called.noteAdoption(r.t.Now)
-	hasRoom := r.t.Queueing < busyQueueing && len(r.jobs) < calledWindow
-	hasBudget := r.t.Rest(&r.heir) <= inheritAhead && len(r.jobs) < maxAsking
-	if !hasRoom && !hasBudget {
+	window := inheritWindow
+	if r.t.Queueing >= refusingQueueing {
+		window = leastInheritWindow
+	}
+	if len(r.jobs) >= window || r.t.Queueing >= busyQueueing && r.t.Rest(&r.heir) > inheritAhead {
 		r.called.crowdedUntil = r.t.Now + rushGap
 		return false
 	}
