@@ -55,7 +55,7 @@ func (v *verdict) hadNoHost(s *Socket, homes []string) bool {
 
 // rehomes says whether Berth may by itself have taken a key's actor out of a datacenter between two times.
 func (r *Record) rehomes(key, dc string, from, to T) bool {
-	return failsOver(key) && r.wasOut(dc, from, to) || r.wasClosed(dc, from, to)
+	return follows(key) || failsOver(key) && r.wasOut(dc, from, to) || r.wasClosed(dc, from, to)
 }
 
 // failovers checks that each outage stopped the kind that fails over, and that it was then served elsewhere.

@@ -84,6 +84,9 @@ func main() {
 	if usesSQL(*scenario) {
 		os.Setenv("AUDIT_SQL", *scenario)
 	}
+	if *scenario == "following" {
+		os.Setenv("AUDIT_FOLLOW", "1")
+	}
 	if hasStories(*scenario) {
 		os.Setenv("AUDIT_STORIES", "1")
 	}

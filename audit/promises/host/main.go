@@ -353,6 +353,8 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 		}
 	case "c":
 		addSchedule(&k)
+	case "m":
+		k.FollowCallers = 5 * time.Second
 	case "n":
 		k.OnStateLost = nil
 	case "g":
@@ -549,6 +551,9 @@ func main() {
 		roomKind(), rulesKind()}
 	if os.Getenv("AUDIT_FAILOVER") != "" {
 		kinds = append(kinds, spec("o", time.Second))
+	}
+	if os.Getenv("AUDIT_FOLLOW") != "" {
+		kinds = append(kinds, spec("m", 2*time.Second))
 	}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
