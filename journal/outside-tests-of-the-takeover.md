@@ -52,3 +52,8 @@ These were read with their code, and no hole was found.
 | [Going on after a restart](restarting-a-stream.md) | A return to a former standby that has released copies since its watermark |
 
 The shards' directed tests of losses had all been left on the path that adopts each orphan by itself. With takeovers on, eight differed. Five count adoptions, one shows a known issue no longer, and two expected a hold where the heir had recovered the actor in time.
+
+## A false alarm that is left
+
+At `712c72ed` the simulator's seed 459386957563168159 breaks P2 and P6, by the checker's fault. An older backup was restored and read once, and a newer one then rightly replaced it.
+`ops/check` counts from the first read after a loss, and its record has no restores. To allow any rise after a read would hide a write that counted twice, so the record needs those first.
