@@ -53,7 +53,7 @@ These were read with their code, and no hole was found.
 
 The shards' directed tests of losses had all been left on the path that adopts each orphan by itself. With takeovers on, eight differed. Five count adoptions, one shows a known issue no longer, and two expected a hold where the heir had recovered the actor in time.
 
-## A false alarm that is left
+## A false alarm
 
-At `712c72ed` the simulator's seed 459386957563168159 breaks P2 and P6, by the checker's fault. An older backup was restored and read once, and a newer one then rightly replaced it.
-`ops/check` counts from the first read after a loss, and its record has no restores. To allow any rise after a read would hide a write that counted twice, so the record needs those first.
+At `712c72ed` the simulator's seed 459386957563168159 broke P2 and P6, by the checker's fault. An older backup was restored and read once, and a newer one then rightly replaced it.
+`ops/check` counted from the first read after a loss. To allow any rise after a read would hide a write that counted twice. So the simulator now records each such replacement, which allows one rise, of an actor that has only been read since.

@@ -245,6 +245,11 @@ func (w *world) inspectErasure(g *group, prefix string) {
 	if !g.data.blank(prefix) {
 		stored, _ := g.data.handlersValue(string(lead.States)+prefix, counterKey)
 		w.operator.erased[prefix] = w.operator.written[prefix[:wire.IDLength]+string(stored)]
+		for _, k := range w.keys {
+			if g.data.binding(k.name).GetId() == prefix[:wire.IDLength] {
+				w.history.Run.Replacements = append(w.history.Run.Replacements, check.Replacement{Key: k.number, At: w.now})
+			}
+		}
 	}
 }
 

@@ -22,6 +22,14 @@ type Run struct {
 	// Skew is the most by which the clocks of any two recorders differ; 0 if one process recorded everything.
 	// One event counts as before another only if it is earlier by more than this.
 	Skew time.Duration
+	// Replacements are known only to a simulator.
+	Replacements []Replacement
+}
+
+// Replacement is a moment at which a restore took the place of a state that an actor still had.
+type Replacement struct {
+	Key Key
+	At  time.Duration
 }
 
 // Voters are datacenters of which a quorum may have needed a majority for a time. While the voters change, two sets overlap.

@@ -233,6 +233,9 @@ func (k *key) checkCounter(e epoch, pending []*Op) {
 		for next < len(calls) && place(calls[next]) == place(op) {
 			next++
 		}
+		if e.loss != nil && found(op) > count && k.replacedBefore(op, calls[:i]) {
+			count = found(op)
+		}
 		unacknowledged += found(op) - count
 		switch {
 		case found(op) < count:
@@ -247,6 +250,16 @@ func (k *key) checkCounter(e epoch, pending []*Op) {
 		}
 		count, previous = int64(op.Count), op
 	}
+}
+
+// replacedBefore reports whether a call's generation is the first on a backup that replaced the state which the earlier calls found.
+// That is allowed only while the actor has just been read since its loss.
+func (k *key) replacedBefore(op *Op, earlier []*Op) bool {
+	between := func(r Replacement) bool {
+		return r.Key == k.key && r.At < op.Answered && !slices.ContainsFunc(earlier, func(e *Op) bool { return e.Sent > r.At })
+	}
+	return slices.ContainsFunc(k.Replacements, between) &&
+		!slices.ContainsFunc(earlier, func(e *Op) bool { return e.Has(Write) || e.Generation >= op.Generation })
 }
 
 // found is the count just before a call ran.

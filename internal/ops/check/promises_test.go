@@ -141,6 +141,20 @@ func TestP6(t *testing.T) {
 		breaks(t, "one loss excuses another", P6)
 }
 
+func TestANewerBackupMayReplaceOneThatWasOnlyRead(t *testing.T) {
+	lost := script{oneReplica{}, Actor{ID: a}, fault(Wipe, 10, 12, usEast)}
+	after := func(s scripted, generation uint64) scripted { return s.gen(generation).with(Lost) }
+	restored, replaced := lost.and(after(read(60, a, 1), 2)), Replacement{At: seconds(65)}
+	restored.and(replaced, after(write(70, a, 7), 3)).holds(t, "it goes on from the newer one")
+	restored.and(after(write(70, a, 7), 3)).breaks(t, "there was no second restore", P6)
+	restored.and(Replacement{Key: 1, At: seconds(65)}, after(write(70, a, 7), 3)).breaks(t, "it was of another key", P6)
+	restored.and(Replacement{At: seconds(55)}, after(write(70, a, 7), 3)).breaks(t, "it came before the read", P6)
+	restored.and(replaced, after(write(70, a, 7), 2)).breaks(t, "the same generation ran on", P6)
+	restored.and(replaced, after(read(70, a, 0), 3)).breaks(t, "it was older", P6)
+	restored.and(replaced, after(read(70, a, 6), 3), after(read(80, a, 9), 4)).breaks(t, "one restore excuses two rises", P6)
+	lost.and(after(write(60, a, 2), 2), replaced, after(write(70, a, 7), 3)).breaks(t, "the actor had written", P6)
+}
+
 func TestAWriteMayRunOnBothSidesOfALoss(t *testing.T) {
 	s := script{oneReplica{}, Actor{ID: a}, fault(Wipe, 10, 12, usEast), read(9, a, 1)}
 	s.and(write(8, a, 1).until(17).gen(2).with(Lost)).holds(t, "its receipt was lost too")

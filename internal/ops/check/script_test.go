@@ -101,6 +101,8 @@ func (s script) history() *History {
 			h.AddExecution(r)
 		case Fault:
 			h.AddFault(r)
+		case Replacement:
+			h.Run.Replacements = append(h.Run.Replacements, r)
 		case oneReplica:
 			h.Run.NodesPerDC = 1
 		case clocksDiffer:
