@@ -73,6 +73,46 @@ The first version was on httpx. In the audit, on starved cores, its requests out
 Their cancellation had been lost. I did not trace where, but suspect anyio's cancel scopes around a connect. The client already went round httpx's pool, so it now uses asyncio's streams with h11, which is httpx's own parser.
 All 300 then ended at 4 s. It also knows exactly whether a request was sent, and reads the time that is left only once it is connected.
 
+## Beside Go and TypeScript
+
+    make build typescript python && sdk/python/bench/run.sh
+
+That is one datacenter of three nodes with its disks in memory, one host of each language, and the Go client, which checks every answer. Each figure is 1.5 s of calls.
+These two runs had four cores for everything, on a shared machine whose load average was over 100, so compare only within a run. The second was the worse.
+
+| | Aim | Go | TypeScript | Python, `async def` | Python, plain `def` |
+|---|---|---|---|---|---|
+| A lone read, p50 in ms | Under 1 | 0.39, 0.43 | 0.65, 0.82 | 0.61, 0.80 | 0.73, 0.99 |
+| Reads a second, 64 callers | | 29,500, 19,400 | 16,300, 13,500 | 8,200, 6,500 | 4,400, 3,200 |
+| Writes a second, 64 callers | 4,000 | 10,700, 6,200 | 6,400, 5,300 | 3,700, 3,300 | 3,000, 2,400 |
+
+| p50 in ms, with a state of | Almost nothing | 100 KB | 1 MB |
+|---|---|---|---|
+| A read of a small field | 0.61, 0.80 | 0.69, 0.92 | 0.77, 0.83 |
+| A read of the large one, which has 10 dataclasses a KB | | 11.7, 10.2 | 109, 87 |
+| A write of a small field | | 4.3, 5.7 | 18, 23 |
+
+So a read's cost no longer grows with the state, but it does with the fields that it uses: those are decoded, encoded again to find a change, and walked for shared objects, at 8 to 10 µs an object.
+Fast paths for plain fields, between the two runs, took 5 to 10% off that in a loop with no host. A read of a key adds a round trip, which was 0.3 and 0.6 ms here.
+
+With a stand-in for the Go side, Python spent 80 to 120 µs of CPU on a call when they came 16 at a time, and 140 to 220 µs alone. Its profile is flat: the frame, the state, the task or thread, and one write to the socket.
+That allows 8,000 to 11,000 writes a second on a core of its own. In these runs it had to share four with the nodes, two other hosts and the load.
+
+## In the audit
+
+`audit/promises/host/host.py` is the audit's host, and its bridge to the Python client. Fifteen such hosts are thirty processes, and these runs had four cores of the shared machine, so the rules of time had no fair trial.
+
+| Scenario | Client | Requests | Broke |
+|---|---|--:|---|
+| `short`, without the rules of time | httpx | 91,512 | Nothing |
+| `tasks`, `hostkills`, `lazysql`, `failover` | httpx | 35,000 to 82,000 each | Only rules of time, and among them the client's deadlines |
+| `live` | httpx | 33,243 | The same, and that a schedule skips what it has missed |
+| `hostkills`, `live`, after both fixes | h11 | 38,829, 39,549 | Only rules of time: some calls were refused as overloaded, and sockets to the hottest actor fell behind |
+| `hostkills`, with the Go host, as a control | Go | 40,111 | Only the known quarantine after two kills |
+
+No run lost a write or gave a wrong answer. The control shows what the second process costs on starved cores: each question to the host waits for a core twice, and the audit's handler, which asks a few, took 32 ms at the median.
+A timed run on enough cores is still owed. The plan has the lines for it.
+
 ## What went wrong
 
 - A reverse scan started each page at the last key that it had yielded, and dropped that one. A value that filled a page by itself then came back for ever. The conformance story for lazy keys found it; it was the only one of 100 that failed on the first run.

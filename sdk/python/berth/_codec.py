@@ -472,7 +472,7 @@ class _Model(Codec):
             pass
         raise Unfit(
             f"would not come back as it is from {self._cls.__name__}'s JSON, as NaN, a time zone, "
-            "a date in an Any or a value that fails validation would not"
+            "bytes that are not UTF-8, a date in an Any, or a value that fails validation would not"
         )
 
     def decode(self, tree: Any) -> Any:
@@ -576,7 +576,14 @@ class _Builder:
             }
         elif issubclass(cls, dict) and hasattr(cls, "__required_keys__"):
             members, names = Members(), list(cls.__annotations__)
-            members.required = set(cls.__required_keys__)
+            # Under `from __future__ import annotations`, the class itself does not know of these marks.
+            marked = typing.get_type_hints(cls, localns={cls.__name__: cls}, include_extras=True)
+            marks = {name: typing.get_origin(hint) for name, hint in marked.items()}
+            members.required = {
+                name
+                for name, mark in marks.items()
+                if mark is typing.Required or (name in cls.__required_keys__ and mark is not typing.NotRequired)
+            }
         else:
             raise TypeError(
                 f"Berth cannot encode the type {cls.__qualname__}: use a dataclass, a TypedDict or a pydantic model"

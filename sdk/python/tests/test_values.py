@@ -28,7 +28,7 @@ class Point(NamedTuple):
 
 class Row(TypedDict):
     name: str
-    at: NotRequired[date]
+    at: "NotRequired[date]"  # as it is under `from __future__ import annotations`
 
 
 @dataclass
@@ -97,6 +97,7 @@ KEPT = [
     (tuple[int, ...], (1, 2)),
     (Point, Point(1, 2.5)),
     (Row, {"name": "a", "at": date(2027, 1, 1)}),
+    (Row, {"name": "a"}),
     (Tree, Tree([Tree([Tree()])])),
     (float | int, 2**60 + 1),
     (Cat | Kitten | None, Kitten("a", 1)),
