@@ -54,7 +54,7 @@ A second reader attacked the census and could not break it. Of three doubts, two
 | Take over in a failover too | It must work with a survivor silent, and with a home that comes back. [Its time does not depend on the number of actors](callers-first-after-a-loss.md). |
 | Have the census read the whole change log | A failover has just filled that: up to 44,000 bindings in each shard at full size, at 150 a round trip. It reads only the takeover's kinds. |
 | In place of inventories, compare each holder's last beat with the heir's watermark | It needs no scan, but one detour in the last seconds would send every actor to the search. It also says nothing true of a home that has gone back to old disks. |
-| Pace the heir by its budget alone | We built that first. On a busy machine the budget stays at its floor, which we put at 1,300 actors a second for a node of four cores. The heir now goes beyond that while its own writes do not queue. |
+| Pace the heir by its budget alone | We built that first. On a busy machine the budget stays at its floor, which we put at 1,300 actors a second for a node of four cores. The heir now goes beyond that while its own writes do not queue, and below it once its gateways would refuse calls. |
 
 ## Figures
 
@@ -75,6 +75,47 @@ These runs of `region-loss.json` had scale 0.03, 90,000 actors, one standby for 
 | And beyond the budget while no write queues, beside a compiler | 4.7, and a `recovery_s` of 17 | 36; 152 | 0.18; under 0.02 |
 
 So the other survivors are spared nearly all the work. The takeover was slower there, since one node was the heir of every shard, and went by its budget.
+
+### At a quarter of the peak
+
+`a0bd0f07` and `8dc3e068` differ only in the takeover, and both spread their standbys. They ran alternately on 32 cores that did nothing else, with a million actors and the folders in memory. The declaration came 14 s after the loss, and the run ended 25 s later.
+No run had a violation, lost a replicated write, or failed a read of its sweep. The steal differs so much that the first four rows show no more than a direction.
+
+| Workload | Build | Steal, s | `recovery_s` | `declared_recovery_s` | Lost actors' calls that failed once declared | Survivors' calls that failed | Their p99 before; declared, ms |
+|---|---|---|---|---|---|---|---|
+| A loss | Adoption | 774 | 4.4 | 9.5 | 0 | 0 | 90; 110 |
+| | Takeover | 209 | 4.2 | 4.8 | 0 | 0 | 53; 96 |
+| | Adoption | 174 | 4.2 | 4.8 | 0 | 0 | 51; 57 |
+| | Takeover | 4 | 4.2 | 3.3 | 0 | 0 | 44; 45 |
+| Its users reconnect | Adoption | 224 | 4.7 | 19.7 | 7,748 | 0 | 63; 324 |
+| | Takeover | 163 | **22.5** | 11.2 | **22,853** | **19,572** | 46; a failure |
+
+**The last row is worse than adoption,** just as the first prototype had warned. We had paced what an inherited actor costs its heir, and forgotten that each also lets in the calls which have waited for it, some 100,000 in all.
+The budget's floor grows with the cores, and every node there took all 32 for its own. So that floor let up to 2,048 recoveries be under way while gateways refused calls.
+
+| Change since | Why |
+|---|---|
+| At most 64 under way, and 4 once the leader's writes queue for 80 ms | That is when its gateways begin to admit less. |
+| A call for which the heir has no room goes back to its own gateway | It had waited at the heir, and so held its place in the way there and in its client's window. |
+
+Those two have unit tests, and had not been measured when this was written.
+
+### At full size
+
+One run of `80f40320`, before those changes, on machines that lost 15% of their time to steal. One node of an heir was overloaded, and 93,000 survivors' calls failed in the 20 s before the loss. So it says little of the takeover, and **it misses every target of time.**
+
+| | Adoption, on other machines | Takeover |
+|---|---|---|
+| `declared_recovery_s` | 59 | 57 |
+| Lost actors' calls that failed once declared, of 817,000 | 288,423 | 162,683, of which 90,190 were refused and 60,138 timed out |
+| Reads of the sweep that failed | 21,686 | 973, after repeats. The first of each generator was a refusal by its own client, in that node's datacenter |
+
+All 16 takeovers were decided within 1.3 s of each other, and there was no violation.
+
+### Other findings
+
+- In a brownout with its declaration only 14 s after the loss, 712 calls failed for 16 s. That fits copies that [wait 30 s for receipts](bugs/recovery-waits-for-receipts.md), but we did not trace it, or run adoption beside it.
+- Of 2,669 fresh seeds, one failed: 459386957563168159, on the first merged build. The checker took a read between two restores for the counter's base. That actor had met no takeover, and its answers were right.
 
 ## What it costs
 
