@@ -26,3 +26,8 @@ func TestTakeoversWhileTheClusterChanges(t *testing.T) {
 }
 
 func TestTakeoversWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(10), mixed(allTakeOver), nil) }
+
+func TestTakeoversWithImportsAndDatabases(t *testing.T) {
+	seeds := inTurn(allTakeOver, importSeeds, importSeeds|deletionSeeds, lazySeeds|sqlSeeds, scheduleSeeds, spaceSeeds, turnoverSeeds)
+	cover(t, seedsToRun(20), seeds, nil)
+}
