@@ -98,19 +98,43 @@ The budget's floor grows with the cores, and every node there took all 32 for it
 | At most 64 under way, and 4 once the leader's writes queue for 80 ms | That is when its gateways begin to admit less. |
 | A call for which the heir has no room goes back to its own gateway | It had waited at the heir, and so held its place in the way there and in its client's window. |
 
-Those two have unit tests, and had not been measured when this was written.
+Those two ran only at full size, below. The run in which users reconnect has not been repeated, so they are not shown to cure it.
 
 ### At full size
 
-One run of `80f40320`, before those changes, on machines that lost 15% of their time to steal. One node of an heir was overloaded, and 93,000 survivors' calls failed in the 20 s before the loss. So it says little of the takeover, and **it misses every target of time.**
+**Both runs miss every target of time.** Each is one run on 35 virtual machines, which lost 15 to 20% of their time to steal, and up to 65% on single ones. Neither had a violation, and each shard's takeover was decided within 1.7 s of the first.
+The run with adoption was on other machines, with 3% of steal, so it is no control.
 
-| | Adoption, on other machines | Takeover |
+| | Adoption | `80f40320` | With at most 64 under way |
+|---|---|---|---|
+| `declared_recovery_s` | 59 | 57 | 59 |
+| Lost actors' calls that failed once declared, of 818,000 | 288,423 | 162,683 | 261,032 |
+| Of those: refused; timed out; `unavailable` | 6,343; 9,880; 272,200 | 90,190; 60,138; 12,351 | 78,972; 27,620; 154,438 |
+| Survivors' calls that failed in the 50 s before the declaration; after it | | 502,889; 529,380 | 154,261; 332,373 |
+| Reads of the sweep that failed | 21,686 | 973, after repeats | 2,143, after repeats |
+
+In both, one heir's datacenter refused its own callers before the declaration too: us-west in the first, on one overloaded node, and eu-west in the second, where two nodes lost 35 and 65% to steal. Each generator's first failed read was a refusal for overload, and none said that an actor waited.
+That points to no loss, but those keys are unverified.
+
+#### What limits an heir
+
+The last run has a profile of each node for 8 s, from 12 s after the declaration. These are nine nodes of the three heirs, which used 278 s of CPU, or 3.9 of their 8 cores.
+
+| Work | CPU, s | Share |
 |---|---|---|
-| `declared_recovery_s` | 59 | 57 |
-| Lost actors' calls that failed once declared, of 817,000 | 288,423 | 162,683, of which 90,190 were refused and 60,138 timed out |
-| Reads of the sweep that failed | 21,686 | 973, after repeats. The first of each generator was a refusal by its own client, in that node's datacenter |
+| Recovering inherited actors: learning the version, the search, and writing the state | about 11 | 4% |
+| Learning versions for callers of other heirs' actors | 3 | 1% |
+| All wakes, of any actor | 8 | 3% |
+| **Reading every placement after the operator's release** (`home/late.go: stopUntold`) | 20 | 7% |
+| **Reading records of copies:** the sweep for orphans; the holder's own sweep; inventories | 7; 6; 2 | 5% |
 
-All 16 takeovers were decided within 1.3 s of each other, and there was no violation.
+**So an heir is limited by its pacing, and not by the cost of its work.** It spent three times as much on scans as on recoveries. No count of actors was saved, so the rates here are arithmetic.
+
+1. **The inventories came too late.** Six nodes were still reading theirs, some 8 s after the takeover. So 47% of the recoveries' time was spent on answers from other datacenters, and about as many still searched. A scan of a table that is written all the time is slow, and this one shares a budget with the others.
+2. **The window of 64 does not fit a search.** With two commits it lets through 500 to 1,500 actors a second. With a search of 0.3 s it lets through about 200, and a leader needs about 800. We had not seen that coming. It may be why more of these calls failed than in the run before, but the machines differed too.
+3. **A leader whose writes queue for 80 ms takes 4 at a time,** which is 10 to 100 a second. Where a datacenter refuses calls for reasons of its own, that probably lasts. So the floor of headroom has come back, for fewer shards.
+
+An heir is chosen for its copies, and not for its room. The fourth survivor was nobody's heir, had the most idle cores, and spent 1.1 cores of each node on `stopUntold`.
 
 ### Other findings
 
@@ -127,6 +151,12 @@ All 16 takeovers were decided within 1.3 s of each other, and there was no viola
 
 ## What stands in the way
 
+In the order in which we would take them:
+
+- `stopUntold` should look only at actors that are running. The sweep for orphans should not read the copies of a shard that holds none from the lost home, which a count for each home would show. That count would also make most inventories instant.
+- The heir's window should leave out the recoveries that only wait for another datacenter.
+- Each leader should report how many actors it inherits and turns away, and why.
+- An heir that has no room cannot pass actors to a survivor that has.
 - The heir still rewrites each state from its copy, and sends it whole to its own standby.
 - For its first ten minutes, the sweep for uncalled actors takes only one a second while writes queue for 20 ms. After that only the budget paces it.
 - Clients that met the cut try again only [after 2 s and 7.7 s](cut.md#what-to-do-with-a-doomed-call), so the last of those come back seconds after the takeover.
