@@ -54,7 +54,7 @@ A second reader attacked the census and could not break it. Of three doubts, two
 | Take over in a failover too | It must work with a survivor silent, and with a home that comes back. [Its time does not depend on the number of actors](callers-first-after-a-loss.md). |
 | Have the census read the whole change log | A failover has just filled that: up to 44,000 bindings in each shard at full size, at 150 a round trip. It reads only the takeover's kinds. |
 | In place of inventories, compare each holder's last beat with the heir's watermark | It needs no scan, but one detour in the last seconds would send every actor to the search. It also says nothing true of a home that has gone back to old disks. |
-| Pace the heir by its budget alone | We built that first. On a busy machine the budget stays at its floor, which we put at 1,300 actors a second for a node of four cores. The heir now goes beyond that while its own writes do not queue. |
+| Pace the heir by its budget alone | We built that first. On a busy machine the budget stays at its floor, which we put at 1,300 actors a second for a node of four cores. The heir now goes beyond that while its own writes do not queue, and below it once its gateways would refuse calls. |
 
 ## Figures
 
@@ -76,6 +76,71 @@ These runs of `region-loss.json` had scale 0.03, 90,000 actors, one standby for 
 
 So the other survivors are spared nearly all the work. The takeover was slower there, since one node was the heir of every shard, and went by its budget.
 
+### At a quarter of the peak
+
+`a0bd0f07` and `8dc3e068` differ only in the takeover, and both spread their standbys. They ran alternately on 32 cores that did nothing else, with a million actors and the folders in memory. The declaration came 14 s after the loss, and the run ended 25 s later.
+No run had a violation, lost a replicated write, or failed a read of its sweep. The steal differs so much that the first four rows show no more than a direction.
+
+| Workload | Build | Steal, s | `recovery_s` | `declared_recovery_s` | Lost actors' calls that failed once declared | Survivors' calls that failed | Their p99 before; declared, ms |
+|---|---|---|---|---|---|---|---|
+| A loss | Adoption | 774 | 4.4 | 9.5 | 0 | 0 | 90; 110 |
+| | Takeover | 209 | 4.2 | 4.8 | 0 | 0 | 53; 96 |
+| | Adoption | 174 | 4.2 | 4.8 | 0 | 0 | 51; 57 |
+| | Takeover | 4 | 4.2 | 3.3 | 0 | 0 | 44; 45 |
+| Its users reconnect | Adoption | 224 | 4.7 | 19.7 | 7,748 | 0 | 63; 324 |
+| | Takeover | 163 | **22.5** | 11.2 | **22,853** | **19,572** | 46; a failure |
+
+**The last row is worse than adoption,** just as the first prototype had warned. We had paced what an inherited actor costs its heir, and forgotten that each also lets in the calls which have waited for it, some 100,000 in all.
+The budget's floor grows with the cores, and every node there took all 32 for its own. So that floor let up to 2,048 recoveries be under way while gateways refused calls.
+
+| Change since | Why |
+|---|---|
+| At most 64 under way, and 4 once the leader's writes queue for 80 ms | That is when its gateways begin to admit less. |
+| A call for which the heir has no room goes back to its own gateway | It had waited at the heir, and so held its place in the way there and in its client's window. |
+
+Those two ran only at full size, below. The run in which users reconnect has not been repeated, so they are not shown to cure it.
+
+### At full size
+
+**Both runs miss every target of time.** Each is one run on 35 virtual machines, which lost 15 to 20% of their time to steal, and up to 65% on single ones. Neither had a violation, and each shard's takeover was decided within 1.7 s of the first.
+The run with adoption was on other machines, with 3% of steal, so it is no control.
+
+| | Adoption | `80f40320` | With at most 64 under way |
+|---|---|---|---|
+| `declared_recovery_s` | 59 | 57 | 59 |
+| Lost actors' calls that failed once declared, of 818,000 | 288,423 | 162,683 | 261,032 |
+| Of those: refused; timed out; `unavailable` | 6,343; 9,880; 272,200 | 90,190; 60,138; 12,351 | 78,972; 27,620; 154,438 |
+| Survivors' calls that failed in the 50 s before the declaration; after it | | 502,889; 529,380 | 154,261; 332,373 |
+| Reads of the sweep that failed | 21,686 | 973, after repeats | 2,143, after repeats |
+
+In both, one heir's datacenter refused its own callers before the declaration too: us-west in the first, on one overloaded node, and eu-west in the second, where two nodes lost 35 and 65% to steal. Each generator's first failed read was a refusal for overload, and none said that an actor waited.
+That points to no loss, but those keys are unverified.
+
+#### What limits an heir
+
+The last run has a profile of each node for 8 s, from 12 s after the declaration. These are nine nodes of the three heirs, which used 278 s of CPU, or 3.9 of their 8 cores.
+
+| Work | CPU, s | Share |
+|---|---|---|
+| Recovering inherited actors: learning the version, the search, and writing the state | about 11 | 4% |
+| Learning versions for callers of other heirs' actors | 3 | 1% |
+| All wakes, of any actor | 8 | 3% |
+| **Reading every placement after the operator's release** (`home/late.go: stopUntold`) | 20 | 7% |
+| **Reading records of copies:** the sweep for orphans; the holder's own sweep; inventories | 7; 6; 2 | 5% |
+
+**So an heir is limited by its pacing, and not by the cost of its work.** It spent three times as much on scans as on recoveries. No count of actors was saved, so the rates here are arithmetic.
+
+1. **The inventories came too late.** Six nodes were still reading theirs, some 8 s after the takeover. So 47% of the recoveries' time was spent on answers from other datacenters, and about as many still searched. A scan of a table that is written all the time is slow, and this one shares a budget with the others.
+2. **The window of 64 does not fit a search.** With two commits it lets through 500 to 1,500 actors a second. With a search of 0.3 s it lets through about 200, and a leader needs about 800. We had not seen that coming. It may be why more of these calls failed than in the run before, but the machines differed too.
+3. **A leader whose writes queue for 80 ms takes 4 at a time,** which is 10 to 100 a second. Where a datacenter refuses calls for reasons of its own, that probably lasts. So the floor of headroom has come back, for fewer shards.
+
+An heir is chosen for its copies, and not for its room. The fourth survivor was nobody's heir, had the most idle cores, and spent 1.1 cores of each node on `stopUntold`.
+
+### Other findings
+
+- In a brownout with its declaration only 14 s after the loss, 712 calls failed for 16 s. That fits copies that [wait 30 s for receipts](bugs/recovery-waits-for-receipts.md), but we did not trace it, or run adoption beside it.
+- Of 2,669 fresh seeds, one failed: 459386957563168159, on the first merged build. The checker took a read between two restores for the counter's base. That actor had met no takeover, and its answers were right.
+
 ## What it costs
 
 - **Calls wait while it is pending,** for three round trips and their commits.
@@ -86,6 +151,12 @@ So the other survivors are spared nearly all the work. The takeover was slower t
 
 ## What stands in the way
 
+In the order in which we would take them:
+
+- `stopUntold` should look only at actors that are running. The sweep for orphans should not read the copies of a shard that holds none from the lost home, which a count for each home would show. That count would also make most inventories instant.
+- The heir's window should leave out the recoveries that only wait for another datacenter.
+- Each leader should report how many actors it inherits and turns away, and why.
+- An heir that has no room cannot pass actors to a survivor that has.
 - The heir still rewrites each state from its copy, and sends it whole to its own standby.
 - For its first ten minutes, the sweep for uncalled actors takes only one a second while writes queue for 20 ms. After that only the budget paces it.
 - Clients that met the cut try again only [after 2 s and 7.7 s](cut.md#what-to-do-with-a-doomed-call), so the last of those come back seconds after the takeover.
