@@ -7,7 +7,7 @@ In 40 of the 44 it was the first turn of a new term that took over a second. The
 and a scan sorted them before it dropped the ones that had been cleared. It did so in helpings, each of which looked at all that were left.
 
 **Fix.** A scan passes over the buffered writes that came before an erasure of its whole span (`store/state/span.go: hideAllBefore`), and its helpings grow fourfold.
-With 200,000 creates in the buffer, `BenchmarkDeadVotes` takes 49 ms, and took 401. The logs do not show that this was the whole second.
+With 200,000 creates in the buffer, `BenchmarkDeadVotes` takes 49 ms, and took 401. The same machines then ran the same workload, with other fixes too, and leaders were called stuck twice.
 So a term's first turn now has 5 s too, since giving the shard away cannot shorten it.
 
 **Wrong guess.** That flushes, newly on the budget, had stalled commits. No node logged a slow flush or write, or that compactions were behind.
