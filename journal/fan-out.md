@@ -50,13 +50,37 @@ Messages of over 16 KiB are not shared, since clients that take heartbeats get t
 
 None of the last three had an election. The log and the writers were not measured apart.
 
+On a machine of 32 cores that ran nothing else but an alarms benchmark on other cores, the old and new builds took turns, three times each. Its cores waited for their host for up to 6% of the time.
+
+| Three runs | Deliveries a second | Their p99, ms | Other shards' calls, p99 | Elections |
+|---|---|---|---|---|
+| Before: 50,000 sockets and 20 posts a second, on six cores | Not finished when stopped | | 6,554; 7,176; 8,847 | 38; 62; 57 |
+| Now | all | **261; 249; 291** | **21; 19; 21** | 0 |
+| 100,000 sockets under TLS on six nodes and 32 cores, 50 posts a second | all: 5 million | 379; 449; 561 | 20; 27; 33 | 0 |
+| The same, 200 posts a second | all: 20 million | 664; 872; 1,262 | 17; 19; 36 | 0 |
+
+Counted until the last had arrived, the last two rows are 4.7 to 4.8 and 18.5 to 18.8 million a second, over 6 s of posts. On six cores the limit is 50,000 writes of 10 µs, or 83 ms if listeners cost nothing, and the median is 110.
+
+Other traffic, in single runs on the four shared cores:
+
+| | Before | Now |
+|---|---|---|
+| 4,000 rooms of five and 8,000 posts a second: a delivery's p99, ms; CPU for one, µs | 123; 63 | 106; 62 |
+| The same with 2,000 posts a second | 15; 186 | 18; 171 |
+| 10,000 sockets and 20 posts a second of 20 KB, which is too much: deliveries a second; other shards' p99 | 49,000; 1,253 | 87,000; 17 |
+| 30,000 sockets, 20 posts a second and 6 ms between processes: a delivery's p99; other shards', which was 35 with no sockets | Not run | 305; 63 |
+
 ## What we got wrong
 
 - The first lock between our frames and the library's pongs was a mutex. A wait for one stops the tests' simulated clock, and a test hung.
 - At first a writer gathered more messages after it had checked that the client's token still held. A node that froze just then would have sent what came after a revocation.
+- With 5,000 posts a second to 30,000 sockets, the benchmark once reported 0.04% of the deliveries missing, with no gap and no close. It had stopped waiting after one quiet second, while the kernel was dropping packets for lack of memory.
+  Once it waited, all 600 million came, the last after 44 s.
 
 ## What stands in the way
 
 - Four fifths of a node's time is the system call, which on loopback includes the receiver's side of TCP. Only `io_uring` or more nodes would shorten a round.
+- **Nothing bounds what a node's sockets keep in the kernel.** In that run of over ten times too much, the machine's memory for TCP ran out, the kernel dropped 479,000 packets, and there were **two elections**. We did not trace those, but the nodes' links share that memory.
+  The listeners' buffers were on the same machine. A limit on each socket's unsent bytes (`TCP_NOTSENT_LOWAT`) would leave a backlog in the shared log instead, and was not tried.
 - Writers use their half of the cores whenever posts come faster than a round. That buys latency, and no more deliveries.
 - A host keeps an entry for each socket, and an actor's sockets at one node are at most 65,536.

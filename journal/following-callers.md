@@ -36,8 +36,11 @@ A leader of 0.3.0 would move by hand and not pin, so nothing follows before `ber
 
 With 3,000 actors that were called once a second, on four shared cores, all 2,700 whose users had gone were there after 32 s. None of the other 300 moved, and no call failed (`go run ./experiments/follow`).
 
+With 100,000 actors and 50,000 calls a second on 32 cores, in one run, the first moved after about 50 s, once each had had 24 calls. They then went at about 1,900 a second, and **47.5% had followed when the run ended** at 74 s.
+None of the 10,000 that were split had moved, and no call had failed. At that pace the rest need 25 s more, which was not seen.
+
 ## What is missing
 
-- The audit has no kind that follows. The simulator has (`test/sim/follow.go`), but not among its mixed features, so never beside a list, an evacuation, a restore or the real store.
+- The simulator has a kind that follows (`test/sim/follow.go`), but not among its mixed features, so never beside a list, an evacuation, a restore or the real store.
 - A pin can be lifted only by an evacuation or a list, and a move to where the actor is already does not pin it.
 - Sockets that only listen count for nothing, so a board goes to those who draw.

@@ -31,7 +31,7 @@ On macOS the loop polls no sockets, so each keeps its reader.
 | No reader | **5,100** | 189 |
 | No reader, under TLS | 11,800 | 191 |
 
-The first row is from another program, which counted in a slightly different way. Each is one run.
+The first row is from another program, which counted in a slightly different way, and each is one run. This one gave 29,600 bytes before and 5,050 now, and 11,900 under TLS, in three runs each on a quiet machine.
 
 What is left is our socket at 0.9 KB, the library's at 0.5, the connection's layers at 1, and the gateway's and the home's records.
 **Under TLS the target of 6 KB is missed.** Go keeps 2.8 KB of buffers, 1.9 of ciphers and 0.9 of state for each connection, and offers no way to give them back.

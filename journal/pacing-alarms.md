@@ -38,6 +38,16 @@ Turns in the line are not enough, since an alarm must first be found, behind a m
 
 We expected the second to raise the rate, and it only shortened the calls' wait. The profile then showed a sixth of the leader's time in starting to read the index, which the third removed.
 
+On six cores of a machine whose others ran the fan-out benchmark, the old and new builds took turns with 50,000 alarms:
+
+| Three runs | Alarms a second | Calls to awake actors, p99 in ms | The other alarm was late by |
+|---|---|---|---|
+| Before | 2,800; 2,800; 2,800 | 24; 19; 20 | 16.9; 16.5; 16.5 s |
+| Now | 5,600; 5,200; 7,700 | 32; 37; 25 | under 0.1 s |
+
+**The target of 8,000 a second is missed,** and calls pay about 10 ms for the gain, as the window allows. A million alarms were not run: the front seeks past them, so the other alarm should not notice their number.
+These figures are from a program that is not in the repository. `go run ./experiments/backlog -one-shard` measures the same with another kind of actor, and has not been run since it gained that flag.
+
 ## What stands in the way
 
 The leader's thread is nearly full, and half of that is reading each actor's first page and revision, as for any wake. The time at which an actor is due is read twice, which is an eighth more. A cache for that was written, and dropped as not worth its state.

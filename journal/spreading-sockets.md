@@ -33,3 +33,4 @@ So the rule aims only at the harm: it stops once a node is within 15% of the mea
 
 With 30,000 sockets on three nodes, and clients that choose a node at random, one was killed and started (`go run ./experiments/fanout -sockets 30000 -restart 200s`).
 They lay 13,412, 2,816 and 13,772 after 5 s, and came to rest at 11,465, 7,057 and 11,478, at about 130 closes a second. No socket skipped a post.
+The final rule came to rest at 11,481, 7,037 and 11,482 after two minutes, in one more run, and closed none while the board went live.
