@@ -72,6 +72,8 @@ The machine lost from 1% to 28% of its time to other guests, so only the figures
 With 12 shards nothing was gained that these runs could show. In the one pair of runs that lost equally little time, a read with 120 shards took 4.0 ms and 19 at p99, where it had taken 5.9 and 31.
 Segments between nodes and hosts fell by 14% when idle, and by about 2% under load in that pair: with no leader moving, the old shares were as good.
 
+At full size, with 16 shards and 600 hosts in a datacenter, reading and answering heartbeats was 1% of the nodes' profile in one run. No profile of the build before was taken there.
+
 ## What stands in the way
 
 The 0.37 core is about 1.7 ms a second for each shard of a datacenter, and is most of the gap under load. It is flat: Raft's ticks and heartbeats, four commits a second on three replicas, questions between the stores, and leases between datacenters.
