@@ -1,6 +1,7 @@
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { test } from "node:test";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { Load } from "../src/core/load.js";
 import { actor } from "../src/index.js";
 import { toNanoseconds } from "../src/wire/frame.js";
 import * as wire from "../src/wire/messages.js";
@@ -22,16 +23,17 @@ async function busyStory(movedHere = false): Promise<Story> {
       },
     }),
   );
+  Object.assign(story.shard.host, { load: new Load() });
   await story.lease();
   await story.state([], 0, { spread: movedHere });
-  story.load.report(story.time);
+  story.shard.host.load?.report(story.time);
   return story;
 }
 
 /** Begins a new round, answers its heartbeat, and reports whether the actor then stops after a call. */
 async function moves(story: Story, change: MessageInitShape<typeof wire.SpreadSchema> = {}): Promise<boolean> {
   await story.wait(ROUND);
-  story.load.report(story.time);
+  story.shard.host.load?.report(story.time);
   const { term, session } = story;
   const spread = Object.assign(create(wire.SpreadSchema, { concurrency: 1, largest: 1, actors: 1 }), change);
   const times = { askedAt: toNanoseconds(story.time), duration: toNanoseconds(LEASE) };
@@ -60,7 +62,7 @@ test("a host reports its handlers' time for each second", async () => {
   const story = await busyStory();
   for (let i = 0; i < 10; i++) await story.call("work", { idempotencyKey: "" });
   await story.wait(ROUND / 2);
-  equal(story.load.report(story.time).mean.toFixed(2), "0.50");
+  equal(story.shard.host.load?.report(story.time).mean.toFixed(2), "0.50");
 });
 
 test("a shard is idle only once it has had a lease and forgotten its actors", async () => {

@@ -3,7 +3,6 @@
 import { setImmediate } from "node:timers/promises";
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { type Host, TICK_EVERY } from "../src/core/host.js";
-import { Load } from "../src/core/load.js";
 import { Pacer } from "../src/core/pacer.js";
 import { Pauses } from "../src/core/pauses.js";
 import { RecentAnswers } from "../src/core/recent.js";
@@ -29,7 +28,6 @@ export class Story {
   generation = 1n;
   shortOfMemory = false;
   readonly shard: Shard;
-  readonly load = new Load();
   /** Every Save that the host has sent. */
   readonly saves: wire.Save[] = [];
   /** Every Reply, Request and Witness that it has sent. */
@@ -57,7 +55,6 @@ export class Story {
       kinds: compile([definition], log),
       pacer: new Pacer(now),
       pauses: this.#pauses,
-      load: this.load,
       trials: new Trials(now),
       answers: new RecentAnswers(),
       receipts: { left: 1000 },
