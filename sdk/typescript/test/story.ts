@@ -99,7 +99,7 @@ export class Story {
   state(
     entries: wire.Entry[] = [],
     crashes = 0,
-    loss: Partial<Pick<wire.State, "lost" | "accepted" | "lastSave">> = {},
+    loss: Partial<Pick<wire.State, "lost" | "accepted" | "lastSave" | "spread">> = {},
   ) {
     return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries, crashes, ...loss }));
   }
