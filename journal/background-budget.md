@@ -32,7 +32,7 @@ then see no harm, and would take the place of every refused call. That is the co
 The standby's backlog is on it at both ends, and so are the sweeps that `lead.Pace` used to stretch. `Pace` is deleted. [The store](#the-store) is on it too. Moves and backups are not.
 
 The budget has been measured alone only for the store. With [the copy's two streams](two-streams.md), one cut was caught up in 11 s with no refusal, where 0.3.0 took 53 to 60 s and refused over 130,000 calls.
-At full size [the heal of a 90 s cut](where-the-time-goes.md#through-the-faults) failed 1.7% and then 3.6%, beside 2.6% before any fault.
+At full size [the heal of a 90 s cut](first-runs-at-full-size.md#through-the-faults) failed 1.7% and then 3.6%, beside 2.6% before any fault.
 
 Two things went against it. With the sweeps on the budget and the old sender, seed 5477011707827699311 failed, and it passes with the two streams.
 And in the simulator a recovered actor rose from 63 packets to 76 when the sweeps moved, perhaps since shorter steps make smaller batches. That was not traced, and the ceilings on cost accept it.

@@ -3,7 +3,7 @@
 
 ## The problem
 
-[At full size](where-the-time-goes.md) nodes refused calls with two fifths of their cores idle, at what the report gave as 9.3 segments for an operation. The loop batches only once cores are short, so it did not batch there.
+[At full size](first-runs-at-full-size.md) nodes refused calls with two fifths of their cores idle, at what the report gave as 9.3 segments for an operation. The loop batches only once cores are short, so it did not batch there.
 
 **That count was wrong.** It was the machine's, and those machines' traffic goes through a tunnel that uses TCP too. We suspected so when no layout on one machine gave over 5.4, and what was left over on each machine matched its bytes over 1,448.
 A node's sockets then showed 34,700 segments a second, where its machine counted 117,600. Of those, 30,000 went to the hosts' and generators' machines, and 17% of these were bare acknowledgements. The report now counts at the interface.

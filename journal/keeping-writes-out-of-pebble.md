@@ -1,7 +1,7 @@
 # Keeping busy actors' writes out of Pebble
 <!-- topic: Speed -->
 
-**Two designs were built, and neither is in the product.** A ring of files saves most of the store's CPU, but writes more bytes. Folding in memory saves 6 to 19% of all bytes, but no run showed a tail as good as today's, and a restart took five times as long or more.
+**Two designs were built, and neither is in the product.** A ring of files saves most of the store's CPU, but writes more bytes. Folding in memory saves 3 to 17% of all bytes, but no run showed a tail as good as today's, and a restart took five times as long or more.
 Both are in `experiments/ring`.
 
 ## The problem

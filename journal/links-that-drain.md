@@ -73,7 +73,7 @@ Then 0.3.0 and a build with this change ran the peak once each on the same 35 ma
 
 **That run does not clear this change for a node that is full.** Nodes of 0.3.0 led eight shards and refused little. Afterwards some refused with six or seven, with one or two cores idle, and one again left its callers' frames unread for 1.5 s.
 Both stopped at about 140,000 segments a second, so flushing after 3 ms in place of 10 may have cost capacity. A turn of 1 ms may also be too small a share for one busy client's socket.
-With 4 and 10 ms, and the last rules for placement, [the same machines refused none of the peak](where-the-time-goes.md#the-same-machines-build-after-build). That run does not tell the two changes apart.
+With 4 and 10 ms, and the last rules for placement, [the same machines refused none of the peak](first-runs-at-full-size.md#the-same-machines-build-after-build). That run does not tell the two changes apart.
 
 ## Wrong guesses
 

@@ -3,7 +3,7 @@
 
 ## The problem
 
-[At full size](where-the-time-goes.md), the slowest 1% of calls spent over a second in their gateway, and a tenth of that anywhere else. [Admission control](admission-control.md) bounded its queue by cost, and never looked at how long the queue had stood.
+[At full size](first-runs-at-full-size.md), the slowest 1% of calls spent over a second in their gateway, and a tenth of that anywhere else. [Admission control](admission-control.md) bounded its queue by cost, and never looked at how long the queue had stood.
 A model showed three faults. It is one gateway whose host answers 5,000 calls a second, in `gateway/sojourn_test.go`.
 
 - **A load just over the capacity kept whatever queue a burst had left.** Only a queue of two seconds counted as overload, and 2% too much takes minutes to build that.

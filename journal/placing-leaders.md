@@ -109,7 +109,7 @@ Small tests had hidden this: they had either room to spare, or one node that rea
 
 A version between these applied the first rule only after a node had been full, and still counted the run queue. In one run on those machines it failed 0.08% of the peak, and leaders stayed between 2 and 5 but for one node.
 With one node of each datacenter then slowed, it failed 6.2% where 0.3.0 had failed 0.8%, mostly in one datacenter at 5, 0, 5, 6. That build differed from 0.3.0 in more than placement, and the cause was not traced.
-The last version, with longer turns in the loop, [failed none of the peak, and 0.5% with the slow nodes](where-the-time-goes.md#the-same-machines-build-after-build).
+The last version, with longer turns in the loop, [failed none of the peak, and 0.5% with the slow nodes](first-runs-at-full-size.md#the-same-machines-build-after-build).
 
 On the shared machine, with a quarter of it stolen, the last version took the frozen node's shards to 5, 6, 5, 0 and left them there, and failed 6.5% of 7,000 calls a second. It passed again with the slow link, the flapping node and the stuttering disk.
 

@@ -4,7 +4,7 @@
 ## The problem
 
 Every shard took the nearest datacenter for its standby. Of the benchmark's five, us-west was the nearest to two and ap-northeast to none.
-[At full size](where-the-time-goes.md) us-west's nodes wrote 90 MB/s, beside 31 to 60 elsewhere, and it failed most in every run. A lost home's recovery also fell on one datacenter, which in [a prototype](takeover.md) failed 5,843 operations where spread standbys failed 2.
+[At full size](first-runs-at-full-size.md) us-west's nodes wrote 90 MB/s, beside 31 to 60 elsewhere, and it failed most in every run. A lost home's recovery also fell on one datacenter, which in [a prototype](takeover.md) failed 5,843 operations where spread standbys failed 2.
 
 ## Which datacenters
 

@@ -3,7 +3,7 @@
 
 ## The problem
 
-At [full size](where-the-time-goes.md#a-lost-datacenter), calls to a lost home's actors never became prompt after its declaration. 288,423 of 817,973 failed, and so did 21,686 reads of the final sweep. The nodes' logs say why.
+At [full size](first-runs-at-full-size.md#a-lost-datacenter), calls to a lost home's actors never became prompt after its declaration. 288,423 of 817,973 failed, and so did 21,686 reads of the final sweep. The nodes' logs say why.
 
 | What showed | Cause |
 |---|---|

@@ -1,110 +1,102 @@
 # Where the time goes at full size
 <!-- topic: Speed -->
 
-**The questions, written before the run.** With leaders placed by cost over speed, links that drain, a budget for background work and the copy's two streams, do 35 uneven machines carry the whole peak?
-How far is a call from the limit, and in which stage? Does the heal of a 90 s cut still fail calls? How long does a lost datacenter take? One machine cannot say: it carries a third of the load, and its hops cost microseconds.
-
-**The next questions, also written before their run.** With spread standbys, slots for packets, shares of hosts and the mended placement, is the peak carried within twice the limit, beside 0.3.0 on the same machines?
+**The questions, written before the runs.** With spread standbys, slots for packets, shares of hosts and the mended placement, is the peak carried within twice the limit, beside 0.3.0 on the same machines?
 Does the takeover recover a lost datacenter in 10 s, and does the sweep then find every key? Do 40 million actors get through the brief's faults? Fewer datacenters have no choice of standby, and no majority after a loss.
 
-**The answers.** The median call takes 1.7 to 1.9 times the limit. The slowest 1% take 2.7 times in the best run, and 9 to 12 in the worst, where they wait in the gateways of one datacenter's two busiest nodes.
-The heal no longer collapses, but a lost datacenter is not recovered within a minute of its declaration. There is little room to spare, though two fifths of the cores are idle.
+**The answers.** With 4 million actors the peak is carried with no failure, at twice the limit for the median call and 2.3 times for the slowest 1%. 0.3.0 failed 5.4% of it.
+**A lost datacenter is still not recovered within a minute. And with 40 million actors one datacenter failed 15% of its peak, which was not traced.**
 
 Every figure is from one run, on the same 35 virtual machines of 8 cores. Each of five sites had four nodes, and three machines with 200 hosts and a generator each. The load was 327,000 operations a second.
+The nodes' machines lost 12 to 20% of their time to steal, where [the earlier ones](first-runs-at-full-size.md) had lost 7, and single ones lost [two thirds at times](candidates-on-machines.md#stolen-cores-go-from-machine-to-machine).
+All traffic crosses a tunnel that runs on the same cores. [The runs on fourteen machines](candidates-on-machines.md) tried the changes one at a time.
 
-## The peak, with 40 million actors
-
-This is `brief.json` on `4e8d996f`, whose placement of leaders was faulty and [has been mended](#the-same-machines-build-after-build). The mended build has not run it.
+## The peak, with 4 million actors
 
 **The limit** for a local read is two bare round trips in a row: caller to node, and node to host. A write adds two more, for its Save and its commit. The trips were timed between the same machines during the run, and drawn at random.
-One took 5.8 ms at p50 and 52 at p99. The limit leaves out the disk and all computing.
+One took 5.6 ms at p50 and 48 at p99. The limit leaves out the disk and all computing.
 
-| Local calls that were answered, ms | p50 | Limit | Times | p99 | Limit | Times |
+| Local calls, ms | p50 | Limit | Times | p99 | Limit | Times |
 |---|---|---|---|---|---|---|
-| Read | 21.5 | 13.0 | 1.7 | 915 | 77 | 11.9 |
-| Write | 49.6 | 28.8 | 1.7 | 1,123 | 121 | 9.3 |
+| `80f40320`: a read | 26 | 13 | 2.0 | 172 | 73 | 2.4 |
+| A write | 55 | 29 | 1.9 | 249 | 108 | 2.3 |
+| 0.3.0, which ran next: a read | 29 | 15 | 1.9 | 577 | 87 | 6.6 |
+| A write | 64 | 34 | 1.9 | 1,015 | 131 | 7.7 |
 
-2.55% of all operations were refused: 12.7% of those from us-west, and 0.01% elsewhere.
+After 40 s of the peak, one node in each of four datacenters was frozen for half of the time.
 
-| Stage of 85,172 sampled calls, ms | Typical read | Slowest 1% | Typical write | Slowest 1% |
+| | Failed at the peak, % | In the first 10 s of slowness | In the next 40 | Stolen at the peak, % | For an operation: µs | Packets | Bytes written |
+|---|---|---|---|---|---|---|---|
+| `80f40320` | 0 | 0.24 | 0.64 | 12 | 215 | 2.7 | 3,971 |
+| 0.3.0 | 5.4 | 3.4 | 8.6 | 16 | 218 | 2.8 | 4,225 |
+
+0.3.0 met the worse minutes, so the gap may flatter. Its latencies are of the calls that it answered. Neither run had a violation. **An operation costs what it did:** the gain is in the tail and the failures.
+
+| Stage of 169,175 sampled calls, ms | Typical read | Slowest 1% | Typical write | Slowest 1% |
 |---|---|---|---|---|
-| The generator's lateness, the client's queue and its earlier attempts | 0.5 | 22 | 0.5 | 0.7 |
-| Client to node, and back | 8.1 | 301 | 8.3 | 241 |
-| In the gateway | 0.1 | **1,036** | 0.1 | **1,192** |
-| Node to host, and back | 8.9 | 30 | 8.7 | 20 |
-| In the host: its turn and the handler | 0.9 | 6 | 1.0 | 2 |
-| Waiting for other Saves | 0.1 | 47 | 0.4 | 24 |
-| Its Save to the leader, and back | | | 8.9 | 22 |
-| In the leader's inbox | | | 1.0 | 142 |
-| The commit | | | 15.8 | 69 |
-| Queues for sending | 3.0 | 5 | 5.1 | 9 |
-| In all | 21.6 | 1,448 | 49.6 | 1,721 |
+| The generator's lateness, the client's queue and its earlier attempts | 1.6 | 16 | 1.6 | 9 |
+| Client to node, and back | 9.0 | 71 | 9.7 | 58 |
+| In the gateway | 0.1 | 5 | 0.1 | 7 |
+| Node to host, and back | 9.5 | 66 | 9.0 | 66 |
+| In the host: its turn and the handler | 1.2 | 46 | 1.2 | 45 |
+| Waiting for other Saves | 0.2 | 28 | 0.4 | 16 |
+| Its Save to the leader, and back | | | 9.2 | 57 |
+| In the leader's inbox | | | 0.6 | 15 |
+| The commit | | | 14.7 | 38 |
+| Queues for sending | 4.7 | 16 | 8.0 | 25 |
+| In all | 26.2 | 247 | 54.8 | 335 |
 
 | By machine | Half | 90% | The last |
 |---|---|---|---|
-| The median call through a node, ms | 30 | 90 | 204 |
-| Making the cold actors, s | 213 | 239 | 239 |
-| The final sweep, s | 22 | 30 | 30 |
-| Handing in the records, s | 6 | 18 | 19 |
-
-Setup took 332 s in all, and the check of 108 million operations 75 s, on one machine.
+| The median call through a node, ms | 35 | 44 | 45 |
+| Making the awake actors, s | 25 | 32 | 32 |
+| The final sweep, s | 8.3 | 9.7 | 10.6 |
+| Handing in the records, s | 2.5 | 7.7 | 8.8 |
 
 | Cores during the peak | Computing | In the kernel, where sending is | Stolen | On disk | Idle |
 |---|---|---|---|---|---|
-| Nodes' machines | 27% | 27% | 7% | 1% | 39% |
-| Hosts' and generators' | 21% | 21% | 9% | 0% | 49% |
+| Nodes' machines | 24% | 23% | 12% | 1% | 40% |
+| Hosts' and generators' | 19% | 19% | 20% | 0% | 42% |
 
-An operation cost 9.3 TCP segments, [most of them a tunnel's](coalescing.md), and 3,888 bytes written, and over the whole run 263 µs of CPU.
-
-**Why the last were last: more work.** Two nodes of us-west had 16 or 17% of the calls, and 79 to 89% of the slowest. That datacenter is the standby of two homes, so its nodes wrote 90 MB/s, beside 60 and 31 elsewhere.
-Its leaders also went from 7, 1, 7, 1 to 8, 0, 8, 0 and 11, 0, 5, 0, because placement took nodes that were only late for weak ones.
-
-## Through the faults
-
-| Phase of that run | Storms | A slow node | A node killed | Hosts killed | A cut of 90 s | Healing | Healed |
-|---|---|---|---|---|---|---|---|
-| Failed, % | 7.1 | 1.6 | 7.3 | 9.3 | 9.3 | 1.7 | 3.6 |
-
-On other and slower machines, 0.3.0 had failed 5.2% of the peak, and 17 to 25% after the heal. No acknowledged write was lost, no answer was wrong, and the sweep had no failure.
-P5 was violated 548,152 times, by calls that were refused during the cut.
-
-## The same machines, build after build
-
-These runs had 4 million actors. After 40 s of the peak, one node in each of four datacenters was frozen for half of the time.
-
-| Build, in the order run | Failed at the peak, % | In the first 10 s of slowness | In the next 40 | A write at the peak: p50, p99 | Its limit | µs an operation |
-|---|---|---|---|---|---|---|
-| 0.3.0 | 0 | 7.4 | 0.8 | 48, 475 | 26, 119 | 219 |
-| `4e8d996f`: leaders placed by speed | 3.8 | 6.8 | 2.7 | 47, 1,187 | 26, 88 | 249 |
-| With a bound on what a node is given | 0.08 | 5.3 | 6.2 | 50, 450 | 30, 102 | 247 |
-| With leaders moved only from a node that calls itself slow | 1.7 | 1.8 | 3.4 | 48, 582 | 30, 155 | 240 |
-| **Kept:** the last [rules for placement](placing-leaders.md), and [turns of 4 ms with output after 10](links-that-drain.md) | 0 | 2.0 | 0.5 | 52, 270 | 27, 100 | 232 |
-
-In the last run a read took 23 and 175 ms, beside a limit of 12 and 65. The machines change from minute to minute, and the best of four tries was kept, so it may flatter.
-
-**The wrong turn.** Placement won on one machine, where cores are what a node lacks. On virtual machines the wait in the kernel's queue is mostly an idle core waking, and it grows as a node has *less* to do.
-So a node that lost a shard looked slower, and lost the next. The loop's short turns and early flushes also passed on one machine, where a packet is cheap.
+**Why the last were last: slower machines.** Two hosts' machines had 13% of the calls, and about 60% of the slowest. No call waits long in a gateway any more.
+A node's profile is flat: 18% is system calls, 27% its leaders, 8% copying memory, and 6% its gateway.
 
 ## A lost datacenter
 
-The kept build ran `region-loss.json` at the whole rate, shortened, with 10 million actors of which 2 million were awake. us-east had 28% of them, and was declared lost 60 s after it died. 0.3.0 did not run this as a control.
+`region-loss.json` ran twice at the whole rate, with 10 million actors. [The takeover's page](takeover.md#at-full-size) has the details, and what limits an heir. 0.3.0 did not run it.
 
-| | Target | Measured |
-|---|---|---|
-| The first answer of an actor that fails over | 5 s | 4.0 s |
-| 99.9% of their calls prompt | 5 s | **110 s,** which is never. 1,314 of 580,363 were refused |
-| The same for all other actors, from the declaration | 10 s | **59 s,** also the run's end. 288,423 of 817,973 failed |
-| Calls refused as `overloaded`: before the declaration; after | none | 171; 63,142 |
-| Replicated writes lost; local ones | none | None; 241 |
-| Violations | none | None, but **21,686 of the sweep's 2.2 million reads failed, so P2 and P6 are unverified for those keys** |
+| | Target | `80f40320` | With three fixes |
+|---|---|---|---|
+| The first answer of an actor that fails over, s | 5 | 4.0 | 4.1 |
+| `recovery_s` | 10 | **111,** which is never | **112** |
+| `declared_recovery_s` | 10 | **57,** the run's end | **59** |
+| Failed in the 20 s before the loss, % | 0 | 2.9 | 0.1 |
+| Survivors' calls that failed after the declaration, of 9.7 million | None | 529,380 | 332,373 |
+| Replicated writes lost; local ones | None | None; 682 | None; 247 |
+| The copy's lag at p99, over the whole run, s | 1 | 10 | 30 |
+| Reads of the sweep that failed, of 2.2 million | None | **973** | **2,143** |
 
-The sweep began 80 s after the declaration. The nodes' logs then have `unavailable` and timeouts, and shards that lost their leaders. That fits a recovery that had not ended, but the keys were not read again, so loss is not ruled out.
-Each of the lost home's actors still needs its own round of consensus. [The takeover](takeover.md) would replace those with one.
+Neither had a violation, but the keys of those reads are unverified. Each generator's first such failure was a refusal for overload. The fixes were for [a new leader's first turn](bugs/new-leader-sorts-dead-votes.md), the gateway's patience and the heir's pace.
+In both runs one heir's datacenter had lost so many cores that it refused its own callers from before the loss. So on these machines, `recovery_s` measures a lack of room as much as the recovery.
+
+## The brief's faults, with 40 million actors
+
+**This run has no report, and its record was never checked.** Our own script ended it after 15 minutes, while the records were being gathered. These figures are from the generators' lines of progress. The cut came 5 s late.
+
+| Failed, % | The peak | Storms | A slow node | A node killed | Hosts killed | A cut | The 30 s after it |
+|---|---|---|---|---|---|---|---|
+| All | 3.0 | 2.7 | 6.5 | 13.1 | 10.5 | 15.0 | 10.5 |
+| From us-west | **14.6** | 13.0 | 31.4 | 58.0 | 40.9 | 47.2 | 44.1 |
+| From the worst of the other four | 0.2 | 0.2 | 0.3 | 2.5 | 7.1 | 14.2 | 2.9 |
+
+The columns are rounded to 5 s, and those of faults include calls that had to fail. Three of us-west's nodes mostly gave their own lag as the cause. The fourth's log was not kept, and nor was any machine's steal.
+So we do not know whether that datacenter had bad machines, or whether something grows with the population. The same site failed most with 0.3.0 in the run above, and so did its namesake on other machines before.
+It is still the only standby of ap-northeast, and has a third of us-east's copies.
 
 ## What stands in the way
 
-- **Packets, not cores.** Nodes refused calls at 110,000 to 140,000 segments a second, with cores idle, and half of their busy time is the kernel's. Fewer and larger frames are the next gain.
-- **Standbys are not spread.** us-west failed most in each of the five runs with slow nodes.
-- **A full gateway queues for a second before it refuses.** That is nearly all of the slowest calls' time.
-- **The median is hops.** A write crosses four round trips, and is within twice their time. Only fewer hops can halve it.
-- **CPU for an operation is 6% above 0.3.0's,** and four times the target. Leaders still move at an even peak.
+- **A datacenter of four such nodes has no room to lose one and a half.** Nodes refuse calls with a fifth of their cores idle, and every failure above gathered where stolen cores had left two or three good ones.
+- **Nothing takes actors from a host whose machine is slow,** unless it is three times slower than the median.
+- **An heir is paced too tightly, and scans take three times what recoveries do.**
+- **The median is hops.** A write crosses four round trips, and is within twice their time.
+- **CPU and bytes for an operation have not fallen.** [Neither the ring nor folding](keeping-writes-out-of-pebble.md) won.

@@ -24,7 +24,7 @@ Together these took the returning datacenter's refusals from 7,020 to 1,910, and
 **What is left.** Clients repeat the calls that the cut has stopped for up to 8 s, and all of those arrive within two seconds of the heal. The node then gets twice its usual requests, and a caller of each actor that has left costs it a round of consensus.
 With no core to spare its queue passes two seconds, and the gateway refuses whoever comes next, its own callers too. It would have to serve those first.
 
-**At full size it was mostly something else.** [That run](../where-the-time-goes.md#through-the-faults) broke P5 548,152 times, but the datacenter that was cut off refused only 5,430 calls in the cut, and 9,054 after it.
+**At full size it was mostly something else.** [That run](../first-runs-at-full-size.md#through-the-faults) broke P5 548,152 times, but the datacenter that was cut off refused only 5,430 calls in the cut, and 9,054 after it.
 The other four refused 1.3 million in the cut. us-west had been doing so all along, and us-east began a minute before it.
 
 **Tests.** `TestAHomeThatReturnsLearnsOfItsLostActorsAFewAtATime` and `TestAHomeThatReturnsNeitherSurveysNorClaimsWhatItsFeedsWillBring`. None shows the refusals themselves.
