@@ -7,11 +7,11 @@ The links, the placing of leaders and of actors, the standby's sender, recovery 
 ## Open, the worst first
 
 - **After each of three losses at full size, some reads of the final sweep failed:** 21,686, 973 and 2,143. Those that were printed in the last two were refusals for overload. No loss was seen, but none is ruled out for those keys.
-- **With 40 million actors one datacenter failed 15% of its peak,** and that run's record was never checked. No build since 0.3.0 has had a clean run of that size.
+- **With 40 million actors one datacenter failed 15% of its peak,** and that run's record was never checked. This build has had no other run of that size.
 - **The takeover can hurt survivors more than adoption did.** Where the lost datacenter's users reconnect, 19,572 of the survivors' calls failed, against none. [Its pacing was changed for that](takeover.md#at-a-quarter-of-the-peak), and the run was not repeated.
   The change probably slows the lost actors' return. An actor that never saved is held for a restore if its heir is lost too before the sweep reaches it.
 - **A healed datacenter can [refuse its own calls](bugs/returning-home-refuses-its-own.md).** That is smaller, but not ended. `uneven-heal.json` failed 31,759 calls after the heal in one run of three, untraced, and `cutoff.json` was not measured.
-- **The roll from 0.3.0 refuses a few calls on a starved machine:** 45, 13 and 4 in three outside runs. They were traced to gateways that were behind, with no run of 0.3.0 alone as a control. After `finish` all shards change their standbys at once, which is untested at size.
+- **The roll from 0.3.0 refuses a few calls on a starved machine:** 45, 13 and 4 in three outside runs. The 13 were clients' own, after gateways that were behind had told them to send less. There was no run of 0.3.0 alone as a control. After `finish` all shards change their standbys at once, which is untested at size.
 - **Spread standbys send a replicated write up to 35 ms further.** Two datacenters still have one standby each.
 - **[A board that posts far faster than its sockets read](bugs/sockets-fill-kernel-memory.md) can cause elections.** It has no test.
 - **One guide's move [timed out in a test run](ci-in-lanes.md#running-beside-e2e-gained-nothing),** for no known reason.

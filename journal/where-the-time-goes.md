@@ -77,7 +77,7 @@ A node's profile is flat: 18% is system calls, 27% its leaders, 8% copying memor
 | Reads of the sweep that failed, of 2.2 million | None | **973** | **2,143** |
 
 Neither had a violation, but the keys of those reads are unverified. Each generator's first such failure was a refusal for overload. The fixes were for [a new leader's first turn](bugs/new-leader-sorts-dead-votes.md), the gateway's patience and the heir's pace.
-In both runs one heir's datacenter had lost so many cores that it refused its own callers from before the loss. So on these machines, `recovery_s` measures a lack of room as much as the recovery.
+In both runs one heir's datacenter was so short of good cores that it refused its own callers before the declaration too. So on these machines, `recovery_s` measures a lack of room as much as the recovery.
 
 ## The brief's faults, with 40 million actors
 
@@ -95,7 +95,7 @@ It is still the only standby of ap-northeast, and has a third of us-east's copie
 
 ## What stands in the way
 
-- **A datacenter of four such nodes has no room to lose one and a half.** Nodes refuse calls with a fifth of their cores idle, and every failure above gathered where stolen cores had left two or three good ones.
+- **A datacenter of four such nodes has no room to lose one and a half.** Nodes refuse calls with a fifth of their cores idle, and in both losses the refusals gathered where only two or three good ones were left.
 - **Nothing takes actors from a host whose machine is slow,** unless it is three times slower than the median.
 - **An heir is paced too tightly, and scans take three times what recoveries do.**
 - **The median is hops.** A write crosses four round trips, and is within twice their time.
