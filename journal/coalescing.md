@@ -79,10 +79,12 @@ With many thin hosts it saved 4 to 10% of the CPU, and added 2 ms to a read. Wit
 It saves few packets, since clients still send theirs, and hosts' answers come back spread over the network's jitter. It would also need the trial for callers who wait, a phase that nodes share, and a way in for HTTP.
 This prototype had no door for calls from abroad, and kept the store's gathering on, which slows writes. An earlier one had halved a write's time, and we did not reproduce that.
 
-**A path that passes calls on without decoding them** was not built. The whole gateway is 8% of a node with thin hosts, and an earlier prototype gained 4%. It would state every rule of admission a second time.
+**A path that passes calls on without decoding them** was not built. The whole gateway is 8 to 12% of a node, and an earlier prototype gained 4%. It would state every rule of admission a second time.
 
 ## What stands in the way
 
 - **A call costs two packets on its host's connection, and a write four.** Only busier connections would batch them.
 - **HTTP gains only behind the node.** Each of its requests and answers is a packet.
-- In a profile of thin nodes on a busy machine, 41% was system calls, and 8% the runtime's monitor thread.
+- **A node's CPU is spread thin.** At full size, in the profiles of 20 nodes, leaders' turns took 26%, the sockets' system calls 11%, gateways about 12%, TLS about 7%, and copying memory 8%, which overlaps the others.
+  The largest single piece on a call's way is finding its route, at 1.2%.
+- One machine has not been timed against 0.3.0 with slots.
