@@ -87,4 +87,18 @@ This prototype had no door for calls from abroad, and kept the store's gathering
 - **HTTP gains only behind the node.** Each of its requests and answers is a packet.
 - **A node's CPU is spread thin.** At full size, in the profiles of 20 nodes, leaders' turns took 26%, the sockets' system calls 11%, gateways about 12%, TLS about 7%, and copying memory 8%, which overlaps the others.
   The largest single piece on a call's way is finding its route, at 1.2%.
-- One machine has not been timed against 0.3.0 with slots.
+
+## One machine, against 0.3.0
+
+**This attempt shows nothing about either build.** `docs/measure.sh load 0.35` ran alternately with disks in memory, on 32 cores whose hypervisor kept a quarter to a half of their time. Four runs were stopped after 70 s, before their answers were checked.
+
+| Run | Build | Cores' wait for the hypervisor, s | Failed by the end of the load | The report |
+|---|---|---|---|---|
+| 1 | 0.3.0 | 593 | 3,446 | |
+| 1 | `d002fba7` | 895 | 220,273 | |
+| 2 | 0.3.0 | 1,227 | 292,818 | |
+| 2 | `d002fba7` | 952 | 0 | |
+| 3 | 0.3.0 | 372 | 0 | A p99 overhead of 1,435 ms, 153 µs an operation, no violation |
+| 3 | `d002fba7` | 587 | 0 | 2,060 ms, 124 µs, no violation |
+
+At 0.7 only 0.3.0 ran, once, and was stopped too. So what slots do to one machine's p99 overhead is not known.
