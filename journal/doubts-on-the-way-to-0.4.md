@@ -18,7 +18,8 @@ The links, the placing of leaders and of actors, the standby's sender, recovery 
 - **Two tests of the store failed when [folding](keeping-writes-out-of-pebble.md) shifted their schedules.** Folding is not in the product. One was the test's own doing; `TestAnswerUnderOlderMembersDoesNotCount` was not traced.
 - **Slots of 4 ms, and the two changes to placement, each rest on one or two runs on noisy machines.** A gain from putting the store on the budget was not shown. Leaders still move under an even load, and `uneven-steady.json` was not run again.
 - **`recovery_s` of 4.2 s at a quarter of the peak was taken with a million actors, and the folders in memory.** On [a virtual disk that stalls](the-stalls.md) an earlier build took 79.
-- **Python has no timed verdict from the audit,** and its figures are from a busy machine. Its install by `venv` and `pip` has never run. Only part of its source had a second reader.
+- **This build has no usable comparison with 0.3.0 on one machine.** The one that was tried lost up to half of its time to steal.
+- **Python has no timed verdict from the audit,** and its figures are from a busy machine. Its install by `venv` and `pip` has never run. Only part of its source had a second reader, and two bugs that the audit found in it have no other test.
 - **Following callers reached 47.5% of 100,000 actors** before its one run ended. It is not among the simulator's mixed features, and has no test of an upgrade.
 - **The scripts of earlier bugs last ran on `4fefbadf`,** before most of this. Of the 165, 159 passed, and [the other six are explained](outside-tests-of-the-takeover.md#the-scripts-of-earlier-bugs).
 - **Releases ask for Go 1.26.12, and nothing has been built with it.** Nodes and hosts before 0.3.0 are refused. What they stored still opens.
