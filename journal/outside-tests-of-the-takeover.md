@@ -57,3 +57,16 @@ The shards' directed tests of losses had all been left on the path that adopts e
 
 At `712c72ed` the simulator's seed 459386957563168159 broke P2 and P6, by the checker's fault. An older backup was restored and read once, and a newer one then rightly replaced it.
 `ops/check` counted from the first read after a loss. To allow any rise after a read would hide a write that counted twice. So the simulator now records each such replacement, which allows one rise, of an actor that has only been read since.
+
+## Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| The links' tests of classes, without frames that may rightly expire | As strict. A new test has the order that one gave up. |
+| The benchmark's sweep repeats reads | **Looser on progress, and mended:** a read that was late fails the run again. |
+| The shards' tests of losses ran with no takeover | **Looser, and mended:** takeovers are now their default. |
+| The floods of `slowing_test.go` meet a narrow link, in place of a small window | Their loads and bounds are the same, and they still require that writers are slowed. The link's 650 KB a second is twice what a comment gave for the window, which was not measured again. |
+| A test of the sender has larger Saves | As strict. They are again too large for its queue, which its mutant needs. |
+| A gateway's queue may stand at exactly the capacity | That behaviour was taken back, and a new test requires the opposite. The overloads keep their bounds. |
+| The console shows an uncalled actor's heir | Stricter on its write. No test now sees the badge "no home". |
+| Shares of hosts, paced alarms, shared broadcasts, residency, and two stories for Python | As strict |
