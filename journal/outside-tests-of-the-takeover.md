@@ -4,7 +4,20 @@
 Spread standbys, the takeover, idle sessions, fan-out, the gateways' queues, the store's changes, following actors and Python were tried on real processes as each was merged, by a model that wrote none of their code.
 The runs are those of [the audit](../audit/promises/README.md). Each had a fresh seed, and was made once.
 
-**None gave a wrong answer, crashed, or lost a write without telling its actor.** One lost `local` writes that were up to 2 s old, where Y3 allows one. Its home was starved, which is [a known issue](bugs/overload-starves-the-copy.md).
+**On the merged code, `d002fba7`, all 19 runs passed.** No earlier run gave a wrong answer, crashed, or lost a write without telling its actor. One lost `local` writes that were up to 2 s old, where Y3 allows one. Its home was starved, which is [a known issue](bugs/overload-starves-the-copy.md).
+
+## The merged code
+
+Six clusters ran at once, each on five or six cores. They made 837,453 requests, and met 618 faults.
+
+| | Scenarios |
+|---|---|
+| Upgrades from 0.3.0 | `upgrade 0` (forward, back and forward, with no probe refused), `upgradeincut`, `upgradespread 2`, `tasks 1` with new hosts |
+| Losses | `again 0`, `destroyed 2`, `catchup 4`, `blackout`, `failover 3`, `copiedrewind 1`, `past 0`, `shortuncopied` |
+| Other faults | `stories` 3 and 7, `live 1`, `lazy 1`, `power`, `following 0`, and `stories 2` with Python |
+
+**112 promises held, and none was broken.** 18 are given up in part, as before. 99 were not checked, since these are 19 of the plan's 361 runs. No run had TypeScript, full disks, backups, tenants or slow nodes.
+H5 held only because `hostkills` was not among them.
 
 ## While the changes were merged
 
@@ -28,7 +41,7 @@ And on under two cores its open load grew without end: for minutes one node lost
 ## Real losses of power
 
 The audit's power cuts keep unsynced writes. So each node was also given an ext4 file system of its own, which was shut down with no flush, under a load that checked every answer and read whole states back.
-On the branch with the store's changes, ten rounds of one or two cuts, on one node and on three, lost none of 126,150 writes. They were on one machine.
+On the branch with the store's changes, ten rounds of one or two cuts, on one node and on three, lost none of 126,150 writes. Eight rounds on three nodes of `d002fba7` lost none of 51,027. All were on one machine.
 
 ## The scripts of earlier bugs
 
@@ -38,7 +51,7 @@ Of 169 scripts, 165 passed on 0.3.0. On `4fefbadf` 159 of those did, and none sh
 |---|---|
 | Three for nginx | They replaced each port once, and the file now has it twice. With that mended they pass. |
 | Two that put 0.1.0 beside this release | It is refused, as the changelog says. One passes if all nodes stop together. |
-| `refill-never-ends` | It needs 262,144 commits in ten minutes, and got 253,403. |
+| `refill-never-ends` | It needs 262,144 commits in ten minutes, and got 253,403. It was not run again, and the scripts were not repeated on the merged code. |
 
 ## Arguments that were attacked
 
