@@ -4,7 +4,20 @@
 Spread standbys, the takeover, idle sessions, fan-out, the gateways' queues, the store's changes, following actors and Python were tried on real processes as each was merged, by a model that wrote none of their code.
 The runs are those of [the audit](../audit/promises/README.md). Each had a fresh seed, and was made once.
 
-**None gave a wrong answer, crashed, or lost a write without telling its actor.** One lost `local` writes that were up to 2 s old, where Y3 allows one. Its home was starved, which is [a known issue](bugs/overload-starves-the-copy.md).
+**On the merged code, `d002fba7`, all 19 runs passed.** No earlier run gave a wrong answer, crashed, or lost a write without telling its actor. One lost `local` writes that were up to 2 s old, where Y3 allows one. Its home was starved, which is [a known issue](bugs/overload-starves-the-copy.md).
+
+## The merged code
+
+Six clusters ran at once, each on five or six cores. They made 837,453 requests, and met 618 faults.
+
+| | Scenarios |
+|---|---|
+| Upgrades from 0.3.0 | `upgrade 0` (forward, back and forward, with no probe refused), `upgradeincut`, `upgradespread 2`, `tasks 1` with new hosts |
+| Losses | `again 0`, `destroyed 2`, `catchup 4`, `blackout`, `failover 3`, `copiedrewind 1`, `past 0`, `shortuncopied` |
+| Other faults | `stories` 3 and 7, `live 1`, `lazy 1`, `power`, `following 0`, and `stories 2` with Python |
+
+**112 promises held, and none was broken.** 18 are given up in part, as before. 99 were not checked, since these are 19 of the plan's 361 runs. No run had TypeScript, full disks, backups, tenants or slow nodes.
+H5 held only because `hostkills` was not among them.
 
 ## While the changes were merged
 
@@ -28,7 +41,7 @@ And on under two cores its open load grew without end: for minutes one node lost
 ## Real losses of power
 
 The audit's power cuts keep unsynced writes. So each node was also given an ext4 file system of its own, which was shut down with no flush, under a load that checked every answer and read whole states back.
-On the branch with the store's changes, ten rounds of one or two cuts, on one node and on three, lost none of 126,150 writes. They were on one machine.
+On the branch with the store's changes, ten rounds of one or two cuts, on one node and on three, lost none of 126,150 writes. Eight rounds on three nodes of `d002fba7` lost none of 51,027. All were on one machine.
 
 ## The scripts of earlier bugs
 
@@ -38,7 +51,7 @@ Of 169 scripts, 165 passed on 0.3.0. On `4fefbadf` 159 of those did, and none sh
 |---|---|
 | Three for nginx | They replaced each port once, and the file now has it twice. With that mended they pass. |
 | Two that put 0.1.0 beside this release | It is refused, as the changelog says. One passes if all nodes stop together. |
-| `refill-never-ends` | It needs 262,144 commits in ten minutes, and got 253,403. |
+| `refill-never-ends` | It needs 262,144 commits in ten minutes, and got 253,403. It was not run again, and the scripts were not repeated on the merged code. |
 
 ## Arguments that were attacked
 
@@ -57,3 +70,16 @@ The shards' directed tests of losses had all been left on the path that adopts e
 
 At `712c72ed` the simulator's seed 459386957563168159 broke P2 and P6, by the checker's fault. An older backup was restored and read once, and a newer one then rightly replaced it.
 `ops/check` counted from the first read after a loss. To allow any rise after a read would hide a write that counted twice. So the simulator now records each such replacement, which allows one rise, of an actor that has only been read since.
+
+## Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| The links' tests of classes, without frames that may rightly expire | As strict. A new test has the order that one gave up. |
+| The benchmark's sweep repeats reads | **Looser on progress, and mended:** a read that was late fails the run again. |
+| The shards' tests of losses ran with no takeover | **Looser, and mended:** takeovers are now their default. |
+| The floods of `slowing_test.go` meet a narrow link, in place of a small window | Their loads and bounds are the same, and they still require that writers are slowed. The link's 650 KB a second is twice what a comment gave for the window, which was not measured again. |
+| A test of the sender has larger Saves | As strict. They are again too large for its queue, which its mutant needs. |
+| A gateway's queue may stand at exactly the capacity | That behaviour was taken back, and a new test requires the opposite. The overloads keep their bounds. |
+| The console shows an uncalled actor's heir | Stricter on its write. No test now sees the badge "no home". |
+| Shares of hosts, paced alarms, shared broadcasts, residency, and two stories for Python | As strict |
