@@ -1295,6 +1295,15 @@ components:
                 description: Degraded if a problem is about it or it reaches no majority, unreachable if none of its nodes answered, and lost if an operator has declared that.
               voter: {type: boolean, description: "It counts toward the majority that a create, destroy or move needs."}
               joining: {type: boolean, description: "It has been added, and some shard has yet to hear it serve."}
+              archive:
+                type: object
+                description: Its newest pass, once `berth archive` has stored one.
+                required: [began, age_seconds]
+                properties:
+                  began: {type: string, format: date-time, description: The archive has all that was acknowledged before.}
+                  age_seconds: {type: number}
+                  every_seconds: {type: number, description: "How often a pass is due, unless that one was made with `--once`."}
+                  unread_actors: {type: integer, description: Those that it could not read.}
               set_aside:
                 type: object
                 description: If it keeps copies that may have writes which their actors lack. Only `berth backup discard` erases them.

@@ -42,15 +42,16 @@ type actorCmd struct {
 	sessionFlags
 	Namespace string `short:"n" default:"default" env:"BERTH_NAMESPACE" help:"The actors' namespace."`
 
-	Get        getArgs    `cmd:"" help:"Show where an actor runs, and its state, without waking it."`
-	Call       callArgs   `cmd:"" help:"Call an actor, creating or waking it if needed, and print its reply."`
-	List       listArgs   `cmd:"" help:"List actors, in the order of their keys."`
-	Top        topArgs    `cmd:"" help:"Count calls for a moment, and show the busiest actors of every datacenter."`
-	Move       moveArgs   `cmd:"" help:"Rehome an actor, with its ID and state."`
-	Reschedule actionArgs `cmd:"" help:"Restart an actor on another host of its home."`
-	Destroy    actionArgs `cmd:"" help:"End an actor and delete its state, for good."`
-	Export     exportArgs `cmd:"" help:"Write an actor's state, as of one moment, to the standard output."`
-	Import     importArgs `cmd:"" help:"Make a new actor from an export, or from a backup, on the standard input."`
+	Get        getArgs     `cmd:"" help:"Show where an actor runs, and its state, without waking it."`
+	Call       callArgs    `cmd:"" help:"Call an actor, creating or waking it if needed, and print its reply."`
+	List       listArgs    `cmd:"" help:"List actors, in the order of their keys."`
+	Top        topArgs     `cmd:"" help:"Count calls for a moment, and show the busiest actors of every datacenter."`
+	Move       moveArgs    `cmd:"" help:"Rehome an actor, with its ID and state."`
+	Reschedule actionArgs  `cmd:"" help:"Restart an actor on another host of its home."`
+	Destroy    actionArgs  `cmd:"" help:"End an actor and delete its state, for good."`
+	History    historyArgs `cmd:"" help:"List the states that an archive has of an actor, the oldest first."`
+	Export     exportArgs  `cmd:"" help:"Write an actor's state, as of one moment, to the standard output."`
+	Import     importArgs  `cmd:"" help:"Make a new actor from an export, or from a backup, on the standard input."`
 }
 
 type keyArgs struct {
@@ -141,6 +142,8 @@ func (c *actorCmd) run(ctx context.Context, s *cli.Session, verb string) error {
 		return s.Reschedule(ctx, c.action(c.Reschedule))
 	case "destroy":
 		return s.Destroy(ctx, c.action(c.Destroy))
+	case "history":
+		return c.History.run(ctx, s, c.actor(c.History.keyArgs))
 	case "export":
 		return c.Export.run(ctx, s, c.actor(c.Export.keyArgs))
 	case "import":

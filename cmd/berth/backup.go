@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"berth.dev/berth/internal/ops/archive"
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/ops/cli"
 )
@@ -73,9 +75,11 @@ func (c *backupCmd) discard(ctx context.Context, s *cli.Session) error {
 type restoreCmd struct {
 	sessionFlags
 	From struct {
-		Files  []string `arg:"" name:"file" help:"The backups, in any order, or - for the standard input."`
+		Files  []string `arg:"" name:"file" help:"The backups, in any order, or - for the standard input. Or else the places of archives."`
 		Rate   float64  `default:"32" help:"At most so many megabytes a second."`
 		Actors float64  `default:"10000" help:"At most so many actors a second."`
+
+		rewindFlags
 
 		// Overwrite undoes a program's mistake in an actor that is otherwise well. It is off by default because it discards acknowledged writes.
 		// Give it only for actors whose present state is wrong (journal/opt-ins.md).
@@ -85,12 +89,12 @@ type restoreCmd struct {
 		// since the backup. Give it after destroys that were a mistake (journal/opt-ins.md).
 		AsNew bool              `help:"Treat a backup of this cluster like another's: make a new actor for each of its keys that has none."`
 		Home  map[string]string `placeholder:"OLD=NEW" help:"Make the new actors whose home was OLD in the datacenter NEW. It may be repeated. Default: the node's datacenter."`
-		Yes   bool              `help:"Do not ask before making new actors."`
+		Yes   bool              `help:"Do not ask before making new actors, or before putting actors back."`
 
 		// SkipFailed lets a migration end without some of its actors. It is off by default because the others' calls may create empty ones
 		// in their place, which shuts their state out. Give it for a kind that the new cluster is not to have (journal/importing.md).
 		SkipFailed bool `help:"Make the new actors that have alarms or tasks even if others of their namespace cannot be made."`
-	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter, and fail if it has never had a host of their kind. One that already has a new home is restored there. The actors of another cluster become new ones. This is the default."`
+	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter, and fail if it has never had a host of their kind. One that already has a new home is restored there. The actors of another cluster become new ones. With --at, put actors back as an archive has them, whatever they have now. This is the default."`
 	// The hold on older state keeps actors from writing, which would shut out a newer backup. It is off by default because they then serve
 	// nobody until an operator acts. Leave it on if that is better than going on from older state. The gain was not measured
 	// (journal/backup.md, journal/bugs/hold-comes-too-late.md).
@@ -117,10 +121,14 @@ func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 	}
 	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = cli.MaxOffers // or most would need a new connection
 	pace := cli.Pace{Megabytes: c.From.Rate, Actors: c.From.Actors}
+	asNew := cli.AsNew{Always: c.From.AsNew, Homes: c.From.Home, SkipFailed: c.From.SkipFailed, Confirm: c.confirm}
+	if c.From.rewindFlags.given() || slices.ContainsFunc(c.From.Files, archive.IsPlace) {
+		return s.End(c.fromArchives(ctx, s, pace, asNew))
+	}
 	if len(c.From.Overwrite) > 0 {
 		return s.End(s.Overwrite(ctx, c.From.Files[0], c.From.Overwrite, pace))
 	}
-	return s.End(s.Restore(ctx, c.From.Files, pace, cli.AsNew{Always: c.From.AsNew, Homes: c.From.Home, SkipFailed: c.From.SkipFailed, Confirm: c.confirm}))
+	return s.End(s.Restore(ctx, c.From.Files, pace, asNew))
 }
 
 // confirm asks only a person, who may have named the wrong cluster. Nothing that exists is at risk.

@@ -33,8 +33,9 @@ type commands struct {
 	Node      nodeCmd      `cmd:"" help:"Run one node; or add, remove or list them."`
 	DC        dcCmd        `cmd:"" name:"dc" help:"Act on a whole datacenter."`
 	Upgrade   upgradeCmd   `cmd:"" help:"Finish an upgrade to a new release."`
+	Archive   archiveCmd   `cmd:"" help:"Keep the history of a datacenter's actors, in a folder or a bucket."`
 	Backup    backupCmd    `cmd:"" help:"Back up a datacenter's actor state while it serves."`
-	Restore   restoreCmd   `cmd:"" help:"Give actors that have lost their state that of a backup."`
+	Restore   restoreCmd   `cmd:"" help:"Put actors back as they were at some time, or give those that have lost their state that of a backup."`
 	Host      hostCmd      `cmd:"" help:"Host the actors of a Python program, or else the examples."`
 	TestKit   testKitCmd   `cmd:"" hidden:"" help:"Run actors in memory, for the Python package's test kit."`
 

@@ -157,6 +157,14 @@ groups:
           summary: Some actors that fail over by themselves are running nowhere.
           description: Their home has no lease, and no other datacenter has taken them. `berth status` says what is in the way.
 
+      - alert: BerthArchiveBehind
+        expr: max by (dc) (berth_archive_age_seconds) > 3 * max by (dc) (berth_archive_interval_seconds > 0) + 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The newest pass of the archive of {{ $labels.dc }} is {{ $value | humanizeDuration }} old.
+          description: Its actors cannot be restored to any moment since. See whether `berth archive` is running, and read its log.
+
       - alert: BerthStandbyBehind
         expr: max by (dc) (berth_standby_lag_seconds) > 10
         for: 2m

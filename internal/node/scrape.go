@@ -35,6 +35,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	s.shards(out)
 	s.standby(out)
 	s.failover(out)
+	s.archive(out)
 	s.replicas(out)
 	s.actors(out)
 	s.usage(out)

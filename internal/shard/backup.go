@@ -21,8 +21,12 @@ func (l *Leader) onBackup(from wire.Addr, m *wire.Backup) {
 	switch err := l.unavailable(); {
 	case err != nil:
 		l.t.SendNow(from, &wire.BackedUp{Seq: m.Seq, Error: err})
-	case len(m.Wanted) > wire.MaxBundle:
+	case max(len(m.Wanted), len(m.List.GetKeys())) > wire.MaxBundle:
 		l.t.SendNow(from, &wire.BackedUp{Seq: m.Seq, Error: wire.Errorf(wire.CodeBadRequest, "at most %d actors may be asked for at once", wire.MaxBundle)})
+	case m.List != nil:
+		l.listChanges(from, m)
+	case m.Archived != nil:
+		l.noteArchived(from, m)
 	case m.Saved != 0:
 		l.dir.Bulletins.NoteBackup(l.t.DC(), m.Saved)
 		l.t.Send(from, &wire.BackedUp{Seq: m.Seq})

@@ -26,6 +26,7 @@ type Stats struct {
 	Closure         *wire.Closure
 	Evacuation      *wire.EvacuationReport
 	SetAside        *wire.SetAsideReport
+	Archived        *wire.ArchiveReport
 	Residency       *wire.ResidencyReport
 	Standby         *wire.StandbyReport // nil if no namespace is copied
 
@@ -44,6 +45,7 @@ func (l *Leader) Stats() *Stats {
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
 	stats.SetAside, stats.Takeovers = l.holder.SetAside(), l.dir.Takeovers.Decided()
+	stats.Archived = l.archived
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if !settings.Known() && l.t.SavedStandby != nil {

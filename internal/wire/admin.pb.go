@@ -1156,8 +1156,10 @@ type LeaderReport struct {
 	Failovers       []*FailoverReport `protobuf:"bytes,260,rep,name=failovers,proto3" json:"failovers,omitempty"`
 	SetAside        *SetAsideReport   `protobuf:"bytes,230,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	MissingVersions []*MissingVersion `protobuf:"bytes,250,rep,name=missing_versions,json=missingVersions,proto3" json:"missing_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set only in the first shard, once the datacenter has been archived.
+	Archived      *ArchiveReport `protobuf:"bytes,270,opt,name=archived,proto3" json:"archived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderReport) Reset() {
@@ -1326,6 +1328,13 @@ func (x *LeaderReport) GetSetAside() *SetAsideReport {
 func (x *LeaderReport) GetMissingVersions() []*MissingVersion {
 	if x != nil {
 		return x.MissingVersions
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetArchived() *ArchiveReport {
+	if x != nil {
+		return x.Archived
 	}
 	return nil
 }
@@ -2467,7 +2476,7 @@ var File_berth_v1_admin_proto protoreflect.FileDescriptor
 
 const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x19berth/v1/evacuation.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\x1a\x13berth/v1/task.proto\"Z\n" +
+	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x16berth/v1/changes.proto\x1a\x19berth/v1/evacuation.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\x1a\x13berth/v1/task.proto\"Z\n" +
 	"\x04List\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -2562,7 +2571,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xcf\x06\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x85\a\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -2586,7 +2595,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"evacuation\x127\n" +
 	"\tfailovers\x18\x84\x02 \x03(\v2\x18.berth.v1.FailoverReportR\tfailovers\x126\n" +
 	"\tset_aside\x18\xe6\x01 \x01(\v2\x18.berth.v1.SetAsideReportR\bsetAside\x12D\n" +
-	"\x10missing_versions\x18\xfa\x01 \x03(\v2\x18.berth.v1.MissingVersionR\x0fmissingVersions\"Z\n" +
+	"\x10missing_versions\x18\xfa\x01 \x03(\v2\x18.berth.v1.MissingVersionR\x0fmissingVersions\x124\n" +
+	"\barchived\x18\x8e\x02 \x01(\v2\x17.berth.v1.ArchiveReportR\barchived\"Z\n" +
 	"\x0eSetAsideReport\x12\x16\n" +
 	"\x06copies\x18\x01 \x01(\x04R\x06copies\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
@@ -2738,8 +2748,9 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Voting)(nil),           // 34: berth.v1.Voting
 	(*Closure)(nil),          // 35: berth.v1.Closure
 	(*EvacuationReport)(nil), // 36: berth.v1.EvacuationReport
-	(Op)(0),                  // 37: berth.v1.Op
-	(*Failover)(nil),         // 38: berth.v1.Failover
+	(*ArchiveReport)(nil),    // 37: berth.v1.ArchiveReport
+	(Op)(0),                  // 38: berth.v1.Op
+	(*Failover)(nil),         // 39: berth.v1.Failover
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	27, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
@@ -2771,16 +2782,17 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	23, // 26: berth.v1.LeaderReport.failovers:type_name -> berth.v1.FailoverReport
 	14, // 27: berth.v1.LeaderReport.set_aside:type_name -> berth.v1.SetAsideReport
 	15, // 28: berth.v1.LeaderReport.missing_versions:type_name -> berth.v1.MissingVersion
-	37, // 29: berth.v1.Tally.op:type_name -> berth.v1.Op
-	22, // 30: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
-	38, // 31: berth.v1.FailoverReport.last:type_name -> berth.v1.Failover
-	27, // 32: berth.v1.Topped.error:type_name -> berth.v1.Error
-	26, // 33: berth.v1.Topped.actors:type_name -> berth.v1.BusyActor
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	37, // 29: berth.v1.LeaderReport.archived:type_name -> berth.v1.ArchiveReport
+	38, // 30: berth.v1.Tally.op:type_name -> berth.v1.Op
+	22, // 31: berth.v1.ResidencyReport.unmet:type_name -> berth.v1.Outside
+	39, // 32: berth.v1.FailoverReport.last:type_name -> berth.v1.Failover
+	27, // 33: berth.v1.Topped.error:type_name -> berth.v1.Error
+	26, // 34: berth.v1.Topped.actors:type_name -> berth.v1.BusyActor
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -2790,6 +2802,7 @@ func file_berth_v1_admin_proto_init() {
 	}
 	file_berth_v1_binding_proto_init()
 	file_berth_v1_call_proto_init()
+	file_berth_v1_changes_proto_init()
 	file_berth_v1_evacuation_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_link_proto_init()

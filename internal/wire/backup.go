@@ -126,3 +126,6 @@ func (b *Binding) NoteDeparture(dc DC, now time.Time) {
 	}
 	b.LeftAt[dc] = max(1, Millis(now)) // 0 means never
 }
+
+// ArchiveOverdue returns the age from which the newest pass of an archive is too old, given how often one is due.
+func ArchiveOverdue(every time.Duration) time.Duration { return 3*every + time.Minute }

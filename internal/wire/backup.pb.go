@@ -652,7 +652,17 @@ type Backup struct {
 	// If set: read no state. The wanted actors are in a file that is to be replaced, and the answer lists as omitted those that may need it.
 	Earlier *EarlierBundle `protobuf:"bytes,12,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// If not 0: read nothing. A whole backup of the datacenter with this time has been saved.
-	Saved         uint64 `protobuf:"varint,13,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved uint64 `protobuf:"varint,13,opt,name=saved,proto3" json:"saved,omitempty"`
+	// The rest is for an archive. With one of the next three, no state is read.
+	// The node itself answers this one.
+	Terms bool         `protobuf:"varint,30,opt,name=terms,proto3" json:"terms,omitempty"`
+	List  *ListChanges `protobuf:"bytes,31,opt,name=list,proto3" json:"list,omitempty"`
+	// A pass has been stored.
+	Archived *ArchiveReport `protobuf:"bytes,32,opt,name=archived,proto3" json:"archived,omitempty"`
+	// With a large actor's second part: the asker has a state of it from after this mark, so what has been written since would do.
+	PatchSince *ChangeMark `protobuf:"bytes,33,opt,name=patch_since,json=patchSince,proto3" json:"patch_since,omitempty"`
+	// If it is set, the work is charged to the node's budget, with this debt: see internal/base/budget.
+	Debt          *float32 `protobuf:"fixed32,34,opt,name=debt,proto3,oneof" json:"debt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +774,41 @@ func (x *Backup) GetSaved() uint64 {
 	return 0
 }
 
+func (x *Backup) GetTerms() bool {
+	if x != nil {
+		return x.Terms
+	}
+	return false
+}
+
+func (x *Backup) GetList() *ListChanges {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *Backup) GetArchived() *ArchiveReport {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
+func (x *Backup) GetPatchSince() *ChangeMark {
+	if x != nil {
+		return x.PatchSince
+	}
+	return nil
+}
+
+func (x *Backup) GetDebt() float32 {
+	if x != nil && x.Debt != nil {
+		return *x.Debt
+	}
+	return 0
+}
+
 // EarlierBundle says where and when a Bundle of an earlier backup was read.
 type EarlierBundle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -846,7 +891,13 @@ type BackedUp struct {
 	// So has one with a beat beyond this, which the shard had reached when it had read the Bundle.
 	Beat uint64 `protobuf:"varint,13,opt,name=beat,proto3" json:"beat,omitempty"`
 	// When the leader last proved its lead, on its wall clock, in milliseconds since 1970.
-	ConfirmedAt   uint64 `protobuf:"varint,14,opt,name=confirmed_at,json=confirmedAt,proto3" json:"confirmed_at,omitempty"`
+	ConfirmedAt uint64        `protobuf:"varint,14,opt,name=confirmed_at,json=confirmedAt,proto3" json:"confirmed_at,omitempty"`
+	Terms       *ArchiveTerms `protobuf:"bytes,30,opt,name=terms,proto3" json:"terms,omitempty"`
+	Changes     *Changes      `protobuf:"bytes,31,opt,name=changes,proto3" json:"changes,omitempty"`
+	// This part has only entries that may have changed, and those that are gone are marked as deleted. So have all but the first.
+	Patch bool `protobuf:"varint,33,opt,name=patch,proto3" json:"patch,omitempty"`
+	// With Backup.debt: how long to wait before asking this shard again.
+	RestUs        uint64 `protobuf:"varint,34,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +1012,34 @@ func (x *BackedUp) GetBeat() uint64 {
 func (x *BackedUp) GetConfirmedAt() uint64 {
 	if x != nil {
 		return x.ConfirmedAt
+	}
+	return 0
+}
+
+func (x *BackedUp) GetTerms() *ArchiveTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *BackedUp) GetChanges() *Changes {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *BackedUp) GetPatch() bool {
+	if x != nil {
+		return x.Patch
+	}
+	return false
+}
+
+func (x *BackedUp) GetRestUs() uint64 {
+	if x != nil {
+		return x.RestUs
 	}
 	return 0
 }
@@ -1982,7 +2061,7 @@ var File_berth_v1_backup_proto protoreflect.FileDescriptor
 
 const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\x8f\x01\n" +
+	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x16berth/v1/changes.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"\x8f\x01\n" +
 	"\fBackupHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -2029,7 +2108,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xd3\x02\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xa2\x04\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -2043,12 +2122,19 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
 	"\rround_seconds\x18\t \x01(\rR\froundSeconds\x121\n" +
 	"\aearlier\x18\f \x01(\v2\x17.berth.v1.EarlierBundleR\aearlier\x12\x14\n" +
-	"\x05saved\x18\r \x01(\x04R\x05savedJ\x04\b\x06\x10\aJ\x04\b\n" +
+	"\x05saved\x18\r \x01(\x04R\x05saved\x12\x14\n" +
+	"\x05terms\x18\x1e \x01(\bR\x05terms\x12)\n" +
+	"\x04list\x18\x1f \x01(\v2\x15.berth.v1.ListChangesR\x04list\x123\n" +
+	"\barchived\x18  \x01(\v2\x17.berth.v1.ArchiveReportR\barchived\x125\n" +
+	"\vpatch_since\x18! \x01(\v2\x14.berth.v1.ChangeMarkR\n" +
+	"patchSince\x12\x17\n" +
+	"\x04debt\x18\" \x01(\x02H\x00R\x04debt\x88\x01\x01B\a\n" +
+	"\x05_debtJ\x04\b\x06\x10\aJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"M\n" +
 	"\rEarlierBundle\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x14\n" +
-	"\x05taken\x18\x03 \x01(\x04R\x05taken\"\xe0\x02\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\"\xea\x03\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +
@@ -2064,7 +2150,11 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04term\x18\v \x01(\x04R\x04term\x120\n" +
 	"\askipped\x18\f \x03(\v2\x16.berth.v1.SkippedBeatsR\askipped\x12\x12\n" +
 	"\x04beat\x18\r \x01(\x04R\x04beat\x12!\n" +
-	"\fconfirmed_at\x18\x0e \x01(\x04R\vconfirmedAtJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\fconfirmed_at\x18\x0e \x01(\x04R\vconfirmedAt\x12,\n" +
+	"\x05terms\x18\x1e \x01(\v2\x16.berth.v1.ArchiveTermsR\x05terms\x12+\n" +
+	"\achanges\x18\x1f \x01(\v2\x11.berth.v1.ChangesR\achanges\x12\x14\n" +
+	"\x05patch\x18! \x01(\bR\x05patch\x12\x17\n" +
+	"\arest_us\x18\" \x01(\x04R\x06restUsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xdf\x02\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
@@ -2211,9 +2301,14 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*Discarded)(nil),     // 19: berth.v1.Discarded
 	(*Stay)(nil),          // 20: berth.v1.Stay
 	(*Entry)(nil),         // 21: berth.v1.Entry
-	(*Error)(nil),         // 22: berth.v1.Error
-	(*SkippedBeats)(nil),  // 23: berth.v1.SkippedBeats
-	(*Binding)(nil),       // 24: berth.v1.Binding
+	(*ListChanges)(nil),   // 22: berth.v1.ListChanges
+	(*ArchiveReport)(nil), // 23: berth.v1.ArchiveReport
+	(*ChangeMark)(nil),    // 24: berth.v1.ChangeMark
+	(*Error)(nil),         // 25: berth.v1.Error
+	(*SkippedBeats)(nil),  // 26: berth.v1.SkippedBeats
+	(*ArchiveTerms)(nil),  // 27: berth.v1.ArchiveTerms
+	(*Changes)(nil),       // 28: berth.v1.Changes
+	(*Binding)(nil),       // 29: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
@@ -2226,32 +2321,37 @@ var file_berth_v1_backup_proto_depIdxs = []int32{
 	6,  // 7: berth.v1.ActorState.revision:type_name -> berth.v1.Revision
 	4,  // 8: berth.v1.Backup.wanted:type_name -> berth.v1.Location
 	8,  // 9: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
-	22, // 10: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	23, // 11: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
-	1,  // 12: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
-	11, // 13: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	21, // 14: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	20, // 15: berth.v1.Piece.stays:type_name -> berth.v1.Stay
-	6,  // 16: berth.v1.Piece.revision:type_name -> berth.v1.Revision
-	22, // 17: berth.v1.Restored.error:type_name -> berth.v1.Error
-	13, // 18: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 19: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	22, // 20: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	6,  // 21: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
-	6,  // 22: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
-	6,  // 23: berth.v1.Restoration.recovered_from:type_name -> berth.v1.Revision
-	15, // 24: berth.v1.Restoration.earlier_gaps:type_name -> berth.v1.Gap
-	6,  // 25: berth.v1.Gap.from:type_name -> berth.v1.Revision
-	6,  // 26: berth.v1.Gap.to:type_name -> berth.v1.Revision
-	24, // 27: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	22, // 28: berth.v1.Held.error:type_name -> berth.v1.Error
-	24, // 29: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	22, // 30: berth.v1.Discarded.error:type_name -> berth.v1.Error
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 10: berth.v1.Backup.list:type_name -> berth.v1.ListChanges
+	23, // 11: berth.v1.Backup.archived:type_name -> berth.v1.ArchiveReport
+	24, // 12: berth.v1.Backup.patch_since:type_name -> berth.v1.ChangeMark
+	25, // 13: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	26, // 14: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
+	27, // 15: berth.v1.BackedUp.terms:type_name -> berth.v1.ArchiveTerms
+	28, // 16: berth.v1.BackedUp.changes:type_name -> berth.v1.Changes
+	1,  // 17: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
+	11, // 18: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
+	21, // 19: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	20, // 20: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	6,  // 21: berth.v1.Piece.revision:type_name -> berth.v1.Revision
+	25, // 22: berth.v1.Restored.error:type_name -> berth.v1.Error
+	13, // 23: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 24: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	25, // 25: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	6,  // 26: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
+	6,  // 27: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
+	6,  // 28: berth.v1.Restoration.recovered_from:type_name -> berth.v1.Revision
+	15, // 29: berth.v1.Restoration.earlier_gaps:type_name -> berth.v1.Gap
+	6,  // 30: berth.v1.Gap.from:type_name -> berth.v1.Revision
+	6,  // 31: berth.v1.Gap.to:type_name -> berth.v1.Revision
+	29, // 32: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	25, // 33: berth.v1.Held.error:type_name -> berth.v1.Error
+	29, // 34: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	25, // 35: berth.v1.Discarded.error:type_name -> berth.v1.Error
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }
@@ -2261,8 +2361,10 @@ func file_berth_v1_backup_proto_init() {
 	}
 	file_berth_v1_binding_proto_init()
 	file_berth_v1_call_proto_init()
+	file_berth_v1_changes_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_record_proto_init()
+	file_berth_v1_backup_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -21,7 +21,7 @@ const (
 
 // pure lists the packages under internal/ that the simulator runs.
 var pure = []string{
-	"sdkcore/attempt", "ops/backup", "cluster/balance", "shard/consensus", "shard/directory", "gateway", "cluster/health", "shard/home", "sdkcore/host", "base/kv", "shard/lead", "cluster/mesh", "cluster/quorum", "shard/outbox", "shard/evacuation", "shard/follow", "shard/recovery", "shard/residency", "shard/states", "shard/standby", "shard", "gateway/sockets", "wire/stream", "base/timer", "base/limiter", "base/budget",
+	"sdkcore/attempt", "ops/backup", "cluster/balance", "shard/changes", "shard/consensus", "shard/directory", "gateway", "cluster/health", "shard/home", "sdkcore/host", "base/kv", "shard/lead", "cluster/mesh", "cluster/quorum", "shard/outbox", "shard/evacuation", "shard/follow", "shard/recovery", "shard/residency", "shard/states", "shard/standby", "shard", "gateway/sockets", "wire/stream", "base/timer", "base/limiter", "base/budget",
 }
 
 // vocabulary lists the others that they may import. Each is inert but for what impureNames lists.

@@ -11,6 +11,14 @@ import (
 
 // Backup passes a question on to a shard's leader. It does not wait for a moved actor's home that is known to be out of reach.
 func (a *Admin) Backup(ctx context.Context, m *wire.Backup) (*wire.BackedUp, *wire.Error) {
+	if m.Terms || m.List != nil || m.Archived != nil {
+		if err := a.NeedVersion(wire.Version4, "an archive"); err != nil {
+			return nil, err
+		}
+	}
+	if m.Terms {
+		return a.archiveTerms()
+	}
 	dc, known := a.cluster().DC(m.Datacenter)
 	if known && len(m.Wanted) > 0 && a.cfg.View().CutOff(dc) {
 		return &wire.BackedUp{Error: wire.Errorf(wire.CodeUnavailable, "%s is cut off", m.Datacenter)}, nil
@@ -20,6 +28,28 @@ func (a *Admin) Backup(ctx context.Context, m *wire.Backup) (*wire.BackedUp, *wi
 		question.Seq = seq
 		return question
 	})
+}
+
+// archiveTerms says which cluster this is, and which namespaces an archive may not keep.
+func (a *Admin) archiveTerms() (*wire.BackedUp, *wire.Error) {
+	if !a.cfg.Namespaces.Complete() {
+		return nil, wire.Errorf(wire.CodeUnavailable, "the node has yet to hear which namespaces there are")
+	}
+	terms := &wire.ArchiveTerms{Now: wire.Millis(time.Now())}
+	for _, n := range a.cfg.Namespaces.All() {
+		if n.Deleted {
+			terms.DeletedNamespaces = append(terms.DeletedNamespaces, n.Name)
+		} else if n.Datacenters != 0 {
+			confined := &wire.Confined{Namespace: n.Name}
+			for dc, d := range a.cluster().Datacenters {
+				if wire.Within(n.Datacenters).Allows(wire.DC(dc)) {
+					confined.Datacenters = append(confined.Datacenters, d.Name)
+				}
+			}
+			terms.Confined = append(terms.Confined, confined)
+		}
+	}
+	return &wire.BackedUp{Cluster: a.cfg.Cluster.ID, Datacenter: a.name(a.cfg.Self.DC()), Shards: uint32(a.cfg.Cluster.Shards), Terms: terms}, nil
 }
 
 // Restore passes a question on to a shard's leader. If that is known to be out of reach, no piece is worth repeating.

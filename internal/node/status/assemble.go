@@ -35,7 +35,7 @@ func Assemble(c *cluster.Cluster, self wire.Addr, now time.Time, reports map[wir
 		a.Datacenters[dc].Voter, a.Datacenters[dc].Joining = a.votes(dc), a.joining(dc)
 		a.Datacenters[dc].CopiedUntil, a.Datacenters[dc].Standby = a.copiedUntil(dc), a.standby(dc)
 		a.Datacenters[dc].Evacuation, a.Datacenters[dc].SetAside = a.evacuation(dc), a.setAside(dc)
-		a.Datacenters[dc].Failover = a.failover(dc)
+		a.Datacenters[dc].Failover, a.Datacenters[dc].Archive = a.failover(dc), a.archive(dc)
 		for other := dc + 1; int(other) < len(c.Datacenters); other++ {
 			a.Links = append(a.Links, a.link(dc, other))
 		}

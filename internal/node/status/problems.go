@@ -31,6 +31,7 @@ func (a *assembly) diagnose() {
 			a.diagnoseWarnings(dc)
 			a.diagnoseStandby(dc)
 			a.diagnoseQuarantines(dc)
+			a.diagnoseArchive(dc)
 		}
 	}
 	a.diagnoseChangeOfVoters()

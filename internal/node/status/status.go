@@ -88,6 +88,8 @@ type Datacenter struct {
 	Standby *Standby `json:"standby,omitempty"`
 	// SetAside is set if it keeps copies that only an operator erases.
 	SetAside *SetAside `json:"set_aside,omitempty"`
+	// Archive is set once `berth archive` has stored a pass of it.
+	Archive *Archive `json:"archive,omitempty"`
 }
 
 // Link joins two datacenters, and is Up, Cut or Unknown.

@@ -7,12 +7,12 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// inherit returns some entries of the actor with an ID, as a new actor is to get them. newKey is empty unless that has another key.
+// Inherit returns some entries of the actor with an ID, as a new actor is to get them. newKey is empty unless that has another key.
 //
 // The idempotency keys of an actor's work are made from its ID and its generations, and the new actor has another ID and starts its
 // generations again. Work that it takes over must keep its keys, or it would take effect twice. Its own must get none of those, or it
 // would pass for done.
-func inherit(entries []*wire.Entry, id, newKey string) []*wire.Entry {
+func Inherit(entries []*wire.Entry, id, newKey string) []*wire.Entry {
 	inherited := make([]*wire.Entry, 0, len(entries))
 	for _, e := range entries {
 		var (

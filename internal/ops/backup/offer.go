@@ -109,7 +109,7 @@ func (o *Offer) Next() *wire.Restore {
 			}
 		}
 		if o.Import {
-			entries = inherit(entries, a.Id, o.NewKey)
+			entries = Inherit(entries, a.Id, o.NewKey)
 		}
 		piece := &wire.Piece{
 			Key: a.Key, Id: a.Id, HostVersion: a.HostVersion, Version: a.version, WrittenUntil: a.WrittenUntil, Stays: a.Stays,

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"time"
 
 	"berth.dev/berth/internal/node/httpapi"
@@ -22,11 +21,10 @@ func (s *Session) Export(ctx context.Context, a Actor, megabytesPerSecond float6
 		return err
 	}
 	// A file that lacks its actor would still be whole, and could replace a good one. So nothing is written until that is known.
-	file, err := os.CreateTemp("", "berth-export-*")
+	file, err := scratchFile()
 	if err != nil {
 		return err
 	}
-	_ = os.Remove(file.Name()) // it lasts for as long as it is open
 	defer file.Close()
 	only := &wire.Location{Key: wire.JoinKey(a.Namespace, a.Name, a.Key), Id: id}
 	taker, err := s.take(ctx, file, megabytesPerSecond, backup.Options{Only: only})

@@ -51,6 +51,7 @@ type importer struct {
 	again   bool   // as in wire.Restore
 	newKey  string // as in backup.Offer
 	homeFor func(oldHome string) string
+	bar     *bar
 
 	mu        sync.Mutex
 	outcome   Imported
@@ -175,6 +176,7 @@ func (m *importer) countClaim(key string, v *wire.Verdict) {
 func (m *importer) count(key string, v *wire.Verdict) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.bar.add(1)
 	switch o := &m.outcome; v.Kind {
 	case wire.Verdict_RESTORED:
 		o.Restored++

@@ -80,6 +80,10 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace, asNew 
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
+	return s.restoreAll(ctx, files, pace, asNew)
+}
+
+func (s *Session) restoreAll(ctx context.Context, files backups, pace Pace, asNew AsNew) error {
 	// A node that cannot say which cluster it is in has an older release, or will fail the restore too.
 	if here, err := s.identify(ctx); asNew.Always || err == nil && here.Cluster != "" && here.Cluster != files[0].contents.Cluster {
 		return s.importAll(ctx, files, pace, asNew)
@@ -218,6 +222,7 @@ type restorer struct {
 	token uint64
 	// If overwrite is not nil, only the actors with its keys are offered, and each is set to true once it has been overwritten.
 	overwrite map[string]bool
+	bar       *bar
 
 	mu      sync.Mutex
 	outcome Outcome
@@ -316,6 +321,7 @@ var errBusy = errors.New("it does not stop, is busy with another change, or is b
 func (r *restorer) count(key string, v *wire.Verdict) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.bar.add(1)
 	switch o := &r.outcome; v.Kind {
 	case wire.Verdict_RESTORED:
 		o.Restored++

@@ -51,6 +51,7 @@ func (s *Session) Status(ctx context.Context, d Detail) error {
 		err = t.print(s.Out)
 		printFailovers(s.Out, &cluster)
 		printSetAside(s.Out, &cluster)
+		printArchives(s.Out, &cluster)
 		printProblems(s.Out, &cluster)
 	}
 	if err == nil && slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool { return p.Severity == status.Error }) {

@@ -39,6 +39,7 @@ type reading struct {
 	next   []byte           // where the backup goes on after this actor
 	beat   uint64           // no earlier than that moment
 	idle   bool
+	patch  *patch // or nil, if every entry is read
 }
 
 // Backup answers with a Bundle. It must follow a call of OnceDated that was made since the backup began.
@@ -60,9 +61,14 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		answersFor: slices.Collect(quorum.Set(h.dir.Closure.Record().GetLeaving()).With(h.t.DC()).All()),
 	}
 	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), h.datedAt
+	var written *patch
+	if m.PatchSince != nil && m.Part == 1 && len(m.Wanted) > 0 {
+		written = newPatch(h.states.Changes, m.Wanted[0].Key, m.PatchSince)
+	}
 	h.t.Aside(func() {
+		charge := h.states.Changes.Meter.Start(m)
 		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
-		r := h.resumeReading(m)
+		r := h.resumeReading(m, written)
 		if r == nil {
 			answer.Next, r = reader.read(bundle), reader.large
 			if r != nil && !h.keepReading(r) {
@@ -77,7 +83,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		if r != nil {
 			r.beat = cmp.Or(r.beat, beat)
 			beat = r.beat
-			bundle.Actors, answer.Next = []*wire.ActorState{r.state}, r.next
+			bundle.Actors, answer.Next, answer.Patch = []*wire.ActorState{r.state}, r.next, r.patch != nil
 			if r.state.More {
 				answer.Reading = r.number
 			}
@@ -86,19 +92,27 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 			bundle.Home, bundle.Beat = answer.Datacenter, beat
 		}
 		answer.Data = wire.Marshal(bundle)
+		charge(answer)
 		h.t.SendFromAside(to, answer)
 	})
 }
 
 // resumeReading returns the reading that a request names, at the part that it asks for, or nil if that cannot be had.
-func (h *Home) resumeReading(m *wire.Backup) *reading {
+func (h *Home) resumeReading(m *wire.Backup, written *patch) *reading {
 	i := slices.IndexFunc(h.readings, func(r *reading) bool { return r.number == m.Reading })
 	if i < 0 {
 		return nil
 	}
 	r := h.readings[i]
 	if r.state.More && m.Part == r.state.Part+1 {
-		r.readPart(m.Part)
+		if written != nil && written.key == r.state.Key {
+			r.patch = written.after(r.state.Entries[len(r.state.Entries)-1].Key)
+		}
+		if r.patch != nil {
+			r.patch.readPart(r, m.Part)
+		} else {
+			r.readPart(m.Part)
+		}
 	}
 	if m.Part != r.state.Part {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/changes"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -96,6 +97,8 @@ type Observer interface {
 type Table struct {
 	// Observer is optional.
 	Observer Observer
+	// Changes hears of the same writes, for an archive.
+	Changes *changes.Log
 
 	t       *lead.Term
 	erasing map[Copy]bool // see EraseNow
@@ -105,7 +108,9 @@ type Table struct {
 }
 
 // Open begins a term's use of the table.
-func Open(t *lead.Term) *Table { return &Table{t: t, erasing: map[Copy]bool{}} }
+func Open(t *lead.Term) *Table {
+	return &Table{t: t, Changes: changes.NewLog(t), erasing: map[Copy]bool{}}
+}
 
 // Read returns one entry, which must not be changed. Of the writes that are not yet durable it sees only Put and Delete.
 func (s *Table) Read(c Copy, key string) ([]byte, bool) { return s.t.Read(lead.States, c.prefix()+key) }
