@@ -307,17 +307,24 @@ func (m *Moment) gapIn(r Record) string {
 		return fmt.Sprintf("the archive could not read it from %s on: %s", text(r.At), r.Reason)
 	case r.Kind == wire.ArchiveRecord_LOST:
 		return fmt.Sprintf("it had no state from %s on, since that was lost or was yet to be imported", text(r.At))
-	case r.Kind == wire.ArchiveRecord_DESTROYED || r.fromHome() || r.BeforeRestore():
+	case r.Kind == wire.ArchiveRecord_DESTROYED || r.fromHome():
 		return ""
-	case r.Kind == wire.ArchiveRecord_STATE && m.passes[r.series].GetBegan() <= r.Began: // no later pass has gone by
+	case r.Kind == wire.ArchiveRecord_STATE && !m.passedOver(r):
 		return ""
 	}
+	return fmt.Sprintf("it was in %s from %s on, and there is no archive of it there: name that datacenter's too", r.Home, text(r.At))
+}
+
+// passedOver reports whether a reading from outside an actor's home is older than the last pass that should have had the actor.
+// If its home has had none, any pass will do.
+func (m *Moment) passedOver(r Record) (passed bool) {
 	for s, pass := range m.passes {
-		if s.datacenter() == r.Home && pass.Began < r.At && r.Kind == wire.ArchiveRecord_STATE { // it is newer than its home's last
-			return ""
+		if s.datacenter() == r.Home {
+			return pass.Began >= r.At
 		}
+		passed = passed || pass.Began >= r.At && (s == r.series || r.BeforeRestore())
 	}
-	return fmt.Sprintf("it had moved to %s by %s, and there is no archive of it there: name that datacenter's too", r.Home, text(r.At))
+	return passed
 }
 
 // Newest returns the newest state that the key's last actor has ever had, or nil if that has been destroyed. After a loss of data
