@@ -16,7 +16,7 @@ IDLE := nice -n 19
 # This only ends a package that hangs. Each test has limits of its own.
 TEST := go test -timeout $(if $(SMALL),80m,50m)
 
-.PHONY: build release browser nginx promtool sqlite3 typescript python tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
+.PHONY: build release browser nginx promtool sqlite3 weed typescript python tldraw lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
 .PHONY: check check-units check-e2e check-sim check-mutants test build-e2e test-units test-store test-allocations test-pure test-e2e test-sim test-mutants test-typescript test-python
 
 build:
@@ -58,7 +58,7 @@ check-mutants:
 # The clusters of e2e have the machine to themselves. Beside the simulators they took as much longer as those take alone, and met stalls of seconds.
 # The other tests that have clocks come first.
 test:
-	@$(STAGES) 'typescript tldraw' python browser 'nginx promtool sqlite3' build-e2e \
+	@$(STAGES) 'typescript tldraw' python browser 'nginx promtool sqlite3 weed' build-e2e \
 		then test-units 'test-typescript test-allocations' test-python 'check-generated check-journal lint test-pure' \
 		then test-store test-sim test-mutants \
 		then test-e2e
@@ -147,6 +147,10 @@ promtool: bin/promtool
 bin/promtool:
 	@test/e2e/install-program.sh promtool prometheus
 
+weed: bin/weed
+bin/weed:
+	@test/e2e/install-seaweedfs.sh
+
 test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 	npm --prefix test/e2e/browser ci --no-audit --no-fund
 	@touch $@
@@ -156,7 +160,7 @@ test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 # The simulators fill every core for hours. At the usual priority they would starve the real processes beside them.
 SIMULATORS := test/sim internal/store internal/shard/consensus internal/shard internal/ops/check
 SOAK := go test -count=1 -timeout=0 -p 2
-soak: python browser nginx promtool sqlite3 tldraw
+soak: python browser nginx promtool sqlite3 weed tldraw
 	@$(STAGES) soak-processes soak-simulators
 
 soak-processes:

@@ -60,3 +60,25 @@ tests:
       - eval_time: 4m
         alertname: BerthFailoverStuck
         exp_alerts: *stuck
+  - name: the archive of a has stopped, b's runs, and c had one pass
+    interval: 1m
+    input_series:
+      - {series: 'berth_archive_age_seconds{dc="a",instance="1"}', values: 0+60x10}
+      - {series: 'berth_archive_interval_seconds{dc="a",instance="1"}', values: 60+0x10}
+      - {series: 'berth_archive_age_seconds{dc="a",instance="2"}', values: 0+0x10}
+      - {series: 'berth_archive_interval_seconds{dc="a",instance="2"}', values: 0+0x10}
+      - {series: 'berth_archive_age_seconds{dc="b"}', values: 70+0x10}
+      - {series: 'berth_archive_interval_seconds{dc="b"}', values: 60+0x10}
+      - {series: 'berth_archive_age_seconds{dc="c"}', values: 0+60x10}
+      - {series: 'berth_archive_interval_seconds{dc="c"}', values: 0+0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: BerthArchiveBehind
+        exp_alerts: []
+      - eval_time: 8m
+        alertname: BerthArchiveBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, dc: a}
+            exp_annotations:
+              summary: The newest pass of the archive of a is 8m 0s old.
+              description: Its actors cannot be restored to any moment since. See whether `berth archive` is running, and read its log.

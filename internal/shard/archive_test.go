@@ -1,0 +1,190 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/ops/archive"
+	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/wire"
+)
+
+// archiveStage archives the datacenter a.
+type archiveStage struct {
+	*backupStage
+	archiver *archive.Archiver
+	sent     int
+	// meanwhile is optional, and is called after each answer.
+	meanwhile func(*wire.Backup)
+}
+
+func newArchiveStage(t *testing.T) *archiveStage {
+	s, keyFile := &archiveStage{backupStage: newBackupStage(t)}, filepath.Join(t.TempDir(), "key")
+	place, _ := archive.OpenPlace(t.TempDir())
+	if _, err := archive.MakeKey(t.Context(), keyFile, place); err != nil {
+		t.Fatal(err)
+	}
+	key, err := archive.ReadKey(keyFile)
+	if info, _ := os.Stat(keyFile); err != nil || info.Mode().Perm() != 0o600 {
+		t.Fatalf("the key's file is %v: %v", info, err)
+	}
+	s.archiver = &archive.Archiver{Archive: archive.Archive{Place: place, Key: key}, Now: time.Now}
+	s.archiver.Ask = func(_ context.Context, m *wire.Backup) (*wire.BackedUp, error) {
+		if m.Terms {
+			return &wire.BackedUp{Cluster: "c", Datacenter: s.leaders[0].t.NameOf(0), Shards: 1, Terms: new(wire.ArchiveTerms)}, nil
+		}
+		answer := s.ask(s.named(m.Datacenter, 0), m.CloneVT()).(*wire.BackedUp)
+		if s.sent += len(answer.Data); s.meanwhile != nil {
+			s.meanwhile(m)
+		}
+		if answer.Error != nil {
+			return nil, errors.New(answer.Error.Detail)
+		}
+		return answer, nil
+	}
+	s.wantPass(1, 1)
+	return s
+}
+
+func (s *archiveStage) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *archiveStage) wantPass(actors, listedShards int) {
+	s.Helper()
+	s.sent = 0
+	pass, err := s.archiver.Pass(s.Context())
+	if err != nil || pass.Actors != actors || pass.ListedShards != listedShards || pass.Failed != 0 {
+		s.Fatalf("the pass says %+v, and %v", pass, err)
+	}
+}
+
+func (s *archiveStage) archived() (*archive.Moment, *archive.State) {
+	s.Helper()
+	r, err := archive.Open(s.Context(), s.archiver.Archive)
+	s.must(err)
+	m, err := r.At(archive.Latest)
+	s.must(err)
+	state, err := m.Find(savedKey)
+	s.must(err)
+	return m, state
+}
+
+// wantAs compares the archive's last state with a backup's.
+func (s *archiveStage) wantAs(want *wire.Bundle) {
+	s.Helper()
+	m, state := s.archived()
+	var out bytes.Buffer
+	file, err := archive.NewFile(&out, m.Header(state))
+	s.must(err)
+	s.must(file.Add(state, state.Id))
+	s.must(file.End())
+	r, err := backup.NewReader(&out)
+	s.must(err)
+	got, err := r.Next()
+	s.must(err)
+	same := func(a, b *wire.Entry) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
+	if !slices.EqualFunc(got.Actors[0].Entries, want.Actors[0].Entries, same) {
+		s.Fatalf("the archive has other entries than a backup: %d, and %d", len(got.Actors[0].Entries), len(want.Actors[0].Entries))
+	}
+}
+
+func (s *archiveStage) present(dc wire.DC) *wire.Bundle {
+	_, bundle := s.backUp(dc, func() {})
+	return bundle
+}
+
+func (s *archiveStage) saveEntries(h *host, entries ...*wire.Entry) {
+	h.saves++
+	s.say(h, &wire.Save{
+		Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves, Entries: entries, StateBytes: savedPages * wire.PageBytes,
+	})
+	s.run(10 * tick)
+}
+
+func smallEntry(key string, value int) *wire.Entry {
+	return &wire.Entry{Key: []byte(key), Value: fmt.Append(nil, value)}
+}
+
+// Saves come between the cut and the cursor, and between the parts. The state must still be of one moment.
+func TestAPassSendsOnlyWhatALargeActorHasWritten(t *testing.T) {
+	t.Parallel()
+	s := newArchiveStage(t)
+	h := s.call(0)
+	s.saveEntries(h, smallEntry("u5", 1), smallEntry("u6", 1))
+	s.wantPass(1, 0)
+	s.wantPass(0, 0)
+
+	var atCursor *wire.Bundle
+	s.saveEntries(h, smallEntry("u7", 2), &wire.Entry{Key: []byte("u5"), Deleted: true})
+	s.meanwhile = func(m *wire.Backup) {
+		if m.List != nil {
+			s.saveEntries(h, smallEntry("u8", 3))
+			atCursor = s.present(0)
+		} else if len(m.Wanted) > 0 && m.Part == 0 {
+			s.saveEntries(h, smallEntry("u6", 4), smallEntry("u9", 4), &wire.Entry{Key: []byte("u8"), Deleted: true})
+		}
+	}
+	if s.wantPass(1, 0); s.sent > wire.PageBytes+1000 {
+		t.Errorf("the pass was sent %d bytes", s.sent)
+	}
+	s.wantAs(atCursor)
+	s.meanwhile = nil
+	s.wantPass(1, 0)
+	s.wantAs(s.present(0))
+}
+
+func TestAPassMissesNothingThatCameBeforeAnElection(t *testing.T) {
+	t.Parallel()
+	s := newArchiveStage(t)
+	s.saveEntries(s.call(0), smallEntry("u5", 1))
+	s.changeLeader(0)
+	s.wantPass(1, 1)
+	s.wantAs(s.present(0))
+	s.changeLeader(0)
+	s.wantPass(0, 1)
+	if s.leaders[0].Stats().Archived.GetBegan() == 0 {
+		t.Error("the leader has no report of the pass")
+	}
+}
+
+func TestAPassReadsAnOverwrittenActorWhole(t *testing.T) {
+	t.Parallel()
+	s := newArchiveStage(t)
+	file := homeBackup{header: s.header, bundle: s.bundle}
+	s.saveEntries(s.call(0), smallEntry("u5", 1))
+	s.wantPass(1, 0)
+	s.wantOffer(file, 1, true, wire.Verdict_RESTORED)
+	s.wantPass(1, 0)
+	s.wantAs(s.present(0))
+}
+
+func TestAPassSeesMovesAndDestroys(t *testing.T) {
+	t.Parallel()
+	for _, elections := range []int{0, 1} {
+		for _, op := range []wire.Op{wire.Op_MOVE, wire.Op_DESTROY} {
+			s := newArchiveStage(t)
+			s.saveEntries(s.call(0), smallEntry("u5", 1))
+			if s.change(op); elections > 0 {
+				s.changeLeader(0)
+			}
+			s.wantPass(1, elections)
+			if op == wire.Op_MOVE {
+				s.wantAs(s.present(1))
+			} else if _, state := s.archived(); state.Kind != wire.ArchiveRecord_DESTROYED {
+				t.Errorf("a destroyed actor is archived as %v", state)
+			}
+			s.wantPass(0, 0)
+		}
+	}
+}
