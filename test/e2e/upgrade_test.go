@@ -355,7 +355,9 @@ func (w *oldWorld) rollSingleNodes(binary string, dcs ...string) {
 // What it then does to the same actors must reach a standby later.
 func TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter(t *testing.T) {
 	w := startOld(t, releases.Last(), 1)
-	w.rollSingleNodes(binary, everywhere...)
+	copies := &oldCopies{oldWorld: w, home: usEast, counts: map[string]int{}}
+	copies.restartBehind("old", binary)
+	w.rollSingleNodes(binary, everywhere[1:]...)
 	w.startHosts(w.oldProbes(), usEast, usWest, euWest)
 	w.awaitHosts(usEast, usWest, euWest)
 	w.newBerth("namespace", "create", "fresh")
@@ -367,19 +369,27 @@ func TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter(t *testing.T) 
 	w.lose(usWest)
 	w.newBerth("restore", backup, "--dc", usEast)
 	w.newBerth("restore", "release", usWest, "--afresh", "--dc", usEast)
+	copies.readOnANewerHost(w.oldProbes()[0])
 
-	left := []string{usEast, euWest, euCentral, apNortheast}
-	w.rollSingleNodes(w.old.Berth, left...)
+	others := []string{euWest, euCentral, apNortheast}
+	copies.restartBehind("unfinished", w.old.Berth)
+	w.rollSingleNodes(w.old.Berth, others...)
 	checkStored(usEast)
 	for _, s := range w.kinds {
 		w.in(usEast, s).call("state", "note", `"went back;"`, "")
 	}
 
-	w.rollSingleNodes(binary, left...)
+	copies.restartBehind("back", binary)
+	w.rollSingleNodes(binary, others...)
+	if standbys := copies.standbys(); len(standbys) > 1 {
+		t.Errorf("the shards have spread over %s before the upgrade is finished", standbys)
+	}
 	w.finishUpgrade()
 	w.newBerth("namespace", "set", "default", "--standby", "on")
-	w.awaitCopied(usEast)
+	copies.restartBehind("finished", binary)
+	copies.writeUntilSpread()
 	w.lose(usEast)
+	copies.check(euWest)
 	for _, s := range w.kinds {
 		if state := w.in(euWest, s).call("state", "get", "", "").Body; !strings.Contains(state, "went back;") {
 			t.Errorf("%s has lost what it wrote under the old release: %s", s.kind, state)
