@@ -3,7 +3,7 @@
 <!-- topic: Knowing that it is right -->
 
 Outside tests showed 164 bugs in `75e64305`, although its audit had passed 21 of 21 runs. Most need no fault, and many need two features together.
-Of those, 150 are fixed, 13 are fixed in part and 1 is open. The [README](../README.md#known-issues) lists all that is open, and the tables below account for every row.
+Of those, 150 are fixed, 13 are fixed in part and 1 is open. The [README](../docs/known-issues.md) lists all that is open, and the tables below account for every row.
 
 ## Outside tests
 

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	knownIssues = "README.md"
+	knownIssues = "docs/known-issues.md"
 	generated   = "<!-- Written by `make journal`, from the pages. Do not edit. -->\n\n"
 	otherTopic  = "Other"
 )
@@ -72,12 +72,12 @@ func bugs() string {
 	known := string(read(knownIssues))
 	for _, p := range pages("journal/bugs") {
 		list := &fixed
-		if strings.Contains(known, "](journal/bugs/"+p.name+".md)") {
+		if strings.Contains(known, "](../journal/bugs/"+p.name+".md)") {
 			list = &open
 		}
 		fmt.Fprintf(list, "- [%s](%[1]s.md): %s\n", p.name, p.title)
 	}
-	return fmt.Sprintf("# Bugs\n\n## Open\n\nThese are the [known issues](../../%s#known-issues). Some are fixed in part, as their pages say.\n\n%s\n## Fixed\n\n%s",
+	return fmt.Sprintf("# Bugs\n\n## Open\n\nThese are the [known issues](../../%s). Some are fixed in part, as their pages say.\n\n%s\n## Fixed\n\n%s",
 		knownIssues, &open, &fixed)
 }
 

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// Each such bug is among the README's known issues, and has a page in the journal.
+// Each such bug is in docs/known-issues.md, and has a page in the journal.
 package knownbug
 
 import (

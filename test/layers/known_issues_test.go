@@ -4,14 +4,35 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
+const knownIssues = "docs/known-issues.md"
+
+var knownIssue = regexp.MustCompile(`(?m)^- \[([a-z-]+)\]\(\.\./(journal/[^)]+)\)`)
+
+func TestTheReadmeNamesEachBugThatLosesDataOrAnswersWrongly(t *testing.T) {
+	grave, _, _ := strings.Cut(read(t, knownIssues), "## Outages after a fault")
+	_, table, _ := strings.Cut(read(t, "README.md"), "## Open bugs")
+	names := func(pattern *regexp.Regexp, text string) (all []string) {
+		for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+			all = append(all, match[1])
+		}
+		slices.Sort(all)
+		return all
+	}
+	want, got := names(knownIssue, grave), names(regexp.MustCompile("`([a-z-]+)`"), table)
+	if !slices.Equal(got, want) {
+		t.Errorf("the README names\n%v, and the known issues have\n%v", got, want)
+	}
+}
+
 // A bug is a known issue for just as long as a test is expected to fail because of it.
 func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 	listed := map[string]bool{}
-	for _, match := range regexp.MustCompile(`(?m)^- \[([a-z-]+)\]\((journal/[^)]+)\)`).FindAllStringSubmatch(read(t, "README.md"), -1) {
+	for _, match := range knownIssue.FindAllStringSubmatch(read(t, knownIssues), -1) {
 		listed[match[1]] = true
 		read(t, match[2])
 	}
