@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -158,7 +159,9 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.logOverruns()
 	s.tokens = bearer.Keep(cfg.Token)
 	s.watchMemory(cfg)
-	foreign.OfferPause(values, s.pause)
+	if s.cfg.Load.Cores = runtime.GOMAXPROCS(0); foreign.OfferPause(values, s.pause) {
+		s.cfg.Load.Cores = 1 // a sidecar's handlers run in one interpreter
+	}
 	s.connect(cfg.Nodes, cfg.TLS, pki.NoteRoots(cfg.CAFile))
 	return s, nil
 }
@@ -259,7 +262,8 @@ func (s *server) run(ctx context.Context, done func() bool) {
 					s.heartbeat()
 				}
 			}
-		case <-ticker.C:
+		case due := <-ticker.C:
+			s.cfg.Load.Ticked(time.Since(due))
 			// Ticks are dropped during a pause, so counting them would delay the heartbeat just when it is most needed.
 			if now := s.now(); now-lastBeat >= host.HeartbeatEvery-host.TickEvery/2 {
 				lastBeat = now

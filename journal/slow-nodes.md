@@ -1,7 +1,7 @@
 # Slow nodes and hosts
 <!-- topic: Speed -->
 
-Since release 0.4.0, [leaders are placed by cost over speed](placing-leaders.md), which replaces the probation and the handovers below. The rule for hosts stands.
+Since release 0.4.0, [leaders are placed by cost over speed](placing-leaders.md), which replaces the probation and the handovers below. The rule for hosts is now [a part of spreading](slow-hosts.md).
 
 ## The problem
 

@@ -61,6 +61,6 @@ Two TypeScript hosts whose handlers blocked for 10 ms got 250 calls a second ove
 
 ## What is left
 
-- Hosts of different sizes are evened out until the small one's handlers slow down.
-- Tasks and streams are not counted, and their actors do not move. Neither do those with bound sockets.
+- Size, slow machines, tasks and streams came [later](slow-hosts.md).
+- Actors with a task at work, a stream or bound sockets do not move.
 - Memory is not evened out, only work.

@@ -34,6 +34,9 @@ type worker struct {
 	freeAt  []time.Duration // by core
 	worked  time.Duration
 	earlier bool // it is of a release that measures nothing
+	// Its machine runs only from thawsAt on. With a freeze, it is frozen for that long on average, and for half of the time.
+	freeze, thawsAt time.Duration
+	calls           int
 }
 
 func newFleetStage(t *testing.T) *fleetStage {
@@ -61,6 +64,7 @@ func (s *fleetStage) addHosts(count, cores int) (added []*worker) {
 		w := &worker{s: s, freeAt: make([]time.Duration, cores)}
 		w.config = hosting.Config{
 			Addr: wire.HostAddr(uint64(100 + len(s.workers))), Lease: wire.ShortestLease, Wall: func() time.Time { return time.Time{} },
+			Load: hosting.Load{Cores: cores},
 			Kinds: []*hosting.Kind{
 				{Name: kind[:len(kind)-1], Methods: []string{"add"}, SleepAfter: time.Hour, CallTimeout: wire.MaxTimeout},
 				{Name: "default/uncopied", Methods: []string{"add"}, Replicated: true}, // it cannot wake here, which must not keep the other in place
@@ -69,10 +73,19 @@ func (s *fleetStage) addHosts(count, cores int) (added []*worker) {
 		w.core = hosting.NewShard(&w.config, 0, w)
 		s.workers[w.config.Addr], added = w, append(added, w)
 		s.after(time.Duration(s.random.IntN(500)+1)*tick, func() { s.homeEvery(hosting.HeartbeatEvery, w.Heartbeat) })
-		s.homeEvery(hosting.TickEvery, func() { w.core.Tick(s.now) })
+		s.homeEvery(hosting.TickEvery, w.tick)
 	}
 	s.run(2 * time.Second)
 	return added
+}
+
+func (w *worker) tick() {
+	s := w.s
+	if w.freeze > 0 && s.now >= w.thawsAt && s.random.IntN(2) == 0 {
+		w.thawsAt = s.now + time.Duration(s.random.ExpFloat64()*float64(w.freeze)).Round(tick)
+	}
+	w.config.Load.Ticked(max(w.thawsAt, slices.Min(w.freeAt), s.now) - s.now + time.Duration(s.random.ExpFloat64()*float64(tick)))
+	w.core.Tick(s.now)
 }
 
 func (w *worker) Heartbeat() {
@@ -97,8 +110,11 @@ func (w *worker) Send(f wire.Frame) {
 func (w *worker) Run(c *hosting.Call) {
 	takes, _ := time.ParseDuration(string(c.Request.Body))
 	core := slices.Index(w.freeAt, slices.Min(w.freeAt))
-	w.freeAt[core], w.worked = max(w.freeAt[core], w.s.now)+takes, w.worked+takes
-	w.s.after(w.freeAt[core]-w.s.now, func() { w.core.Finish(w.s.now, c, nil, nil) })
+	w.freeAt[core], w.worked, w.calls = max(w.freeAt[core], w.thawsAt, w.s.now)+takes, w.worked+takes, w.calls+1
+	w.s.after(max(tick, w.freeAt[core]-w.s.now), func() {
+		c.Started = w.s.now - takes
+		w.core.Finish(w.s.now, c, nil, nil)
+	})
 }
 
 // load calls the keys from first up to end at random, at a rate for all together, until it is stopped.
@@ -141,19 +157,19 @@ func (s *fleetStage) call(key string, takes time.Duration) {
 	})
 }
 
-// wantEven measures the hosts' work for a while.
+// wantEven measures the work of each of the hosts' cores for a while.
 func (s *fleetStage) wantEven() {
 	s.Helper()
 	for _, w := range s.workers {
 		w.worked = 0
 	}
 	s.run(30 * time.Second)
-	var all time.Duration
+	all, cores := time.Duration(0), 0
 	for _, w := range s.workers {
-		all += w.worked
+		all, cores = all+w.worked, cores+len(w.freeAt)
 	}
 	for _, addr := range slices.Sorted(maps.Keys(s.workers)) {
-		part := float64(s.workers[addr].worked) * float64(len(s.workers)) / float64(all)
+		part := float64(s.workers[addr].worked) * float64(cores) / float64(len(s.workers[addr].freeAt)) / float64(all)
 		if s.Logf("%.2f", part); part < 0.75 || part > 1.25 {
 			s.Errorf("uneven: a host has %.2f times the mean load", part)
 		}

@@ -52,8 +52,7 @@ func CheckFromHost(body Message) *Error {
 	}
 	switch m := body.(type) {
 	case *Heartbeat:
-		return cmp.Or(m.check(), atMost("the set of idle shards", len(m.IdleShards), len(ShardSet{})),
-			checkConcurrency(m.Concurrency.GetMean()), checkConcurrency(m.Concurrency.GetError()))
+		return cmp.Or(m.check(), atMost("the set of idle shards", len(m.IdleShards), len(ShardSet{})), m.Concurrency.check())
 	case *Stopped:
 		return checkConcurrency(m.Concurrency)
 	case *Load:
@@ -82,11 +81,17 @@ func (m *Heartbeat) check() *Error {
 	return atMost("a host's name", len(m.Name), MaxHostName)
 }
 
-func checkConcurrency(n float64) *Error {
-	if n >= 0 && n <= maxConcurrency {
-		return nil
+func (m *Concurrency) check() *Error {
+	return checkConcurrency(m.GetMean(), m.GetError(), m.GetRate(), m.GetDelay(), m.GetDelayError(), m.GetCapacity())
+}
+
+func checkConcurrency(figures ...float64) *Error {
+	for _, n := range figures {
+		if !(n >= 0 && n <= maxConcurrency) {
+			return Errorf(CodeBadRequest, "each figure of a host's load is a number from 0 to %d", maxConcurrency)
+		}
 	}
-	return Errorf(CodeBadRequest, "a concurrency is a number from 0 to %d", maxConcurrency)
+	return nil
 }
 
 func checkAnswer(m Message, err *Error) *Error {
@@ -112,9 +117,3 @@ func ProgramOf(methods []string) []byte {
 	sum := sha256.Sum256(Marshal(&Program{Methods: slices.Sorted(slices.Values(methods))}))
 	return sum[:]
 }
-
-// AtLeast returns a figure that the true concurrency is very likely above, or 0 if m is nil.
-func (m *Concurrency) AtLeast() float64 { return m.GetMean() - 2*m.GetError() }
-
-// AtMost returns one that it is very likely below.
-func (m *Concurrency) AtMost() float64 { return m.GetMean() + 2*m.GetError() }

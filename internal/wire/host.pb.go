@@ -358,11 +358,19 @@ func (x *Heartbeat) GetBeside() bool {
 	return false
 }
 
-// Concurrency is how many of a host's handlers have lately run at a time, on average, and the standard error of that.
+// Concurrency is how busy a host has lately been, and what it can do. See docs/host-protocol.md.
 type Concurrency struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mean          float64                `protobuf:"fixed64,1,opt,name=mean,proto3" json:"mean,omitempty"`
-	Error         float64                `protobuf:"fixed64,2,opt,name=error,proto3" json:"error,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of its handlers have run at a time, on average, and the standard error of that.
+	Mean  float64 `protobuf:"fixed64,1,opt,name=mean,proto3" json:"mean,omitempty"`
+	Error float64 `protobuf:"fixed64,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Calls a second.
+	Rate float64 `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	// For how many seconds work has waited for the process to get to it, on average, and the standard error of that.
+	Delay      float64 `protobuf:"fixed64,4,opt,name=delay,proto3" json:"delay,omitempty"`
+	DelayError float64 `protobuf:"fixed64,5,opt,name=delay_error,json=delayError,proto3" json:"delay_error,omitempty"`
+	// The cores that its handlers can use, or less for a while after a Spread has said so. 0 counts as 1.
+	Capacity      float64 `protobuf:"fixed64,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,7 +419,35 @@ func (x *Concurrency) GetError() float64 {
 	return 0
 }
 
-// Spread asks a host that is much busier than its peers to stop some actors as their calls end. See docs/host-protocol.md.
+func (x *Concurrency) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Concurrency) GetDelay() float64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *Concurrency) GetDelayError() float64 {
+	if x != nil {
+		return x.DelayError
+	}
+	return 0
+}
+
+func (x *Concurrency) GetCapacity() float64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+// Spread asks a host that is much busier or slower than its peers to stop some actors as their calls end. See docs/host-protocol.md.
 type Spread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How much of its concurrency to give up, and how many actors at most. Each shard names the whole host's.
@@ -422,7 +458,9 @@ type Spread struct {
 	// "namespace/name" of the kinds that may go. All may if it is empty.
 	Kinds []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	// Actors that a Spread has brought here may go too, once they have been here for a minute.
-	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	Again bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	// Set if the host is slow: the capacity that would make its present concurrency its fair part.
+	Capacity      float64 `protobuf:"fixed64,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +528,13 @@ func (x *Spread) GetAgain() bool {
 		return x.Again
 	}
 	return false
+}
+
+func (x *Spread) GetCapacity() float64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
 }
 
 // Lease lets a host run a shard's actors until asked_at + duration, both in nanoseconds.
@@ -2495,16 +2540,22 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\vidle_shards\x18\x82\x01 \x01(\fR\n" +
 	"idleShards\x128\n" +
 	"\vconcurrency\x18\x83\x01 \x01(\v2\x15.berth.v1.ConcurrencyR\vconcurrency\x12\x16\n" +
-	"\x06beside\x185 \x01(\bR\x06beside\"7\n" +
+	"\x06beside\x185 \x01(\bR\x06beside\"\x9e\x01\n" +
 	"\vConcurrency\x12\x12\n" +
 	"\x04mean\x18\x01 \x01(\x01R\x04mean\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\x01R\x05error\"\x88\x01\n" +
+	"\x05error\x18\x02 \x01(\x01R\x05error\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\x12\x14\n" +
+	"\x05delay\x18\x04 \x01(\x01R\x05delay\x12\x1f\n" +
+	"\vdelay_error\x18\x05 \x01(\x01R\n" +
+	"delayError\x12\x1a\n" +
+	"\bcapacity\x18\x06 \x01(\x01R\bcapacity\"\xa4\x01\n" +
 	"\x06Spread\x12 \n" +
 	"\vconcurrency\x18\x01 \x01(\x01R\vconcurrency\x12\x16\n" +
 	"\x06actors\x18\x02 \x01(\rR\x06actors\x12\x18\n" +
 	"\alargest\x18\x03 \x01(\x01R\alargest\x12\x14\n" +
 	"\x05kinds\x18\x04 \x03(\tR\x05kinds\x12\x14\n" +
-	"\x05again\x18\x05 \x01(\bR\x05again\"\x8c\x03\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\x12\x1a\n" +
+	"\bcapacity\x18\x06 \x01(\x01R\bcapacity\"\x8c\x03\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +

@@ -28,6 +28,7 @@ func anySpread() *wire.Spread { return &wire.Spread{Concurrency: 1, Largest: 1, 
 func TestAnActorThatMovesAnswersItsCallAndTurnsTheNextAway(t *testing.T) {
 	s := awakeStory(t)
 	s.askToSpread(anySpread())
+	s.spend(busiestFirst)
 	s.call("first")
 	s.call("second")
 	s.finish("done", "k=v")
@@ -75,6 +76,40 @@ func TestAnActorThatHasMovedStaysUnlessItIsAskedAgainLater(t *testing.T) {
 	}
 	if s.askToSpread(again); !s.movesAfterACall() {
 		t.Fatal("it never moves again")
+	}
+}
+
+func TestAnActorThatIsSeldomCalledIsTheLastToGo(t *testing.T) {
+	s := awakeStory(t)
+	s.askToSpread(anySpread())
+	for call, moves := range []bool{false, true} {
+		s.call("")
+		if s.finish(""); s.shard.actors[testID].phase > serving != moves {
+			t.Fatalf("after call %d, moved: %v", call+1, !moves)
+		}
+	}
+}
+
+func TestLateTicksAreDelayButOnePauseIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		late func(tick int) int // in ms
+		sure bool
+	}{
+		"always":    {func(int) int { return 20 }, true},
+		"one pause": {func(tick int) int { return map[int]int{90: 1000}[tick] }, false},
+		"no longer": {func(tick int) int { return 20 * min(1, 50/tick) }, false},
+	} {
+		var l Load
+		var beat wire.Heartbeat
+		for tick := 1; tick <= 105; tick++ {
+			if l.Ticked(time.Duration(c.late(tick)) * time.Millisecond); tick%5 == 0 {
+				beat.AskedAt = int64(tick) * int64(TickEvery)
+				l.Report(&beat)
+			}
+		}
+		if m := beat.Concurrency; m.Delay-2*m.DelayError > 0 != c.sure {
+			t.Errorf("%s: %v", name, m)
+		}
 	}
 }
 

@@ -65,6 +65,7 @@ func (s *Shard) Emit(now time.Duration, c *Call, part []byte, retry func()) (tak
 		return false, nil
 	default:
 		o.unsent, o.emitted, o.emittedAt = append(o.unsent, part), o.emitted+stream.Cost(part), now
+		s.load.countPart()
 		s.pour(c)
 	}
 	return c.err == nil, cloneError(c.err)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/cluster/health"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -121,9 +120,9 @@ type chooser struct {
 
 // survey is what has been worked out about the hosts of one pool. Each part is made when it is first needed.
 type survey struct {
-	slowLimit time.Duration     // see health.HostLimit
-	beside    map[uint64]hosts  // those on this node's machine, by the lowest version
-	levels    map[uint64]*level // by the lowest version
+	standard *standard
+	beside   map[uint64]hosts  // those on this node's machine, by the lowest version
+	levels   map[uint64]*level // by the lowest version
 }
 
 func (c *chooser) surveyOf(p *pool) *survey {
@@ -138,23 +137,6 @@ func (c *chooser) surveyOf(p *pool) *survey {
 
 // forgetSurveys must follow the end of a session, which they may name.
 func (c *chooser) forgetSurveys() { c.surveysUntil = 0 }
-
-// slow reports whether a host answers much more slowly than the others of a pool.
-func (c *chooser) slow(s *session, p *pool) bool {
-	if s.roundTrip.Sustained <= health.MinHostRoundTrip {
-		return false
-	}
-	survey := c.surveyOf(p)
-	if survey.slowLimit == 0 {
-		var peaks []time.Duration
-		for _, other := range p.hosts {
-			other.refresh(c.h)
-			peaks = append(peaks, other.roundTrip.Peak)
-		}
-		survey.slowLimit = health.HostLimit(peaks)
-	}
-	return s.roundTrip.Sustained > survey.slowLimit
-}
 
 // lastResort reports whether a host should get an actor only if no other can.
 func (c *chooser) lastResort(s *session, kind string) bool {

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,31 +10,34 @@ import (
 
 // An actor that is called often never sleeps, so choosing a host at each wake cannot even out the busy ones.
 //
-// Each host reports its *concurrency*: how many of its handlers run at a time, on average, and how uncertain that figure is.
-// If it has stayed well above its peers', the shard's leases ask it to *spread*: to stop some actors as their calls end, as if they
+// Each host reports how busy it is and what it can do, and how uncertain those figures are (level.go).
+// If its load has stayed well above its fair part, the shard's leases ask it to *spread*: to stop some actors as their calls end, as if they
 // had fallen asleep. The host picks them, since only it knows what a stop would interrupt (sdkcore/host/load.go). The home wakes each
 // on a host that has room for it.
 //
 // Every shard works out the same request from the same heartbeats, and the host obeys it once in all. A step closes at most
 // half of a gap, and a gap counts only beyond the figures' uncertainty, so noise moves nothing. See journal/spreading-busy-actors.md.
 const (
-	// A host with less concurrency than minConcurrency, or within minGap of the least busy, is left alone.
-	minConcurrency, minGap = 0.3, 0.1
-	// A host is overworked above the first share of the mean, and underused below the second.
+	// A host is left alone if it is within minGap of the least busy, or has less than minLoad and is not slow.
+	minLoad, minGap = 0.3, 0.1
+	// A host is overworked above the first share of its fair part, and underused below the second.
 	overworkedAbove, underusedBelow = 1.1, 0.85
 	// A host must have been too busy for spreadAfter, so that a burst moves nothing. Each second in which it is not takes back half a second.
 	spreadAfter, maxStrain = 4 * time.Second, 12 * time.Second
-	// An actor moves a second time only if its host has been far above the mean, or another far below, for againAfter without a break.
+	// An actor moves a second time only if its host has been far above its part, or another far below, for againAfter without a break.
 	farAbove, farBelow = 1.2, 0.75
 	againAfter         = 10 * time.Second
 
-	// One step moves at most these parts of a host's concurrency and of its actors, but may always move fewestActors.
-	stepOfConcurrency, stepOfActors = 0.2, 0.2
-	fewestActors, mostActors        = 16, 4 << 10
-	// An actor with more than this part of its host's concurrency stays, and its neighbours go.
-	largestPart = 0.75
+	// One step moves at most these parts of a host's load and of its actors, but may always move fewestActors.
+	stepOfLoad, stepOfActors = 0.2, 0.2
+	fewestActors, mostActors = 16, 4 << 10
+	// The steps of all of a pool's hosts together move about this many actors for each shard.
+	stepOfShard = 128
+	// An actor with more than this part of its host's concurrency stays, and its neighbours go. But one with a harmless concurrency
+	// cannot be what makes its host slow.
+	largestPart, harmless = 0.75, 0.1
 
-	// A host with this many times the mean concurrency of those that could take an actor gets none.
+	// A host with this many times the pressure of those that could take an actor gets none.
 	takersSpread = 1.5
 
 	// These bound the work for a host whose kinds each have other peers.
@@ -43,17 +47,6 @@ const (
 	moveLasts, maxMoves = 30 * time.Second, 16 << 10
 )
 
-// level is how busy some hosts are. It leaves out those that do not measure that.
-type level struct {
-	mean float64
-	// excess is by how much the hosts that are above the mean are so, together. room is the same for those that are underused.
-	excess, room float64
-	// takers are below the mean, and could be given actors. least is the least busy of them, or nil.
-	takers hosts
-	least  *session
-	taken  float64 // the takers' concurrency, together
-}
-
 // move is where an actor that has stopped for its host's load should wake.
 type move struct {
 	from    wire.Addr
@@ -61,66 +54,33 @@ type move struct {
 	expires time.Duration
 }
 
-func (c *chooser) levelOf(p *pool, version uint64) *level {
-	levels := c.surveyOf(p).levels
-	if levels[version] != nil {
-		return levels[version]
-	}
-	l := new(level)
-	levels[version] = l
-	var measured hosts
-	for _, s := range p.hosts.from(version) {
-		if s.refresh(c.h); s.concurrency != nil && !s.draining {
-			measured, l.mean = append(measured, s), l.mean+s.concurrency.Mean
-		}
-	}
-	l.mean /= float64(max(1, len(measured)))
-	for _, s := range measured {
-		above := s.concurrency.Mean - l.mean
-		l.excess += max(0, above)
-		if above >= 0 || !c.h.fit(s) || c.h.full(s) || c.slow(s, p) {
-			continue
-		}
-		if s.concurrency.AtMost() < underusedBelow*l.mean {
-			l.room -= above
-		}
-		l.takers, l.taken = append(l.takers, s), l.taken+s.concurrency.Mean
-		if l.least == nil || s.concurrency.Mean < l.least.concurrency.GetMean() {
-			l.least = s
-		}
-	}
-	return l
-}
-
-// gap returns how much busier than the least busy a host surely is, or 0 if that is too little to act on.
-func (l *level) gap(s *session) float64 {
-	if l.least == nil {
-		return 0
-	}
-	if gap := s.concurrency.AtLeast() - l.least.concurrency.AtMost(); gap >= minGap {
-		return gap
-	}
-	return 0
+// loaded reports whether a host has enough load for its callers to gain by having less.
+func (c *chooser) loaded(s *session, p *pool) bool {
+	load := c.loadOf(s, p).atLeast()
+	return load >= minLoad || load >= minGap && c.slow(s, p)
 }
 
 // overworked reports whether a host is so much busier than its peers that it would soon be asked to give a new actor up.
 // A host that one actor fills has few others, and so would otherwise get every wake.
 func (c *chooser) overworked(s *session, p *pool) bool {
-	if s.concurrency.AtLeast() < minConcurrency {
+	if !c.loaded(s, p) {
 		return false
 	}
-	l := c.levelOf(p, s.version)
-	return l.gap(s) > 0 && s.concurrency.AtLeast() > overworkedAbove*l.mean
+	l, load := c.levelOf(p, s.version), c.loadOf(s, p)
+	return l.gap(s, load) > 0 && load.atLeast() > overworkedAbove*l.all.partOf(s)
 }
 
-// surplus returns how much concurrency a host should lose to the others of a pool. One that is only a little above the mean
-// does its part to fill those that are underused, as when a tenth host joins nine.
+// surplus returns how much load a host should lose to the others of a pool. One that has only a little more than its part
+// helps to fill those that are underused, as when a tenth host joins nine.
 func (c *chooser) surplus(s *session, p *pool) float64 {
-	l := c.levelOf(p, s.version)
-	switch above := s.concurrency.Mean - l.mean; {
+	if !c.loaded(s, p) {
+		return 0
+	}
+	l, load := c.levelOf(p, s.version), c.loadOf(s, p)
+	switch above := load.mean - l.all.partOf(s); {
 	case c.overworked(s, p):
 		return above
-	case l.gap(s) > 0 && above > 0 && l.excess > 0:
+	case l.gap(s, load) > 0 && above > 0 && l.excess > 0:
 		return above * min(1, l.room/l.excess)
 	}
 	return 0
@@ -143,24 +103,14 @@ func (c *chooser) review(s *session, elapsed time.Duration) {
 
 // spreadFor returns the next step for a host, or nil if it should take none.
 func (c *chooser) spreadFor(s *session) (m *wire.Spread) {
-	if s.concurrency.AtLeast() < minConcurrency || s.draining || c.h.needMemory() != nil {
+	if s.concurrency.GetMean() == 0 || s.draining || c.h.needMemory() != nil || c.h.t.Congested() {
 		return nil
 	}
 	var uneven []*pool
 	for _, p := range s.runs.pools[:min(len(s.runs.pools), maxSpreadPools)] {
-		surplus := c.surplus(s, p)
-		if surplus == 0 {
-			continue
+		if surplus := c.surplus(s, p); surplus > 0 {
+			m, uneven = merged(m, c.step(s, p, surplus)), append(uneven, p)
 		}
-		if m == nil {
-			actors := min(max(stepOfActors*float64(s.load), fewestActors), mostActors)
-			m = &wire.Spread{Largest: largestPart * s.concurrency.Mean, Actors: uint32(actors)}
-		}
-		m.Concurrency = max(m.Concurrency, min(surplus/2, stepOfConcurrency*s.concurrency.Mean))
-		l := c.levelOf(p, s.version)
-		m.Largest = min(m.Largest, l.gap(s)) // a larger actor would make its next host the busier one
-		m.Again = m.Again || s.concurrency.AtLeast() > farAbove*l.mean || l.least.concurrency.AtMost() < farBelow*l.mean
-		uneven = append(uneven, p)
 	}
 	if m == nil || len(uneven) == len(s.runs.pools) && !slices.ContainsFunc(s.replicated, c.couldNotWake) {
 		return m
@@ -175,6 +125,38 @@ func (c *chooser) spreadFor(s *session) (m *wire.Spread) {
 		return nil
 	}
 	return m
+}
+
+// step returns what a host should give up next for its surplus in one pool.
+func (c *chooser) step(s *session, p *pool, surplus float64) *wire.Spread {
+	l, load, concurrency := c.levelOf(p, s.version), c.loadOf(s, p), s.concurrency.Mean
+	// A slow machine may have hundreds of hosts, whose wakes elsewhere all go through the same leaders.
+	allowance := stepOfShard * float64(c.h.t.Cluster.Shards) * surplus / max(surplus, l.excess)
+	m := &wire.Spread{
+		Concurrency: min(surplus/2/load.mean, stepOfLoad) * concurrency,
+		Actors:      uint32(math.Ceil(min(max(stepOfActors*float64(s.load), fewestActors), mostActors, allowance))),
+		Largest:     largestPart * concurrency,
+		Again:       load.atLeast() > farAbove*l.all.partOf(s) || l.leastLoad() < farBelow*l.all.partOf(l.least),
+	}
+	if c.slow(s, p) {
+		m.Largest = max(m.Largest, harmless)
+		if l.prompt.load > 0 {
+			m.Capacity = concurrency * l.prompt.capacity / l.prompt.load
+		}
+	}
+	m.Largest = min(m.Largest, l.gap(s, load)) // a larger actor would make its next host the busier one
+	return m
+}
+
+// merged returns one step for two pools. The first may be nil.
+func merged(a, b *wire.Spread) *wire.Spread {
+	if a == nil {
+		return b
+	}
+	return &wire.Spread{
+		Concurrency: max(a.Concurrency, b.Concurrency), Actors: max(a.Actors, b.Actors), Largest: min(a.Largest, b.Largest),
+		Again: a.Again || b.Again, Capacity: max(a.Capacity, b.Capacity),
+	}
 }
 
 // couldNotWake is for a replicated kind. Its actors that are awake may go on reading without the copy that a wake needs.
@@ -206,14 +188,19 @@ func (c *chooser) drawTaker(a *actor, concurrency float64) *session {
 		return nil
 	}
 	// The mean of all is far too high while some are overloaded, and would make the takers all look alike.
-	ceiling := min(overworkedAbove*l.mean-concurrency, takersSpread*l.taken/float64(len(l.takers))+minGap)
-	room := func(s *session) float64 { return ceiling - s.concurrency.GetMean() }
+	room := func(s *session) float64 {
+		return min(overworkedAbove*l.all.partOf(s)-concurrency, takersSpread*l.ofTakers.partOf(s)+minGap) - s.concurrency.GetMean()
+	}
 	takes := func(s *session) bool {
 		const scale = 1 << 20
 		return s != from && s.host != a.movedFrom && room(s) > 0 && room(s)*scale > room(l.least)*float64(c.h.t.Random()%scale)
 	}
-	if _, own := c.share(kind, p.hosts.from(from.version)); l.takers.has(own) && takes(own) {
-		return own
+	share, own := c.share(kind, p.hosts.from(from.version))
+	for range min(len(share), maxRedraws) {
+		if l.takers.has(own) && takes(own) {
+			return own
+		}
+		_, own = c.share(kind, p.hosts.from(from.version))
 	}
 	for range 4 * maxRedraws {
 		if s := l.takers[c.randomIndex(l.takers)]; takes(s) {

@@ -31,13 +31,18 @@ async function busyStory(movedHere = false): Promise<Story> {
 }
 
 /** Begins a new round, answers its heartbeat, and reports whether the actor then stops after a call. */
-async function moves(story: Story, change: MessageInitShape<typeof wire.SpreadSchema> = {}): Promise<boolean> {
+async function moves(
+  story: Story,
+  change: MessageInitShape<typeof wire.SpreadSchema> = {},
+  after = ROUND / 4,
+): Promise<boolean> {
   await story.wait(ROUND);
   story.shard.host.load?.report(story.time);
   const { term, session } = story;
   const spread = Object.assign(create(wire.SpreadSchema, { concurrency: 1, largest: 1, actors: 1 }), change);
   const times = { askedAt: toNanoseconds(story.time), duration: toNanoseconds(LEASE) };
   await story.hear(create(wire.LeaseSchema, { term, session, spread, ...times }));
+  await story.wait(after);
   await story.call("work", { idempotencyKey: "" });
   equal(story.replies.at(-1)?.error, undefined);
   return story.shard.running("id") === undefined;
@@ -63,6 +68,39 @@ test("a host reports its handlers' time for each second", async () => {
   for (let i = 0; i < 10; i++) await story.call("work", { idempotencyKey: "" });
   await story.wait(ROUND / 2);
   equal(story.shard.host.load?.report(story.time).mean.toFixed(2), "0.50");
+});
+
+test("an actor that is seldom called is the last to go", async () => {
+  const story = await busyStory();
+  ok(!(await moves(story, {}, 0)));
+  await story.call("work", { idempotencyKey: "" });
+  equal(story.shard.running("id"), undefined);
+});
+
+test("a host reports late ticks as its delay, but is unsure of one pause", () => {
+  const delayOf = (late: (tick: number) => number) => {
+    const load = new Load();
+    let [now, last] = [0, load.report(0)];
+    for (let tick = 1; tick <= 100; tick++) {
+      now += 100 + late(tick);
+      load.delay.tick(now);
+      if (tick % 5 === 0) last = load.report(now);
+    }
+    return last.delay - 2 * last.delayError;
+  };
+  equal(delayOf(() => 20).toFixed(3), "0.020");
+  ok(delayOf((tick) => (tick === 90 ? 1000 : 0)) <= 0);
+  equal(
+    delayOf((tick) => (tick < 50 ? 20 : 0)),
+    0,
+  );
+});
+
+test("a host that was slow regains its capacity over minutes", async () => {
+  const story = await busyStory();
+  await moves(story, { capacity: 0.4 });
+  const capacityAfter = (time: number) => story.shard.host.load?.report(story.time + time).capacity.toFixed(1);
+  deepEqual([ROUND, 60_000, 300_000].map(capacityAfter), ["0.4", "0.6", "1.0"]);
 });
 
 test("a shard is idle only once it has had a lease and forgotten its actors", async () => {

@@ -126,6 +126,7 @@ export const STALE_ROUTE = new Failure("stale_route", "that generation does not 
 
 /** The time between calls of Shard.tick, and so the precision of every timeout. */
 export const TICK_EVERY = 100;
+export const HEARTBEAT_EVERY = 500;
 export const RESEND_EVERY = 400;
 /** Bounds how long anyone goes on with one request. */
 export const MAX_TIMEOUT = 10_000;

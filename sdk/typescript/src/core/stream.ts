@@ -63,6 +63,7 @@ export class Stream {
     this.#unsent.push(part);
     this.#emitted += part.length + PART_OVERHEAD;
     this.#lastActive = this.#now();
+    this.#turn.actor.shard.host.load?.countPart();
     this.pump();
     if (this.#emitted - this.#taken < WINDOW) return;
     await new Promise<void>((resolve) => {

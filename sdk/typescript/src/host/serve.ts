@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { CacheBudget } from "../core/cache.js";
 import { Clog } from "../core/clog.js";
-import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
+import { HEARTBEAT_EVERY, type Host, type Kind, TICK_EVERY } from "../core/host.js";
 import { Load } from "../core/load.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
@@ -27,7 +27,6 @@ import { pausedTime } from "./paused-time.js";
 import { BlockingReader, THREAD_BYTES } from "./reader.js";
 import { containHandlerErrors } from "./uncaught.js";
 
-const HEARTBEAT_EVERY = 500;
 /** A shard that is idle gets one tick in so many. */
 const IDLE_TICKS = 50;
 /** A lease with this much left can wait for a lazy answer. */
@@ -186,6 +185,7 @@ class Server implements Host {
   }
 
   #tick(): void {
+    this.load.delay.tick(now());
     this.pauses.tick();
     this.#relieveMemory();
     if (now() - this.#lastBeat >= HEARTBEAT_EVERY - TICK_EVERY / 2) {

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"testing"
+	"time"
+)
+
+// partOfCalls returns how many of the next calls go to some hosts.
+func (s *fleetStage) partOfCalls(some []*worker) float64 {
+	for _, w := range s.workers {
+		w.calls = 0
+	}
+	s.run(10 * time.Second)
+	var theirs, all float64
+	for _, w := range some {
+		theirs += float64(w.calls)
+	}
+	for _, w := range s.workers {
+		all += float64(w.calls)
+	}
+	s.Logf("%.2f of the calls", theirs/all)
+	return theirs / all
+}
+
+func freeze(hosts []*worker, mean time.Duration) {
+	for _, w := range hosts {
+		w.freeze = mean
+	}
+}
+
+func TestActorsLeaveSlowMachinesAndStayAway(t *testing.T) {
+	for name, slow := range map[string]int{"a third are slow": 2, "most are slow": 4} {
+		t.Run(name, func(t *testing.T) {
+			s := newFleetStage(t)
+			hosts := s.addHosts(6, 8)
+			s.createAsleep(1200)
+			s.load(0, 1200, 660, 0)
+			s.run(20 * time.Second)
+			freeze(hosts[:slow], 30*tick)
+			s.run(40 * time.Second)
+			if part := s.partOfCalls(hosts[:slow]); part > float64(slow)/6/2 {
+				t.Errorf("the slow hosts still have %.2f of the calls", part)
+			}
+			freeze(hosts, 0)
+			s.wantSettled()
+		})
+	}
+}
+
+func TestAHotKeyLeavesASlowMachine(t *testing.T) {
+	s := newFleetStage(t)
+	s.addHosts(2, 8)
+	s.createAsleep(1)
+	s.load(0, 1, 400, 0)
+	s.run(10 * time.Second)
+	s.workers[s.routes[kind+"0"]].freeze = 30 * tick
+	if s.run(time.Minute); len(s.moves) != 1 {
+		t.Error("it has stayed")
+	}
+	s.wantSettled()
+}
+
+func TestHostsGetLoadByTheirSize(t *testing.T) {
+	s := newFleetStage(t)
+	s.addHosts(2, 2)
+	s.addHosts(1, 8)
+	s.createAsleep(600)
+	s.load(0, 600, 400, 10*tick)
+	s.run(time.Minute)
+	s.wantEven()
+	s.wantSettled()
+}
+
+// Its neighbours on the machine leave it one core of the eight that it sees.
+func TestAHostIsNotGivenBackTheLoadThatMadeItSlow(t *testing.T) {
+	s := newFleetStage(t)
+	hosts := s.addHosts(3, 8)
+	hosts[0].freeAt = hosts[0].freeAt[:1]
+	s.createAsleep(900)
+	s.load(0, 900, 600, 10*tick)
+	s.run(time.Minute)
+	s.failed = 0
+	clear(s.moves)
+	if s.run(5 * time.Minute); s.failed > 0 || len(s.moves) > 900/10 {
+		t.Errorf("back and forth: %d actors moved after the first minute, and %d calls failed", len(s.moves), s.failed)
+	}
+	if s.Logf("%d moved", len(s.moves)); s.partOfCalls(hosts[:1])*600*0.010 > 0.8 {
+		t.Error("its one core is nearly full")
+	}
+}
+
+func TestNothingLeavesAMachineThatIsNoSlowerThanTheOthers(t *testing.T) {
+	for name, story := range map[string]func(s *fleetStage, hosts []*worker){
+		"all are slow": func(_ *fleetStage, hosts []*worker) { freeze(hosts, 10*tick) },
+		"one is paused now and then": func(s *fleetStage, hosts []*worker) {
+			s.homeEvery(20*time.Second, func() { hosts[0].thawsAt = s.now + 700*tick })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFleetStage(t)
+			hosts := s.addHosts(6, 8)
+			s.createAsleep(1200)
+			s.load(0, 1200, 660, 0)
+			story(s, hosts)
+			if s.run(5 * time.Minute); len(s.moves) > 0 {
+				t.Errorf("needless: %d actors moved", len(s.moves))
+			}
+		})
+	}
+}
