@@ -27,7 +27,7 @@ Only the first and the last were built.
 | The waits between two heartbeats are one sample. | One pause makes hundreds of calls wait, and would pass for a sure thing. |
 | Tasks and streams count by the delay that they cause, and by their parts. | Counted as running handlers, a thousand idle streams would drown the calls' figures in their noise. |
 | A host that was slow reports less capacity for minutes. | Once it is well it looks underused, and would be given the same load back. The host remembers that, since most shards' leaders [do not read its heartbeats](idle-sessions.md). |
-| A pool moves 128 actors a step for each shard, those called twice first. | 200 slow hosts that each gave up a fifth would move 13,000 actors a second, where a datacenter wakes about 740. |
+| A pool moves 512 actors a step for each node, those called twice first. | 200 slow hosts that each gave up a fifth would move 13,000 actors a second, where a datacenter wakes about 740. |
 
 **A wrong guess.** A step was charged each actor's concurrency with the call that had just ended. For an actor that is called every ten seconds that is five times too much, so steps ended early.
 

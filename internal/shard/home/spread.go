@@ -31,8 +31,8 @@ const (
 	// One step moves at most these parts of a host's load and of its actors, but may always move fewestActors.
 	stepOfLoad, stepOfActors = 0.2, 0.2
 	fewestActors, mostActors = 16, 4 << 10
-	// The steps of all of a pool's hosts together move about this many actors for each shard.
-	stepOfShard = 128
+	// The steps of all of a pool's hosts together move about this many actors for each node.
+	stepOfNode = 512
 	// An actor with more than this part of its host's concurrency stays, and its neighbours go. But one with a harmless concurrency
 	// cannot be what makes its host slow.
 	largestPart, harmless = 0.75, 0.1
@@ -131,7 +131,7 @@ func (c *chooser) spreadFor(s *session) (m *wire.Spread) {
 func (c *chooser) step(s *session, p *pool, surplus float64) *wire.Spread {
 	l, load, concurrency := c.levelOf(p, s.version), c.loadOf(s, p), s.concurrency.Mean
 	// A slow machine may have hundreds of hosts, whose wakes elsewhere all go through the same leaders.
-	allowance := stepOfShard * float64(c.h.t.Cluster.Shards) * surplus / max(surplus, l.excess)
+	allowance := stepOfNode * float64(len(c.h.t.Roster.NodesOf(c.h.t.DC()))) * surplus / max(surplus, l.excess)
 	m := &wire.Spread{
 		Concurrency: min(surplus/2/load.mean, stepOfLoad) * concurrency,
 		Actors:      uint32(math.Ceil(min(max(stepOfActors*float64(s.load), fewestActors), mostActors, allowance))),
