@@ -122,7 +122,7 @@ func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = cli.MaxOffers // or most would need a new connection
 	pace := cli.Pace{Megabytes: c.From.Rate, Actors: c.From.Actors}
 	asNew := cli.AsNew{Always: c.From.AsNew, Homes: c.From.Home, SkipFailed: c.From.SkipFailed, Confirm: c.confirm}
-	if c.From.rewindFlags.given() || slices.ContainsFunc(c.From.Files, archive.IsPlace) {
+	if c.From.given() || slices.ContainsFunc(c.From.Files, archive.IsPlace) {
 		return s.End(c.fromArchives(ctx, s, pace, asNew))
 	}
 	if len(c.From.Overwrite) > 0 {

@@ -53,9 +53,10 @@ type lister struct {
 	page    *wire.Changes
 }
 
-// some lists the first of these keys, and of those that the request names.
+// some lists the first of these keys, which are in order, and of those that the request names.
 func (r *lister) some(keys []string) {
-	keys = slices.DeleteFunc(append(keys, r.request.Keys...), func(key string) bool { return key < r.request.From })
+	keys = slices.Concat(keys[:min(len(keys), maxListed+1)], r.request.Keys)
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key < r.request.From })
 	slices.Sort(keys)
 	if keys = slices.Compact(keys); len(keys) > maxListed {
 		keys, r.page.Next = keys[:maxListed], keys[maxListed]

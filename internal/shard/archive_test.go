@@ -64,7 +64,7 @@ func (s *archiveStage) wantPass(actors, listedShards int) {
 	s.Helper()
 	s.sent = 0
 	pass, err := s.archiver.Pass(s.Context())
-	if err != nil || pass.Actors != actors || pass.ListedShards != listedShards || pass.Failed != 0 {
+	if err != nil || pass.Actors+pass.Destroyed != actors || pass.ListedShards != listedShards || pass.Failed != 0 {
 		s.Fatalf("the pass says %+v, and %v", pass, err)
 	}
 }

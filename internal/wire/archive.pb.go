@@ -100,8 +100,10 @@ type ArchiveHead struct {
 	Horizon uint64          `protobuf:"varint,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Indexes []*ArchiveIndex `protobuf:"bytes,8,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// By shard.
-	Progress      []*ArchivedShard `protobuf:"bytes,9,rep,name=progress,proto3" json:"progress,omitempty"`
-	Bars          []*ArchiveBar    `protobuf:"bytes,10,rep,name=bars,proto3" json:"bars,omitempty"`
+	Progress []*ArchivedShard `protobuf:"bytes,9,rep,name=progress,proto3" json:"progress,omitempty"`
+	Bars     []*ArchiveBar    `protobuf:"bytes,10,rep,name=bars,proto3" json:"bars,omitempty"`
+	// The last commit that did more than add runs. No fold that began before it can commit, so what such a one wrote may be removed.
+	RearrangedIn  uint64 `protobuf:"varint,11,opt,name=rearranged_in,json=rearrangedIn,proto3" json:"rearranged_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *ArchiveHead) GetBars() []*ArchiveBar {
 		return x.Bars
 	}
 	return nil
+}
+
+func (x *ArchiveHead) GetRearrangedIn() uint64 {
+	if x != nil {
+		return x.RearrangedIn
+	}
+	return 0
 }
 
 // ArchiveIndex has the records of one namespace, or with no name those of the passes.
@@ -898,7 +907,7 @@ var File_berth_v1_archive_proto protoreflect.FileDescriptor
 
 const file_berth_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/archive.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/changes.proto\"\xc0\x02\n" +
+	"\x16berth/v1/archive.proto\x12\bberth.v1\x1a\x15berth/v1/backup.proto\x1a\x16berth/v1/changes.proto\"\xe5\x02\n" +
 	"\vArchiveHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -910,7 +919,8 @@ const file_berth_v1_archive_proto_rawDesc = "" +
 	"\aindexes\x18\b \x03(\v2\x16.berth.v1.ArchiveIndexR\aindexes\x123\n" +
 	"\bprogress\x18\t \x03(\v2\x17.berth.v1.ArchivedShardR\bprogress\x12(\n" +
 	"\x04bars\x18\n" +
-	" \x03(\v2\x14.berth.v1.ArchiveBarR\x04bars\"p\n" +
+	" \x03(\v2\x14.berth.v1.ArchiveBarR\x04bars\x12#\n" +
+	"\rrearranged_in\x18\v \x01(\x04R\frearrangedIn\"p\n" +
 	"\fArchiveIndex\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
 	"\x04runs\x18\x02 \x03(\v2\x14.berth.v1.ArchiveRunR\x04runs\x12\x18\n" +

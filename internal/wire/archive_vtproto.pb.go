@@ -32,6 +32,7 @@ func (m *ArchiveHead) CloneVT() *ArchiveHead {
 	r.Seq = m.Seq
 	r.Time = m.Time
 	r.Horizon = m.Horizon
+	r.RearrangedIn = m.RearrangedIn
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*ArchiveIndex, len(rhs))
 		for k, v := range rhs {
@@ -313,6 +314,11 @@ func (m *ArchiveHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RearrangedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RearrangedIn))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Bars) > 0 {
 		for iNdEx := len(m.Bars) - 1; iNdEx >= 0; iNdEx-- {
@@ -1029,6 +1035,9 @@ func (m *ArchiveHead) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RearrangedIn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RearrangedIn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1567,6 +1576,25 @@ func (m *ArchiveHead) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RearrangedIn", wireType)
+			}
+			m.RearrangedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RearrangedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

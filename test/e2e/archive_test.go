@@ -158,7 +158,7 @@ func TestABadDeployIsUndoneFromABucket(t *testing.T) {
 	w.add(usEast, "a-replaced", 2)
 	w.add(usEast, "b-written", 2)
 	a.query("d", "update t set v = 1 where i = 1500")
-	if pass := a.pass(usEast); pass.Actors != 6 || pass.ListedShards != 0 || pass.StoredBytes > 1e6 {
+	if pass := a.pass(usEast); pass.Actors != 5 || pass.Destroyed != 1 || pass.ListedShards != 0 || pass.StoredBytes > 1e6 {
 		t.Fatalf("the second pass says %+v", pass)
 	}
 	written := w.add(usEast, "a-written", 2) // which no pass has seen

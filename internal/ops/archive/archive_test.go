@@ -65,7 +65,7 @@ func TestEveryMomentThatIsKeptReadsAsItWas(t *testing.T) {
 			for round := range 60 {
 				w.change(r)
 				for _, dc := range []string{"a", "b"} {
-					w.troubledPass(dc, keep, r.IntN(3), int64(r.IntN(8)))
+					w.troubledPass(dc, keep, r.IntN(4), int64(r.IntN(8)))
 					w.pass(dc, keep)
 				}
 				past[w.clock.mark()] = w.snapshot()
@@ -84,7 +84,7 @@ func TestEveryMomentThatIsKeptReadsAsItWas(t *testing.T) {
 	}
 }
 
-// troubledPass is killed at one of its writes if trouble is 1, and overtaken there by a whole pass if that is 2.
+// troubledPass is killed at one of its writes if trouble is 1, and overtaken there by another if that is 2, which also folds if it is 3.
 func (w *world) troubledPass(dc string, keep time.Duration, trouble int, atWrite int64) {
 	var writes atomic.Int64
 	a, rival := w.archiver(dc, keep), w.archiver(dc, keep)
@@ -92,8 +92,8 @@ func (w *world) troubledPass(dc string, keep time.Duration, trouble int, atWrite
 		switch n := writes.Add(1) - 1; {
 		case trouble == 1 && n >= atWrite:
 			return errKilled
-		case trouble == 2 && n == atWrite:
-			if _, err := rival.Pass(w.Context()); err != nil {
+		case trouble >= 2 && n == atWrite:
+			if _, err := rival.Pass(w.Context()); err != nil || trouble == 2 {
 				return err
 			}
 			return rival.Tidy(w.Context())
@@ -127,6 +127,35 @@ func (t *troubled) Remove(ctx context.Context, name string) error {
 		return err
 	}
 	return t.Place.Remove(ctx, name)
+}
+
+// The pass refers to chunks that the fold is moving.
+func TestPassesGoOnWhileHistoryExpires(t *testing.T) {
+	const keep = 8 * time.Minute
+	w, r := newWorld(t), rand.New(rand.NewPCG(1, 1))
+	for i := range 500 {
+		w.write(one, fmt.Sprintf("u%03d", i), noise(r, 4096))
+	}
+	w.pass("a", keep)
+	w.clock.pass(2 * keep)
+	a, passed := w.archiver("a", keep), new(atomic.Bool)
+	a.Place = &troubled{w.place, func() (err error) {
+		if a.checked.Load() && !passed.Swap(true) {
+			w.write(one, "u250", "new")
+			_, err = a.Pass(t.Context())
+		}
+		return err
+	}}
+	w.must(a.Tidy(t.Context()))
+	if head := w.moment(Latest).series[0].head; !passed.Load() || indexIn(head, "n").Horizon == 0 {
+		t.Fatalf("the head is %v", head)
+	}
+	w.clock.pass(keep / 2)
+	w.must(w.moment(Latest).series[0].sweep(w.clock.now(), time.Minute))
+	w.want(Latest, w.snapshot())
+	if bytes := w.place.bytes("states-"); bytes > 600*4096 {
+		t.Errorf("the states take %d bytes", bytes)
+	}
 }
 
 func TestWhatHasExpiredIsRemoved(t *testing.T) {

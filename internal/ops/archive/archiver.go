@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -31,7 +33,8 @@ type Archiver struct {
 	// Keep is how far back states can be restored.
 	Keep time.Duration
 
-	checked bool // the place has been found fit
+	passing sync.Mutex
+	checked atomic.Bool // the place has been found fit
 }
 
 // Summary describes a pass.
@@ -41,6 +44,7 @@ type Summary struct {
 	// At is the earliest time as of which all that it stored can be restored.
 	At          time.Time `json:"at"`
 	Actors      int       `json:"actors"`
+	Destroyed   int       `json:"destroyed"`
 	StoredBytes int64     `json:"stored_bytes"`
 	// ListedShards counts those that had no log of their changes, and so listed all their keys.
 	ListedShards int `json:"listed_shards"`
@@ -71,11 +75,11 @@ func (a *Archiver) open(v *vault, here *wire.BackedUp, name string) (all []*seri
 			return nil, nil, fmt.Errorf("%v has the archive of another cluster, %s, so name another place", a.Place, s.head.Cluster)
 		}
 	}
-	if !a.checked {
+	if !a.checked.Load() {
 		if err := v.needExclusiveCreates(); err != nil {
 			return nil, nil, err
 		}
-		a.checked = true
+		a.checked.Store(true)
 	}
 	if i := slices.IndexFunc(all, func(s *series) bool { return s.head.Series == name }); i >= 0 {
 		return all, all[i], nil
@@ -92,6 +96,8 @@ func (a *Archiver) open(v *vault, here *wire.BackedUp, name string) (all []*seri
 // Pass stores the actors of the node's datacenter that have changed since the last. It first erases, from every series of the place,
 // the namespaces that may not be there.
 func (a *Archiver) Pass(ctx context.Context) (*Summary, error) {
+	a.passing.Lock()
+	defer a.passing.Unlock()
 	here, err := Terms(ctx, a.Ask)
 	if err != nil {
 		return nil, err
@@ -117,6 +123,7 @@ func (a *Archiver) Pass(ctx context.Context) (*Summary, error) {
 }
 
 // Tidy folds the series of the node's datacenter, and those of restores. It removes what has expired or is not needed.
+// It may run beside Pass.
 func (a *Archiver) Tidy(ctx context.Context) error {
 	here, err := Terms(ctx, a.Ask)
 	if err != nil {
@@ -134,7 +141,7 @@ func (a *Archiver) Tidy(ctx context.Context) error {
 		if s.head.Seq == 0 || s != own && !s.isUndo() {
 			continue
 		}
-		if err := s.fold(horizon); err != nil && !errors.Is(err, ErrOvertaken) { // the rival folds it, or else the next pass
+		if err := s.fold(horizon, &a.passing); err != nil && !errors.Is(err, ErrOvertaken) { // the rival folds it, or else the next pass
 			return err
 		}
 		if err := s.sweep(a.Now(), min(longestGrace, a.Keep/expirySteps)); err != nil {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"slices"
+	"sync"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -10,30 +11,64 @@ import (
 // that its run grows fourfold, and an index has a few runs of each size.
 const foldRatio = 3
 
+// maxRemembered bounds how many blobs of large states a fold remembers to have moved. Any others may be copied twice.
+const maxRemembered = 1 << 20
+
 // fold merges runs of like size. If horizon is later than the series', it also removes what had been replaced by then.
-func (s *series) fold(horizon uint64) error {
-	next := s.draft()
-	next.Horizon = max(next.Horizon, horizon)
-	packer, changed := newPacker(next.Seq, next.Horizon), next.Horizon != s.head.Horizon
-	for _, index := range next.Indexes {
-		f := &folding{shelf: s.shelf(index.Namespace), packer: packer, undo: s.isUndo(), datacenter: s.datacenter()}
-		first := firstToFold(index.Runs)
-		if index.Horizon < next.Horizon && slices.ContainsFunc(index.Runs, func(r *wire.ArchiveRun) bool {
-			return r.From <= next.Horizon && r.To > index.Horizon // it may have a record that has replaced another in between
+// That may take hours, so passes go on meanwhile, and it holds their lock only at the end.
+func (s *series) fold(horizon uint64, passing sync.Locker) error {
+	horizon = max(horizon, s.head.Horizon)
+	packer, folds, room := newPacker(s.head.Seq+1, horizon), map[string]*folding{}, maxRemembered
+	for _, index := range s.head.Indexes {
+		f := &folding{shelf: s.shelf(index.Namespace), packer: packer, undo: s.isUndo(), datacenter: s.datacenter(), room: &room}
+		f.first, f.end, f.remembered = firstToFold(index.Runs), len(index.Runs), map[string]map[string]*wire.ArchiveRef{}
+		if index.Horizon < horizon && slices.ContainsFunc(index.Runs, func(r *wire.ArchiveRun) bool {
+			return r.From <= horizon && r.To > index.Horizon // it may have a record that has replaced another in between
 		}) {
-			first, f.horizon, index.Horizon = 0, next.Horizon, next.Horizon
+			f.first, f.horizon = 0, horizon
 		}
-		if first == len(index.Runs) {
+		if f.first == f.end {
 			continue
 		}
-		runs, err := f.merge(cursorsOf(openRuns(f.shelf, index.Runs[first:])))
-		if err != nil {
+		var err error
+		if f.runs, err = f.merge(index.Runs[f.first:]); err != nil {
 			return err
 		}
-		index.Runs, changed = append(index.Runs[:first], runs...), true
+		folds[index.Namespace] = f
 	}
-	if !changed {
+	if len(folds) == 0 && horizon == s.head.Horizon {
 		return nil
+	}
+	if err := packer.flush(); err != nil {
+		return err
+	}
+	passing.Lock()
+	defer passing.Unlock()
+	return s.commitFolds(folds, horizon)
+}
+
+// commitFolds puts merged runs in the place of those that they were made of, in what is the newest head by now.
+func (s *series) commitFolds(folds map[string]*folding, horizon uint64) error {
+	newest, err := s.vault.series(s.head.Series)
+	if err != nil {
+		return err
+	}
+	if newest.head.RearrangedIn != s.head.RearrangedIn || newest.head.Seq < s.head.Seq {
+		return ErrOvertaken
+	}
+	next := newest.draft()
+	next.Horizon, next.RearrangedIn = horizon, next.Seq
+	packer := newPacker(next.Seq, horizon)
+	for namespace, f := range folds {
+		index := indexIn(next, namespace)
+		added := index.Runs[f.end:]
+		if f.horizon != 0 { // a large state in those may share chunks with an old one
+			f.packer, index.Horizon = packer, horizon
+			if added, err = f.merge(added); err != nil {
+				return err
+			}
+		}
+		index.Runs = slices.Concat(index.Runs[:f.first], f.runs, added)
 	}
 	if err := packer.flush(); err != nil {
 		return err
@@ -61,10 +96,16 @@ type folding struct {
 	datacenter string
 	horizon    uint64 // or 0, if nothing is to expire
 
-	moved map[string]*wire.ArchiveRef // by the sum that they had: the blobs of one key that have been looked at
+	first, end int                // of the runs that it replaces
+	runs       []*wire.ArchiveRun // with these
+
+	moved      map[string]*wire.ArchiveRef            // by the sum that they had: the blobs of one key that have been looked at
+	remembered map[string]map[string]*wire.ArchiveRef // the same of earlier keys, if they have large states
+	room       *int                                   // for more of those
 }
 
-func (f *folding) merge(cursors []*cursor) ([]*wire.ArchiveRun, error) {
+func (f *folding) merge(runs []*wire.ArchiveRun) ([]*wire.ArchiveRun, error) {
+	cursors := cursorsOf(openRuns(f.shelf, runs))
 	if err := seekAll(cursors, position{at: Latest}); err != nil {
 		return nil, err
 	}
@@ -90,7 +131,10 @@ func (f *folding) merge(cursors []*cursor) ([]*wire.ArchiveRun, error) {
 // expire returns those of a key's records that say how it stood at the horizon or later. It copies their states out of the packs
 // that were born before, so that those can be removed.
 func (f *folding) expire(records []*wire.ArchiveRecord) (kept []*wire.ArchiveRecord, err error) {
-	f.moved = map[string]*wire.ArchiveRef{}
+	key := records[0].Key
+	if f.moved = f.remembered[key]; f.moved == nil {
+		f.moved = map[string]*wire.ArchiveRef{}
+	}
 	for _, r := range records {
 		old := r.At <= f.horizon
 		if old && f.undo {
@@ -110,6 +154,9 @@ func (f *folding) expire(records []*wire.ArchiveRecord) (kept []*wire.ArchiveRec
 		if kept = append(kept, r); old && r.Kind != wire.ArchiveRecord_UNREAD && r.Kind != wire.ArchiveRecord_LOST {
 			break
 		}
+	}
+	if records[0].Large && len(f.moved) <= *f.room {
+		f.remembered[key], *f.room = f.moved, *f.room-len(f.moved)
 	}
 	return kept, nil
 }

@@ -69,10 +69,15 @@ func (p *pass) run(namespace string) *runWriter {
 func (p *pass) count(r *wire.ArchiveRecord) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r.Kind != wire.ArchiveRecord_UNREAD {
-		p.summary.Actors++
-	} else if p.summary.Failed++; p.summary.Failed <= maxFailures {
-		p.summary.Failures = append(p.summary.Failures, &wire.Omission{Key: r.Key, Reason: r.Reason})
+	switch s := &p.summary; r.Kind {
+	case wire.ArchiveRecord_DESTROYED:
+		s.Destroyed++
+	case wire.ArchiveRecord_UNREAD:
+		if s.Failed++; s.Failed <= maxFailures {
+			s.Failures = append(s.Failures, &wire.Omission{Key: r.Key, Reason: r.Reason})
+		}
+	default:
+		s.Actors++
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 // sweep removes what no head has needed since a time, and what killed passes have left. It lists every object, so it waits until
 // there is a head to remove that is twice as old.
 //
-// It takes the last head from before that time. Whatever a later head needs is either needed by that one too, or was written for a
-// later one. So it is safe beside any pass, fold, reader or other sweep.
+// It takes the last head from before that time. Whatever a later head needs is either needed by that one too, or was written since
+// that one's last fold. So it is safe beside any pass, fold, reader or other sweep.
 func (s *series) sweep(now time.Time, grace time.Duration) error {
 	heads, objects, err := s.list(s.head.Series)
 	if err != nil || len(heads) == 0 || now.Sub(heads[0].modified) < 2*grace {
@@ -46,7 +46,7 @@ func (s *series) sweep(now time.Time, grace time.Duration) error {
 			switch {
 			case !isPack:
 				return abandoned(pack)
-			case seq > head.Seq:
+			case seq > head.RearrangedIn:
 				return false
 			case born != 0:
 				return index == nil || born < index.Horizon
@@ -109,7 +109,7 @@ func (s *series) obey(terms *wire.ArchiveTerms, now uint64) error {
 			i, next.Bars = len(next.Bars), append(next.Bars, &wire.ArchiveBar{Namespace: namespace})
 		}
 		if next.Bars[i].Lifted = false; has {
-			next.Indexes, next.Bars[i].ErasedAt = slices.Delete(next.Indexes, at, at+1), now
+			next.Indexes, next.Bars[i].ErasedAt, next.RearrangedIn = slices.Delete(next.Indexes, at, at+1), now, next.Seq
 		}
 	}
 	if changed && s.head.Seq > 0 {

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/archive"
 	"berth.dev/berth/internal/wire"
@@ -21,7 +23,7 @@ const (
 	passRetry = 10 * time.Second
 )
 
-// asking returns how an archive asks the cluster. It remembers which shards are down, so use it for one task.
+// asking returns how an archive asks the cluster.
 func (s *Session) asking() archive.Ask {
 	failing := new(outages)
 	return func(ctx context.Context, question *wire.Backup) (*wire.BackedUp, error) {
@@ -46,22 +48,31 @@ func (s *Session) Archive(ctx context.Context, to archive.Archive, every, keep t
 	if manifest, err := s.manifest(); err == nil && len(manifest.Datacenters()) > 1 && s.url()+s.DC == "" {
 		return errors.New("say with --dc which datacenter to archive") // or it would be whichever answers
 	}
-	a := &archive.Archiver{Archive: to, Now: time.Now, Every: every, Keep: keep}
+	a := &archive.Archiver{Archive: to, Ask: s.asking(), Now: time.Now, Every: every, Keep: keep}
 	if every == 0 {
 		return s.archiveOnce(ctx, a)
 	}
+	var tidying errgroup.Group
+	tidying.SetLimit(1)
+	defer func() { _ = tidying.Wait() }() // it logs its own failures
 	for first := true; ; first = false {
 		next := time.Now().Add(every)
-		a.Ask = s.asking()
 		err := logPass(ctx, a)
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case err == nil:
+			tidying.TryGo(func() error {
+				if err := a.Tidy(ctx); err != nil && ctx.Err() == nil {
+					slog.Error("old passes could not be folded or removed", "error", err)
+				}
+				return nil
+			})
 		case errors.Is(err, archive.ErrOvertaken):
 			slog.Info("another archive of this datacenter has made the pass")
-		case err != nil && first && !retryable(err):
+		case first && !retryable(err):
 			return err
-		case err != nil:
+		default:
 			slog.Error("the archive has failed, and will try again", "error", err)
 			next = time.Now().Add(min(every, passRetry))
 		}
@@ -81,11 +92,10 @@ func logPass(ctx context.Context, a *archive.Archiver) error {
 	}
 	slog.Info("archived", "dc", pass.Datacenter, "actors", pass.Actors, "failed", pass.Failed, "bytes", pass.StoredBytes,
 		"listed_shards", pass.ListedShards, "took", pass.At.Sub(pass.Began))
-	return a.Tidy(ctx)
+	return nil
 }
 
 func (s *Session) archiveOnce(ctx context.Context, a *archive.Archiver) error {
-	a.Ask = s.asking()
 	var pass *archive.Summary
 	err := untilFirst(ctx, func() (err error) {
 		pass, err = a.Pass(ctx)

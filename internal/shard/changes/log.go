@@ -32,6 +32,12 @@ type Log struct {
 	periods []*period // the closed ones, of which the last was ended by the cut of that number
 	cuts    uint64
 	bytes   int
+
+	// listed is the last list that Between has made, for its later pages. It is touched only aside.
+	listed struct {
+		cuts [2]uint64
+		keys []string
+	}
 }
 
 // period is the changes between two cuts. Nothing changes it once it is closed, so it may be read aside.
@@ -135,8 +141,8 @@ func (l *Log) after(mark *wire.ChangeMark) ([]*period, bool) {
 	return l.periods[len(l.periods)-int(l.cuts-mark.Cut):], true
 }
 
-// Between returns a function that lists, in no order, the keys from one on that have changed between two marks. Some may come
-// twice. The function may be called aside. It is nil if the log does not have them all.
+// Between returns a function that lists, in order, the keys from one on that have changed between two marks. That is to be called
+// aside, and its list must not be changed. It is nil if the log does not have them all.
 func (l *Log) Between(since, until *wire.ChangeMark) func(from string) []string {
 	periods, whole := l.after(since)
 	later, known := l.after(until)
@@ -144,11 +150,18 @@ func (l *Log) Between(since, until *wire.ChangeMark) func(from string) []string 
 		return nil
 	}
 	periods = slices.Clone(periods[:len(periods)-len(later)])
-	return func(from string) (keys []string) {
-		for _, p := range periods {
-			keys = slices.AppendSeq(keys, maps.Keys(p.actors))
+	cuts := [2]uint64{since.Cut, until.Cut}
+	return func(from string) []string {
+		if l.listed.cuts != cuts {
+			var keys []string
+			for _, p := range periods {
+				keys = slices.AppendSeq(keys, maps.Keys(p.actors))
+			}
+			slices.Sort(keys)
+			l.listed.cuts, l.listed.keys = cuts, slices.Compact(keys)
 		}
-		return slices.DeleteFunc(keys, func(key string) bool { return key < from })
+		first, _ := slices.BinarySearch(l.listed.keys, from)
+		return l.listed.keys[first:]
 	}
 }
 

@@ -1,0 +1,5 @@
+# Keeping every actor's history
+
+<!-- topic: The protocol -->
+
+## Measurements
