@@ -70,6 +70,9 @@ func (o *outbound) evict(a *queued) {
 		stale.packed = o.pack(a.binding, saves, "")
 	}
 	o.forget(a.namespace, a.binding.Key, a.oldest, stale)
+	if a.owed {
+		o.arrears.stale++
+	}
 }
 
 // forget adds an actor to the stale ones, or else leaves it to a scan.
@@ -159,6 +162,10 @@ func (o *outbound) sendBehind(leave int) {
 
 func (o *outbound) backlogHasWindow() bool {
 	return o.backlogBytes < o.wholeWindow() && (o != o.s.main || o.backlog.window.hasRoom(o.s.t.Now, o.s.job.Debt))
+}
+
+func (o *outbound) hasWindowFor(a *queued) bool {
+	return a.owed && o.backlogBytes < o.wholeWindow() || o.backlogHasWindow()
 }
 
 // reviewBacklog runs at each tick.

@@ -72,7 +72,7 @@ func (g *Senders) lineFor(m *wire.Save, bytes int) (_ lineName, waits bool) {
 	if ns == nil {
 		return lineName{}, false
 	}
-	if a := s.main.actors[m.Key]; a != nil && a.behind || ns.stale.has(m.Key) {
+	if a := s.main.actors[m.Key]; a != nil && a.inBackground() || ns.stale.has(m.Key) {
 		return lineName{name, true}, s.main.growsBacklog(a, m.StateBytes)
 	}
 	return lineName{name, false}, bytes <= s.main.steadyRoom() // no wait would make room for a larger one

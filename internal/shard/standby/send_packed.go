@@ -64,8 +64,11 @@ func (o *outbound) staleSaved(b *wire.Binding, ns *namespace, save states.Save) 
 	next := staleActor{packed: o.pack(b, saves, old.packed), saves: max(old.saves, old.saves+1), small: o.isSmall(save.StateBytes)}
 	if stale {
 		ns.stale.replace(b.Key, old, next)
-	} else {
-		o.forget(ns, b.Key, o.s.now(), next)
+		return
+	}
+	o.forget(ns, b.Key, o.s.now(), next)
+	if o.owesSaves(ns) {
+		o.arrears.stale++
 	}
 }
 

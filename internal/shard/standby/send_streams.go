@@ -10,7 +10,8 @@ import "time"
 // backlog as fast as others left it.
 //
 // An actor leaves the steady stream as soon as anything but load holds it up: a standby that does not answer, a refusal, a move,
-// a recovery. So no fault elsewhere can make this home's writers wait for long. See journal/two-streams.md.
+// a recovery. So no fault elsewhere can make this home's writers wait for long. If it was load after all, send_arrears.go applies.
+// See journal/two-streams.md.
 const (
 	// stallAfter is how long the steady stream may go unacknowledged, and so the longest that a cut can delay a Save.
 	stallAfter = 900 * time.Millisecond
@@ -125,7 +126,7 @@ func (o *outbound) fallBehind(a *queued) {
 	o.forgetFreed(a)
 	hasPlace := o.backlogHasPlace()
 	o.setBehind(a, true)
-	a.surplus = a.surplus || !hasPlace
+	a.surplus, a.owed = a.surplus || !hasPlace, a.owed || o.owesSaves(a.namespace)
 	switch {
 	case !hasPlace && len(a.waiters) == 0 && !a.expected:
 		o.evict(a)
@@ -140,7 +141,7 @@ func (o *outbound) rejoinSteady(a *queued) {
 	recent := len(a.saves) > 0 && a.start() == a.acked.number && o.s.t.Now-a.saves[0].written.at < targetLag
 	if a.behind && recent && !a.whole && a.upload == nil && o.flowing() && o.steadyHasPlace() && o.steady.bytes+a.bytes <= o.steadyRoom() {
 		o.setBehind(a, false)
-		a.surplus, a.wasWellBehind = false, false
+		a.surplus, a.wasWellBehind, a.owed = false, false, false
 		o.list(a)
 	}
 }

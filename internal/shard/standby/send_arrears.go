@@ -1,0 +1,84 @@
+package standby
+
+import "time"
+
+// Writers are let go once the standby has been silent for stallAfter, since that may be a cut. But a home or a holder that is short
+// of CPU causes such silences too. Had the writes of each silence to wait for spare time there, they would never be copied.
+//
+// So unless it turns out to have been a cut, they are arrears: they lie in the backlog's memory, but are sent at once, outside the
+// budget. If that slows the steady stream, new writers wait. See journal/bugs/overload-starves-the-copy.md.
+
+// A silence is a cut once it has lasted for so many ticks, which do not pass while the home itself is paused.
+// Lost frames prove nothing: a starved node loses some too.
+const cutAfterTicks = int(2500 * time.Millisecond / sendEvery)
+
+// arrears is the part of a backlog that is not background work. Its queued actors are marked as owed.
+type arrears struct {
+	stale int       // how many of the stale actors count, whichever are queued next
+	due   []*queued // those that are to be sent, in turn
+
+	silentTicks int
+	cutAt       time.Duration // the last moment of a cut, or 0
+}
+
+// mayOwe reports whether a namespace's writers count on this holder's having their writes within a second.
+func (o *outbound) mayOwe(ns *namespace) bool {
+	return o == o.s.main && !o.s.succeeding && ns.mark.beat != 0
+}
+
+// owesSaves reports whether the Saves that a silence now keeps out of the steady stream are arrears.
+func (o *outbound) owesSaves(ns *namespace) bool {
+	return !o.flowing() && o.arrears.silentTicks < cutAfterTicks && o.mayOwe(ns)
+}
+
+// owesMismatch reports whether an actor whose copy lacks earlier Saves than are queued is in arrears. With no cut to explain that,
+// they are the last leader's last few, and so are of the busiest actors.
+func (o *outbound) owesMismatch(ns *namespace) bool {
+	return o.mayOwe(ns) && (o.arrears.cutAt == 0 || ns.mark.at > o.arrears.cutAt)
+}
+
+// inBackground reports whether an actor is sent on the budget. A state of many pages always is.
+func (a *queued) inBackground() bool {
+	return a.behind && (!a.owed || a.whole && a.large || a.upload != nil)
+}
+
+// reviewArrears runs at each tick.
+func (o *outbound) reviewArrears() {
+	k := &o.arrears
+	if o.backlog.stale.keys == 0 {
+		k.stale = 0
+	}
+	if o.flowing() {
+		k.silentTicks = 0
+	} else if k.silentTicks++; k.silentTicks >= cutAfterTicks {
+		k.stale, k.cutAt = 0, o.s.t.Now
+	}
+	if k.silentTicks == cutAfterTicks { // every shard has a backlog after a cut, and to send them all at once would fail calls
+		for _, a := range o.all {
+			a.owed = false
+		}
+	}
+}
+
+// pending reports whether some of the arrears have yet to be sent.
+func (k *arrears) pending() bool { return k.stale > 0 || len(k.due) > 0 }
+
+// sendArrears keeps to the backlog's full window, and reads the store only while the step has effort left.
+func (o *outbound) sendArrears() {
+	k := &o.arrears
+	if !k.pending() || !o.open() || o.noRoom {
+		return
+	}
+	if k.stale > 0 {
+		o.s.queueStale(o.s.effort / 2)
+	}
+	for n := len(k.due); n > 0 && o.backlogBytes < o.wholeWindow() && (o.s.effort > 0 || !k.due[0].whole); n-- {
+		switch a := o.takeTurn(&k.due); {
+		case a == nil:
+		case a.whole:
+			o.sendWhole(a)
+		default:
+			o.sendDeltas(a, true)
+		}
+	}
+}
