@@ -63,3 +63,26 @@ The first case needs eight cores. On five, its lag stayed under 2 s in one run, 
 
 [Two streams](../two-streams.md) replaced all of the above. A Save now waits as soon as the queue is full, which can delay `local` writes for up to 0.9 s at the start of a cut, and refuses none.
 In the two tests the lag fell from 8.8 s and 30 s to under a second: `TestTheCopyOfSlowedWritersIsAtMostASecondBehind` and `TestABurstLeavesTheCopyAtMostASecondBehind`, in `internal/shard`.
+
+## A starved home took its own slowness for a cut
+
+The first case still lost writes that were 9.4 and 5.2 s old when other programs took the home's core too. With 5 busy loops on that core it passed. With 14 the lag rose to 9.7 s in 15 s, and a write of 6.3 s was lost.
+
+**The cause,** from a trace of each tick. The node itself stood still for up to 1.5 s at a time, so the standby seemed silent. Every actor left the steady stream, and the writers were let go, as for a cut.
+That backlog then went at 40 actors in each round trip, resting on a budget that had nothing to give, while new writes took the core. Each pause added more than had been sent since the last.
+
+**The fix** (`standby/send_arrears.go`): **only a cut makes answered writes background work.** A silence is a cut once it has lasted 2.5 s of the sender's own ticks. The writes of a shorter one are *arrears*, and are sent at once, outside the budget and the paced window.
+Nobody waits for them by a rule of its own. They share the steady stream's bottleneck, so its limit shrinks, and that slows the writers. An actor whose delta does not fit after an election is in arrears too.
+A congested leader also no longer drops the standby's answers, or leaves them behind calls.
+
+| With 12 to 14 busy loops, one run each | The lag | The oldest write that was lost |
+|---|---|---|
+| Before | Rose by a second each second | 6.3 s |
+| Arrears, but a lost frame proves a cut | Up to 7.8 s, on a busier machine | None |
+| Arrears | 0.8 s at the median of 26 readings, and 4.0 at most | None |
+
+**Wrong guess:** that a lost frame tells a cut from slowness. A starved node loses frames too.
+
+**What no design can do.** To a home, a standby that is frozen for over 0.9 s looks just like a cut, which may delay no write for longer. So the writes of that silence are answered, and the lag reaches its length.
+
+`TestTheWritesOfShortSilencesDoNotWaitForSpareTime`, `TestTheWritesOfACutWaitForSpareTime` and `TestBusyActorsDoNotWaitForSpareTimeAfterAnElection` each have a mutant.

@@ -17,7 +17,8 @@ type arrears struct {
 	stale int       // how many of the stale actors count, whichever are queued next
 	due   []*queued // those that are to be sent, in turn
 
-	silentTicks int
+	silentTicks int           // since the holder last answered, and took copies
+	answered    uint64        // the beat of that answer
 	cutAt       time.Duration // the last moment of a cut, or 0
 }
 
@@ -48,8 +49,8 @@ func (o *outbound) reviewArrears() {
 	if o.backlog.stale.keys == 0 {
 		k.stale = 0
 	}
-	if o.flowing() {
-		k.silentTicks = 0
+	if o.flowing() && o.answered > k.answered {
+		k.silentTicks, k.answered = 0, o.answered
 	} else if k.silentTicks++; k.silentTicks >= cutAfterTicks {
 		k.stale, k.cutAt = 0, o.s.t.Now
 	}
