@@ -54,7 +54,7 @@ func TestTheWritesOfACutWaitForSpareTime(t *testing.T) {
 // The last leader had yet to send a Save of each, so the next one's deltas do not fit.
 func TestBusyActorsDoNotWaitForSpareTimeAfterAnElection(t *testing.T) {
 	s := newSenderStage(t)
-	savers := s.newSavers(20)
+	savers := s.newSavers(600)
 	s.writeAtOnce(savers)
 	s.run(2 * time.Second)
 	s.loses = isDeltas

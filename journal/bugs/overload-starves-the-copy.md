@@ -72,7 +72,7 @@ The first case still lost writes that were 9.4 and 5.2 s old when other programs
 That backlog then went at 40 actors in each round trip, resting on a budget that had nothing to give, while new writes took the core. Each pause added more than had been sent since the last.
 
 **The fix** (`standby/send_arrears.go`): **only a cut makes answered writes background work.** A silence is a cut once it has lasted 2.5 s of the sender's own ticks. The writes of a shorter one are *arrears*, and are sent at once, outside the budget and the paced window.
-Nobody waits for them by a rule of its own. They share the steady stream's bottleneck, so its limit shrinks, and that slows the writers. An actor whose delta does not fit after an election is in arrears too.
+Nobody waits for them by a rule of its own. They share the steady stream's bottleneck, so its limit shrinks, and that slows the writers. Writes that join a backlog under 5 s old, as after an election, are arrears too.
 A congested leader also no longer drops the standby's answers, or leaves them behind calls.
 
 | With 12 to 14 busy loops, one run each | The lag | The oldest write that was lost |

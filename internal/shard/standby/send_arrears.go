@@ -8,34 +8,28 @@ import "time"
 // So unless it turns out to have been a cut, they are arrears: they lie in the backlog's memory, but are sent at once, outside the
 // budget. If that slows the steady stream, new writers wait. See journal/bugs/overload-starves-the-copy.md.
 
-// A silence is a cut once it has lasted for so many ticks, which do not pass while the home itself is paused.
-// Lost frames prove nothing: a starved node loses some too.
-const cutAfterTicks = int(2500 * time.Millisecond / sendEvery)
+const (
+	// A silence is a cut once it has lasted for so many ticks, which do not pass while the home itself is paused.
+	// Lost frames prove nothing: a starved node loses some too.
+	cutAfterTicks = int(2500 * time.Millisecond / sendEvery)
+	// youngBacklog outlasts an election. The last leader's unsent Saves are of the busiest actors, which soon write again.
+	youngBacklog = 5 * time.Second
+)
 
 // arrears is the part of a backlog that is not background work. Its queued actors are marked as owed.
 type arrears struct {
 	stale int       // how many of the stale actors count, whichever are queued next
 	due   []*queued // those that are to be sent, in turn
 
-	silentTicks int           // since the holder last answered, and took copies
-	answered    uint64        // the beat of that answer
-	cutAt       time.Duration // the last moment of a cut, or 0
+	silentTicks int    // since the holder last answered, and took copies
+	answered    uint64 // the beat of that answer
 }
 
-// mayOwe reports whether a namespace's writers count on this holder's having their writes within a second.
-func (o *outbound) mayOwe(ns *namespace) bool {
-	return o == o.s.main && !o.s.succeeding && ns.mark.beat != 0
-}
-
-// owesSaves reports whether the Saves that a silence now keeps out of the steady stream are arrears.
+// owesSaves reports whether a namespace's Saves that now go to the backlog are arrears. Those of a seeding never are, and nor are
+// those that join an old backlog, such as a recovery's, while the holder answers.
 func (o *outbound) owesSaves(ns *namespace) bool {
-	return !o.flowing() && o.arrears.silentTicks < cutAfterTicks && o.mayOwe(ns)
-}
-
-// owesMismatch reports whether an actor whose copy lacks earlier Saves than are queued is in arrears. With no cut to explain that,
-// they are the last leader's last few, and so are of the busiest actors.
-func (o *outbound) owesMismatch(ns *namespace) bool {
-	return o.mayOwe(ns) && (o.arrears.cutAt == 0 || ns.mark.at > o.arrears.cutAt)
+	counted := o == o.s.main && !o.s.succeeding && ns.mark.beat != 0
+	return counted && o.arrears.silentTicks < cutAfterTicks && (!o.flowing() || ns.lag < youngBacklog)
 }
 
 // inBackground reports whether an actor is sent on the budget. A state of many pages always is.
@@ -52,7 +46,7 @@ func (o *outbound) reviewArrears() {
 	if o.flowing() && o.answered > k.answered {
 		k.silentTicks, k.answered = 0, o.answered
 	} else if k.silentTicks++; k.silentTicks >= cutAfterTicks {
-		k.stale, k.cutAt = 0, o.s.t.Now
+		k.stale = 0
 	}
 	if k.silentTicks == cutAfterTicks { // every shard has a backlog after a cut, and to send them all at once would fail calls
 		for _, a := range o.all {

@@ -126,7 +126,7 @@ func (o *outbound) fallBehind(a *queued) {
 	o.forgetFreed(a)
 	hasPlace := o.backlogHasPlace()
 	o.setBehind(a, true)
-	a.surplus, a.owed = a.surplus || !hasPlace, a.owed || o.owesSaves(a.namespace)
+	a.surplus, a.owed = a.surplus || !hasPlace, a.owed || a.dropped+len(a.saves) > 0 && o.owesSaves(a.namespace)
 	switch {
 	case !hasPlace && len(a.waiters) == 0 && !a.expected:
 		o.evict(a)
