@@ -75,11 +75,11 @@ That backlog then went at 40 actors in each round trip, resting on a budget that
 Nobody waits for them by a rule of its own. They share the steady stream's bottleneck, so its limit shrinks, and that slows the writers. Writes that join a backlog under 5 s old, as after an election, are arrears too.
 A congested leader also no longer drops the standby's answers, or leaves them behind calls.
 
-| With 12 to 14 busy loops, one run each | The lag | The oldest write that was lost |
+| With 12 to 14 busy loops | The lag | The oldest write that was lost |
 |---|---|---|
 | Before | Rose by a second each second | 6.3 s |
 | Arrears, but a lost frame proves a cut | Up to 7.8 s, on a busier machine | None |
-| Arrears | 0.8 s at the median of 26 readings, and 4.0 at most | None |
+| Arrears, in two runs | 0.8 and 0.9 s at the median, and 4.0 and 2.1 at most | None |
 
 **Wrong guess:** that a lost frame tells a cut from slowness. A starved node loses frames too.
 
