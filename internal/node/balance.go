@@ -34,7 +34,7 @@ func (n *node) balance(ctx context.Context, quit func(error)) {
 		b.current = n.store.MembersAreCurrent() // first, or it could speak of newer members than these
 		b.members = n.store.Members()
 		now := clock.Now()
-		if move, ok := rule.Step(now, b.withSpeeds(b.survey()), b.shards()); ok {
+		for _, move := range rule.Step(now, b.withSpeeds(b.survey()), b.shards()) {
 			n.store.Reseat(move.Shard, move.Members)
 		}
 		n.balanced.Store(&balanced{rule.Cost(), rule.Pending()})

@@ -44,7 +44,7 @@ func storeBalance(s *sim, dead int, slow ...int) {
 			if balancers[m.index] == nil {
 				balancers[m.index] = balance.New(addr(m.index))
 			}
-			if move, ok := balancers[m.index].Step(time.Duration(s.now/stepsPerTick)*tickInterval, nodes, shards); ok {
+			for _, move := range balancers[m.index].Step(time.Duration(s.now/stepsPerTick)*tickInterval, nodes, shards) {
 				m.node.reseat(move.Shard, move.Members)
 			}
 		}

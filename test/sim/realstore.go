@@ -270,7 +270,7 @@ func (s *nodeStore) balance() {
 		}
 		shards = append(shards, known)
 	}
-	if move, ok := s.balancer.Step(s.w.now, nodes, shards); ok {
+	for _, move := range s.balancer.Step(s.w.now, nodes, shards) {
 		s.Reseat(move.Shard, move.Members)
 	}
 }

@@ -1,4 +1,4 @@
-// Package balance decides which of a datacenter's replicas moves next, and which shard changes its leader.
+// Package balance decides which of a datacenter's replicas move next, and which shards change their leaders.
 //
 // Every node works that out from what it knows, and acts only if it leads that shard. It is pure, and no move
 // is relied on for safety: nodes that disagree only make two moves at once, or one that is undone.
@@ -41,8 +41,8 @@ type Node struct {
 type Move struct {
 	Shard   wire.Shard
 	Members *wire.Members
-	// Urgent is true of a shard that is a replica short, or whose leader is far slower than the next.
-	Urgent bool
+	// prompt spares a move of a replica the Rest: its shard is a replica short, or it joins others that are under way.
+	prompt bool
 }
 
 // Moving reports whether a shard is part of the way through a move.
@@ -53,9 +53,9 @@ func Has(m *wire.Members, node wire.Addr) bool {
 	return wire.Addr(m.Learner) == node || slices.Contains(m.Voters, uint32(node))
 }
 
-// NextReplica returns the one move of a replica that matters most, unless one is under way or none is needed.
+// NextReplicas returns the moves of replicas that matter most, so that at most atOnce are under way.
 // A shard that has no leader can neither make a move nor end one, and does not hold up the others.
-func NextReplica(nodes []Node, shards []*wire.Members, led func(wire.Shard) bool) (Move, bool) {
+func NextReplicas(nodes []Node, shards []*wire.Members, atOnce int, led func(wire.Shard) bool) (moves []Move) {
 	s := survey{shards: shards, health: map[uint32]Health{}, holds: map[uint32]int{}}
 	for _, n := range nodes {
 		if s.health[uint32(n.Addr)] = n.Health; n.Health == Fit {
@@ -65,20 +65,41 @@ func NextReplica(nodes []Node, shards []*wire.Members, led func(wire.Shard) bool
 			}
 		}
 	}
+	underWay := 0
 	for shard, m := range shards {
 		for _, voter := range m.Voters {
 			if s.holds[voter]++; !slices.ContainsFunc(nodes, func(n Node) bool { return n.Addr == wire.Addr(voter) }) {
 				s.health[voter] = Dead // it was removed before it heard of this
 			}
 		}
-		if led(wire.Shard(shard)) {
-			if Moving(m) {
-				return Move{}, false
-			}
+		switch {
+		case !led(wire.Shard(shard)):
+		case Moving(m):
+			underWay++
+			s.countAsMade(m)
+		default:
 			s.free = append(s.free, wire.Shard(shard))
 		}
 	}
-	return s.moveReplica()
+	for underWay+len(moves) < atOnce {
+		move, found := s.moveReplica()
+		if !found {
+			break
+		}
+		move.prompt = move.prompt || underWay > 0
+		moves = append(moves, move)
+		s.countAsMade(move.Members)
+		s.free = slices.DeleteFunc(s.free, func(shard wire.Shard) bool { return shard == move.Shard })
+	}
+	return moves
+}
+
+// countAsMade takes the members of a shard that is moving. Its last voter is to go, and its learner to stay.
+func (s *survey) countAsMade(m *wire.Members) {
+	s.holds[m.Voters[len(m.Voters)-1]]--
+	if m.Learner != 0 {
+		s.holds[m.Learner]++
+	}
 }
 
 type survey struct {

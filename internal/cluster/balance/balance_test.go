@@ -31,7 +31,7 @@ type moved struct {
 	leader bool // the first voter changed
 }
 
-func founded(nodes int) *datacenter { return foundedWith(nodes, cluster.DefaultShards(nodes)) }
+func founded(nodes int) *datacenter { return foundedWith(nodes, 4*nodes) }
 
 func foundedWith(nodes, shards int) *datacenter {
 	d := &datacenter{balancers: map[wire.Addr]*Balancer{}, rates: map[int]float64{}, work: map[int]uint64{}, standIns: map[int]wire.Addr{}}
@@ -72,7 +72,7 @@ func (d *datacenter) runBy(step, length time.Duration) {
 			if d.balancers[n.Addr] == nil {
 				d.balancers[n.Addr] = New(n.Addr)
 			}
-			if move, ok := d.balancers[n.Addr].Step(d.now, d.nodes, shards); ok {
+			for _, move := range d.balancers[n.Addr].Step(d.now, d.nodes, shards) {
 				d.make(move)
 			}
 		}
@@ -167,18 +167,18 @@ func TestSharesEvenOut(t *testing.T) {
 
 func TestWhatHoldsUpAMove(t *testing.T) {
 	d := founded(4)
-	if d.nodes[0].Health = Unfit; func() bool { _, ok := NextReplica(d.nodes, d.shards, allLed); return ok }() {
+	if d.nodes[0].Health = Unfit; NextReplicas(d.nodes, d.shards, 1, allLed) != nil {
 		t.Error("a node that has only just gone lost a replica")
 	}
 	d.nodes[0].Health = Dead
-	first, _ := NextReplica(d.nodes, d.shards, allLed)
-	if d.shards[first.Shard] = first.Members; !first.Urgent {
+	first := NextReplicas(d.nodes, d.shards, 1, allLed)[0]
+	if d.shards[first.Shard] = first.Members; !first.prompt {
 		t.Error("a rebuild is not urgent")
 	}
-	if _, ok := NextReplica(d.nodes, d.shards, allLed); ok {
+	if NextReplicas(d.nodes, d.shards, 1, allLed) != nil {
 		t.Error("two moves are under way")
 	}
-	if _, ok := NextReplica(d.nodes, d.shards, func(s wire.Shard) bool { return s != first.Shard }); !ok {
+	if NextReplicas(d.nodes, d.shards, 1, func(s wire.Shard) bool { return s != first.Shard }) == nil {
 		t.Error("a shard with no leader holds up the others")
 	}
 }
@@ -195,5 +195,26 @@ func TestANodeWithNoRoomGivesReplicasAndGetsNone(t *testing.T) {
 	}
 	if slices.ContainsFunc(d.shards, func(m *wire.Members) bool { return Has(m, d.nodes[3].Addr) }) {
 		t.Error("a replica moved to a node with no room")
+	}
+}
+
+func TestSeveralReplicasMoveAtOnceAndNoneNeedlessly(t *testing.T) {
+	const atOnce = 4
+	d := foundedWith(3, 60)
+	d.add()
+	var underWay []Move
+	made := 0
+	for {
+		for _, move := range NextReplicas(d.nodes, d.shards, atOnce, allLed) {
+			d.shards[move.Shard], underWay = move.Members, append(underWay, move)
+		}
+		if want := min(atOnce, 45-made); len(underWay) != want {
+			t.Fatalf("after %d moves, %d are under way; want %d", made, len(underWay), want)
+		}
+		if len(underWay) == 0 {
+			return
+		}
+		d.make(underWay[0])
+		underWay, made = underWay[1:], made+1
 	}
 }

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// Rest is left between moves. It lets news of one reach every node before the next.
+	// Rest is left between rounds of moves. It lets news of one reach every node before the next.
 	Rest = time.Second
-	// urgentRest is left between the shards that a very slow node gives away. It knows of those moves at first hand.
+	// urgentRest is left between the rounds in which a very slow node gives its shards away. It knows of those moves at first hand.
 	urgentRest = 200 * time.Millisecond
 	// For recentFor after a shard's leader has been moved, another shard is moved if one will do. For as long after a shard has
 	// lost its preferred leader, only urgent moves are made, since that node's return would undo the others.
@@ -49,32 +49,35 @@ type Balancer struct {
 // New returns the Balancer of one node.
 func New(self wire.Addr) *Balancer { return &Balancer{self: self} }
 
-// Step takes what the node knows, several times a second. It returns a move if the node is to make one now.
-func (b *Balancer) Step(now time.Duration, nodes []Node, shards []Shard) (Move, bool) {
+// Step takes what the node knows, several times a second. It returns the moves that the node is to make now.
+func (b *Balancer) Step(now time.Duration, nodes []Node, shards []Shard) []Move {
 	b.follow(now, shards)
 	p := place(nodes, b.shards)
 	b.cost, b.pending = p.seat(uint32(b.self)).cost, true
 
-	// Each node sees to its own urgent moves, so that they wait for no other's. One that needs no election cannot wait at all:
-	// the store is about to hand that shard back.
+	// Each node sees to its own urgent moves, so that they wait for no other's. Those that need no election cannot wait at all:
+	// the store is about to hand those shards back.
 	mine := func(h handover) bool { return h.shard.Leader == b.self }
-	if h, ok := p.relieve(func(h handover) bool { return mine(h) && h.to.Addr == b.self && h.from.speed < h.to.speed }); ok {
-		return h.move(), true
+	if moves := p.plan(len(shards), func(h handover) bool { return mine(h) && h.to.Addr == b.self && h.from.speed < h.to.speed }); moves != nil {
+		return moves
 	}
-	if h, ok := p.relieve(func(h handover) bool { return mine(h) && h.urgent() }); ok {
-		return h.move(), now-b.changedAt >= urgentRest
+	if moves := p.plan(p.stride, func(h handover) bool { return mine(h) && h.urgent() }); moves != nil {
+		if now-b.changedAt < urgentRest {
+			return nil
+		}
+		return moves
 	}
 
-	move, ok := b.next(now, nodes, p)
-	b.pending = ok || slices.ContainsFunc(shards, func(s Shard) bool { return s.Leader != 0 && Moving(s.Members) })
+	moves := b.next(now, nodes, p)
+	b.pending = moves != nil || slices.ContainsFunc(shards, func(s Shard) bool { return s.Leader != 0 && Moving(s.Members) })
 	if !b.pending {
-		move, ok = p.spreadSuccessors(p.seat(uint32(b.self)))
+		moves = p.spreadSuccessors(p.seat(uint32(b.self)))
 	}
-	return move, ok && shards[move.Shard].Leader == b.self && (move.Urgent || b.Rested(now))
+	return slices.DeleteFunc(moves, func(m Move) bool { return shards[m.Shard].Leader != b.self || !m.prompt && !b.Rested(now) })
 }
 
-// next returns the one move that the datacenter should make next. Every node works out the same.
-func (b *Balancer) next(now time.Duration, nodes []Node, p *placement) (Move, bool) {
+// next returns the moves that the datacenter should make next. Every node works out the same.
+func (b *Balancer) next(now time.Duration, nodes []Node, p *placement) []Move {
 	var members []*wire.Members
 	waits := false
 	for i, s := range b.shards {
@@ -89,16 +92,10 @@ func (b *Balancer) next(now time.Duration, nodes []Node, p *placement) (Move, bo
 			nodes[i].Health = Leaving
 		}
 	}
-	if move, ok := NextReplica(nodes, members, func(s wire.Shard) bool { return b.shards[s].Leader != 0 }); ok || waits {
-		return move, ok
+	if moves := NextReplicas(nodes, members, p.stride, func(s wire.Shard) bool { return b.shards[s].Leader != 0 }); moves != nil || waits {
+		return moves
 	}
-	h, ok := p.relieve(func(handover) bool { return true })
-	if !ok {
-		return Move{}, false
-	}
-	move := h.move()
-	move.Urgent = false // a node that it was urgent for has made it already
-	return move, true
+	return p.plan(p.stride, func(handover) bool { return true })
 }
 
 // follow updates what is known of each shard.

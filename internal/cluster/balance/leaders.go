@@ -26,11 +26,14 @@ const (
 	// A node is far slower than another if it has under this share of its speed.
 	farSlower = 0.5
 
-	// Shards are busy once traffic adds busyTraffic to their mean cost. A node may then lead roomSlack of a shard above its limit,
-	// since shards are not divided.
-	busyTraffic, roomSlack = 0.5, 0.9
+	// Shards are busy once traffic adds busyTraffic to the nodes' mean cost for leading. A node may then lead roomSlack of a stride above
+	// its limit, so that a slow node's shards need not wait for others to be passed on.
+	busyTraffic, roomSlack = 2, 0.9
 	// busySpeed is the least share of its capacity that a node counts for among busy shards. It is too little loss to move one.
 	busySpeed = 0.85
+
+	// A node's even share of the shards moves in this many rounds, however many shards that is.
+	roundsPerShare = 4
 )
 
 // weighed is a shard, and what a Balancer has learned of it.
@@ -70,6 +73,8 @@ type placement struct {
 	byCount bool
 	// meanCost is that of a shard. mostLed limits a node's cost for leading, if shards are busy.
 	meanCost, mostLed float64
+	// stride is how many shards may move in one round.
+	stride int
 }
 
 func place(nodes []Node, shards []weighed) *placement {
@@ -78,7 +83,8 @@ func place(nodes []Node, shards []weighed) *placement {
 	for i := range shards {
 		p.meanCost += p.cost(&shards[i]) / float64(len(shards))
 	}
-	busy := p.meanCost >= 1+busyTraffic
+	p.stride = max(1, len(shards)/(roundsPerShare*len(nodes)))
+	busy := (p.meanCost-1)*float64(len(shards)) >= busyTraffic*float64(len(nodes))
 	for _, n := range nodes {
 		s := &seat{Node: n, speed: health.Speed(n.Told)}
 		if p.byCount {
@@ -100,15 +106,15 @@ func place(nodes []Node, shards []weighed) *placement {
 		if owner.away() && shard.Leader != 0 {
 			owner = p.seat(uint32(shard.Leader))
 		}
-		p.charge(owner, shard, 1)
-		owner.owns, owner.led = append(owner.owns, shard), owner.led+p.cost(shard)
+		p.lead(owner, shard, 1)
+		owner.owns = append(owner.owns, shard)
 	}
 	present := 0.0
 	for _, s := range p.seats {
 		present += one(s.Told != nil)
 	}
 	if p.mostLed = math.Inf(1); busy && present > 1 {
-		p.mostLed = p.meanCost * (float64(len(shards))/(present-1) + roomSlack)
+		p.mostLed = p.meanCost * (float64(len(shards))/(present-1) + roomSlack*float64(p.stride))
 	}
 	return p
 }
@@ -147,6 +153,12 @@ func (p *placement) charge(s *seat, shard *weighed, share float64) {
 	s.cost, s.traffic = s.cost+share*p.cost(shard), s.traffic+share*(p.cost(shard)-1)
 }
 
+// lead adds a shard to those that a node leads, or with a sign of -1 takes it away.
+func (p *placement) lead(s *seat, shard *weighed, sign float64) {
+	p.charge(s, shard, sign)
+	s.led += sign * p.cost(shard)
+}
+
 // handover is one shard's way from one node to another.
 type handover struct {
 	shard    *weighed
@@ -160,7 +172,7 @@ func (h handover) move() Move {
 	m := h.shard.Members.CloneVT()
 	place := slices.Index(m.Voters, uint32(h.to.Addr))
 	m.Voters[0], m.Voters[place] = m.Voters[place], m.Voters[0]
-	return Move{Shard: h.shard.number, Members: m, Urgent: h.urgent()}
+	return Move{Shard: h.shard.number, Members: m}
 }
 
 // handovers lists where a node's shards could go.
@@ -193,6 +205,21 @@ func (p *placement) best(among []handover, limit float64, allowed func(handover)
 		}
 	}
 	return best, found
+}
+
+// plan returns the next few handovers, and counts them as made. No shard is in it twice.
+func (p *placement) plan(most int, allowed func(handover) bool) (moves []Move) {
+	for len(moves) < most {
+		h, ok := p.relieve(allowed)
+		if !ok {
+			break
+		}
+		moves = append(moves, h.move())
+		p.lead(h.from, h.shard, -1)
+		p.lead(h.to, h.shard, 1)
+		h.from.owns = slices.DeleteFunc(h.from.owns, func(shard *weighed) bool { return shard == h.shard })
+	}
+	return moves
 }
 
 // relieve returns the next handover for the most loaded node that has one.
@@ -242,9 +269,9 @@ func (p *placement) chain(first *seat, allowed func(handover) bool) (handover, b
 	return handover{}, false
 }
 
-// spreadSuccessors reorders the followers of one of a node's shards. The second voter takes over if the leader dies or stops,
+// spreadSuccessors reorders the followers of some of a node's shards. The second voter takes over if the leader dies or stops,
 // so each follower should be second in a share of them that suits its speed.
-func (p *placement) spreadSuccessors(leader *seat) (Move, bool) {
+func (p *placement) spreadSuccessors(leader *seat) (moves []Move) {
 	seconds := map[uint32]float64{}
 	var own []*weighed
 	for _, shard := range leader.owns {
@@ -257,13 +284,15 @@ func (p *placement) spreadSuccessors(leader *seat) (Move, bool) {
 		m := shard.Members
 		second, third := p.seat(m.Voters[1]), p.seat(m.Voters[2])
 		crowded := seconds[m.Voters[1]]/second.speed > successorTolerance*(seconds[m.Voters[2]]+1)/third.speed
-		if crowded && third.takes() && shard.Leader == leader.Addr && m.Learner == 0 && m.Absent == 0 {
+		if len(moves) < p.stride && crowded && third.takes() && shard.Leader == leader.Addr && m.Learner == 0 && m.Absent == 0 {
 			m = m.CloneVT()
 			m.Voters[1], m.Voters[2] = m.Voters[2], m.Voters[1]
-			return Move{Shard: shard.number, Members: m}, true
+			seconds[m.Voters[1]]++
+			seconds[m.Voters[2]]--
+			moves = append(moves, Move{Shard: shard.number, Members: m})
 		}
 	}
-	return Move{}, false
+	return moves
 }
 
 // successorTolerance keeps a small change of speed from reordering followers.

@@ -100,7 +100,7 @@ func TestLeadersFollowSpeeds(t *testing.T) {
 
 func TestNoiseMovesNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, shards := range []int{16, 20, 48} {
+	for _, shards := range []int{16, 20, 48, 80} {
 		d := foundedWith(4, shards)
 		for range 600 {
 			for i := range d.shards {
@@ -308,4 +308,26 @@ func TestAFullNodeTakesShardsOnlyFromOneThatCannotCarryThem(t *testing.T) {
 	d.nodes[0].Told.Capacity = 0.1
 	d.run(time.Minute)
 	d.wantLeads(t, "with all full, and one short of cores", 0, 5, 5, 6)
+}
+
+func TestLeadersMoveAsFastHoweverManyShardsThereAre(t *testing.T) {
+	for _, shards := range []int{16, 80, 256} {
+		d := foundedWith(4, shards)
+		d.setRates(busy * 16 / float64(shards))
+		d.run(time.Minute)
+		d.nodes[0].Told.Speed = 0.6
+		if d.run(3 * time.Second); d.leads()[0] > shards/4*3/4 {
+			t.Errorf("3 s after one lost some speed, the nodes lead %v", d.leads())
+		}
+		d.nodes[0].Told.Speed = 0.1
+		if d.run(time.Second); d.leads()[0] > 0 {
+			t.Errorf("a second after one lost most of its speed, the nodes lead %v", d.leads())
+		}
+		d.run(time.Minute)
+		d.wantNoneMovedTwice(t)
+		d.nodes[0].Told.Speed = 1
+		if d.run(5 * time.Second); d.leads()[0] < shards/4*3/4 {
+			t.Errorf("5 s after it was well, the nodes lead %v", d.leads())
+		}
+	}
 }

@@ -62,8 +62,8 @@ func (a *assembly) rebalancing(dc wire.DC) bool {
 	for shard := range a.cluster.Shards {
 		shards = append(shards, a.members(dc, wire.Shard(shard)))
 	}
-	_, next := balance.NextReplica(nodes, shards, func(wire.Shard) bool { return true })
-	return next || slices.ContainsFunc(shards, balance.Moving)
+	next := balance.NextReplicas(nodes, shards, 1, func(wire.Shard) bool { return true })
+	return len(next) > 0 || slices.ContainsFunc(shards, balance.Moving)
 }
 
 // onTwoVoters begins a sentence about the shards that have suspended a node. It is empty if none has.
