@@ -105,9 +105,9 @@ func (s *Store) reclaim(ctx context.Context) {
 
 // measureFiles keeps the size of the store's files up to date. It does so less often if they are many.
 func (s *Store) measureFiles(ctx context.Context) {
-	every := time.Second
+	every, restFactor := time.Second, time.Duration(500) // the size only sets the reserve
 	if s.node.MaxBytes > 0 {
-		every = tickInterval
+		every, restFactor = tickInterval, 50
 	}
 	for pause := every; ; {
 		select {
@@ -117,7 +117,7 @@ func (s *Store) measureFiles(ctx context.Context) {
 		}
 		began := time.Now()
 		s.node.usedBytes.Store(s.DiskBytes())
-		pause = max(every, min(50*time.Since(began), 10*every)).Truncate(every)
+		pause = max(every, min(restFactor*time.Since(began), 10*every)).Truncate(every)
 	}
 }
 

@@ -11,8 +11,10 @@ const (
 	sweepEvery = lead.ConfirmEvery // in a turn that the leader takes anyway
 	// Between passes the sweep rests for minRest. While it finds little to do, it also rests about idleRest ticks after each step.
 	// So a shard then reads about 50 records a second, however many it has, and the shards do not all hold up callers at once.
-	minRest  = 2 * time.Second
-	idleRest = 20
+	// A node that leads more than restingShards rests longer in proportion, and so reads no more in all.
+	minRest       = 2 * time.Second
+	idleRest      = 20
+	restingShards = 4
 	// much is more records in one step than moves and large states account for.
 	much = 8
 	// abandonedAfter is how long a transfer may have no page before its pages are erased.
@@ -58,10 +60,19 @@ func (s *sweeper) step() {
 	}
 	if s.next == "" {
 		s.tally.endPass()
-		s.restUntil, s.hurry = s.t.Now+minRest, max(0, s.hurry-1)
+		s.hurry = max(0, s.hurry-1)
+		s.rest(minRest)
 	} else if s.hurry == 0 {
-		s.restUntil = s.t.Now + (idleRest+(time.Duration(s.t.Shard)+time.Duration(s.t.DC()))%5)*sweepEvery
+		s.rest((idleRest + (time.Duration(s.t.Shard)+time.Duration(s.t.DC()))%5) * sweepEvery)
 	}
+}
+
+func (s *sweeper) rest(usual time.Duration) {
+	if s.hurry == 0 {
+		led := s.t.Cluster.Shards / max(1, len(s.t.Roster.NodesOf(s.t.DC())))
+		usual *= time.Duration(max(1, led/restingShards))
+	}
+	s.restUntil = s.t.Now + usual
 }
 
 // turnedOff reports whether a namespace has been turned off since a copy was last acknowledged. This node may know less than the
