@@ -24,7 +24,8 @@ func (*initCmd) Help() string {
      "round_trips_ms": {"us-east": {"us-west": 65, ...}, ...}}
 
 Round trips are optional; without them, list the most central datacenter first. So are "namespaces", and "shards",
-which can never change: the default is four for each node of the largest datacenter. Keep it a multiple of the nodes.
+which can never change: the default is 20 for each node of the largest datacenter, up to 256, and 4 if that has one node.
+Keep it a multiple of the nodes.
 The five most central datacenters vote, unless "voters" names two to five.
 With "standby": false, the state of those namespaces is not copied to a second datacenter.
 

@@ -12,15 +12,24 @@ import (
 
 const (
 	maxShards = 256
-	// Fewer batch better. More spread a dead node's work, and leave room to grow, since the count never changes.
-	shardsPerNode = 4
+	// Fewer batch better. But each leader is one thread, and must have time to spare for an election or a lost host. And since the
+	// count never changes, it should leave two for each of ten times as many nodes. See journal/enough-shards.md.
+	shardsPerNode, fewShardsPerNode = 20, 4
 )
 
 // Large is the count of nodes above which what each does for each other is paced, since together they do its square.
 const Large = 24
 
 // DefaultShards gives each of a datacenter's nodes the same number to lead and to hold, however many nodes there are.
-func DefaultShards(nodes int) int { return nodes * min(shardsPerNode, maxShards/max(nodes, 1)) }
+func DefaultShards(nodes int) int {
+	if nodes <= 1 { // it can never grow
+		return FewShards(nodes)
+	}
+	return nodes * min(shardsPerNode, maxShards/nodes)
+}
+
+// FewShards is DefaultShards for a cluster that shares one machine, and pays for idle shards many times over.
+func FewShards(nodes int) int { return nodes * min(fewShardsPerNode, maxShards/max(nodes, 1)) }
 
 // Cluster is the same on every node, but for addresses, and for news of nodes, datacenters and voters that is still on its way.
 // It is never changed in place: see Merge.

@@ -34,7 +34,7 @@ func storeBurst(w *world, dc, name string, creates int) (fire func()) {
 	}
 	for i := 0; creates > 0; i++ {
 		key := fmt.Sprint(strings.Repeat("k", 1000), name, "-", i)
-		if wire.ShardOf(wire.JoinKey("default", "counter", key), cluster.DefaultShards(3)) != 1 {
+		if wire.ShardOf(wire.JoinKey("default", "counter", key), cluster.FewShards(3)) != 1 {
 			continue
 		}
 		creates--

@@ -172,7 +172,7 @@ func (s *story) serves(h *probeHost, dc string, keys ...string) {
 }
 
 func (s *story) shardOf(key string) wire.Shard {
-	return wire.ShardOf("default/"+s.kind+"/"+key, cluster.DefaultShards(s.options.NodesPerDC))
+	return wire.ShardOf("default/"+s.kind+"/"+key, cluster.FewShards(s.options.NodesPerDC))
 }
 
 // second starts a host in the next language, and waits until it is given actors.

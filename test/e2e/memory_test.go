@@ -122,7 +122,7 @@ func (w *world) askAndNeverRead(node dev.Process, key string) {
 	}
 	defer conn.NetConn().Close()
 	_, err = conn.Write(wire.Frame{Body: &wire.Hello{Protocol: wire.Protocol, Role: wire.Hello_CLIENT}}.Append(nil))
-	shard := wire.ShardOf(key, cluster.DefaultShards(w.options.NodesPerDC))
+	shard := wire.ShardOf(key, cluster.FewShards(w.options.NodesPerDC))
 	for seq := uint64(1); seq <= 30 && err == nil; seq++ {
 		_, err = conn.Write(wire.Frame{Shard: shard, Body: &wire.Request{Seq: seq, Op: wire.Op_CALL, Key: key, Method: "read"}}.Append(nil))
 		time.Sleep(100 * time.Millisecond)

@@ -197,7 +197,7 @@ func (w *oldWorld) awaitHosts(dcs ...string) {
 
 // keyOfEachShard returns keys that nothing has used.
 func (w *oldWorld) keyOfEachShard(kind string) []string {
-	keys := make([]string, cluster.DefaultShards(w.options.NodesPerDC))
+	keys := make([]string, cluster.FewShards(w.options.NodesPerDC))
 	for slices.Contains(keys, "") {
 		key := unique()
 		keys[wire.ShardOf("default/"+kind+"/"+key, len(keys))] = key

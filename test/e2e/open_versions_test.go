@@ -23,7 +23,7 @@ func directoryLongKeys(namespace, name, tag string, count int) (keys []string) {
 	padding := strings.Repeat("k", wire.MaxKey-24)
 	for i := 0; len(keys) < count; i++ {
 		key := fmt.Sprintf("%s%s-%d", padding, tag, i)
-		if wire.ShardOf(wire.JoinKey(namespace, name, key), cluster.DefaultShards(3)) == 0 {
+		if wire.ShardOf(wire.JoinKey(namespace, name, key), cluster.FewShards(3)) == 0 {
 			keys = append(keys, key)
 		}
 	}

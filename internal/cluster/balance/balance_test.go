@@ -31,7 +31,7 @@ type moved struct {
 	leader bool // the first voter changed
 }
 
-func founded(nodes int) *datacenter { return foundedWith(nodes, 4*nodes) }
+func founded(nodes int) *datacenter { return foundedWith(nodes, cluster.FewShards(nodes)) }
 
 func foundedWith(nodes, shards int) *datacenter {
 	d := &datacenter{balancers: map[wire.Addr]*Balancer{}, rates: map[int]float64{}, work: map[int]uint64{}, standIns: map[int]wire.Addr{}}
