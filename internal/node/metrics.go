@@ -16,6 +16,7 @@ import (
 type metrics struct {
 	registry       *prometheus.Registry
 	events         *prometheus.CounterVec
+	recoverySteps  *prometheus.CounterVec
 	elections      prometheus.Counter
 	commits, syncs prometheus.Histogram
 }
@@ -26,12 +27,13 @@ func newMetrics(n *node) *metrics {
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "berth_events_total", Help: "Steps of the protocol that this node has taken. For debugging: the events may change.",
 		}, []string{"event"}),
-		elections: prometheus.NewCounter(prometheus.CounterOpts{Name: "berth_elections_won_total", Help: "Times that this node began to lead a shard."}),
-		commits:   histogram("berth_commit_seconds", "From a leader proposing a batch to hearing that it is committed."),
-		syncs:     histogram("berth_log_sync_seconds", "One write and sync of the log."),
+		recoverySteps: newRecoverySteps(),
+		elections:     prometheus.NewCounter(prometheus.CounterOpts{Name: "berth_elections_won_total", Help: "Times that this node began to lead a shard."}),
+		commits:       histogram("berth_commit_seconds", "From a leader proposing a batch to hearing that it is committed."),
+		syncs:         histogram("berth_log_sync_seconds", "One write and sync of the log."),
 	}
 	m.registry.MustRegister(
-		m.events, m.elections, m.commits, m.syncs, scraper{n},
+		m.events, m.recoverySteps, m.elections, m.commits, m.syncs, scraper{n},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
 	return m

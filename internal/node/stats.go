@@ -21,7 +21,10 @@ func (l *leader) publishStats(now time.Duration) {
 		return
 	}
 	stats := l.core.Stats()
-	if before := l.stats.Swap(stats); before != nil {
+	before := l.stats.Swap(stats)
+	l.recoveries.count(l.node.metrics.recoverySteps, stats.Recovery.Counts, before == nil)
+	l.recoveries.log(l.node.log, now, l.shard, stats.Recovery)
+	if before != nil {
 		logFailovers(l.node.log, l.shard, l.node.nodes(), before.Failovers, stats.Failovers)
 		logTakeovers(l.node.log, l.shard, l.node.nodes(), stats.Takeovers[min(len(before.Takeovers), len(stats.Takeovers)):])
 		for dc, was := range before.Standings {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type Stats struct {
 	Standby         *wire.StandbyReport // nil if no namespace is copied
 
 	Takeovers directory.Inheritance
+	Recovery  recovery.Report
 }
 
 // Stats describes the leader as it is now.
@@ -43,7 +45,7 @@ func (l *Leader) Stats() *Stats {
 	stats.Failovers, stats.MissingVersions = l.dir.Failover.Report(), l.home.MissingVersions()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
-	stats.SetAside, stats.Takeovers = l.holder.SetAside(), l.dir.Takeovers.Decided()
+	stats.SetAside, stats.Takeovers, stats.Recovery = l.holder.SetAside(), l.dir.Takeovers.Decided(), l.home.Recovery.Report()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if !settings.Known() && l.t.SavedStandby != nil {

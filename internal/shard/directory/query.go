@@ -72,6 +72,8 @@ type AdoptionLimit interface {
 	MayAdopt(orphan *wire.Binding) bool
 	// Inherit calls learn if there is room for an orphan of which this datacenter is the heir, and reports whether it has.
 	Inherit(learn func()) bool
+	// AwaitsTakeover is told of each query that is put off until a takeover has been decided.
+	AwaitsTakeover()
 }
 
 // Result is the answer to a Query.

@@ -105,9 +105,12 @@ func (t *Takeovers) resolve(q *Query, b *wire.Binding) {
 	case takeover == nil || !d.Serving():
 		if err := d.NeedMajority(); err != nil {
 			q.fail(err)
-		} else {
-			q.waitsItsTurn(b)
+			return
 		}
+		if q.Adoptions != nil {
+			q.Adoptions.AwaitsTakeover()
+		}
+		q.waitsItsTurn(b)
 		return
 	case q.Adoptions == nil || takeover.Heir != d.t.DC():
 		learn()

@@ -511,7 +511,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.dir.NoteLostCopy(next)
 	}
 	if next.ReleasedLives != nil {
-		h.startStopping()
+		h.stopper.start()
 		h.startWaking()
 	}
 	if !stays && h.awaitsWaking(h.dir.Holds(), next) {

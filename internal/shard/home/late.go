@@ -14,19 +14,6 @@ import (
 // the late losses that it knows. A home marks an actor's state for each loss that falls within one of its stays, just as for a
 // loss of its own, and first stops the actor if that is running.
 
-// A step reads stopPage placements, and looks up at most stopReads of them.
-const stopPage, stopReads = 256, 24
-
-// stopper searches the placements for actors that are running, and have yet to be told of a late loss,
-// or that an operator has accepted their older state.
-type stopper struct {
-	job     lead.Job
-	losses  int    // how many were known when this pass began
-	release uint64 // and the version of the decision on holds
-	next    []byte // the first key of the next page
-	found   bool   // in this pass
-}
-
 // LateLosses lists those that this shard knows of, in any datacenter. The caller must not change them.
 func (h *Home) LateLosses() []*wire.Loss { return h.losses.Late }
 
@@ -45,7 +32,7 @@ func (h *Home) OnLateLosses(losses []*wire.Loss) {
 	if len(news) > 0 {
 		h.t.Note("learned of a late loss")
 		h.changeLosses(func(all *wire.Losses) { all.Late = append(all.Late, news...) })
-		h.startStopping()
+		h.stopper.start()
 		h.wakeAgain()
 	}
 }
@@ -111,62 +98,4 @@ func staysAfterLeaving(b *wire.Binding, life uint32, marked *wire.Losses) (stays
 		stays = append(stays, here)
 	}
 	return stays
-}
-
-// startStopping begins a search if one is due. It waits for a commit, since the search sees only placements that are durable.
-// An actor that wakes from now on is marked as it does.
-func (h *Home) startStopping() {
-	count, release := len(h.losses.Late), h.dir.Holds().Decided.GetVersion()
-	if int(h.losses.LateStopped) == count && h.losses.ReleaseStopped == release {
-		return
-	}
-	h.t.Then(func() {
-		s := &h.stopper
-		s.losses, s.release, s.next, s.found = count, release, nil, false
-		h.t.Background(&s.job, 0)
-	})
-}
-
-// stopUntold reads a page of placements. Passes are repeated until one finds nothing, since an order may be lost.
-func (h *Home) stopUntold() {
-	s := &h.stopper
-	from, read := s.next, 0
-	var placed []string
-	s.next = nil
-	h.t.Scan(lead.Placements, "", from, func(key, value []byte) bool {
-		if read == stopPage || len(placed) == stopReads {
-			s.next = slices.Clone(key)
-			return false
-		}
-		read++
-		var p wire.Placement
-		lead.Decode(value, &p)
-		if a := h.awake[string(key)]; a != nil && lateLoss(h.losses.Late, a.binding) == nil && !h.stateLost(a.binding) {
-			return true
-		}
-		if h.sessions[p.Session] != nil && p.ReservedIn != h.t.Number() {
-			placed = append(placed, string(key))
-		}
-		return true
-	})
-	for _, key := range placed {
-		b := h.dir.Binding(key)
-		if !h.dir.Owns(b) || unmarkedLateLoss(h.losses, b, h.t.Get) == nil && !h.newlyAccepted(b) {
-			continue
-		}
-		if a, _ := h.placement(b); a != nil {
-			h.t.Note("stopped an actor to tell it of a late loss")
-			h.order(wire.Order_STOP, a)
-			s.found = true
-		}
-	}
-	switch {
-	case s.next != nil:
-		h.t.Background(&s.job, 0)
-	case s.found:
-		s.found = false
-		h.t.Background(&s.job, resendEvery)
-	default:
-		h.changeLosses(func(all *wire.Losses) { all.LateStopped, all.ReleaseStopped = uint32(s.losses), s.release })
-	}
 }

@@ -30,8 +30,7 @@ const (
 func (h *Home) loadLosses() {
 	h.losses = new(wire.Losses)
 	h.t.Get(lead.Losses, "", h.losses)
-	h.stopper.job = lead.Job{Step: h.stopUntold, Debt: 1} // until then those actors answer from state that lacks writes
-	h.startStopping()
+	h.stopper.open(h)
 	h.waker.job.Step = h.stepWaker
 	h.startWaking()
 	h.t.Every(stampEvery, h.saveDate)
@@ -206,7 +205,7 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	}
 	p, _ := h.readPlacement(b.Key)
 	if h.sessions[p.Session] != nil {
-		return // the loss is an earlier home's, and the actor is marked once stopUntold has stopped it
+		return // the loss is an earlier home's, and the actor is marked once the stopper has stopped it
 	}
 	p.Session, p.ReservedIn = 0, 0 // it has ended
 	writtenUntil := loss.WrittenUntil
@@ -299,6 +298,8 @@ func (h *Home) acceptIfReleased(b *wire.Binding) {
 		note := h.states.Note(states.Of(b))
 		note.Accepted = true
 		h.states.PutNote(states.Of(b), note)
+	} else if unaccepted(h, b) {
+		h.stopper.onUnaccepted()
 	}
 }
 

@@ -99,7 +99,10 @@ func (r *Recoverer) ask(batch []*job) {
 		}
 		if j.search.query == nil {
 			j.search = r.searchFor(j.binding)
-			j.search.answered = uint32(r.inventories.ruleOut(r, j.search.query))
+			without, why := r.inventories.ruleOut(r, j.search.query)
+			if j.search.answered = uint32(without); r.mustAnswer(j.binding)&^j.search.answered != 1<<r.t.DC() {
+				r.counts[why]++
+			}
 		}
 		missing := r.mustAnswer(j.binding) &^ j.search.answered
 		for dc := range queries {

@@ -98,8 +98,10 @@ func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 	r.called.noteAdoption(r.t.Now)
 	if _, begun := w.begun[b.Key]; !begun && !room {
 		r.called.crowdedUntil = r.t.Now + rushGap
+		r.counts[PutOffAdoptions]++
 		return false
 	}
+	r.counts[Adopted]++
 	w.begun[b.Key] = work{since: r.t.Now, orphan: true}
 	return true
 }
@@ -117,11 +119,16 @@ func (r *Recoverer) Inherit(learn func()) bool {
 	}
 	if len(r.jobs) >= window || r.t.Queueing >= busyQueueing && r.t.Rest(&r.heir) > inheritAhead {
 		r.called.crowdedUntil = r.t.Now + rushGap
+		r.counts[PutOffBusy]++
 		return false
 	}
+	r.counts[Inherited]++
 	r.t.Charge(&r.heir, learn)
 	return true
 }
+
+// AwaitsTakeover implements directory.AdoptionLimit.
+func (r *Recoverer) AwaitsTakeover() { r.counts[PutOffPending]++ }
 
 func (r *Recoverer) underWay() int { return r.called.underWay() + len(r.sweep.begun) }
 

@@ -56,26 +56,34 @@ func (in *inventories) take(r *Recoverer, from wire.DC, m *wire.Inventory) {
 	}
 }
 
-// ruleOut returns the datacenters whose answers to a query could change nothing.
-func (in *inventories) ruleOut(r *Recoverer, q *wire.CopyQuery) (without quorum.Set) {
+// ruleOut returns the datacenters whose answers to a query could change nothing, and why any others must be asked.
+func (in *inventories) ruleOut(r *Recoverer, q *wire.CopyQuery) (without quorum.Set, why Step) {
 	b := q.Binding
 	// An heir that has rejoined since may have forgotten that it had recovered the actor, and had sent its standby more.
 	source, adopted := r.source(b)
 	if !adopted || !source.Inherited || b.HomeLife != r.t.Life(r.t.DC()) || b.FailoverLease != 0 {
-		return 0
+		return 0, Searched
 	}
 	if in.ask(r); in.query == nil || source.Home != in.query.Home || source.FirstLife != in.query.FirstLife {
-		return 0
+		return 0, SearchedNoInventory
 	}
-	if i, listed := slices.BinarySearch(in.query.Kinds, wire.KindOf(b.Key)); !listed || in.query.Settings[i] != q.Setting || !r.Holder.HasCopyFrom(q) {
-		return 0
+	if i, listed := slices.BinarySearch(in.query.Kinds, wire.KindOf(b.Key)); !listed || in.query.Settings[i] != q.Setting {
+		return 0, SearchedNoInventory
 	}
+	if !r.Holder.HasCopyFrom(q) {
+		return 0, SearchedNoCopy
+	}
+	why = SearchedNoInventory
 	for dc := range r.t.Cluster.Everyone().All() {
 		heard := in.heard(r, dc)
-		if _, named := slices.BinarySearch(heard.GetKeys(), wire.HashKey(b.Key)); heard.GetComplete() && !named {
+		_, named := slices.BinarySearch(heard.GetKeys(), wire.HashKey(b.Key))
+		if heard.GetComplete() && !named {
 			r.t.Note("recovered an actor after a takeover without asking some datacenter")
 			without = without.With(dc)
 		}
+		if named {
+			why = SearchedNamed
+		}
 	}
-	return without
+	return without, why
 }

@@ -109,6 +109,7 @@ type Recoverer struct {
 	headroom    headroom
 	exposure    exposure
 	settings    settingsCheck
+	counts      Counts
 }
 
 type stage int
@@ -363,6 +364,7 @@ func (r *Recoverer) commit(j *job) {
 	r.enter(j, committing, nil)
 	r.t.Then(func() {
 		if r.jobs[j.binding.Key] == j {
+			r.counts[Recovered]++
 			r.end(j)
 		}
 	})

@@ -398,10 +398,17 @@ func (s *sweep) hasCopy(b *wire.Binding) bool {
 	return s.r.Holder.HasCopy(b.Key)
 }
 
+// begin gives an actor a place in the window.
+func (s *sweep) begin(key string, orphan bool) {
+	s.begun[key], s.tookAt = work{since: s.r.t.Now, orphan: orphan}, s.r.t.Now
+	s.r.counts[Swept]++
+}
+
 // inherit learns an orphan's next version. In its heir that begins its recovery.
 func (s *sweep) inherit(b *wire.Binding) {
 	r := s.r
-	s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{since: r.t.Now}, r.t.Now, r.t.Now
+	s.begin(b.Key, false)
+	s.adopting[b.Key] = r.t.Now
 	if r.dir.Takeovers.Inherit(b); r.dir.Orphan(r.dir.Binding(b.Key)) { // the heir has been lost too, or this shard is rejoining
 		s.failAdoption(b.Key)
 	}
@@ -427,13 +434,14 @@ func (s *sweep) take(key string) {
 	case !takesBack && r.dir.Orphan(b) && !setting.On && (!r.dir.Holds().Orphan(b) || !r.Holder.HasCopy(key)): // it waits for its home, or for a restore
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
-		s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{since: r.t.Now, orphan: true}, r.t.Now, r.t.Now
+		s.begin(b.Key, true)
+		s.adopting[b.Key] = r.t.Now
 		r.dir.Resolve(&directory.Query{
 			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,
 			Done: func(directory.Result) { s.failAdoption(b.Key) }, // OnBinding has come first if it succeeded
 		})
 	case r.dir.Owns(b) && r.Awaits(b):
-		s.begun[b.Key], s.tookAt = work{since: r.t.Now}, r.t.Now
+		s.begin(b.Key, false)
 		r.begin(b)
 	case r.dir.Owns(b) && r.home.Changing(b.Key) && r.unrecovered(b):
 		s.missed() // the change may fail
