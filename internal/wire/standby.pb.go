@@ -735,6 +735,9 @@ type CopyRecord struct {
 	Inlined []byte `protobuf:"bytes,19,opt,name=inlined,proto3" json:"inlined,omitempty"`
 	// What it adds to the shard's count of the bytes in its copies.
 	CountedBytes int64 `protobuf:"varint,40,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
+	// Where the index of copies has it, or 0 if that does not: see shard/standby/hold_index.go. Only from the cluster's version 4.
+	IndexedAs   uint32 `protobuf:"varint,60,opt,name=indexed_as,json=indexedAs,proto3" json:"indexed_as,omitempty"`
+	IndexedBeat uint64 `protobuf:"varint,61,opt,name=indexed_beat,json=indexedBeat,proto3" json:"indexed_beat,omitempty"`
 	// If this is above the revision's arrival, the copy is the very state that a move took to the binding with this generation.
 	MovedAs uint64 `protobuf:"varint,240,opt,name=moved_as,json=movedAs,proto3" json:"moved_as,omitempty"`
 	// If not 0: the state that a move took to the binding with this generation had all the writes of the copy.
@@ -911,6 +914,20 @@ func (x *CopyRecord) GetInlined() []byte {
 func (x *CopyRecord) GetCountedBytes() int64 {
 	if x != nil {
 		return x.CountedBytes
+	}
+	return 0
+}
+
+func (x *CopyRecord) GetIndexedAs() uint32 {
+	if x != nil {
+		return x.IndexedAs
+	}
+	return 0
+}
+
+func (x *CopyRecord) GetIndexedBeat() uint64 {
+	if x != nil {
+		return x.IndexedBeat
 	}
 	return 0
 }
@@ -2471,7 +2488,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\xf3\x05\n" +
+	"\rPAGES_MISSING\x10\x05\"\xb5\x06\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -2495,7 +2512,10 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\x12\x1b\n" +
 	"\tusable_at\x18\x12 \x01(\x04R\busableAt\x12\x18\n" +
 	"\ainlined\x18\x13 \x01(\fR\ainlined\x12#\n" +
-	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1a\n" +
+	"\rcounted_bytes\x18( \x01(\x03R\fcountedBytes\x12\x1d\n" +
+	"\n" +
+	"indexed_as\x18< \x01(\rR\tindexedAs\x12!\n" +
+	"\findexed_beat\x18= \x01(\x04R\vindexedBeat\x12\x1a\n" +
 	"\bmoved_as\x18\xf0\x01 \x01(\x04R\amovedAs\x12\"\n" +
 	"\fcontinued_as\x18\xf1\x01 \x01(\x04R\vcontinuedAs\x121\n" +
 	"\tancestors\x18\xf2\x01 \x03(\v2\x12.berth.v1.RevisionR\tancestors\"\xfc\x01\n" +

@@ -233,6 +233,8 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.MayHaveReceipts = m.MayHaveReceipts
 	r.UsableAt = m.UsableAt
 	r.CountedBytes = m.CountedBytes
+	r.IndexedAs = m.IndexedAs
+	r.IndexedBeat = m.IndexedBeat
 	r.MovedAs = m.MovedAs
 	r.ContinuedAs = m.ContinuedAs
 	if rhs := m.SetAside; rhs != nil {
@@ -1388,6 +1390,20 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.IndexedBeat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexedBeat))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.IndexedAs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexedAs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.CountedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedBytes))
@@ -3214,6 +3230,12 @@ func (m *CopyRecord) SizeVT() (n int) {
 	}
 	if m.CountedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedBytes))
+	}
+	if m.IndexedAs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexedAs))
+	}
+	if m.IndexedBeat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexedBeat))
 	}
 	if m.MovedAs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedAs))
@@ -5707,6 +5729,44 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CountedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexedAs", wireType)
+			}
+			m.IndexedAs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexedAs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexedBeat", wireType)
+			}
+			m.IndexedBeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexedBeat |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

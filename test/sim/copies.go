@@ -8,6 +8,7 @@ import (
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -111,6 +112,7 @@ func (g *group) inspectCopies(b kv.Batch) {
 	for _, e := range g.data.table(lead.Copies) {
 		g.inspectCopy(e.key[1:], g.data.copyRecord(e.key[1:]), named)
 	}
+	g.inspectIndex()
 	for _, e := range g.data.table(lead.Arrivals) {
 		var arrival wire.Arrival
 		lead.Decode(e.value, &arrival)
@@ -134,6 +136,23 @@ func (g *group) inspectCopies(b kv.Batch) {
 		if c := copyOfKey([]byte(e.key)); !named[c] {
 			g.w.failf("leak: %s keeps %q, which nothing names", g.dc.name, e.key)
 		}
+	}
+}
+
+// inspectIndex requires that the index of copies has nothing but their records' entries, and all of those once it is whole.
+func (g *group) inspectIndex() {
+	missing := map[string]bool{}
+	for _, e := range g.data.table(lead.Copies) {
+		missing[standby.IndexKey(e.key[1:], g.data.copyRecord(e.key[1:]))] = true
+	}
+	for _, e := range g.data.table(lead.CopyIndex) {
+		if !missing[e.key[1:]] {
+			g.w.failf("wrong index: %s has %q, which is no record's entry", g.dc.name, e.key)
+		}
+		delete(missing, e.key[1:])
+	}
+	if state, _ := g.data.Get([]byte(string(lead.Progress) + standby.IndexedKey)); len(missing) > 0 && string(state) == standby.IndexWhole {
+		g.w.failf("wrong index: %s lacks %q", g.dc.name, slices.Sorted(maps.Keys(missing)))
 	}
 }
 

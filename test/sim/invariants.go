@@ -337,7 +337,7 @@ func (dc *datacenter) leftovers(vacant bool) string {
 		}
 	}
 	for _, g := range dc.groups {
-		for _, table := range []lead.Table{lead.Votes, lead.Placements, lead.Arrivals, lead.Swaps, lead.Remains, lead.Audiences, lead.Alarms, lead.States, lead.Copies} {
+		for _, table := range []lead.Table{lead.Votes, lead.Placements, lead.Arrivals, lead.Swaps, lead.Remains, lead.Audiences, lead.Alarms, lead.States, lead.Copies, lead.CopyIndex} {
 			if left := g.data.table(table); len(left) > 0 {
 				return fmt.Sprintf("%s keeps %q", dc.name, left[0].key)
 			}

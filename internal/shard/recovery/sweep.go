@@ -86,6 +86,10 @@ func (r *Recoverer) hasOrphans(home wire.DC) bool {
 	return r.dir.EverDeclared(home) || r.dir.Failover.Orphans(home) > 0
 }
 
+func (r *Recoverer) homesWithOrphans() []wire.DC {
+	return slices.DeleteFunc(slices.Collect(r.t.Cluster.Everyone().All()), func(home wire.DC) bool { return !r.hasOrphans(home) })
+}
+
 // sum is 0 if no actor can need the sweep, and otherwise differs from that of any other cause.
 func (c cause) sum() uint64 {
 	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.EverOn()) == 0 && !c.leaseEnded {
@@ -336,7 +340,7 @@ func (s *sweep) scanRecords() (touched bool) {
 	if s.next = ""; s.cause.declarations == 0 {
 		return false
 	}
-	r.Holder.EachRecord(from, func(key string, record *wire.CopyRecord) bool {
+	r.Holder.EachRecord(r.homesWithOrphans(), from, func(key string, record *wire.CopyRecord) bool {
 		switch kind := wire.KindOf(key); {
 		case read == sweepPage:
 			s.next = key

@@ -12,37 +12,38 @@ import (
 const (
 	// maxInventory is how many keys an inventory may name. A holder with more is asked about every actor.
 	maxInventory = 16 << 10
-	// A step reads so many records.
-	inventoryPage = 512
+	// A step reads so many entries of the index.
+	inventoryPage = 1024
 )
 
 // stock has the last inventory that each heir has asked this leader for.
 type stock map[wire.DC]*inventory
 
-// inventory reads the records of some kinds, on the node's budget.
+// inventory reads some sections of the index, on the node's budget. That nearly always takes one step.
 type inventory struct {
-	h      *Holder
-	heir   wire.DC
-	query  *wire.InventoryQuery
-	job    lead.Job
-	kind   int    // that it is reading
-	from   []byte // the next key of that, without the kind
-	answer *wire.Inventory
-	done   bool
+	h        *Holder
+	heir     wire.DC
+	query    *wire.InventoryQuery
+	job      lead.Job
+	sections []section // that are left. Of one with a beat, those with later beats are read too
+	from     []byte    // the next key of the first, without its family
+	answer   *wire.Inventory
+	done     bool
 }
 
-// onInventoryQuery says nothing until this shard knows of the declaration. The heir repeats.
+// onInventoryQuery says nothing until this shard knows of the declaration, and has its index. The heir repeats.
 func (h *Holder) onInventoryQuery(from wire.DC, q *wire.InventoryQuery) {
 	last := h.stock[from]
 	switch {
-	case wire.OfDC(h.t.Progress.FirstLives, q.Home) < q.FirstLife || len(q.Kinds) != len(q.Settings) || len(q.Kinds) != len(q.Beats):
+	case wire.OfDC(h.t.Progress.FirstLives, q.Home) < q.FirstLife || !h.records.index.whole:
+	case len(q.Kinds) == 0 || len(q.Kinds) != len(q.Settings) || len(q.Kinds) != len(q.Beats):
 	case last == nil || last.query.Nonce != q.Nonce:
 		if last != nil {
 			h.t.Cancel(&last.job)
 		} else if h.stock == nil {
 			h.stock = stock{}
 		}
-		next := &inventory{h: h, heir: from, query: q, answer: &wire.Inventory{Nonce: q.Nonce}}
+		next := &inventory{h: h, heir: from, query: q, sections: sectionsFor(q), answer: &wire.Inventory{Nonce: q.Nonce}}
 		next.job.Step, next.job.Debt, h.stock[from] = next.step, 1, next
 		// A scan sees only what is durable. By then that has the declaration, and so the last copy that the home will ever have made here.
 		h.t.Confirm(func() {
@@ -55,11 +56,19 @@ func (h *Holder) onInventoryQuery(from wire.DC, q *wire.InventoryQuery) {
 	}
 }
 
+// sectionsFor lists where a copy that the lost home made can be. Such a record only ever moves to a later one of these, so none is missed.
+func sectionsFor(q *wire.InventoryQuery) []section {
+	after := slices.Min(q.Beats)
+	return []section{{sort: sortHeld, home: q.Home}, {sort: sortPassedOn}, {sort: sortReleased, home: q.Home, beat: after}, {sort: sortBoth, beat: after}}
+}
+
 func (in *inventory) step() {
-	if in.kind < len(in.query.Kinds) && len(in.answer.Keys) <= maxInventory {
-		in.readPage()
-		in.h.t.Background(&in.job, 0)
-		return
+	for room := inventoryPage; len(in.sections) > 0 && len(in.answer.Keys) <= maxInventory; {
+		if room -= in.readSection(room); in.from != nil {
+			in.h.t.Background(&in.job, 0)
+			return
+		}
+		in.sections = in.sections[1:]
 	}
 	if in.answer.Complete = len(in.answer.Keys) <= maxInventory && !in.upset(); !in.answer.Complete {
 		in.answer.Keys = nil
@@ -69,28 +78,26 @@ func (in *inventory) step() {
 	in.send()
 }
 
-func (in *inventory) readPage() {
-	prefix, from, read := in.query.Kinds[in.kind]+"/", in.from, 0
-	in.from = nil
-	var r wire.CopyRecord
-	in.h.t.Scan(lead.Copies, prefix, from, func(key, value []byte) bool {
-		if read++; read > inventoryPage {
-			in.from = slices.Clone(key)
+// readSection reads up to so many entries of the first section, and returns how many it has.
+func (in *inventory) readSection(most int) (read int) {
+	s, from := in.sections[0], in.from
+	if in.from = nil; from == nil {
+		from = []byte(s.prefix()[len(s.family()):])
+	}
+	in.h.t.Scan(lead.CopyIndex, s.family(), from, func(entry, _ []byte) bool {
+		if read == most {
+			in.from = slices.Clone(entry)
 			return false
 		}
-		r.Reset()
-		lead.Decode(value, &r)
+		read++
+		key := string(entry[len(s.prefix())-len(s.family()):])
 		// A former standby keeps the record of every copy that it has given up. That tells the heir nothing, if it has all up to then.
-		superseded := r.Released && r.Beat <= in.query.Beats[in.kind]
-		// Once this shard has learned an actor's next version, its record names the next home, whose arrival its copy is from before.
-		if !superseded && (r.Home == in.query.Home || r.Revision.GetArrival() < r.Arrival) {
-			in.answer.Keys = append(in.answer.Keys, wire.HashKey(prefix+string(key)))
+		if kind, listed := slices.BinarySearch(in.query.Kinds, wire.KindOf(key)); listed && (!s.hasBeat() || lead.ParseNumber(entry) > in.query.Beats[kind]) {
+			in.answer.Keys = append(in.answer.Keys, wire.HashKey(key))
 		}
 		return true
 	})
-	if in.from == nil {
-		in.kind++
-	}
+	return read
 }
 
 // upset reports whether some answer to a search would say that a copy may have gone missing.
