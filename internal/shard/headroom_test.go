@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -93,58 +94,34 @@ func TestOtherOrphansDoNotKeepOneThatFailsOverWaiting(t *testing.T) {
 	}
 }
 
-func TestTheSweepWaitsWhileWritesQueue(t *testing.T) {
-	const orphans = 40
-	s := newCopiedStage(t, 0)
-	for i := range orphans {
-		key := fmt.Sprint(kind, "b", i)
-		h := s.create(key)
-		s.say(h, &wire.Save{Term: h.term, Key: key, Id: h.woken.Id, Generation: h.woken.Generation, Seq: 1, Entries: []*wire.Entry{{Key: []byte("u")}}})
-	}
-	s.run(copyTime)
-	holder, wait := s.standbyOf(0), 30*time.Millisecond
-	adopted := func() (n int) {
-		for i := range orphans {
-			if dir := s.leaders[holder].dir; dir.Owns(dir.Binding(fmt.Sprint(kind, "b", i))) {
-				n++
+// A sweep that waited for the queue to end would leave a million actors with one copy for days.
+func TestTheSweepGoesByTheBudgetWhileWritesQueue(t *testing.T) {
+	const orphans = 1500
+	for name, takeovers := range map[string]bool{"after a takeover": true, "by adoptions": false} {
+		t.Run(name, func(t *testing.T) {
+			s, holder := newOrphanStage(t, orphans)
+			s.takeovers = takeovers
+			counted := func(step recovery.Step) int { return int(s.leaders[holder].Stats().Recovery.Counts[step]) }
+			sweptIn := func(period time.Duration) int {
+				before := counted(recovery.Swept)
+				s.run(period)
+				return counted(recovery.Swept) - before
 			}
-		}
-		return n
-	}
-	s.queueSaves(holder, &wait)
-	s.destroyDatacenter(0, prologue)
-	if s.run(5 * time.Second); adopted() == 0 || adopted() > 10 {
-		t.Fatalf("%d uncalled orphans were adopted while writes queued", adopted())
-	}
-	wait = 0
-	if s.run(5 * time.Second); adopted() != orphans {
-		t.Errorf("only %d were adopted once there was room", adopted())
-	}
-}
-
-func TestAnOverdueSweepAfterATakeoverGoesOnThoughWritesQueue(t *testing.T) {
-	const orphans = 800 // more than it takes in ten minutes, at one a second
-	s := newCopiedStage(t, 0)
-	holder, wait := s.standbyOf(0), 30*time.Millisecond
-	for i := range orphans {
-		s.leaders[holder].dir.Learn(&wire.Binding{Key: orphan(i), Version: 1, Id: fmt.Sprintf("%020d", i)})
-	}
-	s.queueSaves(holder, &wait)
-	s.drops = func(f wire.Frame) bool { return isSurvey(f) && !holdCensus(f) } // or it would learn what the others' sweeps have done
-	s.destroyDatacenter(0, prologue)
-	left := func() (n int) {
-		for i := range orphans {
-			if dir := s.leaders[holder].dir; !dir.Owns(dir.Binding(orphan(i))) {
-				n++
+			wait := 30 * time.Millisecond
+			s.queueSaves(holder, &wait)
+			s.destroyDatacenter(dcA, prologue)
+			s.run(2 * time.Second)
+			// The budget's floor is a twentieth of a thread, and the stage charges half a millisecond for writing each state.
+			if swept := sweptIn(4 * time.Second); swept < 4*20 {
+				t.Fatalf("starved: %d in 4 s", swept)
+			} else if swept > 4*110 {
+				t.Fatalf("not paced: %d in 4 s", swept)
 			}
-		}
-		return n
-	}
-	if s.run(10*time.Minute - 10*time.Second); left() < 100 {
-		t.Fatalf("the story needs a sweep that has given way, and only %d orphans are left", left())
-	}
-	if s.run(20 * time.Second); left() > 0 {
-		t.Fatalf("starved: %d orphans still wait", left())
+			wait = 0
+			if s.run(5 * time.Second); counted(recovery.Recovered) <= orphans {
+				t.Errorf("only %d were recovered once there was room", counted(recovery.Recovered))
+			}
+		})
 	}
 }
 

@@ -262,12 +262,8 @@ func TestAnActorIsHeldIfItsHeirIsLostJustAfterATakeover(t *testing.T) {
 	}
 }
 
-func TestAfterATakeoverTheHeirAsksOnlyAboutActorsThatOthersHaveCopiesOf(t *testing.T) {
-	const key = kind + "detoured"
-	s, heir := newOrphanStage(t, 20)
-	// One actor's last write goes to another datacenter, which stands in while the standby is silent.
-	h := s.create(key, []*wire.Entry{{Key: []byte("u"), Value: []byte("older")}})
-	s.run(copyTime)
+// writeByDetour has an actor's last write go to another datacenter, which stands in while the standby is silent. Then a is cut off.
+func (s *backupStage) writeByDetour(h *host, key string, heir wire.DC) {
 	s.cut[heir] = true
 	s.run(prologue)
 	s.say(h, &wire.Save{Term: h.term, Key: key, Id: h.woken.Id, Generation: h.woken.Generation, Seq: 2, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("newer")}}})
@@ -277,6 +273,14 @@ func TestAfterATakeoverTheHeirAsksOnlyAboutActorsThatOthersHaveCopiesOf(t *testi
 	s.leaders[dcA].sender.Await(b, func(_ standby.Copied, ok bool) { copied = ok })
 	s.runUntil("the write is copied", func() bool { return copied })
 	s.cut[dcA], s.cut[heir] = true, false
+}
+
+func TestAfterATakeoverTheHeirAsksOnlyAboutActorsThatOthersHaveCopiesOf(t *testing.T) {
+	const key = kind + "detoured"
+	s, heir := newOrphanStage(t, 20)
+	h := s.create(key, []*wire.Entry{{Key: []byte("u"), Value: []byte("older")}})
+	s.run(copyTime)
+	s.writeByDetour(h, key, heir)
 	s.drops = func(f wire.Frame) bool {
 		m, _ := f.Body.(*wire.FindCopy)
 		for _, q := range m.GetQueries() {
@@ -398,39 +402,40 @@ func (noLock) Unlock() {}
 func TestAfterATakeoverTheHeirKeepsItsPaceThoughWritesQueue(t *testing.T) {
 	const perStep, steps = 20, 15 // 200 a second
 	s, heir := newOrphanStage(t, 0)
-	wait := 50 * time.Millisecond
+	var wait time.Duration
 	for dc := range wire.DC(len(s.leaders)) {
 		s.queueSaves(dc, &wait)
 	}
 	s.leaders[heir].t.Budget = budget.New(noLock{}, 4)
 	s.destroyDatacenter(dcA, prologue)
 	s.awaitTakeover(heir)
-	for i := range steps {
-		if inherited := s.askHeir(heir, i*perStep, (i+1)*perStep); inherited < perStep {
-			t.Fatalf("starved: after %d steps the heir takes only %d called actors", i, inherited)
+	next := 0
+	ask := func(actors int) int {
+		next += actors
+		defer s.run(100 * time.Millisecond)
+		return s.askHeir(heir, next-actors, next)
+	}
+	for _, wait = range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond} {
+		s.run(2 * time.Second)
+		for i := range steps {
+			if inherited := ask(perStep); inherited < perStep {
+				t.Fatalf("starved: after %d steps in a queue of %v, the heir takes only %d called actors", i, wait, inherited)
+			}
 		}
-		s.run(100 * time.Millisecond)
-	}
-	flood := 0
-	for i := range 10 {
-		flood += s.askHeir(heir, 10_000+100*i, 10_100+100*i)
-		s.run(100 * time.Millisecond)
-	}
-	if flood == 0 || flood > 550 {
-		t.Errorf("not paced: it takes %d of a flood in a second", flood)
-	}
-	wait = 100 * time.Millisecond
-	s.run(2 * time.Second)
-	if inherited := s.askHeir(heir, 15_000, 15_100); inherited == 0 || inherited > 4 {
-		t.Errorf("crowded out: it takes %d at once while its gateways refuse calls", inherited)
+		flood := 0
+		for range 10 {
+			flood += ask(100)
+		}
+		if flood == 0 || flood > 550 {
+			t.Errorf("not paced: in a queue of %v, it takes %d of a flood in a second", wait, flood)
+		}
 	}
 	wait = 0
 	s.run(time.Second)
 	for i := range 4 {
-		if inherited := s.askHeir(heir, 20_000+100*i, 20_060+100*i); inherited < 60 {
+		if inherited := ask(100); inherited < 100 {
 			t.Fatalf("held back: with no queue, the heir takes only %d called actors in step %d", inherited, i)
 		}
-		s.run(100 * time.Millisecond)
 	}
 }
 

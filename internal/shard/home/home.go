@@ -524,7 +524,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	if c := h.changes[next.Key]; c != nil {
 		h.finish(c, nil)
 	}
-	h.Recovery.OnBinding(next)
+	h.Recovery.OnBinding(next, stays)
 }
 
 // OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.

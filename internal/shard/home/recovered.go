@@ -78,7 +78,10 @@ func (r recovered) Swapping(key string) bool { return r.h.swaps.committed(key) }
 func (r recovered) Replace(b *wire.Binding, with recovery.Copy, onePage bool, done func()) recovery.Writer {
 	h, own := r.h, states.Of(b)
 	w := &copyWriter{h: h, binding: b, copy: with, partial: &wire.Restoration{Partial: true}, done: done, asOf: max(1, with.CompleteUntil)}
-	was, blank := h.states.Note(own), h.states.Blank(own)
+	was, blank := new(wire.Restoration), true
+	if !with.Bare {
+		was, blank = h.states.Note(own), h.states.Blank(own)
+	}
 	w.partial.Replacing = was.Replacing || !blank && !was.Afresh
 	if w.swap = h.swaps.begin(b, onePage); w.swap == nil && (!blank || was.Partial) {
 		h.eraseReplaced(b)

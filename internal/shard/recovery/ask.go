@@ -98,7 +98,7 @@ func (r *Recoverer) ask(batch []*job) {
 			continue
 		}
 		if j.search.query == nil {
-			j.search = r.searchFor(j.binding)
+			j.search = r.searchFor(j)
 			without, why := r.inventories.ruleOut(r, j.search.query)
 			if j.search.answered = uint32(without); r.mustAnswer(j.binding)&^j.search.answered != 1<<r.t.DC() {
 				r.counts[why]++
@@ -134,12 +134,16 @@ func (r *Recoverer) termNonce() uint64 {
 	return r.nonce
 }
 
-func (r *Recoverer) searchFor(b *wire.Binding) search {
+func (r *Recoverer) searchFor(j *job) search {
+	b := j.binding
 	source, _ := r.source(b)
 	setting := r.t.StandbyOf(wire.NamespaceOf(b.Key))
 	s := search{off: !setting.On, query: &wire.CopyQuery{
 		Binding: b, Home: source.Home, HomeLife: source.HomeLife, Arrival: source.Generation, Setting: setting.Version,
 	}}
+	if j.bare {
+		return s
+	}
 	if revision := r.home.Revision(b); revision != nil {
 		s.query.Has = r.home.Written(b)
 		s.own = &wire.CopyRecord{Revision: revision, Traits: &wire.CopyTraits{Written: s.query.Has}}
@@ -197,7 +201,7 @@ func (r *Recoverer) choose(j *job) {
 		return
 	}
 	r.noteQueueing(r.t.Queueing)
-	r.headroom.grow(r.t.Now, r.underWay())
+	r.headroom.grow(r.t.Now, r.called.underWay())
 	r.sweep.found(b.Key, r.t.Now)
 	r.called.found(b.Key, r.t.Now)
 	own := s.query.Has
@@ -228,7 +232,7 @@ func (r *Recoverer) choose(j *job) {
 	case s.best == nil && own == nil && (complete || source.Generation == 0 && !s.released && s.seeded > 0 && b.Import == nil):
 		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
 		r.t.Note("recovered an actor that had no state")
-		empty := Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: declared, Complete: complete}
+		empty := Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: declared, Complete: complete, Bare: j.bare}
 		r.home.Replace(b, empty, true, func() { r.commit(j) }).Write(nil, true)
 	case s.best == nil || s.best.Record.CompareAge(s.own) <= 0 && !r.arrivedBlank(b, s):
 		r.keep(j, s.best != nil, doubted)
@@ -243,7 +247,7 @@ func (r *Recoverer) choose(j *job) {
 		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
 		j.fetch = fetch{holder: s.holder, beside: own != nil, copy: Copy{
 			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: declared, Complete: complete, HostVersion: s.hostVersion,
-			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted,
+			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)), NewerMayBeLost: doubted, Bare: j.bare,
 		}}
 		best := s.best
 		if j.search = (search{}); own != nil {

@@ -12,10 +12,6 @@ const (
 	// So callers have windows too. They are more patient than the sweep's, but shrink before a queue is long enough for a gateway to refuse.
 	calledWindow, calledQueueing = 128, 200 * time.Millisecond
 
-	// An heir has at most so many recoveries under way when a caller begins one. Each takes two commits, so slow ones slow it.
-	inheritWindow, leastInheritWindow = 64, 4
-	// refusingQueueing is the wait at a leader beyond which its gateways admit less.
-	refusingQueueing = 80 * time.Millisecond
 	// inheritAhead is how far an heir may run ahead of its budget. Calls come in bursts, and one that is turned away loses half a second.
 	inheritAhead = 200 * time.Millisecond
 
@@ -91,9 +87,7 @@ func (r *Recoverer) Rush() bool {
 func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 	w, room := &r.called.failingOver, !r.called.failingOver.full()
 	if b.FailoverLease == 0 {
-		// Half of the headroom is always for callers. The sweep keeps its places while it fetches, which may take minutes.
-		ahead := r.called.underWay()
-		w, room = &r.called.others, ahead < r.called.others.size && (!r.noHeadroom() || ahead < int(r.headroom.limit)/2)
+		w, room = &r.called.others, r.called.underWay() < min(r.called.others.size, int(r.headroom.limit))
 	}
 	r.called.noteAdoption(r.t.Now)
 	if _, begun := w.begun[b.Key]; !begun && !room {
@@ -108,16 +102,12 @@ func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 
 // Inherit implements directory.AdoptionLimit.
 //
-// Nearly all of an inherited actor's work is its heir's own. So it goes on while that leader's own writes do not queue. If they do,
-// it goes by the node's budget, as work that is overdue, since the queue may have another cause. Once they queue for so long that
-// its gateways refuse calls, it all but stops: each actor also lets in the calls that have waited for it, which no budget counts.
+// A call for an inherited actor has been admitted by a gateway, as one that wakes an actor is, and nearly all of its work is the heir's own.
+// But gateways refuse all calls alike. So once writes queue for half of what those allow, it goes by the node's budget, as work that
+// is overdue. That has a floor, since the queue may have another cause.
 func (r *Recoverer) Inherit(learn func()) bool {
 	r.called.noteAdoption(r.t.Now)
-	window := inheritWindow
-	if r.t.Queueing >= refusingQueueing {
-		window = leastInheritWindow
-	}
-	if len(r.jobs) >= window || r.t.Queueing >= busyQueueing && r.t.Rest(&r.heir) > inheritAhead {
+	if r.t.Queueing >= fullQueueing && r.t.Rest(&r.heir) > inheritAhead {
 		r.called.crowdedUntil = r.t.Now + rushGap
 		r.counts[PutOffBusy]++
 		return false
@@ -130,19 +120,15 @@ func (r *Recoverer) Inherit(learn func()) bool {
 // AwaitsTakeover implements directory.AdoptionLimit.
 func (r *Recoverer) AwaitsTakeover() { r.counts[PutOffPending]++ }
 
-func (r *Recoverer) underWay() int { return r.called.underWay() + len(r.sweep.begun) }
-
-func (r *Recoverer) noHeadroom() bool { return r.underWay() >= int(r.headroom.limit) }
-
 func (r *Recoverer) noteQueueing(queueing time.Duration) {
-	r.headroom.observe(r.t.Now, queueing, r.underWay())
+	r.headroom.observe(r.t.Now, queueing, r.called.underWay())
 }
 
 // watchLoad runs at each tick, so that it is known before a loss whether this leader has room.
 func (r *Recoverer) watchLoad() {
 	r.noteQueueing(r.t.Queueing)
 	if r.t.CoresAreShort() {
-		r.headroom.shortUntil = r.t.Now + waryFor
+		r.headroom.busyUntil = r.t.Now + waryFor
 	}
 }
 

@@ -3,11 +3,8 @@ package recovery
 import "time"
 
 const (
-	// Once some survivor's writes queue for this long, the sweep waits. At the second, fewer actors are adopted for callers too.
-	// Both are well short of the wait at which a gateway begins to refuse.
-	busyQueueing, fullQueueing = 20 * time.Millisecond, 40 * time.Millisecond
-	// busyFor is how long the sweep waits. It then tries one actor, whose answers tell whether there is room again.
-	busyFor = time.Second
+	// Once some survivor's writes queue for this long, fewer actors are adopted. That is well short of the wait at which a gateway begins to refuse.
+	fullQueueing = 40 * time.Millisecond
 	// A cut takes about a recovery's round trips to show.
 	cutEvery = 300 * time.Millisecond
 	// For this long after a cut the limit grows by only a part of itself in each round, where it would otherwise double.
@@ -16,21 +13,21 @@ const (
 	minLimit, busyLimit = 2, 8
 )
 
-// headroom keeps adoptions to what the survivors can do beside their own actors' work. Every datacenter has a part in each, and tells
+// headroom keeps callers' adoptions to what the survivors can do beside their own actors' work. Every datacenter has a part in each, and tells
 // in its answer how long its own writes queue. See journal/recovering-with-no-room.md.
 //
 // The windows cannot do that. They go by the quickest recovery, which may itself have queued. And noise shrinks them too,
 // so their floor must be high, and all leaders' floors together are more than a busy holder can carry.
 type headroom struct {
-	limit                          float64 // of the actors under way in both windows
-	busyUntil, cutUntil, waryUntil time.Duration
-	shortUntil                     time.Duration // this node has lately been short of cores
+	limit               float64 // of the actors under way in callers' windows
+	cutUntil, waryUntil time.Duration
+	busyUntil           time.Duration // writes have lately queued, or this node has been short of cores
 }
 
 // observe is told of one datacenter's queueing.
 func (h *headroom) observe(now, queueing time.Duration, underWay int) {
-	if queueing >= busyQueueing {
-		h.busyUntil = now + busyFor
+	if queueing >= fullQueueing {
+		h.busyUntil = now + waryFor
 	}
 	if queueing >= fullQueueing && now >= h.cutUntil && underWay > 0 {
 		h.limit = max(minLimit, min(h.limit, float64(max(underWay, minWindow)))/2)
@@ -51,11 +48,9 @@ func (h *headroom) grow(now time.Duration, underWay int) {
 
 // expectFlood is called when actors become orphans. Every leader begins at once, a round trip before any can hear of a queue.
 func (h *headroom) expectFlood(now time.Duration) {
-	if h.busy(now) || now < h.shortUntil {
+	if now < h.busyUntil {
 		h.limit = busyLimit
 	} else {
 		h.limit = 2 * maxWindow
 	}
 }
-
-func (h *headroom) busy(now time.Duration) bool { return now < h.busyUntil }

@@ -11,8 +11,9 @@
 //   - ask.go asks the datacenters, in batches, and chooses among their answers.
 //   - inventory.go spares an heir those questions, for the actors of which it has the only copy.
 //   - fetch.go brings a copy that did not come with its answer.
-//   - called.go bounds the adoptions that callers cause.
-//   - sweep.go adopts and recovers the actors that nobody calls, as fast as the node's budget and the other survivors (headroom.go) allow.
+//   - called.go bounds the adoptions that callers cause, by what the other survivors have room for (headroom.go), and lets an heir's own actors come first.
+//   - sweep.go adopts and recovers the actors that nobody calls, on the node's budget.
+//   - counts.go counts all that, for metrics and the log.
 //
 // The home writes the copy as a restore would (shard/home/recovered.go). The argument: journal/recovering-from-a-copy.md.
 package recovery
@@ -76,6 +77,8 @@ type Copy struct {
 	Accepted bool
 	// Complete says that it has every write that was ever answered. See complete.go.
 	Complete bool
+	// Bare says that the home is known to have no state of the actor, which spares it the reads.
+	Bare bool
 	// NewerMayBeLost says that it may lack even writes that had been copied.
 	NewerMayBeLost bool
 }
@@ -130,6 +133,7 @@ type job struct {
 	started bool  // it has had its turn in that line
 	urgent  bool  // a call or an alarm waits for it
 	held    []request
+	bare    bool // it began as the actor was inherited, so this home has no state of that
 
 	timer   timer.Timer
 	giveUp  time.Duration
@@ -396,8 +400,8 @@ func (r *Recoverer) release(j *job) {
 }
 
 // OnBinding begins the recovery of an actor that has been adopted here. It may end the batch, so the caller must have written
-// all that belongs with the binding.
-func (r *Recoverer) OnBinding(next *wire.Binding) {
+// all that belongs with the binding. Stays says that this home had the actor under the same generation.
+func (r *Recoverer) OnBinding(next *wire.Binding, stays bool) {
 	j := r.jobs[next.Key]
 	if j != nil {
 		r.leaveLine(j)
@@ -414,8 +418,10 @@ func (r *Recoverer) OnBinding(next *wire.Binding) {
 		r.inventories.ask(r)
 	case r.dir.Owns(next) && r.Awaits(next):
 		r.sweep.unfinished()
-		if r.begin(next) == nil {
+		if begun := r.begin(next); begun == nil {
 			r.sweep.missed()
+		} else {
+			begun.bare = !stays && directory.Adoption(next).GetInherited()
 		}
 	case r.dir.Orphan(next) && r.t.StandbyOf(wire.NamespaceOf(next.Key)).EverOn(): // news of a move to a datacenter that is lost already
 		r.sweep.missed()

@@ -29,7 +29,7 @@ const (
 	idleStep = 250 * time.Millisecond
 	// A sweep that has to wait looks again after this long.
 	waitStep = 10 * time.Millisecond
-	// Until it is recovered an actor has one copy, so after this long the sweep no longer gives way as much to a node's callers.
+	// Until it is recovered an actor has one copy, so the sweep's debt grows, and is whole after this long.
 	overdueAfter = 10 * time.Minute
 	// A step reads at most so many records of copies, or bindings. It looks up at most sweepReads by their keys, and so begins on no more.
 	// That takes about half a millisecond here, and as long wherever their claims and questions arrive together.
@@ -134,7 +134,6 @@ type sweep struct {
 	window
 	adopting map[string]time.Duration // those in it that have yet to be adopted
 	reads    int                      // in this step
-	tookAt   time.Duration            // when it last began on an actor
 }
 
 func (s *sweep) open(r *Recoverer) {
@@ -284,15 +283,11 @@ func (s *sweep) yields() bool {
 	case r.dir.Takeovers.UnderWay(): // its end begins another pass
 		return true
 	case s.phase == dueOrphans:
-		return r.noHeadroom() && len(s.begun) >= int(r.headroom.limit)/2
-	case r.t.Now-s.causedAt >= overdueAfter: // writes may queue for some other reason, and for good. The budget still paces it
-		return r.t.Now < r.called.crowdedUntil
+		return false
 	case s.phase == allBindings && r.dir.CatchingUp(): // a home that returns would claim each of its actors that has left
 		return true
-	case r.Rush(), r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
-		return true
 	}
-	return r.t.Now < r.called.crowdedUntil || r.noHeadroom()
+	return r.Rush() || r.t.Now < r.called.crowdedUntil
 }
 
 // expireAdoptions gives up on those that have not been decided, since the directory may drop a query without a word.
@@ -404,7 +399,7 @@ func (s *sweep) hasCopy(b *wire.Binding) bool {
 
 // begin gives an actor a place in the window.
 func (s *sweep) begin(key string, orphan bool) {
-	s.begun[key], s.tookAt = work{since: s.r.t.Now, orphan: orphan}, s.r.t.Now
+	s.begun[key] = work{since: s.r.t.Now, orphan: orphan}
 	s.r.counts[Swept]++
 }
 

@@ -21,10 +21,10 @@ type section struct {
 
 // The sorts of record. A copy is passed on once its actor has had another home, which has yet to send its own.
 const (
-	sortHeld = 'h' // by the home
-	sortPassedOn         = 'p'
+	sortHeld     = 'h' // by the home
+	sortPassedOn = 'p'
 	sortReleased = 'r' // by the home, and the beat
-	sortBoth = 's' // released and passed on; by the beat
+	sortBoth     = 's' // released and passed on; by the beat
 )
 
 func sectionOf(r *wire.CopyRecord) section {

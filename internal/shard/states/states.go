@@ -100,6 +100,7 @@ type Table struct {
 	t       *lead.Term
 	erasing map[Copy]bool // see EraseNow
 	watches watches
+	notes   notes
 
 	renumbered uint64 // counts calls of Renumber: see Known
 }
@@ -166,20 +167,11 @@ func (c cursor) Each(visit func(key, value []byte) bool) bool {
 	return c.Cursor.Each(func(key, value []byte) bool { return visit(key[len(c.prefix):], value) })
 }
 
-// Note returns what a loss or a restore has recorded about a copy, which is empty if neither has touched it.
-func (s *Table) Note(c Copy) *wire.Restoration {
-	note := new(wire.Restoration)
-	s.Get(c, wire.RestorationKey, note)
-	return note
-}
-
-// PutNote replaces the note.
-func (s *Table) PutNote(c Copy, note *wire.Restoration) {
-	s.t.Put(lead.States, c.prefix()+wire.RestorationKey, note)
-}
-
 // Blank reports whether a copy has no durable state, from a host or from a whole restore.
 func (s *Table) Blank(c Copy) bool {
+	if s.hasWholeNote(c) {
+		return s.erasing[c]
+	}
 	blank := true
 	s.Scan(c, "", []byte{0}, func(key, value []byte) bool {
 		blank = IsPartial(key, value)
@@ -201,12 +193,14 @@ func IsPartial(key, value []byte) bool {
 // Put writes an entry that is read before it is durable. The value must not be nil, nor be changed afterwards.
 func (s *Table) Put(c Copy, key string, value []byte) {
 	s.watches.written(c, key, len(value))
+	s.notes.written(c, key)
 	s.t.PutValue(lead.States, c.prefix()+key, value)
 }
 
 // Delete removes an entry that is read before it is durable.
 func (s *Table) Delete(c Copy, key string) {
 	s.watches.written(c, key, 0)
+	s.notes.written(c, key)
 	s.t.Delete(lead.States, c.prefix()+key)
 }
 
@@ -217,7 +211,7 @@ func (s *Table) Write(c Copy, entries ...*wire.Entry) {
 		if len(s.watches.open) > 0 {
 			s.watches.written(c, string(e.Key), len(e.Value))
 		}
-		if e.Deleted {
+		if s.notes.written(c, string(e.Key)); e.Deleted {
 			s.t.Write(kv.Delete, lead.States, prefix, e.Key, nil)
 		} else {
 			s.t.Write(kv.Put, lead.States, prefix, e.Key, e.Value)
@@ -228,6 +222,7 @@ func (s *Table) Write(c Copy, entries ...*wire.Entry) {
 // Erase removes a whole copy.
 func (s *Table) Erase(c Copy) {
 	s.watches.erased(c)
+	s.notes.forget(c)
 	s.t.Erase(lead.States, c.prefix(), c.end())
 }
 
@@ -260,6 +255,9 @@ func (s *Table) EraseRange(c Copy, from, to string) {
 	prefix := c.prefix()
 	if to > FirstWatched {
 		s.watches.erased(c)
+	}
+	if from <= wire.RestorationKey {
+		s.notes.forget(c)
 	}
 	s.t.Erase(lead.States, prefix+from, prefix+to)
 }
