@@ -107,7 +107,7 @@ func TestTheSweepGoesByTheBudgetWhileWritesQueue(t *testing.T) {
 				s.run(period)
 				return counted(recovery.Swept) - before
 			}
-			wait := 30 * time.Millisecond
+			wait := 50 * time.Millisecond
 			s.queueSaves(holder, &wait)
 			s.destroyDatacenter(dcA, prologue)
 			s.run(2 * time.Second)

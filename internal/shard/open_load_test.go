@@ -34,9 +34,17 @@ func (r *timedReader) Get(key []byte) ([]byte, bool) {
 	return r.Reader.Get(key)
 }
 
-// The holder's own writes take 2 ms, and whatever its thread has yet to read. It is told of those waits, as a node would tell it.
-func TestADeclarationAtMostDoublesASurvivorsP99(t *testing.T) {
+func TestADeclarationAtMostDoublesASurvivorsP99(t *testing.T) { wantP99AfterADeclaration(t, 1) }
+
+// The calls that have waited for a takeover come together.
+func TestTheRushAfterADeclarationAtMostDoublesASurvivorsP99(t *testing.T) {
 	knownbug.Expect(t, "declaration-stalls-survivors", "p99 has gone from")
+	wantP99AfterADeclaration(t, 200)
+}
+
+// The holder's own writes take 2 ms, and whatever its thread has yet to read. It is told of those waits, as a node would tell it.
+// A thousand calls come in each second, so many at a time.
+func wantP99AfterADeclaration(t *testing.T, together int) {
 	const actors, write = 1000, 2 * time.Millisecond
 	s := newCopiedStage(t, 0)
 	for i := range actors {
@@ -49,9 +57,11 @@ func TestADeclarationAtMostDoublesASurvivorsP99(t *testing.T) {
 	p99 := func() time.Duration {
 		var waits []time.Duration
 		for i := range int(time.Second / tick) {
-			caller := wire.DC(1 + i%4)
-			ask := &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: fmt.Sprint(kind, i%actors)}
-			s.send(wire.Frame{From: wire.NodeAddr(caller, gatewayNode), To: wire.LeaderAddr(caller), Body: ask})
+			for n := i; i%together == 0 && n < i+together; n++ {
+				caller := wire.DC(1 + n%4)
+				ask := &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: fmt.Sprint(kind, n%actors)}
+				s.send(wire.Frame{From: wire.NodeAddr(caller, gatewayNode), To: wire.LeaderAddr(caller), Body: ask})
+			}
 			s.run(tick)
 			holder.Waited(s.now, new(wire.Save), thread.backlog)
 			waits, thread.backlog = append(waits, write+thread.backlog), max(0, thread.backlog-tick)

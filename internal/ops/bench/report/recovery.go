@@ -32,6 +32,11 @@ type Recovery struct {
 	DeclaredRecoveryS *float64 `json:"declared_recovery_s,omitempty"`
 	// DeclaredCalls are the calls that it is of: those that fell due from then on.
 	DeclaredCalls *Waits `json:"declared_calls,omitempty"`
+
+	// These tell of the calls that failed or were held up: of those two sorts, and between survivors after the loss.
+	FailoverLate  *LateCalls `json:"failover_late,omitempty"`
+	DeclaredLate  *LateCalls `json:"declared_late,omitempty"`
+	SurvivorsLate *LateCalls `json:"survivors_late,omitempty"`
 }
 
 // firstLoss is a run's first `lose` fault, and what became of the calls that it touched.
@@ -43,6 +48,7 @@ type firstLoss struct {
 
 	failingOver, declared outage
 	answerAt              time.Duration
+	survivors             lateCalls
 }
 
 // outage has the calls to some actors, from a time at which none of those could answer.
@@ -50,11 +56,13 @@ type outage struct {
 	since time.Duration
 	calls tally
 	ends  []callEnd
+	late  lateCalls
 }
 
 func (u *outage) add(record *check.Op, o outcome) {
 	u.calls.add(o)
-	u.ends = append(u.ends, callEnd{record.Answered, o.failure != check.OK || o.wait-o.floor > heldUp})
+	u.ends = append(u.ends, callEnd{record.Answered, isLate(o)})
+	u.late.add(record, o)
 }
 
 // close returns how long the outage lasted, and its calls' waits. Both are nil if there was no call.
@@ -151,7 +159,15 @@ func (l *firstLoss) add(index int, failsOver bool, due time.Duration, record *ch
 	}
 }
 
+// addSpared is given each call that is between survivors.
+func (l *firstLoss) addSpared(record *check.Op, o outcome) {
+	if record.Answered >= l.at {
+		l.survivors.add(record, o)
+	}
+}
+
 func (l *firstLoss) recovery() (r Recovery) {
+	r.FailoverLate, r.DeclaredLate, r.SurvivorsLate = l.failingOver.late.close(), l.declared.late.close(), l.survivors.close()
 	r.RecoveryS, r.FailoverCalls = l.failingOver.close()
 	r.DeclaredRecoveryS, r.DeclaredCalls = l.declared.close()
 	if l.answerAt != check.Forever {

@@ -1,6 +1,8 @@
 package report
 
 import (
+	"encoding/json"
+	"reflect"
 	"testing"
 	"time"
 
@@ -63,6 +65,31 @@ func TestTheFailoverAndTheDeclarationAreTimedApart(t *testing.T) {
 		if r := loss.recovery(); *r.RecoveryS != c.recovery || *r.DeclaredRecoveryS != c.declared {
 			t.Errorf("%s: recovered after %v s, and %v s after the declaration, want %v and %v", name, *r.RecoveryS, *r.DeclaredRecoveryS, c.recovery, c.declared)
 		}
+	}
+}
+
+func TestLateCallsAreCountedBySecondAndByKey(t *testing.T) {
+	var late lateCalls
+	add := func(key check.Key, sent, answered time.Duration, failure check.Code) {
+		late.add(&check.Op{Key: key, Origin: 1, Home: 2, Sent: sent, Answered: answered}, outcome{wait: answered - sent, failure: failure})
+	}
+	add(7, 3000*ms, 13000*ms, check.Timeout)
+	add(8, 1000*ms, 2500*ms, check.OK)
+	add(7, 500*ms, 2100*ms, check.OK)
+	add(9, 2000*ms, 2100*ms, check.OK)
+	want := &LateCalls{
+		Seconds: []*LateSecond{
+			{AtS: 2, Outcomes: map[string]int{"held_up": 2}, Keys: 2, Origins: map[check.DC]int{1: 2}, Homes: map[check.DC]int{2: 2}},
+			{AtS: 13, Outcomes: map[string]int{"timeout": 1}, Keys: 1, Origins: map[check.DC]int{1: 1}, Homes: map[check.DC]int{}},
+		},
+		Keys: []*LateKey{
+			{Key: 7, Name: string(workload.Key(7).AppendName(nil)), Outcomes: map[string]int{"held_up": 1, "timeout": 1}, FromS: 0.5, UntilS: 13, Homes: map[check.DC]int{2: 1}},
+			{Key: 8, Name: string(workload.Key(8).AppendName(nil)), Outcomes: map[string]int{"held_up": 1}, FromS: 1, UntilS: 2.5, Homes: map[check.DC]int{2: 1}},
+		},
+	}
+	if got := late.close(); !reflect.DeepEqual(got, want) {
+		text, _ := json.Marshal(got)
+		t.Errorf("got %s", text)
 	}
 }
 
