@@ -61,8 +61,10 @@ func IndexKey(key string, r *wire.CopyRecord) string { return sectionOf(r).prefi
 const (
 	// IndexedKey is where, in the table Progress, it says how far the index is. Release 0.3.0 would not keep one up, so it is
 	// begun under the cluster's version 4. Every write of a record then indexes that, and a pass sees to the others.
-	IndexedKey             = "indexed"
-	indexBegun, IndexWhole = "begun", "whole"
+	IndexedKey = "indexed"
+	// IndexWhole is there once that pass has ended.
+	IndexWhole = "whole"
+	indexBegun = "begun"
 
 	// A step of that pass reads so many records.
 	indexPage = 64
