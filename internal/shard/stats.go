@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -31,6 +32,7 @@ type Stats struct {
 	Standby         *wire.StandbyReport // nil if no namespace is copied
 
 	Takeovers directory.Inheritance
+	Recovery  recovery.Report
 }
 
 // Stats describes the leader as it is now.
@@ -46,6 +48,7 @@ func (l *Leader) Stats() *Stats {
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
 	stats.SetAside, stats.Takeovers = l.holder.SetAside(), l.dir.Takeovers.Decided()
 	stats.Archived = l.archived
+	stats.SetAside, stats.Takeovers, stats.Recovery = l.holder.SetAside(), l.dir.Takeovers.Decided(), l.home.Recovery.Report()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
 	if !settings.Known() && l.t.SavedStandby != nil {
