@@ -46,7 +46,6 @@ func (l *Leader) Stats() *Stats {
 	stats.Failovers, stats.MissingVersions = l.dir.Failover.Report(), l.home.MissingVersions()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
-	stats.SetAside, stats.Takeovers = l.holder.SetAside(), l.dir.Takeovers.Decided()
 	stats.Archived = l.archived
 	stats.SetAside, stats.Takeovers, stats.Recovery = l.holder.SetAside(), l.dir.Takeovers.Decided(), l.home.Recovery.Report()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
