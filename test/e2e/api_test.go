@@ -182,6 +182,12 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 
 	var backedUp wire.BackedUp
 	w.must(backedUp.UnmarshalVT(a.expect(200, node, "POST /v1/admin/backup", "")))
+	stopped := &wire.ArchiveReport{Began: wire.Millis(time.Now().Add(-time.Hour)), EveryMs: 60_000, Unread: 1}
+	a.expect(200, node, "POST /v1/admin/backup", string(wire.Marshal(&wire.Backup{Archived: stopped})), "Content-Type", "application/octet-stream")
+	w.until("the status says that the archive has stopped", func() bool {
+		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), "cannot be restored to any moment since")
+	})
+	a.expect(200, node, "POST /v1/admin/backup", string(wire.Marshal(&wire.Backup{Archived: &wire.ArchiveReport{Began: stopped.Began}})), "Content-Type", "application/octet-stream")
 	nobody := &wire.Piece{Key: "default/notes/nobody", Id: dead[1]}
 	a.expect(200, node, "POST /v1/admin/restore", string(wire.Marshal(&wire.Restore{
 		Shard: uint32(wire.ShardOf(nobody.Key, int(backedUp.Shards))), Backup: &wire.BackupHeader{Cluster: backedUp.Cluster}, Token: 1, Pieces: []*wire.Piece{nobody},

@@ -49,7 +49,7 @@ func (s *series) fold(horizon uint64, passing sync.Locker) error {
 
 // commitFolds puts merged runs in the place of those that they were made of, in what is the newest head by now.
 func (s *series) commitFolds(folds map[string]*folding, horizon uint64) error {
-	newest, err := s.vault.series(s.head.Series)
+	newest, err := s.series(s.head.Series)
 	if err != nil {
 		return err
 	}
