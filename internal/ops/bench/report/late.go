@@ -48,7 +48,7 @@ type LateKey struct {
 func isLate(o outcome) bool { return o.failure != check.OK || o.wait-o.floor > heldUp }
 
 type lateCall struct {
-	*check.Op
+	check.Op // a copy, since the walk reuses its records
 	failure check.Code
 }
 
@@ -57,7 +57,7 @@ type lateCalls []lateCall
 // add takes any call.
 func (l *lateCalls) add(record *check.Op, o outcome) {
 	if isLate(o) {
-		*l = append(*l, lateCall{record, o.failure})
+		*l = append(*l, lateCall{*record, o.failure})
 	}
 }
 
