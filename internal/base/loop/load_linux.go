@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -34,8 +35,9 @@ func readUsage() (u usage) {
 // idleTime adds up some cores' lines of /proc/stat. Time given to niced processes counts as idle, since they yield it.
 func idleTime(stat io.Reader, allowed *unix.CPUSet) (idle, stolen time.Duration, cores int) {
 	const nice, asleep, waitingForDisk, steal = 2, 4, 5, 8
+	var fields []string
 	for lines := bufio.NewScanner(stat); lines.Scan(); {
-		fields := strings.Fields(lines.Text())
+		fields = slices.AppendSeq(fields[:0], strings.FieldsSeq(lines.Text()))
 		if len(fields) <= waitingForDisk || !strings.HasPrefix(fields[0], "cpu") {
 			break
 		}

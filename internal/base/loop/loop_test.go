@@ -160,3 +160,12 @@ func TestASecondWorkerJoinsOnlyAnOldBacklogWhileCoresAreCrowded(t *testing.T) {
 		}
 	}
 }
+
+func TestGainingASpareCallsAWorker(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coresForSpare))
+	l := &loop{poller: newPoller(), unpark: make(chan struct{}, mostParked), free: 1, parked: 1}
+	l.pacer.usualPasses = passesForSpare
+	if l.chooseSpare(); !l.hasSpare || len(l.unpark) != 1 {
+		t.Errorf("it has a spare: %v; it called %d workers", l.hasSpare, len(l.unpark))
+	}
+}

@@ -97,7 +97,7 @@ func TestAnEagerSocketWakesASleeperInAnInterval(t *testing.T) {
 		must(0, p.watch(pair[0], new(Task), true))
 		for range 3 {
 			must(unix.Write(pair[1], []byte("x")))
-			p.wait(new(sleeper), inKernel)
+			p.wait(new(sleeper), inKernel, uptime())
 			must(unix.Read(pair[0], make([]byte, 1)))
 		}
 		if err := errors.Join(unix.Close(pair[0]), unix.Close(pair[1])); err != nil {

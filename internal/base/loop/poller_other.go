@@ -25,8 +25,8 @@ func (p *poller) rouse() {
 	}
 }
 
-func (p *poller) wait(*sleeper, bool)    { <-p.woken }
-func (p *poller) wakeIn(d time.Duration) { p.timer.Reset(d) }
-func (p *poller) moveSleepers(bool)      {}
-func (p *poller) arm(bool)               {}
-func (p *poller) poll(*sleeper)          {}
+func (p *poller) wait(*sleeper, bool, time.Duration) { <-p.woken }
+func (p *poller) wakeIn(d time.Duration)             { p.timer.Reset(d) }
+func (p *poller) moveSleepers(bool)                  {}
+func (p *poller) arm(bool)                           {}
+func (p *poller) poll(*sleeper)                      {}

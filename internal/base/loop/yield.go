@@ -13,8 +13,8 @@ const yieldEvery = time.Millisecond
 type timeSlice struct{ yieldAt time.Duration }
 
 // yield begins a new slice, unless this one has only just begun.
-func (s *timeSlice) yield() {
-	if now := uptime(); now >= s.yieldAt {
+func (s *timeSlice) yield(now time.Duration) {
+	if now >= s.yieldAt {
 		s.yieldAt = now + yieldEvery
 		goyield()
 	}
