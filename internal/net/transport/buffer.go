@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -14,15 +16,18 @@ const (
 	maxRecord = 16 << 10
 	// minBuffer is what an idle connection may keep in each of its buffers.
 	minBuffer = 2 << 10
-	// maxWait is how many times in a row a buffer may be mostly empty before it is
-	// given up. Pings alone get there in eight seconds.
-	maxWait = 32
+	// A buffer is given up once it has been mostly empty so many times in a row, and for so long. Pings alone get there
+	// in eight seconds. By the count alone, a busy connection would grow its buffers again many times a second.
+	maxWait, leastWait = 32, time.Second
 )
 
 var errProtocol = errors.New("the peer does not speak Berth's protocol")
 
 // usage notices when a buffer has outlived the burst that it grew for.
-type usage struct{ slack int }
+type usage struct {
+	slack int
+	since time.Duration // when that was half of maxWait
+}
 
 // wasteful notes one use of a buffer, and reports whether to give it up.
 func (u *usage) wasteful(used, capacity int) bool {
@@ -30,8 +35,14 @@ func (u *usage) wasteful(used, capacity int) bool {
 		u.slack = 0
 		return false
 	}
-	u.slack++
-	return u.slack > maxWait
+	switch u.slack++; {
+	case u.slack == maxWait/2:
+		u.since = clock.Now()
+	case u.slack%maxWait == 0 && clock.Now()-u.since >= leastWait:
+		u.slack = 0
+		return true
+	}
+	return false
 }
 
 // poison overwrites bytes that nothing may use any more, so that whatever still does gets garbage at once, and not now and then

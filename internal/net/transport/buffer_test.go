@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -58,7 +59,15 @@ func TestReadBufferGrowsForABurstAndShrinksAfterIt(t *testing.T) {
 		t.Fatal("the largest frame was garbled")
 	}
 	ping := wire.Frame{Body: &wire.Ping{SentAt: 1}}.Append(nil)
-	_, _ = decodeAll(&d, pieces{bytes.NewReader(bytes.Repeat(ping, 2*maxWait)), len(ping)})
+	pings := func() { _, _ = decodeAll(&d, pieces{bytes.NewReader(bytes.Repeat(ping, maxWait)), len(ping)}) }
+	began := time.Now()
+	pings()
+	pings()
+	if cap(d.buf) < len(big) && time.Since(began) < leastWait {
+		t.Error("a busy connection gave up its buffer between two bursts")
+	}
+	time.Sleep(leastWait)
+	pings()
 	if cap(d.buf) > minBuffer {
 		t.Errorf("an idle connection keeps %d bytes", cap(d.buf))
 	}
