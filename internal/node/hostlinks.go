@@ -7,7 +7,6 @@ import (
 	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/cluster/health"
-	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -27,15 +26,15 @@ func (n *node) watchHostLinks(ctx context.Context) {
 }
 
 func (n *node) heardHosts() (heard []health.HeardHost) {
-	for addr, conn := range n.hosts.Range {
+	for addr, conn := range n.hosts.all() {
 		entry, ok := n.heartbeats.Load(conn)
-		if !ok || conn.(*transport.Conn).Silence() > silentAfter {
+		if !ok || conn.Silence() > silentAfter {
 			continue
 		}
 		beats := entry.(*hostHeartbeats)
 		if beat := beats.last.Load(); beat != nil && !beat.Gone { // the namespaces are set before the first is stored
 			for _, namespace := range beats.namespaces {
-				heard = append(heard, health.HeardHost{Addr: addr.(wire.Addr), Namespace: namespace})
+				heard = append(heard, health.HeardHost{Addr: addr, Namespace: namespace})
 			}
 		}
 	}

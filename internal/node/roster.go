@@ -105,8 +105,8 @@ func (n *node) amend(change func(*cluster.Cluster) (*cluster.Cluster, error)) er
 	n.tellMesh(func(m *mesh.Mesh) { m.Regroup(c) })
 	welcome := wire.Frame{Body: n.welcome()}
 	n.clients.send(welcome)
-	for _, conn := range n.hosts.Range {
-		conn.(*transport.Conn).Send(welcome)
+	for _, conn := range n.hosts.all() {
+		conn.Send(welcome)
 	}
 	select {
 	case n.roster.changed <- struct{}{}:

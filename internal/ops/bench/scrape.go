@@ -34,6 +34,7 @@ func scrape(ctx context.Context, url string, tokens *bearer.Keeper) (metrics, er
 	if err := tokens.Authorize(req); err != nil {
 		return nil, err
 	}
+	req.Header.Set("Accept-Encoding", "identity") // compressing would cost the node that is being measured more than the scrape does
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return nil, err
