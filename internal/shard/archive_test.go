@@ -188,3 +188,38 @@ func TestAPassSeesMovesAndDestroys(t *testing.T) {
 		}
 	}
 }
+
+// A restore to a time that was killed after it had made an actor again finds that one when it is repeated.
+func TestAnActorThatAwaitsItsImportHasNothingToArchiveAndCanBeOverwritten(t *testing.T) {
+	t.Parallel()
+	s := newArchiveStage(t)
+	s.claim()
+	_, unread, err := s.archiver.Preserve(t.Context(), s.leaders[0].t.NameOf(0), []string{savedKey})
+	if _, state := s.archived(); err != nil || len(unread) > 0 || state.Kind != wire.ArchiveRecord_LOST {
+		t.Fatalf("it is archived as %v, with %v and %v", state, unread, err)
+	}
+	s.bundle.Actors[0].Id = s.latest().Id
+	s.wantOffer(homeBackup{s.header, s.bundle}, 2, true, wire.Verdict_RESTORED)
+	if s.call(0) == nil {
+		t.Fatal("it is still held")
+	}
+}
+
+func TestAPassSeesDisksGoBack(t *testing.T) {
+	t.Parallel()
+	s := newArchiveStage(t)
+	old := s.copyDisk(0)
+	s.saveEntries(s.call(0), smallEntry("u5", 1))
+	s.wantPass(1, 0)
+	_, lost := s.archived()
+	s.putBack(old)
+	s.wantPass(1, 1)
+	s.wantAs(s.present(0))
+
+	m, _ := s.archived()
+	h, err := m.History(savedKey)
+	s.must(err)
+	if newest, err := m.Newest(h); err != nil || newest.At != lost.At {
+		t.Errorf("the newest state is %v, with %v", newest, err)
+	}
+}
