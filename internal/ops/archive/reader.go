@@ -218,7 +218,7 @@ func (m *Moment) Gaps(now time.Time, concerned func(namespace string) bool) (gap
 		case pass == nil:
 			gaps = append(gaps, fmt.Sprintf("the archive of %s has no whole pass from before %s", s.datacenter(), text(at)))
 		case Time(at).Sub(Time(pass.Began)) > wire.ArchiveOverdue(time.Duration(pass.EveryMs)*time.Millisecond):
-			gaps = append(gaps, fmt.Sprintf("the archive of %s has no pass between %s and %s, so it lacks the changes of those %v",
+			gaps = append(gaps, fmt.Sprintf("the archive of %s has no pass between %s and %s, so it may lack the changes of those %v",
 				s.datacenter(), text(pass.Began), text(at), Time(at).Sub(Time(pass.Began)).Round(time.Second)))
 		}
 		for _, bar := range s.head.Bars {
