@@ -320,8 +320,8 @@ func TestAHotActorsCallersWaitInLine(t *testing.T) {
 	for c.answer(placed[1:], new(wire.Reply)); len(c.sent) > 0; {
 		c.answer(c.take(), new(wire.Reply))
 	}
-	if g := c.g; g.pending.count() > 0 || len(g.lines) > 0 || g.inLine != 0 || g.ways[ends{host1, host1}].load != 0 {
-		t.Errorf("left %d requests, %d lines and %d in line", g.pending.count(), len(g.lines), g.inLine)
+	if g := c.g; g.pending.count() > 0 || g.lines.count > 0 || g.inLine != 0 || g.ways[ends{host1, host1}].load != 0 {
+		t.Errorf("left %d requests, %d lines and %d in line", g.pending.count(), g.lines.count, g.inLine)
 	}
 }
 
@@ -473,8 +473,8 @@ func TestALineMayEndWhileItsHostIsLost(t *testing.T) {
 	}
 	c.g.Connected = func(wire.Addr) bool { return false }
 	c.g.Reconsider(c.now + 10*ms)
-	if g := c.g; len(c.replies) != minPlaces+maxLine || len(g.lines) > 0 || g.inLine != 0 {
-		t.Fatalf("%d replies, and %d left in %d lines", len(c.replies), g.inLine, len(g.lines))
+	if g := c.g; len(c.replies) != minPlaces+maxLine || g.lines.count > 0 || g.inLine != 0 {
+		t.Fatalf("%d replies, and %d left in %d lines", len(c.replies), g.inLine, g.lines.count)
 	}
 	if sent := slices.DeleteFunc(c.replies, func(r *wire.Reply) bool { return !r.Error.Maybe }); len(sent) != minPlaces {
 		t.Errorf("%d calls may have been executed", len(sent))
@@ -493,7 +493,7 @@ func TestALineKeepsNoBodiesOfCallsThatHaveEnded(t *testing.T) {
 		c.wait(ms)
 	}
 	kept := 0
-	for _, r := range c.g.lines[callOf(0).Key].waiting {
+	for _, r := range c.g.lineFor(callOf(0).Key).waiting {
 		kept += len(r.GetBody())
 	}
 	if kept > c.g.pendingBytes {

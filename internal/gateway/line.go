@@ -40,6 +40,7 @@ const (
 
 // line is one key's calls.
 type line struct {
+	key     keyHash
 	places  int // taken
 	calls   int // that have taken them
 	sockets socketShare
@@ -154,8 +155,9 @@ func (g *Gateway) place(r *request, id string) bool {
 
 // lineOf returns a key's line, and opens one if it has none. Most last for a single call, so they are reused.
 func (g *Gateway) lineOf(key string) *line {
-	l := g.lines[key]
-	if l != nil {
+	hash := hashOf(key)
+	l, open := g.lines.get(hash)
+	if open {
 		return l
 	}
 	if last := len(g.spareLines) - 1; last >= 0 {
@@ -163,12 +165,13 @@ func (g *Gateway) lineOf(key string) *line {
 	} else {
 		l = new(line)
 	}
-	l.pace.since, g.lines[key] = g.now, l
+	l.key, l.pace.since = hash, g.now
+	g.lines.put(hash, l)
 	return l
 }
 
-func (g *Gateway) closeLine(key string, l *line) {
-	delete(g.lines, key)
+func (g *Gateway) closeLine(l *line) {
+	g.lines.remove(l.key)
 	*l = line{}
 	if len(g.spareLines) < maxSpareLines {
 		g.spareLines = append(g.spareLines, l)
@@ -219,7 +222,7 @@ func (g *Gateway) leaveLine(r *request) {
 		g.use(r.tenant, usage{inLine: -1, load: r.cost})
 	}
 	if was >= waiting && r.Method == wire.SocketMethod {
-		if l := g.lines[r.Key]; l != nil && l.sockets.events > 0 { // one that is refused as late may have outlasted its line
+		if l, open := g.lines.get(hashOf(r.Key)); open && l.sockets.events > 0 { // one that is refused as late may have outlasted its line
 			l.sockets.events--
 		}
 	}
@@ -246,7 +249,7 @@ func (g *Gateway) leaveLine(r *request) {
 	}
 	waitsForCopies := l.slowCopy
 	if l.places == 0 {
-		g.closeLine(r.Key, l)
+		g.closeLine(l)
 	}
 	for _, w := range late {
 		if w.standing == waiting { // one that left to wait for a copy, and came back, is listed twice but must end once

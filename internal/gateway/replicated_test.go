@@ -49,8 +49,8 @@ func held(t *testing.T, reply *wire.Reply) *stage {
 
 func (s *stage) holdsNothing() {
 	s.Helper()
-	if s.g.usage != (usage{}) || len(s.g.lines) > 0 {
-		s.Errorf("left over: %+v and %d lines", s.g.usage, len(s.g.lines))
+	if s.g.usage != (usage{}) || s.g.lines.count > 0 {
+		s.Errorf("left over: %+v and %d lines", s.g.usage, s.g.lines.count)
 	}
 }
 
@@ -163,7 +163,7 @@ func TestACallThatJoinedItsLineTwiceIsRefusedOnce(t *testing.T) {
 	if s.leaderAnswers(runs(x, host1, 1)); s.g.inLine != 1 {
 		t.Fatalf("%d calls wait in line", s.g.inLine)
 	}
-	s.now = s.g.lines[ahead.Key].waiting[0].admitBy()
+	s.now = s.g.lineFor(ahead.Key).waiting[0].admitBy()
 	s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: ahead.Seq}})
 	s.replies = s.replies[1:]
 	s.callerGets(outcome{code: wire.CodeInDoubt(wire.CodeOverloaded), id: x, maybe: true})
@@ -183,8 +183,8 @@ func TestHeldRepliesKeepNoOrdinaryCallWaiting(t *testing.T) {
 	if holding < 2*minPlaces || holding > maxPending/2 {
 		t.Errorf("it holds %d replies", holding)
 	}
-	if len(s.g.lines) > 0 || s.g.load > 0 {
-		t.Errorf("they keep places in %d lines, and a load of %d", len(s.g.lines), s.g.load)
+	if s.g.lines.count > 0 || s.g.load > 0 {
+		t.Errorf("they keep places in %d lines, and a load of %d", s.g.lines.count, s.g.load)
 	}
 	s.submit(call())
 	s.hostReplies(host1, nil)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A route takes about this much in each of the two maps, which are partly empty.
+	// A route takes about this much in each of the two tables, which are partly empty.
 	bytesPerRoute     = 2 * 128
 	defaultRouteBytes = 32 << 20
 	// An unused route is kept for one or two of these. By then its actor is probably asleep.
@@ -33,7 +33,7 @@ type route struct {
 // routes is a bounded cache by two hashes of the key, one of them secret.
 // A key that was taken for another would have its calls sent to that one's host, which may be another namespace's.
 type routes struct {
-	fresh, old map[uint64]route
+	fresh, old largeTable[route]
 	dead       map[wire.Addr]bool           // hosts whose routes are not to be followed
 	failovers  [quorum.MaxDatacenters]uint8 // by home. A count that wraps costs a call a repeat
 	turnAt     time.Duration
@@ -41,10 +41,10 @@ type routes struct {
 }
 
 func (c *routes) get(key string) (route, bool) {
-	hash := wire.SecretHash(key)
-	r, ok := c.fresh[hash]
+	hash := hashOf(key)
+	r, ok := c.fresh.get(hash)
 	if !ok {
-		if r, ok = c.old[hash]; ok {
+		if r, ok = c.old.get(hash); ok {
 			c.keep(hash, r)
 		}
 	}
@@ -54,20 +54,20 @@ func (c *routes) get(key string) (route, bool) {
 func (c *routes) put(key string, r route) {
 	delete(c.dead, r.host) // it has come back
 	r.check, r.failovers = wire.HashKey(key), c.failovers[r.home]
-	c.keep(wire.SecretHash(key), r)
+	c.keep(hashOf(key), r)
 }
 
-func (c *routes) keep(hash uint64, r route) {
-	if c.fresh == nil || len(c.fresh) >= cmp.Or(c.bytes, defaultRouteBytes)/bytesPerRoute {
+func (c *routes) keep(hash keyHash, r route) {
+	if c.fresh.count >= cmp.Or(c.bytes, defaultRouteBytes)/bytesPerRoute {
 		c.turn()
 	}
-	c.fresh[hash] = r
+	c.fresh.put(hash, r)
 }
 
 func (c *routes) drop(key string) {
-	hash := wire.SecretHash(key)
-	delete(c.fresh, hash)
-	delete(c.old, hash)
+	hash := hashOf(key)
+	c.fresh.remove(hash)
+	c.old.remove(hash)
 }
 
 // dropHost does not search for the host's routes, since hundreds of hosts may die at once.
@@ -90,4 +90,4 @@ func (c *routes) age(now time.Duration) {
 	}
 }
 
-func (c *routes) turn() { c.fresh, c.old, c.dead = map[uint64]route{}, c.fresh, nil }
+func (c *routes) turn() { c.fresh, c.old, c.dead = largeTable[route]{}, c.fresh, nil }

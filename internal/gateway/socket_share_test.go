@@ -11,7 +11,7 @@ func TestSocketsHaveAShareOfALineThatCallersKeepFull(t *testing.T) {
 	const handler = 100 * time.Millisecond
 	c := newCrowd(t)
 	c.submit(callOf(0))
-	c.g.lines[callOf(0).Key].each = handler
+	c.g.lineFor(callOf(0).Key).each = handler
 	admitted := func(method string) (n int) {
 		for c.replies = nil; len(c.replies) == 0; n++ {
 			m := callOf(0)

@@ -40,6 +40,7 @@ func (u *usage) add(more usage) {
 // tenant is one namespace at one gateway.
 type tenant struct {
 	usage
+	namespace   string
 	queue       admissionQueue
 	large       limiter.LargeLimit
 	hostRooms   map[wire.Addr]*hostRoom
@@ -55,6 +56,7 @@ type tenant struct {
 type tenants struct {
 	usage       // of them all
 	byNamespace map[string]*tenant
+	latest      *tenant            // of those, or nil. Most requests are of the same namespace as the last.
 	counts      map[string]*Counts // by namespace; unlike a tenant, these are never forgotten
 	busy        int                // namespaces that are not idle
 	queueing    []*tenant          // those that may have requests in their admission queues
@@ -99,8 +101,23 @@ func (t *tenants) review(now, nodeLag time.Duration) {
 		one.modest, one.asked = 2*askers*one.asked < asked, 0
 		if one.idleReviews >= maxIdleReviews {
 			delete(t.byNamespace, namespace)
+			t.latest = nil
 		}
 	}
+}
+
+func (g *Gateway) tenantOf(namespace string) *tenant {
+	if g.latest != nil && g.latest.namespace == namespace {
+		return g.latest
+	}
+	if g.latest = g.byNamespace[namespace]; g.latest == nil {
+		g.latest = &tenant{
+			namespace: namespace, counts: g.countsOf(namespace),
+			large: limiter.LargeLimit{Least: minLargeRoom}, hostRooms: map[wire.Addr]*hostRoom{},
+		}
+		g.byNamespace[namespace] = g.latest
+	}
+	return g.latest
 }
 
 // admit finds a valid request's namespace, and says why the request is refused, if it is.
@@ -115,11 +132,7 @@ func (g *Gateway) admit(m *wire.Request) (*tenant, *wire.Error) {
 			return nil, err
 		}
 	}
-	own := g.byNamespace[namespace]
-	if own == nil {
-		own = &tenant{counts: g.countsOf(namespace), large: limiter.LargeLimit{Least: minLargeRoom}, hostRooms: map[wire.Addr]*hostRoom{}}
-		g.byNamespace[namespace] = own
-	}
+	own := g.tenantOf(namespace)
 	if cameInHere {
 		own.counts.Requests++
 	}
