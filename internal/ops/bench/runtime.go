@@ -41,7 +41,12 @@ func (g *generator) cores() int {
 }
 
 // senders is how many goroutines send the load, which is about half of the work. Each keeps a processor to itself.
-func (g *generator) senders() int { return min(len(g.Slice.Origins), g.cores()/2+1) }
+// Each has whole origins, and none may get more than its part of them: with five origins for four senders, one was half a second late.
+func (g *generator) senders() int {
+	origins := len(g.Slice.Origins)
+	each := max(1, origins/(g.cores()/2+1))
+	return (origins + each - 1) / each
+}
 
 // tuneRuntime keeps the generator light and on time until ctx ends. Spare threads would
 // only wake each other, which cost as much as all of its work. journal/bench.md has the figures.
