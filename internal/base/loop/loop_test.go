@@ -169,3 +169,26 @@ func TestGainingASpareCallsAWorker(t *testing.T) {
 		t.Errorf("it has a spare: %v; it called %d workers", l.hasSpare, len(l.unpark))
 	}
 }
+
+func TestABacklogOfQuickHandlersTakesFewWorkers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that a worker which is hired runs only when another yields
+	var ran sync.WaitGroup
+	var most atomic.Int64
+	handlers, before := make([]Task, 5000), runtime.NumGoroutine()
+	ran.Add(len(handlers))
+	reader := Task{Do: func() {
+		for i := range handlers {
+			handlers[i].Stage, handlers[i].Do = Handle, func() {
+				for began := uptime(); uptime()-began < 10*time.Microsecond; {
+				}
+				most.Store(max(most.Load(), int64(runtime.NumGoroutine()-before)))
+				ran.Done()
+			}
+			handlers[i].Wake()
+		}
+	}}
+	reader.Wake()
+	if ran.Wait(); most.Load() > int64(len(handlers)/20) {
+		t.Errorf("%d handlers that never wait had %d goroutines at once", len(handlers), most.Load())
+	}
+}

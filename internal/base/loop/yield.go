@@ -15,8 +15,8 @@ type timeSlice struct{ yieldAt time.Duration }
 // yield begins a new slice, unless this one has only just begun.
 func (s *timeSlice) yield(now time.Duration) {
 	if now >= s.yieldAt {
-		s.yieldAt = now + yieldEvery
 		goyield()
+		s.yieldAt = uptime() + yieldEvery // the wait is no part of it, or workers that share a processor would yield for every task
 	}
 }
 
