@@ -4,15 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
-const (
-	// maxTaken is how many letters of each kind a leader has out of its inbox at a time.
-	maxTaken = 256
-	// So many calls are a backlog, whose reads are worth making side by side.
-	backlog = 64
-)
+// maxTaken is how many letters of each kind a leader has out of its inbox at a time.
+const maxTaken = 256
 
 // agenda is the letters that a leader has taken from its inbox, and says which is next. Only that leader's turns use it.
 //
@@ -21,11 +18,14 @@ const (
 // Its hosts would then lose their actors, and its actors fail over, though nothing had failed.
 type agenda struct {
 	calls, leases []letter
+	reads         []*lead.Read
 	// These count from the start of those.
-	doneCalls, doneLeases, prefetched int
+	doneCalls, doneLeases, doneReads int
 }
 
-func (a *agenda) len() int { return len(a.calls) - a.doneCalls + len(a.leases) - a.doneLeases }
+func (a *agenda) len() int {
+	return len(a.calls) - a.doneCalls + len(a.leases) - a.doneLeases + len(a.reads) - a.doneReads
+}
 
 // fill begins a turn.
 func (a *agenda) fill(in *inbox) {
@@ -46,20 +46,23 @@ func (a *agenda) next(now time.Duration, mayPass bool) (_ letter, ok bool) {
 	return letter{}, false
 }
 
-// prefetch gives read the next calls, if there is a backlog and their records have yet to be read. That returns for how many it has done so.
-func (a *agenda) prefetch(read func([]letter) int) {
-	if len(a.calls) >= backlog && a.prefetched <= a.doneCalls && a.doneCalls < len(a.calls) {
-		a.prefetched = a.doneCalls + read(a.calls[a.doneCalls:])
+// nextRead returns a read that has run, or nil. Reads and letters take turns.
+func (a *agenda) nextRead() *lead.Read {
+	if a.doneReads == len(a.reads) {
+		return nil
 	}
+	a.doneReads++
+	return a.reads[a.doneReads-1]
 }
 
-// dropAll counts every letter as done.
-func (a *agenda) dropAll() { a.doneCalls, a.doneLeases = len(a.calls), len(a.leases) }
+// dropAll counts everything as done.
+func (a *agenda) dropAll() {
+	a.doneCalls, a.doneLeases, a.doneReads = len(a.calls), len(a.leases), len(a.reads)
+}
 
-// tidy ends a turn. It lets go of the letters that are done.
+// tidy ends a turn. It lets go of all that is done.
 func (a *agenda) tidy() {
 	*a = agenda{
-		calls: slices.Delete(a.calls, 0, a.doneCalls), leases: slices.Delete(a.leases, 0, a.doneLeases),
-		prefetched: max(0, a.prefetched-a.doneCalls),
+		calls: slices.Delete(a.calls, 0, a.doneCalls), leases: slices.Delete(a.leases, 0, a.doneLeases), reads: slices.Delete(a.reads, 0, a.doneReads),
 	}
 }

@@ -9,7 +9,7 @@
 //   - Starting and stopping: run.go, drain.go, origins.go, versions.go. memory.go shares out the memory budget.
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames. heartbeat.go takes hosts' heartbeats.
-//   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
+//   - A request's way: lane.go, forward.go, inbox.go, leader.go. Reads of the disk go to readers.go, and long ones to aside.go.
 //   - The other nodes: dial.go, occupant.go, outdated.go, roster.go, reach.go, balance.go, health.go, contention_linux.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and stats.go for /metrics; report.go and warnings.go for the status;
 //     traffic.go for who is busiest; eventlog.go for the log. operator.go has the advice of /readyz, and takes an operator's vouch.

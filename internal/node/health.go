@@ -45,6 +45,7 @@ func (n *node) watchHealth(ctx context.Context) {
 	sampler, due := healthSampler{node: n}, time.Duration(0)
 	watches := make([]turnWatch, len(n.leaders))
 	wakeup.Repeat(ctx, healthEvery, func() {
+		n.readers.supervise()
 		for shard, l := range n.leaders {
 			watches[shard].check(l)
 		}
@@ -58,10 +59,10 @@ func (n *node) watchHealth(ctx context.Context) {
 	})
 }
 
-// turnWatch has the store give a shard away while its leader hangs in a turn.
+// turnWatch has the store give a shard away while its leader hangs in a turn, or one of its reads does.
 type turnWatch struct {
-	health.TurnWatch
-	hung bool
+	turns, reads health.TurnWatch
+	hung         bool
 }
 
 func (w *turnWatch) check(l *leader) {
@@ -69,7 +70,9 @@ func (w *turnWatch) check(l *leader) {
 	if turn%2 == 0 {
 		turn = 0
 	}
-	if hung := w.Check(turn, turn == l.openingTurn.Load(), healthEvery); hung != w.hung {
+	hung := w.turns.Check(turn, turn == l.openingTurn.Load(), healthEvery)
+	// A busy disk may take seconds, and costs only the sleepers. So a read gets as long as a term's first turn.
+	if hung = w.reads.Check(l.node.readers.oldest(l), true, healthEvery) || hung; hung != w.hung {
 		w.hung = hung
 		l.node.store.SetHung(l.shard, hung)
 		if hung {

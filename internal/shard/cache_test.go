@@ -9,10 +9,13 @@ import (
 func TestEveryDatacenterCachesTheBindingsThatItLearns(t *testing.T) {
 	const key = kind + "k"
 	s := newStage(t, 3)
+	for dc := range s.leaders {
+		s.readBeside(t, wire.DC(dc))
+	}
 	cached := func(version uint64) {
 		t.Helper()
 		for dc, l := range s.leaders {
-			if l.dir.Cold(key) {
+			if l.dir.Expect(key); l.t.Unwant() {
 				t.Errorf("datacenter %d would read version %d back from its store", dc, version)
 			}
 			if got := l.dir.Binding(key).GetVersion(); got != version {

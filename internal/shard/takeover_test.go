@@ -3,12 +3,10 @@ package shard_test
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/base/kv"
-	"berth.dev/berth/internal/base/loop"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/shard/lead"
@@ -32,39 +30,43 @@ func BenchmarkTakeOver(b *testing.B) {
 	must(b, db.Apply(0, state.Mark{}, sweep))
 	must(b, db.Flush(0))
 	b.Run("swept", func(b *testing.B) { benchTakeOver(b, db, false) })
-	b.Run("swept_and_prefetched", func(b *testing.B) { benchTakeOver(b, db, true) })
+	b.Run("swept_and_read_beside", func(b *testing.B) { benchTakeOver(b, db, true) })
 }
 
-func benchTakeOver(b *testing.B, db *state.DB, prefetch bool) {
+func benchTakeOver(b *testing.B, db *state.DB, readsBeside bool) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-	var opening, serving time.Duration
+	var opening, serving, besides time.Duration
 	for b.Loop() {
 		first, frames := random.IntN(benchBindings), make([]wire.Frame, benchBacklog)
 		for i := range frames {
 			slot := first + int(benchSlots*math.Pow(random.Float64(), 1/(1-0.7)))
 			frames[i].Body = &wire.Ask{Op: wire.Op_CALL, Key: benchKey(slot * 7919 * 5 % benchBindings)}
 		}
+		var reads []*lead.Read
+		var beside func(*lead.Read)
+		if readsBeside {
+			beside = func(r *lead.Read) { reads = append(reads, r) }
+		}
 		began := time.Now()
 		l := shard.Lead(lead.Config{
 			Cluster: &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, 3)}}},
-			Self:    wire.NodeAddr(0, 0), Reader: db.Reader(0), Transmit: func(wire.Frame) {}, Parallel: loop.Parallel, Wall: time.Now,
+			Self:    wire.NodeAddr(0, 0), Reader: db.Reader(0), Transmit: func(wire.Frame) {}, Beside: beside, Wall: time.Now,
 		}, 0)
 		opened := time.Now()
-		for turn := range slices.Chunk(frames, 256) {
-			if prefetch {
-				for _, f := range turn {
-					l.Expect(f)
-				}
-				l.Prefetch()
-			}
-			for _, f := range turn {
-				l.Receive(0, f)
-			}
+		for _, f := range frames {
+			l.Receive(0, f)
+		}
+		for len(reads) > 0 {
+			r, from := reads[0], time.Now()
+			r.Run(0)
+			reads, besides = reads[1:], besides+time.Since(from)
+			l.Fetched(0, r)
 		}
 		opening, serving = opening+opened.Sub(began), serving+time.Since(opened)
 	}
 	b.ReportMetric(opening.Seconds()*1000/float64(b.N), "ms/start")
-	b.ReportMetric(serving.Seconds()*1000/float64(b.N), "ms/backlog")
+	b.ReportMetric((serving-besides).Seconds()*1000/float64(b.N), "ms/backlog")
+	b.ReportMetric(besides.Seconds()*1000/float64(b.N), "ms/beside")
 }
 
 // grownStore has had its keys created in no order, each with a vote. Every fifth is awake.

@@ -133,6 +133,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 			IdleHosts:          n.idleHosts,
 			Note:               n.noteEvent,
 			Aside:              func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },
+			Beside:             l.readers(),
 			Secret:             []byte(lead.Number(uint64(now))),
 			Elsewhere:          noQuotas,
 			Standby:            n.standbySettings,
@@ -157,6 +158,32 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 	})
 	if suspect && n.w.oneIn(3) {
 		n.after(n.w.upTo(6*time.Second), func() { l.vouch(t) })
+	}
+}
+
+func hasColdDisks(seed uint64) bool { return seed%11 == 10 }
+
+// readers returns a lead.Config.Beside, or nil unless the run has cold disks. Each read sees the store at one moment, and is
+// finished at a later one. Most are quick, and they overtake each other.
+func (l *leader) readers() func(*lead.Read) {
+	n := l.node
+	if !n.w.plan.coldDisks {
+		return nil
+	}
+	delay := func() time.Duration { return n.w.upTo(pick(n.w, wakeTime, wakeTime, wakeTime, n.w.plan.commitTime)) }
+	return func(r *lead.Read) {
+		n.after(delay(), func() {
+			if !kv.DuringTerm(func() { r.Run(n.clock()) }) {
+				return
+			}
+			n.after(delay(), func() {
+				l.notify(func(now time.Duration) {
+					if l.core != nil {
+						l.core.Fetched(now, r)
+					}
+				})
+			})
+		})
 	}
 }
 

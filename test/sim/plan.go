@@ -29,6 +29,7 @@ type plan struct {
 	busyHosts     bool // see busyFor
 	longKeys      bool // all are as long as a key may be
 	largeReplies  bool
+	coldDisks     bool // leaders read beside their turns, as a node's do: see leader.readers
 	impatient     bool // some callers give up early, or lose their connections
 	probing       bool // see probeHolders, whose questions also help versions along
 

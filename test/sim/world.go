@@ -149,7 +149,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	w.shortOfMemory, w.nodesShort = seed&memorySeeds != 0, seed&nodeMemorySeeds != 0
 	w.plan.largeReplies, w.plan.longKeys, w.plan.conditions = seed%3 == 2, seed%7 == 6, seed&conditionSeeds != 0
-	w.plan.busyHosts = seed%5 == 4
+	w.plan.busyHosts, w.plan.coldDisks = seed%5 == 4, hasColdDisks(seed)
 	if seed&restoreSeeds != 0 {
 		w.hireOperator()
 	}

@@ -26,6 +26,9 @@ func (s *Shares) Add(namespace string, n int) {
 // Total returns what all namespaces hold.
 func (s *Shares) Total() int { return s.total }
 
+// Of returns what one namespace holds.
+func (s *Shares) Of(namespace string) int { return s.byNamespace[namespace] }
+
 // Admits reports whether a namespace may take more, by the rule of Weigh.
 func (s *Shares) Admits(namespace string, limit int) bool {
 	return Weigh(s.total, s.byNamespace[namespace], len(s.byNamespace)) < limit

@@ -26,9 +26,9 @@ func (d *Directory) record(key string) *wire.Record {
 	return r
 }
 
-// Cold reports whether Binding would have to read the store.
-func (d *Directory) Cold(key string) bool {
-	return d.open[key] == nil && d.cache.Get(key) == nil && !d.filter.rulesOut(key)
+// Expect is lead.Term.Want for a key's binding.
+func (d *Directory) Expect(key string) (atHand bool) {
+	return d.open[key] != nil || d.cache.Get(key) != nil || d.filter.rulesOut(key) || d.t.Want(lead.Bindings, key)
 }
 
 // stored returns a key's encoded record, or nil, from the cheapest place that knows.

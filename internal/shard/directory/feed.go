@@ -54,8 +54,11 @@ func (d *Directory) publish(b *wire.Binding) {
 	d.broadcast(&wire.Feed{Position: position, Bindings: []*wire.Binding{b}})
 }
 
+// LearnedAtOnce reports whether a part of a feed is learned when it comes, and not in steps.
+func LearnedAtOnce(m *wire.Feed) bool { return !m.Pulled || len(m.Bindings) <= pulledPerStep }
+
 func (d *Directory) onFeed(from *peer, m *wire.Feed) {
-	if !m.Pulled || len(m.Bindings) <= pulledPerStep {
+	if LearnedAtOnce(m) {
 		d.applyFeed(from, m)
 	} else if from.feed.unread == nil {
 		from.feed.unread = m

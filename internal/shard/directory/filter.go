@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"bytes"
+
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -28,7 +30,8 @@ type filter struct {
 	next    []byte     // the first key that has yet to be scanned
 	scanned bool       // all of them have been
 
-	misses, lastMisses int // since the last scan, and before it
+	scanning           bool // beside the leader
+	misses, lastMisses int  // since the last scan, and before it
 }
 
 // rulesOut reports whether a key certainly has no binding.
@@ -62,18 +65,27 @@ func (f *filter) extend(t *lead.Term) {
 	if f.scanned {
 		return
 	}
-	if f.misses++; f.misses < min(2*f.lastMisses, maxMissesPerScan) {
+	if f.misses++; f.scanning || f.misses < min(2*f.lastMisses, maxMissesPerScan) {
 		return
 	}
-	left := f.misses * keysPerMiss
-	f.scanned, f.misses, f.lastMisses = true, 0, f.misses
-	t.Scan(lead.Bindings, "", f.next, func(key, _ []byte) bool {
-		if left--; left < 0 {
-			f.next, f.scanned = append(f.next[:0], key...), false
-			return false
+	f.scanning, f.misses, f.lastMisses = true, 0, min(f.misses, maxMissesPerScan)
+	from, most := f.next, f.lastMisses*keysPerMiss
+	var hashes []uint64
+	var next []byte
+	t.Beside(func() {
+		t.Scan(lead.Bindings, "", from, func(key, _ []byte) bool {
+			if len(hashes) == most {
+				next = bytes.Clone(key)
+				return false
+			}
+			hashes = append(hashes, wire.HashKey(string(key)))
+			return true
+		})
+	}, func() {
+		for _, hash := range hashes {
+			f.add(hash)
 		}
-		f.add(wire.HashKey(string(key)))
-		return true
+		f.next, f.scanned, f.scanning = next, next == nil, false
 	})
 }
 

@@ -49,6 +49,10 @@ func (b *budget) duration(cost int64) time.Duration {
 	return time.Duration(cost) * time.Second / time.Duration(b.perSecond)
 }
 
+func (b *budget) covers(now time.Duration, reserve int64) bool {
+	return b.fullAt-now <= b.duration(reserve)
+}
+
 func (b *budget) charge(now time.Duration, cost int) {
 	b.fullAt = max(b.fullAt, now) + b.duration(int64(cost))
 }
@@ -86,7 +90,7 @@ func (h *Home) budgetsOfHost(m *wire.Heartbeat) *budgets {
 func (h *Home) overdrawn(b *budget) bool { return h.overdrawnBy(b, b.reserve) }
 
 func (h *Home) overdrawnBy(b *budget, reserve int64) bool {
-	if b.fullAt-h.t.Now <= b.duration(reserve) {
+	if b.covers(h.t.Now, reserve) {
 		return false
 	}
 	h.t.Note("dropped a host's frame that was over its namespace's budget")

@@ -131,8 +131,10 @@ func (h *Home) sendFirstPage(a *actor, gateway wire.Addr, blank bool) {
 	if a.placedEarly {
 		h.t.Note(event.WokeWithoutCommit)
 	}
+	fetched := h.t.AtHand()
 	h.OncePlaced(a.binding.Key, func() {
-		page := h.readState(a, nil, blank)
+		var page *wire.State
+		h.t.With(fetched, func() { page = h.readState(a, nil, blank) })
 		if page.Next != nil {
 			a.session.unasked.add(h.t.Now, a)
 		}
@@ -168,8 +170,12 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	}
 	var last states.SaveNumber
 	if !blank {
-		last = h.states.StoredLast(a.binding.Id)
-		m.Entries, m.Next = withoutOutput(readLoadPage(h.states, a.binding, from, m.Keys))
+		if h.states.Committed(m.Id) {
+			last = h.states.Last(m.Id) // which may be at hand
+		} else {
+			last = h.states.StoredLast(m.Id)
+		}
+		m.Entries, m.Next = withoutOutput(takeLoadPage(h, a.binding, from, m.Keys))
 	}
 	a.beforeSaves = h.states.Know(m.Id, last)
 	m.LastSave = h.nameSave(m.Id, m.Generation, last)

@@ -8,7 +8,6 @@ import (
 	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
-	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -63,6 +62,7 @@ type ringer struct {
 	timer, sender timer.Timer
 	stepped       time.Duration
 	room          int // for rings, in what is left of that step
+	fetching      int // rings whose records are being read
 }
 
 // rear goes back over the alarms of one kind that have not run.
@@ -179,40 +179,35 @@ func (h *Home) stepRinger() {
 func (h *Home) sendRings() {
 	k := &h.ringer
 	var due []*ring
-	for ; k.room > 0 && k.line.length > 0 && len(due) < ringsInTurn && !h.t.Congested(); k.room-- {
+	for ; k.room > 0 && k.line.length > 0 && len(due) < ringsInTurn && k.fetching < mostInStep && !h.t.Congested(); k.room-- {
 		if r := k.line.pop(); k.rings[r.listing] == r {
 			due = append(due, r)
 		} else {
 			k.shares.Add(r.listing.namespace(), -1)
 		}
 	}
+	if len(due) == 0 {
+		return
+	}
 	if len(due) == ringsInTurn {
 		h.t.Timers.Set(&k.sender, h.t.Now+time.Millisecond)
-		h.prefetchRings(due)
 	}
-	for _, r := range due {
-		if k.rings[r.listing] == r {
-			h.ring(r)
-		}
-	}
-}
-
-// prefetchRings reads side by side what some rings will need. Such reads are most of what a backlog costs the leader's thread.
-func (h *Home) prefetchRings(rings []*ring) {
-	for _, r := range rings {
-		if key := r.listing.key(); h.dir.Cold(key) {
-			h.t.Want(lead.Bindings, key)
-		}
-	}
-	h.t.Prefetch()
-	for _, r := range rings {
-		if b := h.dir.Binding(r.listing.key()); h.dir.Owns(b) {
-			if h.states.Want(states.Of(b), wire.DueKey); h.Cold(b.Key) {
-				h.t.Want(lead.Placements, b.Key)
+	k.fetching += len(due)
+	h.t.Fetch(&lead.Fetch{
+		Wants: func() {
+			for _, r := range due {
+				Expect(h).Ring(r.listing.key())
 			}
-		}
-	}
-	h.t.Prefetch()
+		},
+		Done: func() {
+			k.fetching -= len(due)
+			for _, r := range due {
+				if k.rings[r.listing] == r {
+					h.ring(r)
+				}
+			}
+		},
+	})
 }
 
 // allowance is how many more listings a step may line up, and pass over.

@@ -44,6 +44,16 @@ func (t *Term) readStore(full []byte) ([]byte, bool) {
 	return f.value, f.ok
 }
 
+// has reports whether readStore would find a record here.
+func (m *memo) has(now time.Duration, full []byte) bool {
+	if now >= m.until || m.written[full[0]] {
+		return false
+	}
+	_, young := m.young[string(full)]
+	_, older := m.older[string(full)]
+	return young || older
+}
+
 // update follows a write, or a delete if the value is nil. Until that commits, reads do not come as far as the memo.
 func (m *memo) update(key string, value []byte) {
 	for _, records := range [...]map[string]fetched{m.young, m.older} {

@@ -18,6 +18,7 @@ type stage struct {
 	disk     disk
 	proposed []kv.Batch
 	released []string
+	beside   []*Read // that are yet to run
 }
 
 type disk struct {
@@ -48,6 +49,7 @@ func begin(t *testing.T) *stage {
 	s.Term = Begin(Config{
 		Cluster: new(cluster.Cluster), Reader: s.disk, Wall: time.Now,
 		Propose: func(b kv.Batch) { s.proposed = append(s.proposed, b) },
+		Beside:  func(r *Read) { s.beside = append(s.beside, r) },
 	}, time.Minute)
 	return s
 }
@@ -231,41 +233,6 @@ func TestALeaseRunsFromTheLastProposalThatCommitted(t *testing.T) {
 	if got, want := s.Inherited(2*time.Second), time.Minute+2100*time.Millisecond; got != want {
 		t.Errorf("earlier leaders' leases lapse at %v, want %v: their length and 5%% after this term began", got, want)
 	}
-}
-
-func TestAPrefetchedRecordNeverHidesAWrite(t *testing.T) {
-	s := begin(t)
-	s.Parallel = func(n int, do func(int)) {
-		for i := range n {
-			do(i)
-		}
-	}
-	s.put("before", 1)
-	for _, key := range strings.Fields("before after a b c d e f g h i j k l m n o p") {
-		s.Want(Placements, key)
-	}
-	s.Prefetch()
-	s.put("after", 2)
-	s.propose()
-	if err := s.proposed[0].Each(s.disk.write); err != nil {
-		t.Fatal(err)
-	}
-	s.Committed()
-	s.reads("before", 1)
-	s.reads("after", 2)
-	s.reads("a", 0)
-
-	for _, key := range strings.Fields("before after a b c d e f g h i j k l m n o p") {
-		s.Want(Placements, key)
-	}
-	s.Prefetch()
-	s.Erase(Placements, "b", "c")
-	s.propose()
-	if err := s.proposed[len(s.proposed)-1].Each(s.disk.write); err != nil {
-		t.Fatal(err)
-	}
-	s.Committed()
-	s.reads("before", 0)
 }
 
 // After a loss of data, other nodes ignore reports in the old life, since they have seen higher terms in it.

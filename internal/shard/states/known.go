@@ -11,11 +11,14 @@ type Known struct {
 
 // LastKnown is Last for an actor that has made no Save since k was last used.
 func (s *Table) LastKnown(id string, k *Known) SaveNumber {
-	if s.renumbered >= k.until {
+	if !s.Knows(*k) {
 		*k = Known{s.Last(id), s.renumbered + 1}
 	}
 	return k.number
 }
+
+// Knows reports whether LastKnown would make no read.
+func (s *Table) Knows(k Known) bool { return s.renumbered < k.until }
 
 // Know takes the number of an actor's durable state, which the caller has just found out.
 func (s *Table) Know(id string, stored SaveNumber) Known {

@@ -58,6 +58,9 @@ func (s *Table) Own(b *wire.Binding, size wire.Size) Whole {
 
 func (c Copy) prefix() string { return c.ID + lead.Number(c.Number) }
 
+// Name begins the name of a reading of the copy: see lead.Term.WantOfState. No entry that is Read has such a key.
+func (c Copy) Name() string { return c.prefix() + "\xff" }
+
 func (c Copy) end() string { return Copy{c.ID, c.Number + 1}.prefix() }
 
 // Span returns the range of the store's keys that a copy takes.

@@ -95,6 +95,7 @@ type DB struct {
 	garbage   garbageLimit
 	cursors   sync.Map // those that are open, as keys
 	imports   atomic.Uint64
+	fileReads atomic.Int32
 	rewriting atomic.Pointer[string] // see checkedFS
 
 	stopping  atomic.Bool
@@ -152,7 +153,7 @@ func openPebble(d *disk.Disk, fsys vfs.FS, cfg Config, why purpose) (_ *DB, err 
 	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes}
 	db.givenUp, db.closing, db.compacted = make(chan error, 1), make(chan struct{}), make(chan struct{}, 1)
 	db.pacer = &pacer{budget: cfg.Budget, now: cfg.Now, sleep: time.Sleep}
-	db.fs = pacedFS{checkedFS{fsys, &db.rewriting}, db.pacer.newUpkeep(db.flushDebt), db.pacer.newUpkeep(db.compactionDebt)}
+	db.fs = pacedFS{checkedFS{readCountingFS{fsys, &db.fileReads}, &db.rewriting}, db.pacer.newUpkeep(db.flushDebt), db.pacer.newUpkeep(db.compactionDebt)}
 	db.options = db.tune(cfg)
 	db.options.ReadOnly, db.options.DisableConsistencyCheck = why != toWrite, why == toSalvage
 	db.garbage.govern(db.options)

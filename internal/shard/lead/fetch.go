@@ -1,0 +1,238 @@
+package lead
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A leader has one thread, and a read of the store may wait for the disk. So work first says which records it will need (Want).
+// They are read beside the leader, which goes on serving, and the work is then done with them at hand (Fetch).
+//
+// That changes when work is done and what it costs, and nothing else. A record that was not wanted, or that may have been
+// written since, is read in the turn. See journal/reads-beside-the-leader.md.
+
+const (
+	// recordsPerRead lets several threads share a large fetch.
+	recordsPerRead = 16
+	// maxRounds is for records that are named by others, as an actor's state is by its binding.
+	maxRounds = 3
+)
+
+// Read is work for a thread beside the leader. Config.Beside calls Run on any thread, and then has the leader's call Term.Finish.
+type Read struct {
+	// Patient lets other reads go first.
+	Patient bool
+
+	term       *Term
+	until      time.Duration
+	late       bool
+	read, then func()
+}
+
+// Run reads the store, unless it is too late for that.
+func (r *Read) Run(now time.Duration) {
+	if r.late = r.until != 0 && now > r.until; !r.late {
+		r.read()
+	}
+}
+
+// Beside calls read on another thread, and then calls then in a later turn, unless the term has ended.
+// Read may use what Config.Aside allows. The caller bounds how many it has under way.
+func (t *Term) Beside(read, then func()) {
+	if t.Config.Beside == nil {
+		read()
+		then()
+		return
+	}
+	t.Config.Beside(&Read{term: t, read: read, then: then})
+}
+
+// Finish goes on from a read that has run. It ignores one of an earlier term.
+func (t *Term) Finish(r *Read) {
+	if r.term == t {
+		r.then()
+	}
+}
+
+// Fetch is the records that one piece of work needs. Its owner sets the exported fields, and calls Term.Fetch.
+type Fetch struct {
+	// Wants calls Term.Want. It is called again with those records at hand, until it wants no more.
+	Wants func()
+	// Done is called once, with the records at hand, and perhaps before Term.Fetch returns.
+	Done func()
+	// Patient is as in Read, and holds until the first records have come.
+	Patient bool
+	// Until is optional. A read that could not begin by then is not made, and Late is set.
+	Until time.Duration
+	Late  bool
+
+	records         map[string]*record
+	rounds, reading int
+}
+
+// record is the result of one read.
+type record struct {
+	key   string
+	since uint32 // how many batches had committed when it was wanted
+	fetched
+	// These are for WantOfState.
+	read   func() any
+	result any
+}
+
+type fetched struct {
+	value []byte
+	ok    bool
+}
+
+// fetcher is a term's part in that.
+type fetcher struct {
+	wanted []*record
+	atHand *Fetch
+	writes *writeTimes // nil if nothing is ever fetched
+}
+
+// Want says that a record is about to be read. It reports whether that is at hand already. Call Fetch or Unwant next.
+func (t *Term) Want(table Table, key string) (atHand bool) {
+	full := t.key(table, key)
+	if _, dirty := t.dirty[string(full)]; dirty || t.writes == nil || t.atHand.find(full) != nil || t.memo.has(t.Now, full) {
+		return true
+	}
+	t.wanted = append(t.wanted, &record{key: string(full), since: t.writes.committed})
+	return false
+}
+
+// WantOfState is Want for any reading of one actor's durable state, by a function that may be called aside. The name is the
+// actor's ID, and then whatever tells that reading from others.
+func (t *Term) WantOfState(name string, read func() any) {
+	if full := t.key(States, name); t.writes != nil && t.atHand.find(full) == nil {
+		t.wanted = append(t.wanted, &record{key: string(full), since: t.writes.committed, read: read})
+	}
+}
+
+// OfState returns what a function that was given to WantOfState would return now, or nil if that is not at hand.
+func (t *Term) OfState(name string) any {
+	if r := t.current(t.key(States, name)); r != nil {
+		return r.result
+	}
+	return nil
+}
+
+// Unwant forgets what has been wanted, and reports whether there was any. It lets work that needs nothing do without a Fetch.
+func (t *Term) Unwant() (wanted bool) {
+	wanted = len(t.wanted) > 0
+	t.wanted = nil
+	return wanted
+}
+
+// Fetch has what f wants read beside the leader.
+func (t *Term) Fetch(f *Fetch) {
+	if f.rounds < maxRounds && !f.Late && t.writes != nil {
+		t.With(f, f.Wants)
+	}
+	wanted := t.wanted
+	if !t.Unwant() {
+		t.With(f, f.Done)
+		return
+	}
+	if f.records == nil {
+		f.records = make(map[string]*record, len(wanted))
+	}
+	wanted = slices.DeleteFunc(wanted, func(r *record) bool {
+		if f.records[r.key] != nil {
+			return true
+		}
+		f.records[r.key] = r
+		return false
+	})
+	for some := range slices.Chunk(wanted, recordsPerRead) {
+		r := &Read{Patient: f.Patient && f.rounds == 0, term: t, read: func() { t.readRecords(some) }}
+		if f.rounds == 0 { // or the first round's reads would have been in vain
+			r.until = f.Until
+		}
+		r.then = func() {
+			f.Late = f.Late || r.late
+			if f.reading--; f.reading == 0 {
+				f.rounds++
+				t.Fetch(f)
+			}
+		}
+		f.reading++
+		t.Config.Beside(r)
+	}
+}
+
+func (t *Term) readRecords(records []*record) {
+	for _, r := range records {
+		if r.read != nil {
+			r.result = r.read()
+		} else {
+			r.value, r.ok = t.Reader.Get([]byte(r.key))
+		}
+	}
+}
+
+// AtHand returns the fetch whose work is being done, or nil.
+func (t *Term) AtHand() *Fetch { return t.atHand }
+
+// With does work with a fetch's records at hand, however old those are. The fetch may be nil, or still under way.
+func (t *Term) With(f *Fetch, work func()) {
+	was := t.atHand
+	t.atHand = f
+	work()
+	t.atHand = was
+}
+
+// find returns a record that has been read. While any are being read, other threads own them.
+func (f *Fetch) find(key []byte) *record {
+	if f == nil || f.reading > 0 || f.Late {
+		return nil
+	}
+	return f.records[string(key)]
+}
+
+// current returns a record that is at hand, if it is still what the store has.
+func (t *Term) current(key []byte) *record {
+	if r := t.atHand.find(key); r != nil && !t.writes.since(r.since, Table(r.key[0]), r.key[1:]) {
+		return r
+	}
+	return nil
+}
+
+// writeTimes knows of most records that they have not been written lately. It has the number of the last batch that
+// wrote any key with the same hash, or any part of the same actor's state. Numbers may wrap around.
+type writeTimes struct {
+	proposed, committed uint32 // batches
+	byHash              [1 << 14]uint32
+	byTable             [256]uint32 // for writes whose keys are not looked at
+}
+
+// slot returns where a key's writes are noted.
+func (w *writeTimes) slot(table Table, key string) *uint32 {
+	if table == States {
+		key = key[:min(len(key), wire.IDLength)]
+	}
+	return &w.byHash[(wire.HashKey(key)>>32+uint64(table))%uint64(len(w.byHash))] // the low bits chose the shard
+}
+
+// note is for a write in the open batch.
+func (w *writeTimes) note(table Table, key string) {
+	if w != nil {
+		*w.slot(table, key) = w.proposed + 1
+	}
+}
+
+// noteTable is note for a write that may change any key of a table.
+func (w *writeTimes) noteTable(table Table) {
+	if w != nil {
+		w.byTable[table] = w.proposed + 1
+	}
+}
+
+// since reports whether a batch after the first so many may have written a key.
+func (w *writeTimes) since(batches uint32, table Table, key string) bool {
+	later := func(batch uint32) bool { return batch-batches-1 <= w.proposed-batches }
+	return later(*w.slot(table, key)) || later(w.byTable[table])
+}
