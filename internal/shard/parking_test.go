@@ -177,7 +177,7 @@ func TestAHolderReadsItsRecordsBesideTheLeaderAndKeepsTheirOrder(t *testing.T) {
 		t.Fatalf("with the disks shut, %v were sent and %v acknowledged", sent, acked)
 	}
 	one.open, other.open, one.inTurn, other.inTurn = true, true, nil, nil // their reads end in the opposite order
-	if s.run(10 * time.Millisecond); len(acked) < 2 || !slices.IsSorted(acked) || len(one.inTurn)+len(other.inTurn) > 0 {
+	if s.run(2 * lead.Linger); len(acked) < 2 || !slices.IsSorted(acked) || len(one.inTurn)+len(other.inTurn) > 0 {
 		t.Errorf("%v were sent and %v acknowledged, with reads in turns of %q and %q", sent, acked, one.inTurn, other.inTurn)
 	}
 }
