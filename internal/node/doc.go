@@ -23,8 +23,8 @@
 // that news to change (gateway/retry.go: block).
 //
 // A leader's reads are tied to its term, so one that is held up never takes its successor's commits for its own
-// (base/kv/term.go). A new leader has nothing cached, so it makes a backlog's reads side by side
-// (shard/lead/prefetch.go).
+// (base/kv/term.go). It does not wait for the disk: a frame whose records are not in memory is parked (shard/parking.go)
+// while the node's readers fetch them (readers.go). A leader whose turn or read hangs gives up its shard (health.go: check).
 //
 // A node that is told to stop turns /readyz off, hands its shards over, and finishes the requests that it has
 // (drain.go). One that starts turns it on only once it has caught up and been given its shards back (node.go: Ready).

@@ -25,7 +25,7 @@ func (e Expecter) Placement(key string) *wire.Binding {
 		h.t.Want(lead.Placements, key) // it may be needed, and another round would cost more than the read
 		return nil
 	}
-	if b := h.dir.Binding(key); h.dir.Owns(b) && h.t.Want(lead.Placements, key) {
+	if b := h.dir.Binding(key); h.dir.Owns(b) && !neverPlaced(h.t, b) && h.t.Want(lead.Placements, key) {
 		return b
 	}
 	return nil

@@ -337,7 +337,10 @@ type past struct {
 func (h *Home) placement(b *wire.Binding) (*actor, past) {
 	a := h.awake[b.Key]
 	if a == nil {
-		p, reserved := h.readPlacement(b.Key)
+		p, reserved := new(wire.Placement), (*session)(nil)
+		if !neverPlaced(h.t, b) {
+			p, reserved = h.readPlacement(b.Key)
+		}
 		s := h.sessions[p.Session]
 		if s == nil {
 			floor, _ := h.dir.Generations(b)

@@ -3,8 +3,6 @@ package lead
 import (
 	"slices"
 	"time"
-
-	"berth.dev/berth/internal/wire"
 )
 
 // A leader has one thread, and a read of the store may wait for the disk. So work first says which records it will need (Want).
@@ -199,40 +197,4 @@ func (t *Term) current(key []byte) *record {
 		return r
 	}
 	return nil
-}
-
-// writeTimes knows of most records that they have not been written lately. It has the number of the last batch that
-// wrote any key with the same hash, or any part of the same actor's state. Numbers may wrap around.
-type writeTimes struct {
-	proposed, committed uint32 // batches
-	byHash              [1 << 14]uint32
-	byTable             [256]uint32 // for writes whose keys are not looked at
-}
-
-// slot returns where a key's writes are noted.
-func (w *writeTimes) slot(table Table, key string) *uint32 {
-	if table == States {
-		key = key[:min(len(key), wire.IDLength)]
-	}
-	return &w.byHash[(wire.HashKey(key)>>32+uint64(table))%uint64(len(w.byHash))] // the low bits chose the shard
-}
-
-// note is for a write in the open batch.
-func (w *writeTimes) note(table Table, key string) {
-	if w != nil {
-		*w.slot(table, key) = w.proposed + 1
-	}
-}
-
-// noteTable is note for a write that may change any key of a table.
-func (w *writeTimes) noteTable(table Table) {
-	if w != nil {
-		w.byTable[table] = w.proposed + 1
-	}
-}
-
-// since reports whether a batch after the first so many may have written a key.
-func (w *writeTimes) since(batches uint32, table Table, key string) bool {
-	later := func(batch uint32) bool { return batch-batches-1 <= w.proposed-batches }
-	return later(*w.slot(table, key)) || later(w.byTable[table])
 }

@@ -1,7 +1,9 @@
 package lead
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -145,4 +147,23 @@ func TestAnotherTermsReadIsIgnored(t *testing.T) {
 	old := begin(t)
 	old.Beside(func() {}, func() { t.Error("a term that had ended went on") })
 	begin(t).Finish(old.beside[0])
+}
+
+func TestNoWriteIsMissedWhenKeysShareASlot(t *testing.T) {
+	w, random, last := &writeTimes{slots: make([]writeSlot, 4)}, rand.New(rand.NewPCG(1, 2)), map[string]uint32{}
+	trusted := 0
+	for range 10_000 {
+		key, batches := fmt.Sprint(random.IntN(20)), w.proposed-min(w.proposed, random.Uint32N(8))
+		if !w.since(batches, Placements, key) {
+			if trusted++; last[key] > batches {
+				t.Fatalf("batch %d wrote %s, which passes for unchanged since %d", last[key], key, batches)
+			}
+		}
+		w.note(Placements, key)
+		last[key] = w.proposed + 1
+		w.proposed += random.Uint32N(2)
+	}
+	if trusted < 2000 {
+		t.Errorf("only %d of 10,000 were trusted", trusted)
+	}
 }

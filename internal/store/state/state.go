@@ -108,9 +108,10 @@ type DB struct {
 // pending is a shard's writes on their way to Pebble. Either buffer may be nil.
 type pending struct {
 	sync.Mutex
-	filling *buffer
-	leaving *buffer // older, and being read by Flush
-	hadBulk atomic.Bool
+	filling  *buffer
+	leaving  *buffer // older, and being read by Flush
+	hadBulk  atomic.Bool
+	lastRuns int // in the last buffer that was sealed
 }
 
 func (p *pending) buffers() [2]*buffer { return [...]*buffer{p.filling, p.leaving} }
@@ -188,7 +189,7 @@ func (db *DB) Apply(shard wire.Shard, mark Mark, batch kv.Batch) error {
 	p.Lock()
 	defer p.Unlock()
 	if p.filling == nil {
-		p.filling = &buffer{latest: map[uint64]int{}}
+		p.filling = newBuffer(p.lastRuns)
 	}
 	b := p.filling
 	before := b.bytes

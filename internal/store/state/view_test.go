@@ -200,7 +200,7 @@ func TestACursorSeeksBothWaysInItsOwnMoment(t *testing.T) {
 // A scan samples the first keys of some runs. The last run of all has no entry after it, and may have none in the span.
 func TestAScanPassesOverRunsThatEndBeforeItsSpan(t *testing.T) {
 	const runs = stretchesPerKey*firstHelping*2 + 1
-	b := &buffer{latest: map[uint64]int{}}
+	b := newBuffer(0)
 	key := func(i int) []byte { return fmt.Appendf(nil, "hdefault/%05d", i) }
 	for i := runs - 1; i >= 0; i-- { // so each write is a run
 		b.write(kv.Put, key(i), nil)
