@@ -38,6 +38,12 @@ func newBigLoad(t *testing.T) *bigLoad {
 		})
 		s.run(3 * tick)
 	}
+	l.catchPages()
+	return l
+}
+
+func (l *bigLoad) catchPages() {
+	s := l.stage
 	s.leaders[0].t.Transmit = func(f wire.Frame) {
 		if page, ok := f.Body.(*wire.State); !ok {
 			s.send(f)
@@ -45,7 +51,6 @@ func newBigLoad(t *testing.T) *bigLoad {
 			s.after(tick, func() { l.take(page) })
 		}
 	}
-	return l
 }
 
 func (l *bigLoad) ask() {

@@ -19,6 +19,18 @@ type pageStage struct {
 func newPageStage(t *testing.T) *pageStage {
 	l := newBigLoad(t)
 	p := &pageStage{stage: l.stage}
+	p.catchPages()
+	for _, h := range p.hosts {
+		h.lazy = true
+		p.deploy(h, 0)
+	}
+	p.run(time.Second)
+	p.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{Seq: 2, Op: wire.Op_CALL, Key: loadKey}})
+	p.run(200 * time.Millisecond)
+	return p
+}
+
+func (p *pageStage) catchPages() {
 	p.leaders[0].t.Transmit = func(f wire.Frame) {
 		if page, ok := f.Body.(*wire.Page); ok {
 			p.pages = append(p.pages, page)
@@ -29,14 +41,6 @@ func newPageStage(t *testing.T) *pageStage {
 		}
 		p.send(f)
 	}
-	for _, h := range p.hosts {
-		h.lazy = true
-		p.deploy(h, 0)
-	}
-	p.run(time.Second)
-	p.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{Seq: 2, Op: wire.Op_CALL, Key: loadKey}})
-	p.run(200 * time.Millisecond)
-	return p
 }
 
 // read asks from an address that has no session, as the second thread of a TypeScript host does.

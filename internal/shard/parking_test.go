@@ -224,3 +224,32 @@ func TestAFloodOfWakesIsBoundedAndLeavesRoomForOtherNamespaces(t *testing.T) {
 		t.Errorf("of %d reads, only the other namespace's last one should pass the flood", last+1)
 	}
 }
+
+func TestALargeStateIsReadBesideTheLeader(t *testing.T) {
+	l := newBigLoad(t)
+	disk := l.readBeside(t, 0)
+	l.catchPages()
+	l.say(l.host, &wire.Load{Session: l.host.session, Key: loadKey, Id: l.first.Id, Generation: 1})
+	l.ask()
+	if l.run(200 * time.Millisecond); l.taken != loadPages || len(disk.inTurn) > 0 {
+		t.Errorf("%d of %d pages came, and the leader read the tables %q in its turns", l.taken, loadPages, disk.inTurn)
+	}
+}
+
+func TestNoPageLeavesIfItsGenerationEndedWhileItWasRead(t *testing.T) {
+	p := newPageStage(t)
+	disk := p.readBeside(t, 0)
+	p.catchPages()
+	p.read(p.state.LastSave)
+	if p.run(50 * time.Millisecond); len(p.pages) != 1 || len(disk.inTurn) > 0 {
+		t.Fatalf("%d pages came, and the leader read the tables %q in its turns", len(p.pages), disk.inTurn)
+	}
+	disk.open = false
+	p.read(p.state.LastSave)
+	p.say(p.host, &wire.Stopped{Session: p.state.Session, Key: loadKey, Id: p.state.Id, Generation: p.state.Generation})
+	p.run(50 * time.Millisecond)
+	disk.open = true
+	if p.run(50 * time.Millisecond); len(p.pages) > 1 {
+		t.Error("a page was sent for a generation that had ended")
+	}
+}

@@ -75,6 +75,21 @@ func (e Expecter) Host(key, id string) {
 	}
 }
 
+// Load is Host for a request for state. Only the first page is sent at once.
+func (e Expecter) Load(m *wire.Load) {
+	h := e.h
+	e.Host(m.Key, m.Id)
+	if a, reads := h.awake[m.Key], &h.budgetsOf(m.Key).reads; a != nil && len(m.From) == 0 && reads.covers(h.t.Now, reads.reserve) {
+		e.page(a, nil)
+	}
+}
+
+// page is for Home.readState.
+func (e Expecter) page(a *actor, from []byte) {
+	e.h.states.WantLast(a.binding.Id)
+	wantLoadPage(e.h, a.binding, from, keysToLoad(e.h.t, a))
+}
+
 // loadPage is what readLoadPage returns.
 type loadPage struct {
 	entries []*wire.Entry

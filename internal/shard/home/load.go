@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -32,9 +33,10 @@ type load struct {
 
 // loader shares a leader's time among its loads.
 type loader struct {
-	queue  []*actor // that want to send a page, in turn
-	freeAt time.Duration
-	timer  timer.Timer
+	queue    []*actor // that want to send a page, in turn
+	fetching int      // pages that are being read
+	freeAt   time.Duration
+	timer    timer.Timer
 }
 
 func (h *Home) onLoad(host wire.Addr, m *wire.Load) {
@@ -97,32 +99,46 @@ func (h *Home) queueLoad(a *actor) {
 	}
 }
 
-// sendLoads sends pages as fast as the pace allows.
+// sendLoads reads pages beside the leader and sends them, as fast as the pace allows.
 func (h *Home) sendLoads() {
-	for k := &h.loader; len(k.queue) > 0; {
+	for k := &h.loader; len(k.queue) > 0 && k.fetching < loadWindow; {
 		if h.t.Now < k.freeAt {
 			h.t.Timers.Set(&k.timer, k.freeAt)
 			return
 		}
 		a := k.queue[0]
 		k.queue = slices.Delete(k.queue, 0, 1)
-		if h.awake[a.binding.Key] != a {
-			h.t.Note("dropped the load of a generation that had ended") // a page is leave to run
-			continue
-		}
-		l := a.load
-		page := h.sendState(a, l.starts[len(l.starts)-1])
-		if a.hasBeenSent(page.From) {
-			h.chargeRead(a.binding.Key, page.SizeVT())
-		} else {
-			l.sentTo, a.loaded = page.Next, page.Next == nil
-		}
-		k.freeAt = h.t.Now + time.Duration(page.SizeVT())*time.Second/loadBytesPerSecond
-		if l.queued, l.spent = false, page.Next == nil; !l.spent {
-			l.starts = append(l.starts, page.Next)
-		}
-		h.queueLoad(a)
+		k.fetching++
+		began := h.t.Now
+		h.t.Fetch(&lead.Fetch{
+			Wants: func() { Expect(h).page(a, a.load.starts[len(a.load.starts)-1]) },
+			Done: func() {
+				k.fetching--
+				if k.sendPage(h, a, began); len(k.queue) > 0 {
+					h.t.Timers.Set(&k.timer, max(h.t.Now, k.freeAt))
+				}
+			},
+		})
 	}
+}
+
+func (k *loader) sendPage(h *Home, a *actor, began time.Duration) {
+	if h.awake[a.binding.Key] != a {
+		h.t.Note("dropped the load of a generation that had ended") // a page is leave to run
+		return
+	}
+	l := a.load
+	page := h.sendState(a, l.starts[len(l.starts)-1])
+	if a.hasBeenSent(page.From) {
+		h.chargeRead(a.binding.Key, page.SizeVT())
+	} else {
+		l.sentTo, a.loaded = page.Next, page.Next == nil
+	}
+	k.freeAt = max(k.freeAt, began) + time.Duration(page.SizeVT())*time.Second/loadBytesPerSecond
+	if l.queued, l.spent = false, page.Next == nil; !l.spent {
+		l.starts = append(l.starts, page.Next)
+	}
+	h.queueLoad(a)
 }
 
 // sendFirstPage sends the state of an actor that has just been started, once its generation is durable.

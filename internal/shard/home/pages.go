@@ -20,9 +20,11 @@ const (
 	fewKeysBytes = 16 << 10
 
 	// A page costs the bytes that were read for it, and these for each seek and each entry. A byte is about a nanosecond,
-	// so one namespace's pages take at most about half of a leader's time, and 2 ms of one turn.
+	// so one namespace's pages take at most about half of a core.
 	seekCost, entryCost            = 16 << 10, 256
 	pageCostPerSecond, pageReserve = 512 << 20, 2 << 20
+	// maxReadingPages of one namespace are read at a time. They are charged only afterwards.
+	maxReadingPages = 8
 	// maxWaitingBytes bounds the requests of one namespace that wait for its budget. Hosts repeat any others.
 	maxWaitingBytes = 2 << 20
 )
@@ -69,6 +71,7 @@ type pageQueue struct {
 	budget  budget
 	waiting []pageRequest
 	bytes   int
+	reading int
 	timer   timer.Timer
 }
 
@@ -98,7 +101,7 @@ func (p *pageReads) onRead(from wire.Addr, m *wire.ReadPage) {
 }
 
 func (p *pageReads) serve(q *pageQueue) {
-	for t := p.h.t; len(q.waiting) > 0; {
+	for t := p.h.t; len(q.waiting) > 0 && q.reading < maxReadingPages; {
 		if due := q.budget.fullAt - q.budget.duration(pageReserve); t.Now < due {
 			t.Timers.Set(&q.timer, due)
 			return
@@ -106,11 +109,27 @@ func (p *pageReads) serve(q *pageQueue) {
 		r := q.waiting[0]
 		q.waiting[0], q.waiting, q.bytes = pageRequest{}, q.waiting[1:], q.bytes-r.bytes()
 		if a := p.reader(r.read); a != nil {
-			page, seeks, read := r.read.Answer(p.h.states.ScanRange(states.Of(a.binding)))
-			q.budget.charge(t.Now, seeks*seekCost+read+(len(page.Entries)+int(page.Measured))*entryCost)
-			t.SendNow(r.from, page)
+			p.answer(q, r, a)
 		}
 	}
+}
+
+// answer reads a page beside the leader. The actor's Saves may go on meanwhile, since none writes in the range that is asked for.
+func (p *pageReads) answer(q *pageQueue, r pageRequest, a *actor) {
+	h, scan := p.h, p.h.states.ScanRange(states.Of(a.binding))
+	var page *wire.Page
+	var seeks, read int
+	q.reading++
+	h.t.Beside(func() { page, seeks, read = r.read.Answer(scan) }, func() {
+		q.reading--
+		q.budget.charge(h.t.Now, seeks*seekCost+read+(len(page.Entries)+int(page.Measured))*entryCost)
+		if h.awake[a.binding.Key] == a && h.dir.ServingAsHome() { // or else its state may have been erased before it was read
+			h.t.SendNow(r.from, page)
+		}
+		if len(q.waiting) > 0 {
+			h.t.Timers.Set(&q.timer, h.t.Now)
+		}
+	})
 }
 
 // reader returns the actor that a request is for, if its generation is current and this leader has the Save that it names.
