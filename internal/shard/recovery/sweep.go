@@ -29,7 +29,7 @@ const (
 	idleStep = 250 * time.Millisecond
 	// A sweep that has to wait looks again after this long.
 	waitStep = 10 * time.Millisecond
-	// Until it is recovered an actor has one copy, so after this long the sweep no longer gives way as much to a node's callers.
+	// Until it is recovered an actor has one copy, so the sweep's debt grows, and is whole after this long.
 	overdueAfter = 10 * time.Minute
 	// A step reads at most so many records of copies, or bindings. It looks up at most sweepReads by their keys, and so begins on no more.
 	// That takes about half a millisecond here, and as long wherever their claims and questions arrive together.
@@ -86,6 +86,10 @@ func (r *Recoverer) hasOrphans(home wire.DC) bool {
 	return r.dir.EverDeclared(home) || r.dir.Failover.Orphans(home) > 0
 }
 
+func (r *Recoverer) homesWithOrphans() []wire.DC {
+	return slices.DeleteFunc(slices.Collect(r.t.Cluster.Everyone().All()), func(home wire.DC) bool { return !r.hasOrphans(home) })
+}
+
 // sum is 0 if no actor can need the sweep, and otherwise differs from that of any other cause.
 func (c cause) sum() uint64 {
 	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.EverOn()) == 0 && !c.leaseEnded {
@@ -130,7 +134,6 @@ type sweep struct {
 	window
 	adopting map[string]time.Duration // those in it that have yet to be adopted
 	reads    int                      // in this step
-	tookAt   time.Duration            // when it last began on an actor
 }
 
 func (s *sweep) open(r *Recoverer) {
@@ -280,15 +283,11 @@ func (s *sweep) yields() bool {
 	case r.dir.Takeovers.UnderWay(): // its end begins another pass
 		return true
 	case s.phase == dueOrphans:
-		return r.noHeadroom() && len(s.begun) >= int(r.headroom.limit)/2
-	case r.t.Now-s.causedAt >= overdueAfter: // writes may queue for some other reason, and for good. The budget still paces it
-		return r.t.Now < r.called.crowdedUntil
+		return false
 	case s.phase == allBindings && r.dir.CatchingUp(): // a home that returns would claim each of its actors that has left
 		return true
-	case r.Rush(), r.headroom.busy(r.t.Now) && r.t.Now < s.tookAt+busyFor:
-		return true
 	}
-	return r.t.Now < r.called.crowdedUntil || r.noHeadroom()
+	return r.Rush() || r.t.Now < r.called.crowdedUntil
 }
 
 // expireAdoptions gives up on those that have not been decided, since the directory may drop a query without a word.
@@ -336,7 +335,7 @@ func (s *sweep) scanRecords() (touched bool) {
 	if s.next = ""; s.cause.declarations == 0 {
 		return false
 	}
-	r.Holder.EachRecord(from, func(key string, record *wire.CopyRecord) bool {
+	r.Holder.EachRecord(r.homesWithOrphans(), from, func(key string, record *wire.CopyRecord) bool {
 		switch kind := wire.KindOf(key); {
 		case read == sweepPage:
 			s.next = key
@@ -398,10 +397,17 @@ func (s *sweep) hasCopy(b *wire.Binding) bool {
 	return s.r.Holder.HasCopy(b.Key)
 }
 
+// begin gives an actor a place in the window.
+func (s *sweep) begin(key string, orphan bool) {
+	s.begun[key] = work{since: s.r.t.Now, orphan: orphan}
+	s.r.counts[Swept]++
+}
+
 // inherit learns an orphan's next version. In its heir that begins its recovery.
 func (s *sweep) inherit(b *wire.Binding) {
 	r := s.r
-	s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{since: r.t.Now}, r.t.Now, r.t.Now
+	s.begin(b.Key, false)
+	s.adopting[b.Key] = r.t.Now
 	if r.dir.Takeovers.Inherit(b); r.dir.Orphan(r.dir.Binding(b.Key)) { // the heir has been lost too, or this shard is rejoining
 		s.failAdoption(b.Key)
 	}
@@ -427,13 +433,14 @@ func (s *sweep) take(key string) {
 	case !takesBack && r.dir.Orphan(b) && !setting.On && (!r.dir.Holds().Orphan(b) || !r.Holder.HasCopy(key)): // it waits for its home, or for a restore
 	case r.dir.Orphan(b):
 		r.t.Note("adopted an orphan that nobody had called")
-		s.begun[b.Key], s.adopting[b.Key], s.tookAt = work{since: r.t.Now, orphan: true}, r.t.Now, r.t.Now
+		s.begin(b.Key, true)
+		s.adopting[b.Key] = r.t.Now
 		r.dir.Resolve(&directory.Query{
 			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,
 			Done: func(directory.Result) { s.failAdoption(b.Key) }, // OnBinding has come first if it succeeded
 		})
 	case r.dir.Owns(b) && r.Awaits(b):
-		s.begun[b.Key], s.tookAt = work{since: r.t.Now}, r.t.Now
+		s.begin(b.Key, false)
 		r.begin(b)
 	case r.dir.Owns(b) && r.home.Changing(b.Key) && r.unrecovered(b):
 		s.missed() // the change may fail
