@@ -63,23 +63,32 @@ func (e Expecter) Ring(key string) {
 }
 
 // Host is for a host's frame about an actor. A new leader hears of most awake actors in this way.
-func (e Expecter) Host(key, id string) {
+// It returns what Placement does.
+func (e Expecter) Host(key, id string) *wire.Binding {
 	h := e.h
 	if a := h.awake[key]; a != nil {
 		if a.saved == 0 && !h.states.Knows(a.beforeSaves) {
 			h.states.WantLast(a.binding.Id)
 		}
 	} else if stale := &h.budgetsOf(key).stale; stale.covers(h.t.Now, stale.reserve) {
-		e.Placement(key)
 		h.states.WantLast(id)
+		return e.Placement(key)
 	}
+	return nil
 }
 
 // Load is Host for a request for state. Only the first page is sent at once.
 func (e Expecter) Load(m *wire.Load) {
 	h := e.h
-	e.Host(m.Key, m.Id)
-	if a, reads := h.awake[m.Key], &h.budgetsOf(m.Key).reads; a != nil && len(m.From) == 0 && reads.covers(h.t.Now, reads.reserve) {
+	a := h.awake[m.Key]
+	if b := e.Host(m.Key, m.Id); b != nil {
+		p, _ := h.readPlacement(m.Key)
+		a = &actor{binding: b, generation: p.Generation, session: h.sessions[p.Session], size: p.Size()}
+	}
+	if a == nil || a.session == nil || a.generation != m.Generation || len(m.From) > 0 {
+		return
+	}
+	if reads := &h.budgetsOf(m.Key).reads; reads.covers(h.t.Now, reads.reserve) {
 		e.page(a, nil)
 	}
 }

@@ -32,24 +32,31 @@ type sweeper struct {
 
 	settings  *wire.StandbySettings // when the pass began
 	next      string                // empty between passes
+	reading   bool                  // its next page
 	restUntil time.Duration
 	hurry     int // passes that are yet to end before it rests between steps again
 }
 
 func (s *sweeper) step() {
 	changed := s.settings != s.t.StandbySettings() // as they have at the start of a term
-	if s.t.Now < s.restUntil && !changed {
+	if s.reading || s.t.Now < s.restUntil && !changed {
 		return
 	}
 	if s.next == "" && changed {
 		s.settings, s.hurry = s.t.StandbySettings(), max(1, s.hurry)
 	}
+	s.reading = true
+	s.records.scanBeside(s.next, MaxSpares, s.onPage)
+}
+
+func (s *sweeper) onPage(page []keyedRecord, next string) {
+	s.reading, s.next = false, next
 	var keys []string
-	s.next = s.records.scan(s.next, MaxSpares, func(key string, r *wire.CopyRecord) {
-		if s.tally.visit(r); s.spares.spare(key, r) || r.Transfer != nil {
-			keys = append(keys, key)
+	for _, r := range page {
+		if s.tally.visit(r.record); s.spares.spare(r.key, r.record) || r.record.Transfer != nil {
+			keys = append(keys, r.key)
 		}
-	})
+	}
 	for _, key := range keys {
 		if r := s.records.get(key); r != nil { // the scan missed what is yet to commit
 			s.tend(key, r)
