@@ -159,6 +159,9 @@ func (l *Leader) handleFirst(key lineKey) {
 		delete(k.lines, key)
 	} else {
 		k.lines[key] = line[1:]
+		if !line[1].begun { // or else a busy key that cannot wake would be answered once for each trip to the disk
+			line[1].fetch.Inherit(&p.fetch)
+		}
 	}
 	p.ready, k.bytes = true, k.bytes-p.bytes
 	m, asks := p.Body.(*wire.Ask)

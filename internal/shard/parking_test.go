@@ -253,3 +253,16 @@ func TestNoPageLeavesIfItsGenerationEndedWhileItWasRead(t *testing.T) {
 		t.Error("a page was sent for a generation that had ended")
 	}
 }
+
+func TestQuestionsAboutOneKeyShareTheirReads(t *testing.T) {
+	s := newStage(t, 3)
+	s.sleeper("k")
+	disk, answers := s.readBeside(t, 0), s.collectAnswers()
+	s.leaders[0].t.OutOfMemory = func() bool { return true } // so it stays asleep
+	for range 100 {
+		s.askNow(&wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: kind + "k"})
+	}
+	if s.run(5 * tick); len(*answers) != 100 || len(disk.inTurn) > 0 {
+		t.Errorf("%d of 100 were answered, and the leader read the tables %q in its turns", len(*answers), disk.inTurn)
+	}
+}

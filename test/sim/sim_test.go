@@ -232,6 +232,7 @@ var aboutRestores = regexp.MustCompile(`restore\b|restored an actor|backup`).Mat
 // They are grouped by symptom, and journal/bugs.md has the stories.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
+		21991232555610,                         // each question about a held actor waited for the disk by itself
 		122,                                    // the refusals of a stopping actor made one slow handler look like many
 		5478347643611960715,                    // a destroy that had been rolled back went on, and crashed its leader
 		450377554930594027, 306244779963661483, // the check missed a recovery that refused a call at once

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -131,7 +132,8 @@ func (t *Term) Fetch(f *Fetch) {
 		t.With(f, f.Wants)
 	}
 	wanted := t.wanted
-	if !t.Unwant() {
+	wants := t.Unwant()
+	if f.Late = f.Late || wants && f.rounds == 0 && f.Until != 0 && t.Now > f.Until; f.Late || !wants {
 		t.With(f, f.Done)
 		return
 	}
@@ -169,6 +171,13 @@ func (t *Term) readRecords(records []*record) {
 		} else {
 			r.value, r.ok = t.Reader.Get([]byte(r.key))
 		}
+	}
+}
+
+// Inherit gives a fetch that has yet to begin the records of another, if that is done.
+func (f *Fetch) Inherit(done *Fetch) {
+	if done.reading == 0 && !done.Late {
+		f.records = maps.Clone(done.records)
 	}
 }
 
