@@ -54,10 +54,11 @@ func idleStore(t *testing.T) (*cluster.Config, *store.Store) {
 	return cfg, idle
 }
 
-// manualLeader is one whose turns the test takes.
+// manualLeader is one whose turns the test takes. Nothing reads beside it.
 func manualLeader(cfg *cluster.Config, idle *store.Store) (*node, *leader) {
 	n := newNode(cfg, nil, slog.New(slog.DiscardHandler))
 	n.store, n.leaders[0].task = idle, loop.Task{Do: func() {}}
+	n.readers.stop()
 	return n, n.leaders[0]
 }
 
