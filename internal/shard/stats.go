@@ -27,6 +27,7 @@ type Stats struct {
 	Closure         *wire.Closure
 	Evacuation      *wire.EvacuationReport
 	SetAside        *wire.SetAsideReport
+	Archived        *wire.ArchiveReport
 	Residency       *wire.ResidencyReport
 	Standby         *wire.StandbyReport // nil if no namespace is copied
 
@@ -45,6 +46,7 @@ func (l *Leader) Stats() *Stats {
 	stats.Failovers, stats.MissingVersions = l.dir.Failover.Report(), l.home.MissingVersions()
 	stats.Voting, stats.Joining = l.dir.Voters.Record(), l.dir.Joining()
 	stats.Closure, stats.Evacuation = l.dir.Closure.Record(), l.evacuator.Report()
+	stats.Archived = l.archived
 	stats.SetAside, stats.Takeovers, stats.Recovery = l.holder.SetAside(), l.dir.Takeovers.Decided(), l.home.Recovery.Report()
 	stats.CopiedUntil = make([]uint64, len(l.t.Cluster.Datacenters))
 	settings, byList := l.t.StandbySettings(), map[wire.Within][]string{}
