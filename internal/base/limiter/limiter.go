@@ -32,6 +32,8 @@ const (
 	fadeRounds = 30
 	// A queue is draining if its wait falls by this part of the time that passes.
 	leastDrain = 10
+	// A wait under this part of the target is no queue at all.
+	noQueuePart = 4
 )
 
 // RequestCost is what a request costs besides its body, in bytes that take about as long to carry.
@@ -184,6 +186,9 @@ func (v *Limiter) adjust(now time.Duration) {
 			cut = max(cut, v.limit/4)
 		}
 		v.limit = max(minLimit, v.limit-cut)
+	case v.Queued && excess < v.target/noQueuePart-v.target && float64(v.peak) >= v.limit && float64(v.done) < v.limit:
+		// No queue stands, and yet few are answered. What fills the limit waits for something else, such as a dead host's lease.
+		v.limit *= 2
 	case excess <= 0 && v.done > 0 && float64(v.peak) >= v.limit/2:
 		v.limit += float64(v.done)*float64(-excess)/float64(span) + bonus
 	}
