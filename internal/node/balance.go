@@ -34,6 +34,9 @@ func (n *node) balance(ctx context.Context, quit func(error)) {
 		b.current = n.store.MembersAreCurrent() // first, or it could speak of newer members than these
 		b.members = n.store.Members()
 		now := clock.Now()
+		if n.hostLost.Swap(false) {
+			rule.NoteLostHost(now)
+		}
 		for _, move := range rule.Step(now, b.withSpeeds(b.survey()), b.shards()) {
 			n.store.Reseat(move.Shard, move.Members)
 		}

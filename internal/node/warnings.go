@@ -62,6 +62,7 @@ func (n *node) partFromHost(last *wire.Heartbeat, why error) {
 		return
 	}
 	n.log.Warn("lost a host", "host", name, "error", why)
+	n.hostLost.Store(true)
 	o.vanished = append(o.vanished[max(0, len(o.vanished)-maxVanished+1):], vanishing{name, time.Now()})
 }
 

@@ -17,6 +17,9 @@ const (
 	// lost its preferred leader, only urgent moves are made, since that node's return would undo the others.
 	recentFor = 30 * time.Second
 
+	// Moves wait for hostLossWait after a host is lost, but only once in hostLossEvery, or hosts that keep crashing would stop them.
+	hostLossWait, hostLossEvery = 4 * time.Second, 30 * time.Second
+
 	// workPerCost is the work a second that adds 1 to a shard's cost. That is about 700 calls. A shard with far less counts as idle.
 	workPerCost = 2000
 	// trafficHalfLife keeps a burst of a few seconds from moving a leader.
@@ -42,12 +45,21 @@ type Balancer struct {
 	recentUntil, displacedAt []time.Duration
 
 	steppedAt, changedAt time.Duration
+	heldUntil            time.Duration // see NoteLostHost
 	cost                 float64
 	pending              bool
 }
 
 // New returns the Balancer of one node.
 func New(self wire.Addr) *Balancer { return &Balancer{self: self} }
+
+// NoteLostHost says that a host has vanished. A new leader would begin the wait for its lease again, and then wake its actors with cold caches.
+// And that work passes for a lack of speed.
+func (b *Balancer) NoteLostHost(now time.Duration) {
+	if b.heldUntil == 0 || now >= b.heldUntil+hostLossEvery {
+		b.heldUntil = now + hostLossWait
+	}
+}
 
 // Step takes what the node knows, several times a second. It returns the moves that the node is to make now.
 func (b *Balancer) Step(now time.Duration, nodes []Node, shards []Shard) []Move {
@@ -60,6 +72,9 @@ func (b *Balancer) Step(now time.Duration, nodes []Node, shards []Shard) []Move 
 	mine := func(h handover) bool { return h.shard.Leader == b.self }
 	if moves := p.plan(len(shards), func(h handover) bool { return mine(h) && h.to.Addr == b.self && h.from.speed < h.to.speed }); moves != nil {
 		return moves
+	}
+	if now < b.heldUntil {
+		return nil
 	}
 	if moves := p.plan(p.stride, func(h handover) bool { return mine(h) && h.urgent() }); moves != nil {
 		if now-b.changedAt < urgentRest {

@@ -331,3 +331,23 @@ func TestLeadersMoveAsFastHoweverManyShardsThereAre(t *testing.T) {
 		}
 	}
 }
+
+func TestLeadersStayWhileALostHostsLeaseRunsOutButNotWhileHostsKeepCrashing(t *testing.T) {
+	d := founded(4)
+	d.run(time.Minute)
+	d.nodes[0].Told.Speed = 0.1
+	crashFor := func(length time.Duration) {
+		for range length / step {
+			for _, b := range d.balancers {
+				b.NoteLostHost(d.now)
+			}
+			d.run(step)
+		}
+	}
+	if crashFor(3 * time.Second); len(d.moves) > 0 {
+		t.Fatalf("%d moves were made just after a host was lost", len(d.moves))
+	}
+	if crashFor(3 * time.Second); d.leads()[0] > 0 {
+		t.Fatalf("while hosts keep crashing, the nodes lead %v", d.leads())
+	}
+}
