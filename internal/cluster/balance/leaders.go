@@ -83,7 +83,7 @@ func place(nodes []Node, shards []weighed) *placement {
 	for i := range shards {
 		p.meanCost += p.cost(&shards[i]) / float64(len(shards))
 	}
-	p.stride = max(1, len(shards)/(roundsPerShare*len(nodes)))
+	p.stride = max(1, len(shards)/(roundsPerShare*max(1, len(nodes))))
 	busy := (p.meanCost-1)*float64(len(shards)) >= busyTraffic*float64(len(nodes))
 	for _, n := range nodes {
 		s := &seat{Node: n, speed: health.Speed(n.Told)}
