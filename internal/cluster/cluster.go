@@ -15,6 +15,8 @@ const (
 	// Fewer batch better. But each leader is one thread, and must have time to spare for an election or a lost host. And since the
 	// count never changes, it should leave two for each of ten times as many nodes. See journal/enough-shards.md.
 	shardsPerNode, fewShardsPerNode = 20, 4
+	// With so many, a node leads a shard in each order of each row that it is in: see Replicas.
+	rotatedShardsPerNode = 6
 )
 
 // Large is the count of nodes above which what each does for each other is paced, since together they do its square.
@@ -136,11 +138,17 @@ func (c *Cluster) Replicas(dc wire.DC, shard wire.Shard) []wire.Addr {
 	}
 	nodes := c.Datacenters[dc].Founders()
 	replicas := make([]wire.Addr, min(nodes, 3))
-	for i := range replicas {
-		replicas[i] = wire.NodeAddr(dc, (int(shard)+i)%nodes)
+	// Replicas are on three nodes in a row. If the leader is each of those in turn, a lost node's shards go to four others.
+	// Stores must agree on the first members, so a cluster from before that keeps the leader at the start of the row.
+	round, place := int(shard)/nodes, 0
+	if c.FoundedAtVersion >= wire.Version4 && c.Shards >= rotatedShardsPerNode*nodes {
+		place = round % len(replicas)
 	}
-	// So that a lost node's shards go to two others, and neither has its load doubled.
-	if int(shard)/nodes%2 == 1 {
+	for i := range replicas {
+		replicas[i] = wire.NodeAddr(dc, (int(shard)+(place+i)%len(replicas)-place+nodes)%nodes)
+	}
+	// So that both followers take over from a lost leader, and neither has its load doubled.
+	if round%2 == 1 {
 		slices.Reverse(replicas[1:])
 	}
 	for i, founder := range replicas {

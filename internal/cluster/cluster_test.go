@@ -64,7 +64,7 @@ func ExampleCluster_Replicas() {
 
 func TestByDefaultEveryNodeHasAnEqualShare(t *testing.T) {
 	for nodes := 1; nodes <= 255; nodes++ {
-		c := &Cluster{Shards: DefaultShards(nodes), Datacenters: []Datacenter{{Nodes: make([]Node, nodes)}}}
+		c := &Cluster{Shards: DefaultShards(nodes), FoundedAtVersion: wire.NewestVersion, Datacenters: []Datacenter{{Nodes: make([]Node, nodes)}}}
 		shares := make([][3]int, nodes)
 		for shard := range c.Shards {
 			for place, node := range c.Replicas(0, wire.Shard(shard)) {
@@ -78,7 +78,7 @@ func TestByDefaultEveryNodeHasAnEqualShare(t *testing.T) {
 }
 
 func TestANodeOfTwelveHasFivePartnersInADatacenter(t *testing.T) {
-	c := &Cluster{Shards: DefaultShards(12), Datacenters: slices.Repeat([]Datacenter{{Nodes: make([]Node, 12)}}, 2)}
+	c := &Cluster{Shards: DefaultShards(12), FoundedAtVersion: wire.NewestVersion, Datacenters: slices.Repeat([]Datacenter{{Nodes: make([]Node, 12)}}, 2)}
 	var partners []int
 	for i := range 12 {
 		if c.Partners(wire.NodeAddr(0, 0), wire.NodeAddr(1, i)) {
@@ -87,5 +87,26 @@ func TestANodeOfTwelveHasFivePartnersInADatacenter(t *testing.T) {
 	}
 	if !slices.Equal(partners, []int{0, 1, 2, 10, 11}) {
 		t.Fatalf("got %v", partners)
+	}
+}
+
+func TestALostNodesShardsAreSpreadUnlessTheClusterIsFromAnEarlierRelease(t *testing.T) {
+	for _, test := range []struct {
+		version uint32
+		want    []int // by node: how many of the first one's shards it would take over
+	}{
+		{wire.Version4, []int{0, 7, 6, 7}},
+		{wire.Version4, []int{0, 7, 3, 0, 3, 7}},
+		{wire.Version3, []int{0, 10, 10, 0}},
+	} {
+		nodes := len(test.want)
+		c := &Cluster{Shards: 20 * nodes, FoundedAtVersion: test.version, Datacenters: []Datacenter{{Nodes: make([]Node, nodes)}}}
+		got := make([]int, nodes)
+		for shard := 0; shard < c.Shards; shard += nodes {
+			got[c.Replicas(0, wire.Shard(shard))[1].Index()]++
+		}
+		if !slices.Equal(got, test.want) {
+			t.Errorf("founded at version %d: got %v, want %v", test.version, got, test.want)
+		}
 	}
 }

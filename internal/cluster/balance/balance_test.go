@@ -35,7 +35,7 @@ func founded(nodes int) *datacenter { return foundedWith(nodes, cluster.FewShard
 
 func foundedWith(nodes, shards int) *datacenter {
 	d := &datacenter{balancers: map[wire.Addr]*Balancer{}, rates: map[int]float64{}, work: map[int]uint64{}, standIns: map[int]wire.Addr{}}
-	c := &cluster.Cluster{Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, nodes)}}}
+	c := &cluster.Cluster{Shards: shards, FoundedAtVersion: wire.NewestVersion, Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, nodes)}}}
 	for range nodes {
 		d.add()
 	}
