@@ -217,6 +217,17 @@ func TestAThrottledClientWaitsForAnAdoptionOutsideItsWindow(t *testing.T) {
 	s.callerGets(outcome{code: wire.CodeUnavailable})
 }
 
+func TestAGatewayTellsItsLeaderWhenItIsShortOfRoom(t *testing.T) {
+	for runWait, want := range map[time.Duration]bool{2 * ms: false, 25 * ms: true} {
+		s := newStage(t)
+		s.g.RunWait = func(time.Duration) time.Duration { return runWait }
+		s.submit(call())
+		if ask := takeSent[*wire.Ask](s, leader); ask.Crowded != want {
+			t.Errorf("with a wait of %v for a core it asks {%v}", runWait, ask)
+		}
+	}
+}
+
 func TestAnswersThatWereGivenUpOnShowAQueueToo(t *testing.T) {
 	c := newCrowd(t)
 	for actor := range crowdSize {

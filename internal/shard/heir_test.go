@@ -381,11 +381,11 @@ func TestLagShowsAfterATakeoverUntilTheHeirHasEveryActor(t *testing.T) {
 }
 
 // askHeir makes one attempt at each of some actors that a had, and returns how many the heir takes up.
-func (s *backupStage) askHeir(heir wire.DC, from, to int) (inherited int) {
+func (s *backupStage) askHeir(heir wire.DC, from, to int, crowded bool) (inherited int) {
 	l := s.leaders[heir]
 	for i := from; i < to; i++ {
 		l.dir.Learn(&wire.Binding{Key: orphan(i), Version: 1, Id: fmt.Sprintf("%020d", i)})
-		l.Receive(s.now, wire.Frame{From: wire.NodeAddr(heir, gatewayNode), Body: &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: orphan(i)}})
+		l.Receive(s.now, wire.Frame{From: wire.NodeAddr(heir, gatewayNode), Body: &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: orphan(i), Crowded: crowded}})
 		if l.dir.Owns(l.dir.Binding(orphan(i))) {
 			inherited++
 		}
@@ -400,42 +400,36 @@ func (noLock) Unlock() {}
 
 // Writes queue everywhere, for some other reason, which cuts adoptions to two at a time.
 func TestAfterATakeoverTheHeirKeepsItsPaceThoughWritesQueue(t *testing.T) {
-	const perStep, steps = 20, 15 // 200 a second
 	s, heir := newOrphanStage(t, 0)
-	var wait time.Duration
+	wait := 100 * time.Millisecond
 	for dc := range wire.DC(len(s.leaders)) {
 		s.queueSaves(dc, &wait)
 	}
 	s.leaders[heir].t.Budget = budget.New(noLock{}, 4)
 	s.destroyDatacenter(dcA, prologue)
 	s.awaitTakeover(heir)
-	next := 0
-	ask := func(actors int) int {
-		next += actors
-		defer s.run(100 * time.Millisecond)
-		return s.askHeir(heir, next-actors, next)
-	}
-	for _, wait = range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond} {
-		s.run(2 * time.Second)
-		for i := range steps {
-			if inherited := ask(perStep); inherited < perStep {
-				t.Fatalf("starved: after %d steps in a queue of %v, the heir takes only %d called actors", i, wait, inherited)
-			}
-		}
-		flood := 0
-		for range 10 {
-			flood += ask(100)
-		}
-		if flood == 0 || flood > 550 {
-			t.Errorf("not paced: in a queue of %v, it takes %d of a flood in a second", wait, flood)
-		}
-	}
-	wait = 0
 	s.run(time.Second)
-	for i := range 4 {
-		if inherited := ask(100); inherited < 100 {
-			t.Fatalf("held back: with no queue, the heir takes only %d called actors in step %d", inherited, i)
+	next := 0
+	askForASecond := func(perStep int, crowded bool) (inherited int) {
+		for range 10 {
+			inherited += s.askHeir(heir, next, next+perStep, crowded)
+			next += perStep
+			s.run(100 * time.Millisecond)
 		}
+		return inherited
+	}
+	if inherited := askForASecond(100, true); inherited == 0 || inherited > 130 {
+		t.Errorf("not paced: it takes %d of a flood in its first second, while its gateways have no room", inherited)
+	}
+	s.run(10 * time.Second)
+	if inherited := askForASecond(20, true); inherited < 200 {
+		t.Errorf("starved: after 10 s the heir takes only %d called actors a second", inherited)
+	}
+	if inherited := askForASecond(100, true); inherited > 400 {
+		t.Errorf("not paced: it takes %d of a flood in a second", inherited)
+	}
+	if inherited := askForASecond(100, false); inherited < 1000 {
+		t.Errorf("held back: though its gateways have room, the heir takes only %d called actors", inherited)
 	}
 }
 

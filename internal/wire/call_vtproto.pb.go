@@ -294,6 +294,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.NamedCall = m.NamedCall
 	r.Starved = m.Starved
 	r.LeftMs = m.LeftMs
+	r.Crowded = m.Crowded
 	if rhs := m.LastSave; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1521,6 +1522,18 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Crowded {
+		i--
+		if m.Crowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LeftMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftMs))
 		i--
@@ -2364,6 +2377,9 @@ func (m *Ask) SizeVT() (n int) {
 	}
 	if m.LeftMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftMs))
+	}
+	if m.Crowded {
+		n += 3
 	}
 	if m.Unreachable != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unreachable))
@@ -5493,6 +5509,26 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)

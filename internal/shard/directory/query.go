@@ -48,6 +48,8 @@ type Query struct {
 	AdoptHere bool
 	// Adoptions is optional. An orphan that it has no room for is the Binding of a Result with a retryable error.
 	Adoptions AdoptionLimit
+	// Crowded is as in wire.Ask.
+	Crowded bool
 	// Repeat says that an earlier attempt at the same create may be on its way.
 	Repeat bool
 	// Fence is the number of the last fence that the create has met.
@@ -70,8 +72,8 @@ type Query struct {
 type AdoptionLimit interface {
 	// MayAdopt reports whether there is room for an orphan, and if so takes it.
 	MayAdopt(orphan *wire.Binding) bool
-	// Inherit calls learn if there is room for an orphan of which this datacenter is the heir, and reports whether it has.
-	Inherit(learn func()) bool
+	// MayInherit is the same for an orphan of which this datacenter is the heir.
+	MayInherit(crowded bool) bool
 	// AwaitsTakeover is told of each query that is put off until a takeover has been decided.
 	AwaitsTakeover()
 }

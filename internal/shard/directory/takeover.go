@@ -100,7 +100,6 @@ func (t *Takeovers) awaited(b *wire.Binding) bool {
 func (t *Takeovers) resolve(q *Query, b *wire.Binding) {
 	d := t.d
 	takeover, _ := t.Decided().find(b)
-	learn := func() { t.Inherit(b) }
 	switch {
 	case takeover == nil || !d.Serving():
 		if err := d.NeedMajority(); err != nil {
@@ -112,11 +111,10 @@ func (t *Takeovers) resolve(q *Query, b *wire.Binding) {
 		}
 		q.waitsItsTurn(b)
 		return
-	case q.Adoptions == nil || takeover.Heir != d.t.DC():
-		learn()
-	case !q.Adoptions.Inherit(learn):
+	case q.Adoptions != nil && takeover.Heir == d.t.DC() && !q.Adoptions.MayInherit(q.Crowded):
 		q.waitsItsTurn(b)
 		return
 	}
+	t.Inherit(b)
 	d.advance(q)
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/budget"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -12,8 +13,12 @@ const (
 	// So callers have windows too. They are more patient than the sweep's, but shrink before a queue is long enough for a gateway to refuse.
 	calledWindow, calledQueueing = 128, 200 * time.Millisecond
 
+	// inheritCost is about what a called actor costs its heir's node: its recovery, its wake, its copy and the calls that it lets in.
+	inheritCost = time.Millisecond
 	// inheritAhead is how far an heir may run ahead of its budget. Calls come in bursts, and one that is turned away loses half a second.
 	inheritAhead = 200 * time.Millisecond
+	// After inheritDue, called actors count as overdue.
+	inheritDue = 10 * time.Second
 
 	// The rush that follows a loss is over once no called orphan has been adopted for rushGap. It ends after longestRush in any case,
 	// since rarely used actors go on being called for hours.
@@ -29,6 +34,10 @@ type called struct {
 	rushUntil  time.Duration
 	// crowdedUntil is rushGap after a caller last had to wait its turn. The sweep takes no place meanwhile, however long that lasts.
 	crowdedUntil time.Duration
+
+	// These count the actors that are inherited while there is no room.
+	account   budget.Account
+	inheritAt time.Duration
 }
 
 func newCalled() called {
@@ -100,20 +109,24 @@ func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 	return true
 }
 
-// Inherit implements directory.AdoptionLimit.
+// MayInherit implements directory.AdoptionLimit.
 //
-// A call for an inherited actor has been admitted by a gateway, as one that wakes an actor is, and nearly all of its work is the heir's own.
-// But gateways refuse all calls alike. So once writes queue for half of what those allow, it goes by the node's budget, as work that
-// is overdue. That has a floor, since the queue may have another cause.
-func (r *Recoverer) Inherit(learn func()) bool {
-	r.called.noteAdoption(r.t.Now)
-	if r.t.Queueing >= fullQueueing && r.t.Rest(&r.heir) > inheritAhead {
-		r.called.crowdedUntil = r.t.Now + rushGap
+// A call for an inherited actor has been admitted by a gateway, as one that wakes an actor is. But gateways refuse all calls alike,
+// and the survivors' own come first. So one that is short of room says so, and the actor then goes by the node's budget. That has
+// a floor, which rises with the wait, since the shortage may have another cause.
+func (r *Recoverer) MayInherit(crowded bool) bool {
+	c, now := &r.called, r.t.Now
+	c.noteAdoption(now)
+	switch {
+	case !crowded:
+	case c.inheritAt <= now+inheritAhead:
+		c.inheritAt = r.t.Budget.Charge(now, &c.account, inheritCost, budget.DebtAfter(now-c.orphanedAt, inheritDue))
+	default:
+		c.crowdedUntil = now + rushGap
 		r.counts[PutOffBusy]++
 		return false
 	}
 	r.counts[Inherited]++
-	r.t.Charge(&r.heir, learn)
 	return true
 }
 

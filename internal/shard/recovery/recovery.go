@@ -108,7 +108,6 @@ type Recoverer struct {
 	sweep       sweep
 	called      called
 	inventories inventories
-	heir        lead.Job // has no steps, and only counts the work on inherited actors that callers wait for
 	headroom    headroom
 	exposure    exposure
 	settings    settingsCheck
@@ -155,7 +154,7 @@ func Open(t *lead.Term, dir *directory.Directory, home Home) *Recoverer {
 	r := &Recoverer{t: t, dir: dir, home: home, jobs: map[string]*job{}, called: newCalled()}
 	r.asking.limit, r.fetching.limit = maxAsking, maxFetching
 	r.headroom.expectFlood(t.Now)
-	r.pumping.Fire, r.heir.Debt = r.pump, 1
+	r.pumping.Fire = r.pump
 	t.Every(lead.ConfirmEvery, func() { r.settings.watch(r) })
 	r.sweep.open(r)
 	return r
@@ -351,14 +350,11 @@ func (r *Recoverer) nudge(j *job) {
 	r.held -= before - len(j.held)
 }
 
-// charge does some of the work of an actor's recovery, and counts it against the budget of whichever began that.
+// charge does some of the work of an actor's recovery, and counts it against the sweep's budget if nobody waits for it.
 func (r *Recoverer) charge(j *job, work func()) {
-	switch _, swept := r.sweep.begun[j.binding.Key]; {
-	case swept && !j.urgent:
+	if _, swept := r.sweep.begun[j.binding.Key]; swept && !j.urgent {
 		r.t.Charge(&r.sweep.job, work)
-	case j.binding.Adoption.GetInherited():
-		r.t.Charge(&r.heir, work)
-	default:
+	} else {
 		work()
 	}
 }
