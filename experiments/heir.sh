@@ -1,6 +1,6 @@
 #!/bin/bash
 # Loses us-east, declares that 14 s later, and prints what callers saw and what the leaders counted in the next 25 s.
-# It needs Linux and jq. journal/takeover.md reads it.
+# It needs Linux and jq. journal/an-heirs-pace.md reads it.
 #
 #   experiments/heir.sh bin/berth SCALE [region-loss-reconnect]
 #

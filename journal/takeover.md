@@ -22,7 +22,7 @@ A shard decides under `/takeovers` that a lost home's actors of some kinds go to
 2. **A census.** Each survivor surveys every other, after that has stopped voting. It learns their decisions, and tells the heir which keys had a version in flight.
 3. **Decided.** The second version adds the takeover to a list, with those keys as exceptions, and with all that the heir would have put in a claim of its own. If a survivor is silent, or 5 s pass, anybody calls it off.
 4. **An inherited version.** An orphan's next version is now a pure function of its binding and that list. A shard works it out when it first needs it, and writes it like any other decision. It sends nothing.
-5. **Inventories.** Each other survivor reads its records of copies once, and tells the heir which of those actors it has any of. The heir takes its own copy of all the rest with no search.
+5. **Inventories.** Each other survivor reads its index of copies, and tells the heir which of those actors it has any of. The heir takes its own copy of all the rest with no search.
 
 Adoption stays for failovers, for the roll from 0.3.0, for exceptions, and for kinds that the heir cannot run. Both ways make their version with one function.
 
@@ -54,7 +54,7 @@ A second reader attacked the census and could not break it. Of three doubts, two
 | Take over in a failover too | It must work with a survivor silent, and with a home that comes back. [Its time does not depend on the number of actors](callers-first-after-a-loss.md). |
 | Have the census read the whole change log | A failover has just filled that: up to 44,000 bindings in each shard at full size, at 150 a round trip. It reads only the takeover's kinds. |
 | In place of inventories, compare each holder's last beat with the heir's watermark | It needs no scan, but one detour in the last seconds would send every actor to the search. It also says nothing true of a home that has gone back to old disks. |
-| Pace the heir by its budget alone | We built that first. On a busy machine the budget stays at its floor, which we put at 1,300 actors a second for a node of four cores. The heir now goes beyond that while its own writes do not queue, and below it once its gateways would refuse calls. |
+| Pace the heir by its budget alone | We built that first. On a busy machine the budget stays at its floor, which we put at 1,300 actors a second for a node of four cores. The heir now goes by it [only while its gateways are short of room](an-heirs-pace.md#who-comes-first). |
 
 ## Figures
 
@@ -149,14 +149,6 @@ An heir is chosen for its copies, and not for its room. The fourth survivor was 
 - Every survivor writes each inherited binding in the end, on its budget.
 - The function that makes the version is now a format. A release that changed its result would split the datacenters.
 
-## What stands in the way
+## What followed
 
-In the order in which we would take them:
-
-- `stopUntold` should look only at actors that are running. The sweep for orphans should not read the copies of a shard that holds none from the lost home, which a count for each home would show. That count would also make most inventories instant.
-- The heir's window should leave out the recoveries that only wait for another datacenter.
-- Each leader should report how many actors it inherits and turns away, and why.
-- An heir that has no room cannot pass actors to a survivor that has.
-- The heir still rewrites each state from its copy, and sends it whole to its own standby.
-- For its first ten minutes, the sweep for uncalled actors takes only one a second while writes queue for 20 ms. After that only the budget paces it.
-- Clients that met the cut try again only [after 2 s and 7.7 s](cut.md#what-to-do-with-a-doomed-call), so the last of those come back seconds after the takeover.
+The scans have since gone, and the window with them: see [how fast an heir may go](an-heirs-pace.md), which also lists what still stands in the way.

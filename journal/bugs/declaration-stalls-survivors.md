@@ -35,7 +35,7 @@ Both readers were [later made cheaper, and paced by callers' waits](../recoverin
 **What it costs.** With 2.5 million keys in a shard, a slow search takes 40 minutes. A new leader leaves to it the few actors that its predecessor had adopted and not yet recovered, unless they are called.
 A survivor also takes minutes to read a large replacement's bindings. Until then it holds no lease from it, so a get-or-create of that home's actors asks a majority.
 
-**Tests.** `after_loss_test.go` in `internal/shard`. `TestADeclarationAtMostDoublesASurvivorsP99` is expected to fail. It is a model: it charges the holder's thread 35 µs for each read, while a thousand orphans a second are called, and a write's p99 goes from 2 to 8 ms.
+**Tests.** `after_loss_test.go` in `internal/shard`. `TestADeclarationAtMostDoublesASurvivorsP99` is a model: it charges the holder's thread 35 µs for each read, while a thousand orphans a second are called. It passes since [an heir reads less](../an-heirs-pace.md#the-reads). Its twin, in which they come 200 at a time, is expected to fail.
 
 **Attacked.** In vain. A decision had reached only some survivors, and then the asker or a witness changed its leader, lost power, went back to old disks or lost them, or the asker had no position, as the last release leaves it.
 Every survivor still learned it: see `TestALostDatacentersLastDecisionOutlastsFurtherFaults`. A position that an old leader leaves stale is only ever too low, which costs a longer survey.
