@@ -52,7 +52,6 @@ These had 500,000 awake actors and three nodes in each datacenter, at scale 0.25
 | | 12 | 8.5 | 21 | 8,479; 1,868 |
 | `400f3795`: the third row above, with the fewer reads | 11 | 5.2 | 19 | 5,777; 1,828 |
 | | 21 | 6.2 | 20 | 3,120; 6,840 |
-BENCH
 
 **So the leader's own queue was the wrong signal.** Nearly all refusals were for the way from another datacenter to one heir's node, which shuts only when 400 ms stand on it, and for that node's own lag.
 And the budget was charged only for learning the version and writing the state, and not for the wake, the copy or the calls.
