@@ -49,7 +49,7 @@ func isLate(o outcome) bool { return o.failure != check.OK || o.wait-o.floor > h
 
 type lateCall struct {
 	check.Op // a copy, since the walk reuses its records
-	failure check.Code
+	failure  check.Code
 }
 
 type lateCalls []lateCall
