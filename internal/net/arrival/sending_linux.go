@@ -23,3 +23,10 @@ func Sending(conn net.Conn) (acknowledged uint64, waiting bool) {
 	})
 	return acknowledged, waiting
 }
+
+// LimitUnsent makes writes wait while the kernel has so many bytes that the peer has yet to make room for. It may take one segment more.
+func (c *Conn) LimitUnsent(bytes int) {
+	_ = c.Control(func(fd int) { // these fail only for a socket that has been closed
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+	})
+}

@@ -6,3 +6,6 @@ import "net"
 
 // Sending tells nothing on this system.
 func Sending(net.Conn) (acknowledged uint64, waiting bool) { return 0, false }
+
+// LimitUnsent does nothing on this system.
+func (*Conn) LimitUnsent(int) {}

@@ -7,7 +7,7 @@ type sendingSocket interface {
 	Sending() (acknowledged uint64, waiting bool)
 }
 
-// draining follows a client through TCP's send buffer, in which a ping may wait behind megabytes.
+// draining follows a client through TCP's send buffer, in which a ping may wait behind messages.
 type draining struct {
 	socket       sendingSocket // nil if the connection cannot tell
 	acknowledged uint64

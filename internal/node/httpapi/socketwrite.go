@@ -5,6 +5,10 @@ import "sync"
 // maxGathered is about the most of a socket's queue that is copied together for one write.
 const maxGathered = 32 << 10
 
+// maxUnsent bounds what the kernel keeps for a client that is behind. Otherwise each of an audience would have its own copy of
+// megabytes there, in memory that the node's links need too. In the sockets' queues a broadcast is kept once, and is counted.
+const maxUnsent = 16 << 10
+
 var gatherBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // writer is the state of a socket's writing. At most one goroutine does that at a time, and none while the queue is empty.
@@ -26,6 +30,7 @@ func (s *socket) startWriter() {
 	if tcp := hijackedOf(s.conn).tcp(); tcp != nil && s.audience != nil {
 		w.pooled = true
 		tcp.OnFull(s.onFull)
+		tcp.LimitUnsent(maxUnsent)
 	}
 	if s.heartbeats {
 		w.beating = startHeartbeats(s.conn.WriteMessage)
