@@ -31,6 +31,12 @@ The sum has no ceiling. So after a burst from one place, a trickle from another 
 
 Two fields of a binding, which a move writes anyway: whether a caller asked for it, and how many of Berth's own moves in a row were returns. When the actor left each datacenter was there already.
 A leader of 0.3.0 would move by hand and not pin, so nothing follows before `berth upgrade finish`.
+Nor is either field written before then. At first they were, and 0.3.0 copies what it does not know into a tombstone, so a key's next actor could have been pinned for ever (`TestActorsFollowTheirCallersOnceTheUpgradeIsFinished`).
+
+## How fast
+
+Only the step that begins a batch of moves was charged to [the budget](background-budget.md), and that is a small part of their cost. Each move is now charged 300 µs and its bytes too. That price is a guess, and sets only the floor and the shares.
+A shard had 64 moves under way, and has 32, since [a cut strands](bugs/cut-off-home-stops.md) those that it catches as they are proposed. That window went from 1.25 s to about a round trip.
 
 ## The result
 
@@ -41,6 +47,5 @@ None of the 10,000 that were split had moved, and no call had failed. At that pa
 
 ## What is missing
 
-- The simulator has a kind that follows (`test/sim/follow.go`), but not among its mixed features, so never beside a list, an evacuation, a restore or the real store.
 - A pin can be lifted only by an evacuation or a list, and a move to where the actor is already does not pin it.
 - Sockets that only listen count for nothing, so a board goes to those who draw.

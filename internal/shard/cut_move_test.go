@@ -59,6 +59,32 @@ func TestAnActorServesInACutThatComesWhileItIsSlowToStop(t *testing.T) {
 	}
 }
 
+// A majority has been heard within the last second, but no longer answers.
+func TestAnActorServesInACutThatComesJustBeforeItStops(t *testing.T) {
+	for name, dropped := range map[string]func(wire.Frame) bool{
+		"both ways": func(f wire.Frame) bool { return (f.From.DC() <= dcB) != (f.To.DC() <= dcB) },
+		"one way":   func(f wire.Frame) bool { return f.From.DC() <= dcB && f.To.DC() > dcB },
+	} {
+		for _, op := range []wire.Op{wire.Op_DESTROY, wire.Op_MOVE} {
+			s := newStageWithoutFailover(t)
+			h := s.call(dcA)
+			s.write(h, 1, 1)
+			s.run(5 * time.Second)
+			h.deaf = true
+			s.askAtA(&wire.Ask{Op: op, Key: savedKey, Version: 1, Home: dcB, Token: 7})
+			s.run(400 * time.Millisecond)
+			s.drops, h.deaf = dropped, false
+			s.run(10 * time.Second)
+			answered := false
+			s.onAnswer = func(m wire.Message) { answered = answered || m.(*wire.Answer).Host != 0 }
+			s.askAtA(&wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey})
+			if s.run(time.Second); !answered {
+				t.Errorf("stranded: after a %v and a cut %s, the actor does not answer at its home", op, name)
+			}
+		}
+	}
+}
+
 func TestAnActorServesInACutThatComesAsItsMoveIsProposed(t *testing.T) {
 	knownbug.Expect(t, "cut-off-home-stops", "answers on neither side")
 	cutAMove(t, func(s *backupStage, _ wire.Message) bool { return s.leaders[dcA].dir.InFlight(savedKey) })

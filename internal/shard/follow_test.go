@@ -134,7 +134,7 @@ func TestFewActorsFollowAtATime(t *testing.T) {
 		}
 		most = max(most, moving)
 	}
-	if most > 64 || moved != len(keys) {
+	if most > 32 || moved != len(keys) {
 		t.Errorf("%d of %d have moved, and %d at a time", moved, len(keys), most)
 	}
 }

@@ -1,6 +1,6 @@
 # A cut during a move leaves its actor stopped until the heal
 
-**Fixed in part.** No design avoids it for every moment of a cut, but the second or so that is left of moves and destroys could be shorter.
+**Fixed in part.** No design avoids it for every moment of a cut, and about a round trip is left.
 
 ## How it showed
 
@@ -15,7 +15,11 @@ A cut in all that time left a destroyed actor stopped, and a moved one too if it
 
 ## The fix
 
-A home gives a change up, and serves the actor again, unless it has heard from a majority in the last 1.25 s. They renew twice a second. Nothing has been proposed then, so this is an ordinary rollback.
+A home proposes a move or a destroy only within 150 ms of a majority's acknowledging a Grant that it sent for the purpose (`shard/directory/rollcall.go`). A mark is such a Grant, and another goes out beside a move's last page.
+So a quick change waits for nothing more, and a slow one for a round trip. It then takes its last step again from the start, so the target's life and lease are checked after that wait.
+It gives the change up, and serves the actor again, once a majority has been silent for 1.25 s, or has not answered in 7. Nothing has been proposed then, so this is an ordinary rollback.
+
+The first fix had only the 1.25 s. That missed a home which hears and is not heard, and [actors that follow their callers](../following-callers.md) made the window matter more.
 
 It costs a retry if a majority is silent for that long without a cut. A destroy's hook may then run twice, as after any rollback.
 
@@ -28,9 +32,8 @@ If exactly one side served in every run, the receiver would do the same in both 
 Here that message is the claim: a lost claim and a lost answer look the same to the home. Another round trip before it would pass the test below, and only make another moment the bad one.
 Nor may a later leader drop a saved intent: `ProposeMove` says why.
 
-A cut in the last 1.25 s before the proposal still stops the actor, as does one in which the home hears and is not heard. Marking again after a slow stop would shorten that to a trip.
-It was not built, since the claim would wait that round trip after its target's life and lease had been checked.
+A cut in the 150 ms before the proposal still stops the actor, as does one before its claim has been answered.
 
 ## The tests
 
-In `internal/shard`, `TestAnActorServesInACutThatComesBeforeItsMoveIsProposed` and `TestAnActorServesInACutThatComesWhileItIsSlowToStop` pass. `TestAnActorServesInACutThatComesAsItsMoveIsProposed` is expected to fail.
+In `internal/shard`, `TestAnActorServesInACutThatComesBeforeItsMoveIsProposed`, `TestAnActorServesInACutThatComesJustBeforeItStops` and `TestAnActorServesInACutThatComesWhileItIsSlowToStop` pass. `TestAnActorServesInACutThatComesAsItsMoveIsProposed` is expected to fail.

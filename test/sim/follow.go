@@ -22,8 +22,7 @@ func (w *world) planFollowing() {
 	w.crowd.used, w.residency.moves = true, map[revised]bool{}
 	p.length, p.keys, p.opGap, p.faultGap, p.quickHandlers = 35*time.Second, min(p.keys, 2), 60*time.Millisecond, 3*p.faultGap, true
 	p.ops = append(slices.Repeat([]wire.Op{wire.Op_CALL}, 1000), p.ops...) // a destroy or a move starts the wait again
-	// As in an evacuation, an actor may be on its way to a datacenter that is then cut off: see cut-off-home-stops.
-	p.drill, p.quorumFirst, p.oneHome = nil, false, false
+	p.oneHome = false
 }
 
 func (w *world) followsAfter() uint32 {
@@ -59,6 +58,9 @@ func (w *world) inspectFollowing(v version, b *wire.Binding) {
 	v.number--
 	before := w.decided[v]
 	if !w.crowd.used || !before.Live() || !b.Live() || b.Home == before.Home || b.Pinned || b.Adoption != nil || b.Token == 0 {
+		return
+	}
+	if w.everInstead(before.Home, b.Home) { // a list or an evacuation may have moved it
 		return
 	}
 	if before.Pinned || !w.mayDrawActors(b.Home) {

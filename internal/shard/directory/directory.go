@@ -37,6 +37,7 @@ type Directory struct {
 	Takeovers *Takeovers
 	Promises  *Promises
 	Bulletins *Bulletins
+	RollCall  *RollCall
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -94,6 +95,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadCatalog()
 	d.loadFeed()
 	d.loadChangeLog()
+	d.RollCall = &RollCall{d: d}
 	d.Closure = &Closure{d: d, record: d.Binding(closedKey).GetClosure()}
 	d.loadLosses()
 	d.hold, d.Voters = d.Binding(holdKey), newVoters(d)

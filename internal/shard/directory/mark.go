@@ -41,14 +41,14 @@ func (d *Directory) Mark(key string, done func()) {
 		}
 	}
 	d.marks = append(d.marks, m)
-	d.t.Timers.Set(&d.remind, max(d.t.Now, d.remindedAt+gatherFor))
+	d.RollCall.Call(nil)
 }
 
 // remindOfMarks sends every datacenter a Grant that it has not asked for, for as long as some mark is not known to all who
-// must know it.
+// must know it, or a roll call is open.
 func (d *Directory) remindOfMarks() {
 	d.checkMarks()
-	if slices.ContainsFunc(d.marks, func(m *mark) bool { return m.done != nil }) {
+	if len(d.RollCall.open) > 0 || slices.ContainsFunc(d.marks, func(m *mark) bool { return m.done != nil }) {
 		d.remindedAt = d.t.Now
 		d.t.Timers.Set(&d.remind, d.t.Now+remindEvery)
 		d.broadcast(d.newGrant())
@@ -72,6 +72,7 @@ func (d *Directory) dropMark(key string) {
 }
 
 func (d *Directory) checkMarks() {
+	d.RollCall.check()
 	for _, m := range slices.Clone(d.marks) { // done may add or drop marks
 		if done := m.done; done != nil && d.known(m) {
 			m.done = nil
@@ -94,8 +95,7 @@ func (d *Directory) known(m *mark) bool {
 			return false
 		}
 	}
-	listening := d.peersThat(func(p *peer) bool { return p.granted.acked >= m.seq })
-	return d.consensus.Voters.Quorum(listening.With(d.t.DC()))
+	return d.RollCall.acknowledged(m.seq)
 }
 
 // saveMarks keeps another home's marks on disk before they are acknowledged. A home proposes a change only after a majority

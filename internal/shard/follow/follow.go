@@ -27,9 +27,11 @@ const (
 	// A trend is forgotten once its actor has had no call for about this long.
 	forgetAfter, forgetEvery = 10 * time.Minute, time.Minute
 	// A cut strands the moves that are under way, so there are few.
-	maxMoving = 64
+	maxMoving = 32
+	// moveCost is about what a move takes of its home's node, apart from its bytes: a mark, a stop, a copy and a decision.
+	moveCost = 300 * time.Microsecond
 	// Moves begin in batches, which share their commits.
-	batchEvery = 100 * time.Millisecond
+	batchEvery = 50 * time.Millisecond
 )
 
 // Follower does nothing until a gateway reports callers.
@@ -155,6 +157,7 @@ func (f *Follower) beginMoves() {
 			break
 		}
 		f.moving[key], stopped = bytes, stopped+bytes
+		f.job.Causes(moveCost, bytes)
 		f.forget(key)
 		f.t.FlushIfFull()
 	}

@@ -77,6 +77,9 @@ type change struct {
 	// togglesLease says that it only gives the actor a failover lease, or takes that away. See enrol.go.
 	togglesLease bool
 
+	// afterRollCall is the step that waits for a majority's answer, or nil.
+	afterRollCall func()
+
 	hostVersion uint64 // that a moving actor takes along
 	askedOf     uint64 // the last generation that was asked, within the stage's time, to run its hook for a destroy
 	ready       bool   // the actor has had its chance to run its hook for a destroy
@@ -298,6 +301,9 @@ func (h *Home) nudge(c *change) {
 		}
 		return
 	}
+	if c.afterRollCall != nil && c.givesUpForCut(h) {
+		return
+	}
 	h.t.Timers.Set(&c.resend, h.t.Now+resendEvery)
 	// No gateway counts these any more, so callers with short timeouts could fill the node for as long as the change lasts.
 	c.held = slices.DeleteFunc(c.held, func(r heldRequest) bool { return h.t.Now > r.expires })
@@ -338,6 +344,7 @@ func (h *Home) stop(c *change) {
 		h.startFilling(c)
 	case c.togglesLease:
 		h.Failover.enroller.propose(c)
+	case (c.Op == wire.Op_DESTROY || c.Op == wire.Op_MOVE && c.Target == h.t.DC()) && c.awaitsRollCall(h, func() { h.stop(c) }):
 	case c.Op == wire.Op_MOVE && c.Target == h.t.DC():
 		h.t.Note("moved an actor to where it was")
 		h.propose(c, c.successor())
@@ -426,16 +433,47 @@ func (h *Home) askForHook(c *change) {
 	}
 }
 
+// awaitsRollCall reports whether the step that proposes a change must wait, or has been given up. A cut may have come since the mark,
+// while the actor stopped or was copied, and a proposal would keep it stopped until the heal. The step is taken again from its start,
+// since what it has checked may change meanwhile.
+func (c *change) awaitsRollCall(h *Home, step func()) bool {
+	if h.dir.RollCall.Answered() {
+		c.afterRollCall = nil
+		return false
+	}
+	if c.givesUpForCut(h) {
+		return true
+	}
+	if c.afterRollCall == nil {
+		h.t.Note("called the roll before proposing a change")
+		h.dir.RollCall.Call(func() {
+			if step := c.afterRollCall; step != nil && h.changes[c.Binding.Key] == c {
+				c.afterRollCall = nil
+				step()
+			}
+		})
+	}
+	c.afterRollCall = step
+	return true
+}
+
+// givesUpForCut ends a change, and reports that, if a majority has fallen silent.
+func (c *change) givesUpForCut(h *Home) bool {
+	if h.dir.HeardMajorityLately() {
+		return false
+	}
+	h.t.Note("gave up a change that a cut had caught")
+	c.giveUpMove(h, wire.Errorf(wire.CodeUnavailable, "the actor's home has stopped hearing from a majority of the datacenters"))
+	return true
+}
+
 // propose hands the last step to the directory. The asker then resolves the key again, and so waits for the decision.
 func (h *Home) propose(c *change, successor *wire.Binding) {
 	if h.dir.InFlight(successor.Key) {
 		h.finish(c, nil)
 		return
 	}
-	// A cut may have come since the mark, while the actor stopped or was copied. A proposal would keep it stopped until the heal.
-	if !h.dir.HeardMajorityLately() {
-		h.t.Note("gave up a change that a cut had caught")
-		c.giveUpMove(h, wire.Errorf(wire.CodeUnavailable, "the actor's home has stopped hearing from a majority of the datacenters"))
+	if c.givesUpForCut(h) {
 		return
 	}
 	successor.Token = c.Token

@@ -165,6 +165,7 @@ func (h *Home) sendPage(c *change) {
 	} else if last { // in one page only, so that a late duplicate of another cannot undo it
 		page.Entries = append(page.Entries, &wire.Entry{Value: wire.Marshal(h.historyAfter(c.Change))})
 		page.Absences = h.outboxes.Absences(c.Binding.Key)
+		h.dir.RollCall.Call(nil) // so that the proposal need not wait for one
 	}
 	if out.precopy != nil {
 		out.precopy.count(page, last)
@@ -219,6 +220,9 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 		h.startCopy(c, out.generation+1) // it may have lost the earlier pages
 		return
 	}
+	if last := len(out.unanswered) == 1 && !out.unread() && c.stage == copying; last && c.awaitsRollCall(h, func() { h.onCopied(from, m) }) {
+		return
+	}
 	out.unanswered, out.beat = slices.Delete(out.unanswered, i, i+1), max(out.beat, m.Beat)
 	h.copier.noteAnswer(h.t.Now)
 	if len(out.unanswered) > 0 || out.unread() {
@@ -250,8 +254,10 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	if r := h.states.Last(moved.Id).Revision(c.Binding); moved.Generation > r.Generation+states.LargestContinuation { // or holders would set their copies aside
 		moved.Descent = &wire.Descent{Arrival: r.Arrival, Generation: r.Generation, Seq: r.Seq, MovedAs: moved.Generation}
 	}
-	if moved.Pinned, moved.Returns = c.Pins, 0; !c.Pins {
-		moved.Returns = c.Binding.ReturnsAfterMoveTo(c.Target, h.t.Wall())
+	if h.t.ClusterVersion() >= wire.Version4 { // an earlier release would copy these into a tombstone, and so to the key's next actor
+		if moved.Pinned, moved.Returns = c.Pins, 0; !c.Pins {
+			moved.Returns = c.Binding.ReturnsAfterMoveTo(c.Target, h.t.Wall())
+		}
 	}
 	moved.NoteDeparture(h.t.DC(), h.t.Wall())
 	h.propose(c, moved)

@@ -31,6 +31,7 @@ type Job struct {
 	account     budget.Account
 	readyAt     time.Duration
 	uncommitted int
+	caused      time.Duration
 }
 
 // Background has a job's Step called once: after the given time, and then as soon as the node can afford it. It replaces any
@@ -67,12 +68,18 @@ func (t *Term) Charge(j *Job, work func()) {
 		work()
 		cost = t.Stopwatch() - began
 	}
+	cost, j.caused = cost+j.caused, 0
 	bytes := t.written() - before
 	if bytes > 0 {
 		j.uncommitted += bytes
 		t.newest().jobs = append(t.newest().jobs, jobBytes{j, bytes})
 	}
 	j.readyAt = max(t.Now+1, t.Budget.Charge(t.Now, &j.account, cost+time.Duration(bytes)*byteCost, j.Debt))
+}
+
+// Causes counts, within a job's step, what that sets in motion: work in later turns, and bytes that will be copied.
+func (j *Job) Causes(work time.Duration, bytes int64) {
+	j.caused += work + time.Duration(bytes)*byteCost
 }
 
 // Rest returns for how long a job's work so far keeps it from doing more.
