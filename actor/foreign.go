@@ -35,6 +35,10 @@ func (t foreignTurn) TimeLeft() (left time.Duration) {
 	return left
 }
 
+func (t foreignTurn) GiveBack(waited time.Duration) {
+	t.shard.do(func(core *host.Shard, now time.Duration) { core.MayStart(now, t.call, waited) })
+}
+
 func (t foreignTurn) BytesInput() bool { return t.call.Request.BytesInput }
 
 func (t foreignTurn) Connection(id string) any { return Conn{t.Context, id} }

@@ -67,6 +67,7 @@ func TestAPythonHostAndItsChildAreOne(t *testing.T) {
 	w, probe := startWith(t, dev.Options{Datacenters: 3, NodesPerDC: 1, Shards: 1, HostsPerDC: 1}), pythonHost(t, probeInPython)
 	for name, tell := range map[string]func(*story){
 		"block": tellBlockedChild, "kill": tellKilledChild, "end": tellEndedChild, "orphan": tellOrphanedChild, "stuck": tellStuckChild,
+		"read": tellChildThatOnlyReads,
 	} {
 		t.Run(name, func(t *testing.T) {
 			own := *w
@@ -101,6 +102,16 @@ func tellBlockedChild(s *story) {
 	s.first.stop()
 	if s.first.said(fmt.Sprint("add ", queued.generation())) != runs {
 		s.Error("a handler started after its actor had gone elsewhere")
+	}
+}
+
+// A handler that keeps reading blocks the event loop, but the host cannot pause, since it has those reads to answer.
+func tellChildThatOnlyReads(s *story) {
+	reading := s.begin("k", "read_for_ever", "")
+	s.first.await("reading")
+	s.call("neighbour", "take_a_second", "", "2")
+	if a := <-reading; a.Code != "actor_timeout" {
+		s.Errorf("the handler that was at fault ends with %d %s", a.Status, a.Body)
 	}
 }
 

@@ -9,6 +9,7 @@
 //   - If the child ends, Serve returns an error at once, and says nothing to the homes. They see a host that has died.
 //   - If the child's event loop answers no ping, the host pauses until it does (watch.go). Its lease lapses and its calls go
 //     elsewhere, as those of a frozen process do. If it went on, the blocked handler's neighbours would fail with actor_timeout.
+//     A handler that blocks it with reads does answer pings. Its neighbours are then given back the time (program.go: excuseOthers).
 //   - If this process ends, the child finds the socket closed, and exits.
 //   - A signal to end, which may reach either process or both, starts a drain. The child serves until that is over.
 //

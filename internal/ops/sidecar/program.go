@@ -73,7 +73,9 @@ func (p *program) listen() {
 		}
 		switch s, open := p.scopes.get(r.Scope); {
 		case r.Op == "pong":
-			p.scopes.remove(r.Released...)
+			if p.scopes.remove(r.Released...); r.Of != 0 {
+				p.excuseOthers(r.Of, min(r.Seconds, 2*pingEvery.Seconds())) // a longer silence has paused the host
+			}
 			select {
 			case p.pongs <- struct{}{}:
 			default:
@@ -87,6 +89,19 @@ func (p *program) listen() {
 			p.other(r)
 		default:
 			slog.Debug("a request came after its scope had ended", "op", r.Op)
+		}
+	}
+}
+
+// excuseOthers gives handlers back the time for which one of them has kept the event loop, while it went on reading.
+func (p *program) excuseOthers(holder uint64, seconds float64) {
+	for _, s := range p.scopes.all() {
+		select {
+		case <-s.ended:
+		default:
+			if s.ctx != nil && s.number != holder {
+				s.requests.put(&request{Op: "held_up", Seconds: seconds})
+			}
 		}
 	}
 }

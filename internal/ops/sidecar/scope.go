@@ -3,6 +3,8 @@ package sidecar
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"berth.dev/berth/actor"
@@ -164,6 +166,12 @@ func (t *table[T]) get(number uint64) (item T, ok bool) {
 	defer t.mu.Unlock()
 	item, ok = t.items[number]
 	return item, ok
+}
+
+func (t *table[T]) all() []T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Values(t.items))
 }
 
 func (t *table[T]) remove(numbers ...uint64) {

@@ -76,6 +76,8 @@ func (t *turn) write(r *request) bool {
 		c.Delete(string(r.part(0)))
 	case "sleep_after":
 		c.SleepAfter(r.duration())
+	case "held_up":
+		t.inner.GiveBack(r.duration())
 	case "set_alarm":
 		c.SetAlarm(r.Name, time.UnixMilli(r.Number), r.part(0))
 	case "cancel_alarm":

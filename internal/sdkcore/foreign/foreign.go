@@ -20,6 +20,8 @@ type Turn interface {
 	AwaitLease() error
 	// TimeLeft is how long the handler has until its deadline, which a pause moves.
 	TimeLeft() time.Duration
+	// GiveBack moves that deadline as a pause would, for time in which another handler kept this one from running.
+	GiveBack(time.Duration)
 	// BytesInput reports whether the caller meant the body as bytes, and not as JSON.
 	BytesInput() bool
 	// SetNextRun works out again, as of now, when the schedule that is running is next due.

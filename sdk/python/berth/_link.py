@@ -22,6 +22,11 @@ DESCRIPTOR_VARIABLE = "BERTH_SIDECAR_FD"
 _MAX_FRAME = 96 << 20
 _MAX_HELD = 1 << 20
 _LENGTH = struct.Struct(">I")
+_FIELD_TYPES = {
+    **dict.fromkeys(("kind", "key", "name", "id", "event"), str),
+    **dict.fromkeys(("text", "ephemeral", "reverse"), bool),
+    "number": int,
+}
 _decode_header = json.JSONDecoder().raw_decode
 
 log = logging.getLogger("berth")
@@ -66,6 +71,14 @@ def encode(header: dict[str, Any], parts: Sequence[bytes] = ()) -> bytes:
         pieces += _LENGTH.pack(len(part)), part
     pieces[0] = _LENGTH.pack(size)
     return b"".join(pieces)
+
+
+def checked(fields: dict[str, Any]) -> dict[str, Any]:
+    """Is for fields that come from the program. The host cannot read a frame with a wrong type, and would end."""
+    for name, value in fields.items():
+        if value is not None and not isinstance(value, wanted := _FIELD_TYPES.get(name, object)):
+            raise TypeError(f"the {name} must be of the type {wanted.__name__}, and not {type(value).__name__}")
+    return fields
 
 
 class Link:
@@ -193,6 +206,7 @@ class Scope:
     def __init__(self, link: Link, number: int, job: dict[str, Any]) -> None:
         self.link, self.number, self.job = link, number, job
         self.cancelled = False
+        self.holds_loop = False  # it has kept the event loop from one ping to the next
         self.over = False
         self.kept = False  # the host keeps its context for as long as this lives
         self.bound = False  # it is a handler of a kind with bound sockets
@@ -210,16 +224,18 @@ class Scope:
             self.link.released.append(self.number)
 
     def write(self, op: str, *parts: bytes, **fields: Any) -> None:
-        if not self._hold(encode({"op": op, "scope": self.number, **fields}, parts)):
+        if not self._hold(encode({"op": op, "scope": self.number, **checked(fields)}, parts)):
             self._log_lost(op)
 
     def post(self, op: str, data: bytes, **fields: Any) -> None:
         """Is `write` for what a socket's client would see. The host must hear of one that is late."""
-        if not self._hold(encode({"op": op, "scope": self.number, **fields}, [data])) and self.kept:
+        if not self._hold(encode({"op": op, "scope": self.number, **checked(fields)}, [data])) and self.kept:
             join_handler(self.job["id"])
             self.link.send(encode({"op": "late", "scope": self.number, "name": op, **fields}, [data]))
 
     def ask(self, op: str, *parts: bytes, **fields: Any) -> Frame:
+        if self.cancelled and self.holds_loop:  # one that never awaits would keep the loop for as long as it read
+            raise asyncio.CancelledError
         return self.link.wait(lambda answered: self._ask(answered, None, op, parts, fields))
 
     async def aask(self, op: str, *parts: bytes, work: Any = None, **fields: Any) -> Frame:
@@ -279,7 +295,7 @@ class Scope:
         number = 0
         number = self.link.expect(forget, work)
         try:
-            frame = encode({"op": op, "scope": self.number, "ask": number, **fields}, parts)
+            frame = encode({"op": op, "scope": self.number, "ask": number, **checked(fields)}, parts)
         except Exception:
             self.link.answer(number, OVER)
             raise

@@ -1,9 +1,10 @@
 """One run of each sort of function: what it is given, and what the host is told of its end."""
 
 import asyncio
+import contextlib
 import inspect
 import urllib.parse
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Generator
 from typing import TYPE_CHECKING, Any
 
 from . import _json
@@ -216,13 +217,15 @@ class MethodRun(HandlerRun):
             return self._emit_async(result)
         return self._emit(result) if inspect.isgenerator(result) else result
 
-    def _emit(self, parts: Iterator[Any]) -> None:
-        for part in parts:
-            self.scope.ask("emit", pack_message(part, self._signature.part, "the part"))
+    def _emit(self, parts: Generator[Any, Any, Any]) -> None:
+        with contextlib.closing(parts):
+            for part in parts:
+                self.scope.ask("emit", pack_message(part, self._signature.part, "the part"))
 
-    async def _emit_async(self, parts: AsyncIterator[Any]) -> None:
-        async for part in parts:
-            await self.scope.aask("emit", pack_message(part, self._signature.part, "the part"))
+    async def _emit_async(self, parts: AsyncGenerator[Any, Any]) -> None:
+        async with contextlib.aclosing(parts):
+            async for part in parts:
+                await self.scope.aask("emit", pack_message(part, self._signature.part, "the part"))
 
     def _reply(self, result: Any) -> bytes:
         try:

@@ -45,6 +45,7 @@ class Runtime:
         self._scopes: dict[int, Scope] = {}
         self._kept: dict[int, dict[Any, Any]] = {}
         self._tasks: set[asyncio.Task[None]] = set()  # the loop holds them only weakly
+        self._unturned_since: float | None = None  # the last ping, if the loop has not turned since
         hello = {"op": "hello", "number": PROTOCOL, "name": __version__, "seconds": _clock()}
         self.link.send(encode(hello, [described]))
 
@@ -68,9 +69,19 @@ class Runtime:
         self.kept(number)
 
     def _pong(self) -> None:
-        """Answers a ping. That comes from the event loop, so it shows that the loop is turning."""
+        """Answers a ping, which shows that the event loop is turning, or that a handler on it is reading.
+
+        The host must not pause for such a handler, whose reads it has to answer. So it is told who holds up the others.
+        """
         released = [self.link.released.popleft() for _ in range(len(self.link.released))]
-        self.link.send(encode({"op": "pong", "released": released}))
+        pong: dict[str, Any] = {"op": "pong", "released": released}
+        if self._unturned_since is None:
+            self.link.loop.call_soon(setattr, self, "_unturned_since", None)
+        elif holder := current.get():
+            holder.holds_loop = True
+            pong |= {"of": holder.number, "seconds": _clock() - self._unturned_since}
+        self._unturned_since = _clock()
+        self.link.send(encode(pong))
 
     def _take(self, frame: Frame) -> None:
         match frame.header["op"]:

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._codec import pack_message
-from ._link import Frame, Link, Scope, encode, join_handler
+from ._link import Frame, Link, Scope, checked, encode, join_handler
 from ._time import Duration, from_millis, seconds
 from .alarms import Alarms
 from .calls import Named, Peer
@@ -253,7 +253,7 @@ class Instance(Generic[S]):
         """Queues a `Context.broadcast`. It does nothing once the instance has ended."""
         join_handler(self._actor_id)
         header = {"op": "late", "name": "broadcast", "of": self._number}
-        self._link.send(encode(header | broadcast_fields(message, exclude, ephemeral), [to_bytes(message)]))
+        self._link.send(encode(header | checked(broadcast_fields(message, exclude, ephemeral)), [to_bytes(message)]))
 
     def close(self) -> None:
         """Is called by the host, once the instance has ended."""

@@ -122,6 +122,17 @@ def add_methods(kind: Kind[State]) -> None:
         return ctx.state.count
 
     @kind.method
+    async def read_for_ever(ctx: Context[State]) -> None:
+        say("reading")
+        while "never" not in ctx.kv:  # which blocks the event loop, though it reads the host's pings
+            pass
+
+    @kind.method
+    async def take_a_second(ctx: Context[State]) -> int:
+        await asyncio.sleep(1)
+        return add(ctx)
+
+    @kind.method
     def fail(ctx: Context[State], how: str) -> None:
         add(ctx)
         raw = ctx.kv.of(bytes)

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 
@@ -156,6 +157,38 @@ def test_a_frozen_node_is_left_and_the_next_is_told_of_the_repeat():
         assert asyncio.run(call([f"http://127.0.0.1:{frozen.getsockname()[1]}", url])) == 1
     assert column(seen, "Berth-Attempt") == ["repeat"]
     assert column(seen, "path") == ["/v1/namespaces/default/actor/counter/call/add?berth-key=..%2Fa%20b"]
+
+
+def test_requests_to_a_node_that_never_answers_end_by_themselves():
+    async def call(client, n):
+        with pytest.raises(berth.BerthError, match="timeout"):
+            await client.actor("counter", str(n), id=FIRST, timeout=0.5).call("add")
+
+    async def call_all(url):
+        async with berth.AsyncClient(url) as client:
+            _, left = await asyncio.wait(
+                calls := [asyncio.create_task(call(client, n)) for n in range(300)], timeout=60
+            )
+            assert not left, "their cancellation was lost"
+            await asyncio.gather(*calls)
+
+    # Most are still connecting when their time is up.
+    with socket.create_server(("127.0.0.1", 0), backlog=100) as silent:
+        asyncio.run(call_all(f"http://127.0.0.1:{silent.getsockname()[1]}"))
+
+
+def test_a_request_whose_time_ran_out_while_it_connected_is_not_sent(monkeypatch):
+    connect = asyncio.open_connection
+
+    async def starved(*args, **kwargs):
+        streams = await connect(*args, **kwargs)
+        time.sleep(0.3)  # noqa: ASYNC251 - as on a starved core, no timer fires meanwhile
+        return streams
+
+    monkeypatch.setattr(asyncio, "open_connection", starved)
+    with actor_with(id=FIRST, timeout=0.2) as (counter, seen), pytest.raises(berth.BerthError) as e:
+        counter.call("add")
+    assert (seen, e.value.maybe_executed) == ([], False)
 
 
 def test_a_call_that_never_left_says_so():

@@ -233,6 +233,51 @@ def test_generators_stream(host_of):
     assert a.stream(on_loop) == [Notes(1)]
 
 
+def test_a_generator_is_closed_before_its_call_fails(host_of):
+    kind, closed = new_kind(), []
+
+    @kind.method
+    def on_thread(ctx: Context[Notes]) -> Iterator[int]:
+        try:
+            yield "no number"
+        finally:
+            closed.append(ctx.state.count)
+
+    @kind.method
+    async def on_loop(ctx: Context[Notes]) -> AsyncIterator[int]:
+        try:
+            yield "no number"
+        finally:
+            closed.append(ctx.state.count)
+
+    a = host_of(kind).actor(kind, "a")
+    for method in (on_thread, on_loop):
+        with pytest.raises(berth.ActorPanic):
+            a.stream(method)
+    assert closed == [0, 0]
+
+
+def test_a_name_of_the_wrong_type_fails_its_call_and_not_its_host(host_of):
+    kind = new_kind()
+    kind.on_alarm(lambda ctx, alarm: None)
+
+    @kind.method
+    def misuse(ctx: Context[Notes]) -> int:
+        for wrong in (
+            lambda: ctx.actor(kind, 7).call("misuse"),
+            lambda: ctx.actor(kind, "b", call_id=7).call("misuse"),
+            lambda: ctx.alarms.cancel(7),
+            lambda: ctx.connection(7),
+            lambda: ctx.broadcast("hello", ephemeral=1),
+            lambda: next(ctx.kv.scan(limit=2.5)),
+        ):
+            with pytest.raises(TypeError, match="must be of the type"):
+                wrong()
+        return 1
+
+    assert host_of(kind).actor(kind, "a").call(misuse) == 1
+
+
 def test_alarms_and_schedules_run_on_the_tests_clock(host_of):
     kind = new_kind()
 
