@@ -49,7 +49,7 @@ type line struct {
 	gained  float64    // places, beyond minPlaces
 	waiting []*request // oldest first; some may have finished
 
-	slowCopy bool // its kind is replicated, and its last Save took slowCopy to get to a second datacenter
+	slowCopy bool // its kind is replicated, and its last call waited slowCopy for Saves to get to a second datacenter
 }
 
 // pace tells a slow actor from one that has paused once, to wake or to stream: only the first is slow in two spans running.
@@ -177,9 +177,12 @@ func (g *Gateway) closeLine(key string, l *line) {
 
 // timeCopy takes a host's reply. It may be called on nil.
 func (l *line) timeCopy(m *wire.Reply) {
-	if l != nil && m.SavingUs > 0 {
-		l.slowCopy = m.Replicated && m.SavingUs >= wire.Microseconds(slowCopy)
+	if l == nil || m.SavingUs == 0 {
+		return
 	}
+	// Many Saves that are each quick enough can hold a call up for as long. The actor then spends most of its time in no handler.
+	stalled := m.Held() >= slowCopy && 2*m.HandlerUs < wire.Microseconds(l.each)
+	l.slowCopy = m.Replicated && (m.SavingUs >= wire.Microseconds(slowCopy) || stalled)
 }
 
 // lineRefusal blames a line on the wait for a second datacenter, if that is what holds it up, and not on the load.

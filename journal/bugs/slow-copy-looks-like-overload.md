@@ -28,3 +28,5 @@ To name each call's own longer wait was tried first. It blamed overload for a ca
 
 The same seed later showed a second way. A call that waited nine seconds for its copy ran out of attempts, which the host reported as `overloaded`. That now says `not_replicated` too: `TestManyAttemptsThatWaitForACopyDoNotLookLikeOverload`.
 And a third: the gateway's line took the time that Saves had waited for their copies for the actor's own slowness. Its refusal says `not_replicated` while those take over half a second. The seed is the test.
+And a fourth: after a cut, a lazy actor's Saves each waited only 200 ms for their copies, but so many came in a row that calls waited over a second, with handlers of 1 ms.
+A host now says `not_replicated` if no handler is running while Saves await their copies. The line does if a call was held for half a second, and handlers took under half of the actor's time.

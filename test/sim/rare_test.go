@@ -69,6 +69,10 @@ var rareBranches = map[string]direction{
 		onlyFaults(w, time.Second, "kill", "pause")
 		w.plan.hosts, w.plan.keys, w.plan.ops = 3, 8, []wire.Op{wire.Op_CALL}
 	}},
+	"sim: an actor followed its callers back": {followSeeds, func(w *world) {
+		onlyFaults(w, time.Hour)
+		w.plan.length, w.plan.ops = 2*time.Minute, []wire.Op{wire.Op_CALL}
+	}},
 	"began to seed a standby's successor":  {standbySeeds, shiftDistances},
 	"handed over to a standby's successor": {standbySeeds, shiftDistances},
 	"delayed a Save for the copy":          {standbySeeds, func(w *world) { crowdQueue(w, 64) }},

@@ -37,9 +37,10 @@ func (p *pace) tooLate(c *Call, now time.Duration) bool {
 	return c.expires-now < min(max(needed, quarter, whole/32), whole*3/4)
 }
 
-// refusal blames the queue on a wait for a copy, until the actor has had as long to work it off as it had to pile up.
-func (p *pace) refusal(now time.Duration) *wire.Error {
-	if p.copyAsked != 0 && now-p.since < p.since-p.copyAsked {
+// refusal blames the queue on a wait for a copy if the actor is stalled by one now, or until it has had as long to work the queue off
+// as that had to pile up.
+func (p *pace) refusal(now time.Duration, stalled bool) *wire.Error {
+	if stalled || p.copyAsked != 0 && now-p.since < p.since-p.copyAsked {
 		return wire.Errorf(wire.CodeNotReplicated, "a second datacenter confirmed a copy of the actor's state too late for this call")
 	}
 	return wire.Errorf(wire.CodeOverloaded, "too many calls are waiting for this actor")

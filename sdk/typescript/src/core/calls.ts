@@ -222,7 +222,8 @@ export class Calls {
     };
     this.queued.retain((call) => {
       if (!this.pace.tooLate(call, now)) return keep(call);
-      this.drop(call, this.pace.blamesCopy(now) ? COPIED_LATE : TOO_MANY);
+      const stalled = !this.#actor.runner.running && this.#actor.storage.uncopied;
+      this.drop(call, stalled || this.pace.blamesCopy(now) ? COPIED_LATE : TOO_MANY);
       return false;
     });
     this.#held.retain(keep);
