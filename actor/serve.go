@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -159,9 +158,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.logOverruns()
 	s.tokens = bearer.Keep(cfg.Token)
 	s.watchMemory(cfg)
-	if s.cfg.Load.Cores = runtime.GOMAXPROCS(0); foreign.OfferPause(values, s.pause) {
-		s.cfg.Load.Cores = 1 // a sidecar's handlers run in one interpreter
-	}
+	foreign.OfferPause(values, s.pause)
 	s.connect(cfg.Nodes, cfg.TLS, pki.NoteRoots(cfg.CAFile))
 	return s, nil
 }

@@ -64,7 +64,6 @@ func (s *fleetStage) addHosts(count, cores int) (added []*worker) {
 		w := &worker{s: s, freeAt: make([]time.Duration, cores)}
 		w.config = hosting.Config{
 			Addr: wire.HostAddr(uint64(100 + len(s.workers))), Lease: wire.ShortestLease, Wall: func() time.Time { return time.Time{} },
-			Load: hosting.Load{Cores: cores},
 			Kinds: []*hosting.Kind{
 				{Name: kind[:len(kind)-1], Methods: []string{"add"}, SleepAfter: time.Hour, CallTimeout: wire.MaxTimeout},
 				{Name: "default/uncopied", Methods: []string{"add"}, Replicated: true}, // it cannot wake here, which must not keep the other in place
@@ -157,19 +156,19 @@ func (s *fleetStage) call(key string, takes time.Duration) {
 	})
 }
 
-// wantEven measures the work of each of the hosts' cores for a while.
+// wantEven measures the hosts' work for a while.
 func (s *fleetStage) wantEven() {
 	s.Helper()
 	for _, w := range s.workers {
 		w.worked = 0
 	}
 	s.run(30 * time.Second)
-	all, cores := time.Duration(0), 0
+	var all time.Duration
 	for _, w := range s.workers {
-		all, cores = all+w.worked, cores+len(w.freeAt)
+		all += w.worked
 	}
 	for _, addr := range slices.Sorted(maps.Keys(s.workers)) {
-		part := float64(s.workers[addr].worked) * float64(cores) / float64(len(s.workers[addr].freeAt)) / float64(all)
+		part := float64(s.workers[addr].worked) * float64(len(s.workers)) / float64(all)
 		if s.Logf("%.2f", part); part < 0.75 || part > 1.25 {
 			s.Errorf("uneven: a host has %.2f times the mean load", part)
 		}

@@ -60,32 +60,27 @@ func TestAHotKeyLeavesASlowMachine(t *testing.T) {
 	s.wantSettled()
 }
 
-func TestHostsGetLoadByTheirSize(t *testing.T) {
-	s := newFleetStage(t)
-	s.addHosts(2, 2)
-	s.addHosts(1, 8)
-	s.createAsleep(600)
-	s.load(0, 600, 400, 10*tick)
-	s.run(time.Minute)
-	s.wantEven()
-	s.wantSettled()
-}
-
-// Its neighbours on the machine leave it one core of the eight that it sees.
-func TestAHostIsNotGivenBackTheLoadThatMadeItSlow(t *testing.T) {
-	s := newFleetStage(t)
-	hosts := s.addHosts(3, 8)
-	hosts[0].freeAt = hosts[0].freeAt[:1]
-	s.createAsleep(900)
-	s.load(0, 900, 600, 10*tick)
-	s.run(time.Minute)
-	s.failed = 0
-	clear(s.moves)
-	if s.run(5 * time.Minute); s.failed > 0 || len(s.moves) > 900/10 {
-		t.Errorf("back and forth: %d actors moved after the first minute, and %d calls failed", len(s.moves), s.failed)
-	}
-	if s.Logf("%d moved", len(s.moves)); s.partOfCalls(hosts[:1])*600*0.010 > 0.8 {
-		t.Error("its one core is nearly full")
+// An even split would overload the small ones.
+func TestSmallHostsGetWhatTheyCanDoAndAreNotGivenTheRestBack(t *testing.T) {
+	for name, c := range map[string]struct{ small, cores int }{"one of one core": {1, 1}, "two of two cores": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			s := newFleetStage(t)
+			small := s.addHosts(c.small, c.cores)
+			s.addHosts(3-c.small, 8)
+			s.createAsleep(900)
+			s.load(0, 900, 650, 10*tick)
+			s.run(10 * time.Minute) // in which they try twice or so whether they can do more
+			s.failed = 0
+			clear(s.moves)
+			for range 30 {
+				if used := s.partOfCalls(small) * 650 * 0.010 / float64(c.small*c.cores); used > 0.8 {
+					t.Errorf("their cores are %.2f full", used)
+				}
+			}
+			if s.Logf("%d moved", len(s.moves)); s.failed > 0 || len(s.moves) > 900/10 {
+				t.Errorf("back and forth: %d actors moved in five minutes, and %d calls failed", len(s.moves), s.failed)
+			}
+		})
 	}
 }
 

@@ -369,7 +369,7 @@ type Concurrency struct {
 	// For how many seconds work has waited for the process to get to it, on average, and the standard error of that.
 	Delay      float64 `protobuf:"fixed64,4,opt,name=delay,proto3" json:"delay,omitempty"`
 	DelayError float64 `protobuf:"fixed64,5,opt,name=delay_error,json=delayError,proto3" json:"delay_error,omitempty"`
-	// The cores that its handlers can use, or less for a while after a Spread has said so. 0 counts as 1.
+	// 1, or less for a while after a Spread has said so. 0 counts as 1.
 	Capacity      float64 `protobuf:"fixed64,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -459,7 +459,7 @@ type Spread struct {
 	Kinds []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	// Actors that a Spread has brought here may go too, once they have been here for a minute.
 	Again bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
-	// Set if the host is slow: the capacity that would make its present concurrency its fair part.
+	// Set if the host is slow: the capacity that it is taken to have.
 	Capacity      float64 `protobuf:"fixed64,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

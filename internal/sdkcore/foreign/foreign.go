@@ -48,13 +48,11 @@ func WithPauser(ctx context.Context, p *Pauser) context.Context {
 	return context.WithValue(ctx, pauserKey{}, p)
 }
 
-// OfferPause is called by a host as it starts. It reports whether that host is a sidecar.
-func OfferPause(ctx context.Context, pause func() (resume func())) bool {
-	p, ok := ctx.Value(pauserKey{}).(*Pauser)
-	if ok {
+// OfferPause is called by a host as it starts.
+func OfferPause(ctx context.Context, pause func() (resume func())) {
+	if p, ok := ctx.Value(pauserKey{}).(*Pauser); ok {
 		p.pause.Store(&pause)
 	}
-	return ok
 }
 
 // Pause returns once the host has stopped, or nil if it has yet to start.

@@ -9,7 +9,7 @@ import (
 )
 
 // A host measures its *concurrency*: how many of its handlers run at a time, on average. It also reports its delay (delay.go) and its
-// capacity. If those stay well out of line with its peers', its leases ask it to spread (shard/home/spread.go). It then stops some
+// capacity (capacity.go). If those stay well out of line with its peers', its leases ask it to spread (shard/home/spread.go). It then stops some
 // actors as their calls end, and their next calls wake them elsewhere.
 const (
 	// loadRound is how long one measurement takes. The host takes at most one step in each.
@@ -31,11 +31,6 @@ const (
 	// For so long a step takes only actors that have had another call in the last round or two. A move costs each actor the same,
 	// and those gain the most by it.
 	busiestFirst = loadRound / 4
-	// A host that was slow regains its whole capacity in this time, from none. If it did at once, it would be given back the
-	// load that made it slow.
-	regainTime = 5 * time.Minute
-	// leastCapacity is a part of the host's cores.
-	leastCapacity = 0.1
 )
 
 // Load is a host's concurrency, and what is left of its present step. Its shards share it. The zero value is ready for use.
@@ -45,11 +40,9 @@ type Load struct {
 		Lock()
 		Unlock()
 	}
-	// Cores is how many its handlers can use. 0 counts as 1.
-	Cores int
 
-	delay delay
-	lost  float64 // the part of its cores that it does not count on
+	delay    delay
+	capacity capacity
 
 	began    time.Duration // the open round
 	open     handlerTimes
@@ -110,7 +103,7 @@ func (l *Load) Report(beat *wire.Heartbeat) {
 	l.delay.sample(now)
 	switch {
 	case l.estimate == nil:
-		l.began, l.estimate = now, &wire.Concurrency{Capacity: l.cores()}
+		l.began, l.estimate = now, new(wire.Concurrency)
 	case now-l.began >= loadRound-TickEvery:
 		l.endRound(now)
 	}
@@ -123,8 +116,6 @@ func (l *Load) Ticked(late time.Duration) {
 	l.delay.ticks.add(late.Seconds(), 1)
 }
 
-func (l *Load) cores() float64 { return float64(max(1, l.Cores)) }
-
 func (l *Load) endRound(now time.Duration) {
 	l.open.during = (now - l.began).Seconds()
 	// An average that still had the time before a step would have the host take that step again.
@@ -136,8 +127,7 @@ func (l *Load) endRound(now time.Duration) {
 	l.rounds = append(slices.Delete(l.rounds, 0, max(0, len(l.rounds)+1-maxRounds)), l.open)
 	l.estimate = concurrencyOf(l.rounds...)
 	l.estimate.Delay, l.estimate.DelayError = l.delay.estimate()
-	l.lost = max(0, l.lost-l.open.during/regainTime.Seconds())
-	l.estimate.Capacity = (1 - l.lost) * l.cores()
+	l.estimate.Capacity = l.capacity.regain(now - l.began)
 	// Handlers wait for cores until the last of a backlog is gone. A host that stepped for so long would give up far too much.
 	l.stepped = 2*l.open.ended > 3*l.open.arrived+minBacklog
 	l.began, l.open, l.given, l.received, l.left = now, handlerTimes{}, 0, false, step{}
@@ -152,7 +142,7 @@ func (l *Load) begin(m *wire.Lease) {
 	}
 	l.stepped, l.left = true, step{m.Spread.Concurrency, m.Spread.Actors, maxStepBytes, askedAt + busiestFirst}
 	if m.Spread.Capacity > 0 {
-		l.lost = max(l.lost, 1-max(leastCapacity, m.Spread.Capacity/l.cores()))
+		l.capacity.lower(askedAt, m.Spread.Capacity)
 	}
 }
 

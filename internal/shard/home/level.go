@@ -11,7 +11,7 @@ import (
 
 // A host's *load* is how many of its calls are under way at a time, on average, apart from the wait that they would have on any host.
 // That is its concurrency, and if it is *slow*, the calls that are waiting for it to get to them. Its fair part of its pool's load
-// goes by its capacity. So one figure covers a host that has too much work, too few cores, or a machine whose cores are stolen.
+// goes by its capacity, which is equal until it is found slow. So one figure covers a host that has too much work, too few cores, or a machine whose cores are stolen.
 const (
 	// A host's delay is compared with that of the host at this rank among its peers. Most of the machines may be slow at once.
 	goodRank = 0.25

@@ -37,6 +37,9 @@ const (
 	// cannot be what makes its host slow.
 	largestPart, harmless = 0.75, 0.1
 
+	// A host that has turned slow is taken to bear this part of what it then had. With more it would hover at that edge.
+	bearable = 0.66
+
 	// A host with this many times the pressure of those that could take an actor gets none.
 	takersSpread = 1.5
 
@@ -141,7 +144,7 @@ func (c *chooser) step(s *session, p *pool, surplus float64) *wire.Spread {
 	if c.slow(s, p) {
 		m.Largest = max(m.Largest, harmless)
 		if l.prompt.load > 0 {
-			m.Capacity = concurrency * l.prompt.capacity / l.prompt.load
+			m.Capacity = bearable * concurrency * l.prompt.capacity / l.prompt.load
 		}
 	}
 	m.Largest = min(m.Largest, l.gap(s, load)) // a larger actor would make its next host the busier one

@@ -6,6 +6,7 @@ import { create } from "@bufbuild/protobuf";
 import { toMilliseconds } from "../wire/frame.js";
 import { type Concurrency, ConcurrencySchema, type Lease } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
+import { Capacity } from "./capacity.js";
 import { Delay } from "./delay.js";
 import { TICK_EVERY } from "./host.js";
 import { sleepEndsSockets } from "./sockets.js";
@@ -28,9 +29,6 @@ const SETTLE_TIME = 60_000;
 const MAX_STEP_BYTES = 16 << 20;
 /** For so long a step takes only actors that have had another call in the last round or two. Those gain the most by a move. */
 const BUSIEST_FIRST = ROUND / 4;
-/** A host that was slow regains its whole capacity in this time. At once, it would be given back the load that made it slow. */
-const REGAIN_TIME = 300_000;
-const LEAST_CAPACITY = 0.1;
 
 /** The times of one round's handlers. */
 interface Round {
@@ -54,8 +52,7 @@ function concurrencyOf(rounds: readonly Round[]): Concurrency {
 /** A host's concurrency, and what is left of its present step. */
 export class Load {
   readonly delay = new Delay();
-  /** Handlers run on one thread. */
-  #capacity = 1;
+  readonly #capacity = new Capacity();
   #began: number | undefined;
   #open: Round = { sum: 0, squares: 0, during: 0, ended: 0 };
   /** Since the concurrency last changed. */
@@ -80,8 +77,8 @@ export class Load {
     const changed = Math.abs(concurrencyOf([this.#open]).mean - mean) > 3 * error * Math.sqrt(this.#rounds.length + 1);
     if (changed || this.#received || this.#given > NOTICEABLE_PART * mean) this.#rounds = [];
     this.#rounds = [...this.#rounds, this.#open].slice(-MAX_ROUNDS);
-    this.#capacity = Math.min(1, this.#capacity + this.#open.during / REGAIN_TIME);
-    this.#estimate = { ...concurrencyOf(this.#rounds), ...this.delay.estimate(), capacity: this.#capacity };
+    const capacity = this.#capacity.regain(this.#open.during);
+    this.#estimate = { ...concurrencyOf(this.#rounds), ...this.delay.estimate(), capacity };
     // Handlers wait for each other until the last of a backlog is gone. A host that stepped for so long would give up far too much.
     const backlog = 2 * this.#open.ended > 3 * this.arrived + MIN_BACKLOG;
     this.#left = backlog ? { concurrency: 0, actors: 0, bytes: 0, anyFrom: 0 } : undefined;
@@ -96,7 +93,7 @@ export class Load {
     if (!spread || this.#left || toMilliseconds(askedAt) + 1 < (this.#began ?? 0)) return;
     const { concurrency, actors, capacity } = spread;
     this.#left = { concurrency, actors, bytes: MAX_STEP_BYTES, anyFrom: toMilliseconds(askedAt) + BUSIEST_FIRST };
-    if (capacity > 0) this.#capacity = Math.min(this.#capacity, Math.max(LEAST_CAPACITY, capacity));
+    if (capacity > 0) this.#capacity.lower(toMilliseconds(askedAt), capacity);
   }
 
   /**
