@@ -20,6 +20,8 @@ type Turn interface {
 	AwaitLease() error
 	// TimeLeft is how long the handler has until its deadline, which a pause moves.
 	TimeLeft() time.Duration
+	// GiveBack moves that deadline as a pause would, for time in which another handler kept this one from running.
+	GiveBack(time.Duration)
 	// BytesInput reports whether the caller meant the body as bytes, and not as JSON.
 	BytesInput() bool
 	// SetNextRun works out again, as of now, when the schedule that is running is next due.
@@ -46,13 +48,11 @@ func WithPauser(ctx context.Context, p *Pauser) context.Context {
 	return context.WithValue(ctx, pauserKey{}, p)
 }
 
-// OfferPause is called by a host as it starts. It reports whether that host is a sidecar.
-func OfferPause(ctx context.Context, pause func() (resume func())) bool {
-	p, ok := ctx.Value(pauserKey{}).(*Pauser)
-	if ok {
+// OfferPause is called by a host as it starts.
+func OfferPause(ctx context.Context, pause func() (resume func())) {
+	if p, ok := ctx.Value(pauserKey{}).(*Pauser); ok {
 		p.pause.Store(&pause)
 	}
-	return ok
 }
 
 // Pause returns once the host has stopped, or nil if it has yet to start.
