@@ -69,6 +69,7 @@ func TestAFetchedRecordNeverHidesAWrite(t *testing.T) {
 		s.put("after", 2)
 		s.commitOpen()
 		finish()
+		s.runReads()() // of "before", which was not wanted until it had committed
 		s.With(f, func() {
 			s.reads("before", 1)
 			s.reads("after", 2)
