@@ -107,6 +107,7 @@ func check(r *Record) *verdict {
 	slices.SortFunc(r.Attempts, func(a, b *Attempt) int { return cmp.Compare(a.Sent, b.Sent) })
 	v.ops = groupBy(r.Attempts, func(a *Attempt) (int64, bool) { return a.Op, true })
 	r.sortOutImports()
+	r.sortOutRewinds()
 	v.answers()
 	v.cargoes()
 	v.durabilities()

@@ -79,8 +79,9 @@ type run struct {
 	focus            []string // where most of the contended load goes
 	replicating      bool     // the load has calls that ask for a second datacenter
 	more             func()   // adds to the whole load
-	cargo            bool     // every call carries bytes that its host checks
-	farApart         bool     // neither of the first two datacenters that are drawn has the other's copies
+	afterSweep       func()
+	cargo            bool // every call carries bytes that its host checks
+	farApart         bool // neither of the first two datacenters that are drawn has the other's copies
 	releases         *releases
 
 	operator sync.Mutex // held through a command that several may want to run

@@ -124,6 +124,7 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 	}
 	v.tasks(histories)
 	v.imports(histories)
+	v.rewinds(histories)
 	v.once(saved)
 	v.deadlines()
 }

@@ -136,7 +136,9 @@ func main() {
 	r.start(*port, dcs)
 	r.upgradeUntil(*stage)
 	s.run(r, cmp.Or(*duration, s.lasts))
-	r.finish()
+	if r.finish(); r.afterSweep != nil {
+		r.afterSweep()
+	}
 	cleanUp()
 	r.mu.Lock()
 	must(r.rec.save(dir + "/record.json.gz"))

@@ -167,38 +167,42 @@ type Loss struct {
 }
 
 type Record struct {
-	Scenario    string
-	Seed        uint64
-	TypeScript  bool                      // of the hosts, and of the client that is called "sdk"
-	Untimed     bool                      // what a slow machine can break is only noted
-	Stalls      [][2]T                    // when the machine itself held everything up
-	Lags        [][4]T                    // from when to when the event loop of a process with TypeScript clients did not turn, how long it ran, and how long it waited for a core
-	Load        []float64                 // the machine's load average, every 5 s
-	RTT         map[string]map[string]int // ms
-	Attempts    []*Attempt
-	Execs       []*Exec
-	Sockets     []*Socket
-	Deeds       []*Deed
-	Readings    []*Reading
-	Phases      []*Phase
-	Faults      []*Fault
-	Lost        map[string]T // when a datacenter first lost more than one disk
-	Losses      []*Loss      // if a scenario bounds what they may cost
-	Imports     []*Import
-	Overwrites  []*Overwrite
-	Outages     []*Outage
-	Evacuations []*Evacuation
-	Copied      bool     // the standby was on when disks were lost
-	Allowed     []string // the datacenters that the namespace names, if any
-	Declared    bool     // some were declared lost
-	Lie         [2]T     // from a false vouch until a witness was back in reach
-	Round       [2]T     // the last whole round of backups, if it was restored under a hold
-	Held        [2]T     // from the loss of all of a datacenter's state until an operator released its actors
-	Mended      T        // from then on, at most one disk of a datacenter was bad
-	Quiet       T        // when the load had stopped, and the sweep began
-	Listings    map[string][]string
-	Problems    []string            // what `berth status` said at the end
-	Seen        map[string][]string // violations that a scenario saw for itself, by promise
+	Scenario     string
+	Seed         uint64
+	TypeScript   bool                      // of the hosts, and of the client that is called "sdk"
+	Untimed      bool                      // what a slow machine can break is only noted
+	Stalls       [][2]T                    // when the machine itself held everything up
+	Lags         [][4]T                    // from when to when the event loop of a process with TypeScript clients did not turn, how long it ran, and how long it waited for a core
+	Load         []float64                 // the machine's load average, every 5 s
+	RTT          map[string]map[string]int // ms
+	Attempts     []*Attempt
+	Execs        []*Exec
+	Sockets      []*Socket
+	Deeds        []*Deed
+	Readings     []*Reading
+	Phases       []*Phase
+	Faults       []*Fault
+	Lost         map[string]T // when a datacenter first lost more than one disk
+	Losses       []*Loss      // if a scenario bounds what they may cost
+	Imports      []*Import
+	Overwrites   []*Overwrite
+	Passes       []*Pass
+	Rewinds      []*Rewind
+	Rewound      T       // when the first of them began
+	RewoundExecs []*Exec // the runs since
+	Outages      []*Outage
+	Evacuations  []*Evacuation
+	Copied       bool     // the standby was on when disks were lost
+	Allowed      []string // the datacenters that the namespace names, if any
+	Declared     bool     // some were declared lost
+	Lie          [2]T     // from a false vouch until a witness was back in reach
+	Round        [2]T     // the last whole round of backups, if it was restored under a hold
+	Held         [2]T     // from the loss of all of a datacenter's state until an operator released its actors
+	Mended       T        // from then on, at most one disk of a datacenter was bad
+	Quiet        T        // when the load had stopped, and the sweep began
+	Listings     map[string][]string
+	Problems     []string            // what `berth status` said at the end
+	Seen         map[string][]string // violations that a scenario saw for itself, by promise
 }
 
 func (r *Record) save(path string) error {
