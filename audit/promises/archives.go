@@ -88,7 +88,7 @@ func (a *archivist) passEverywhere() {
 
 // archived has two archivers race in each datacenter, amid faults, and kills many of them. At the end it puts every actor back, several times.
 func archived(r *run, d T) {
-	how := r.variant("faults everywhere", "leaders change all the time", "power cuts")
+	how := r.variant("faults everywhere", "leaders change all the time", "power cuts", "a datacenter is destroyed")
 	a := &archivist{run: r, place: r.dir + "/archive", oldest: now() + 25*sec}
 	if r.more = r.stock; strings.HasPrefix(r.rec.Scenario, "failover") {
 		r.noteOutage("")
@@ -111,12 +111,16 @@ func archived(r *run, d T) {
 		r.disturb(d, 2*sec, 0, 13)
 	case "leaders change all the time":
 		r.overlap(d, sec, func() (string, func()) { return r.upset(o[r.rng.IntN(3)]) })
+	case "a datacenter is destroyed":
+		time.Sleep(a.oldest + 5*sec - now())
+		r.destroyBusiest(o)
 	default:
 		for ; now() < end; time.Sleep(r.between(4*sec, 7*sec)) {
 			r.outages(r.shuffled())["dead"].lasting(r.between(0, 6*sec))()
 		}
 	}
-	times := []T{r.between(a.oldest, now()), r.between(a.oldest, now())}
+	half := (a.oldest + now()) / 2
+	times := []T{r.between(a.oldest, half), r.between(half, now())}
 	r.heal("archives", "R8", nil)
 	r.afterSweep = func() { a.rewindAll(times) }
 }
@@ -139,6 +143,7 @@ func (a *archivist) rewindAll(times []T) {
 
 var (
 	namedFailure = regexp.MustCompile(`(?m)^failed: "default/(.*?)": (.*)`)
+	gapCause     = regexp.MustCompile(`^[a-z: ]*[a-z]`)
 	undoTime     = regexp.MustCompile(`restore them with --at (\S+)`)
 )
 
@@ -212,6 +217,9 @@ func (a *archivist) damage(at string) {
 	}
 	whole := make([][]byte, hotKeys/2)
 	each(upTo(len(whole)), func(i int) { whole[i], _ = export(i) })
+	if !slices.ContainsFunc(whole, func(file []byte) bool { return len(file) > 0 }) {
+		a.saw("P1", "no actor can be exported as of %s", at)
+	}
 	var refused atomic.Int64
 	for _, how := range []string{"changed", "cut short", "missing", "another's"} {
 		was := map[string][]byte{}
@@ -307,7 +315,7 @@ func (v *verdict) rewinds(histories map[string]*history) {
 			}
 			switch changed := is.write != was.write; {
 			case w.Failed[key] != "":
-				if v.counts["actors that a restore named for a gap"]++; changed {
+				if v.counts["actors named since "+gapCause.FindString(w.Failed[key])]++; changed {
 					fail("P5", "has changed, though it was said to have failed")
 				}
 				continue
@@ -374,12 +382,14 @@ func (v *verdict) notAsOf(at T, lives []*history, histories map[string]*history,
 	}
 	h := histories[is.write.ID]
 	v.counts["restored states held to their time"]++
+	// Writes that a loss has taken were real for a time, and the other rules judge that loss.
+	kept := func(e *Exec) bool { return len(v.Lost) == 0 || h.final != nil && holds(h.final.at, e) }
 	switch {
 	case is.write.At > at+2*ms:
 		return "has a later write"
-	case slices.ContainsFunc(h.sights, func(s *sight) bool { return !holds(s.at, is.write) && !holds(is.write, s.at) }):
+	case len(v.Lost) == 0 && slices.ContainsFunc(h.sights, func(s *sight) bool { return !holds(s.at, is.write) && !holds(is.write, s.at) }):
 		return "has a state that was never saved"
-	case slices.ContainsFunc(h.sights, func(s *sight) bool { return s.done < since && !holds(is.write, s.at) }):
+	case slices.ContainsFunc(h.sights, func(s *sight) bool { return s.done < since && kept(s.at) && !holds(is.write, s.at) }):
 		return fmt.Sprintf("lacks a write from before the pass of %.3f", since.Seconds())
 	case destroyed(h, func(a *Attempt) bool { return a.ok() && a.ID == h.id && a.Done < since }):
 		return "has the state of an actor that had been destroyed by then"
