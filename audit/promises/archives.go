@@ -88,13 +88,13 @@ func (a *archivist) passEverywhere() {
 
 // archived has two archivers race in each datacenter, amid faults, and kills many of them. At the end it puts every actor back, several times.
 func archived(r *run, d T) {
-	how := r.variant("faults everywhere", "leaders change all the time", "power cuts", "a datacenter is destroyed")
+	how := r.variant("faults everywhere", "leaders change all the time", "power cuts", "a datacenter is destroyed", "disks go back")
 	a := &archivist{run: r, place: r.dir + "/archive", oldest: now() + 25*sec}
 	if r.more = r.stock; strings.HasPrefix(r.rec.Scenario, "failover") {
 		r.noteOutage("")
 		r.more = func() { r.tend().Store(r.gather(r.focus[0])) }
 	}
-	o := r.begin(2)
+	o := r.beginCopied()
 	r.snapshots()
 	a.pass(dcs[0], longestPass) // it makes the key
 	a.passEverywhere()
@@ -114,6 +114,16 @@ func archived(r *run, d T) {
 	case "a datacenter is destroyed":
 		time.Sleep(a.oldest + 5*sec - now())
 		r.destroyBusiest(o)
+	case "disks go back":
+		time.Sleep(a.oldest - now())
+		r.together(nodesOf(o[0])...)
+		r.do("resume", nodesOf(o[0])...)
+		time.Sleep(8 * sec)
+		r.lost(o[0])
+		r.power("kill", o[0])
+		r.do("rollback", nodesOf(o[0])...)
+		r.power("start", o[0])
+		time.Sleep(receiptWait)
 	default:
 		for ; now() < end; time.Sleep(r.between(4*sec, 7*sec)) {
 			r.outages(r.shuffled())["dead"].lasting(r.between(0, 6*sec))()

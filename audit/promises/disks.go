@@ -241,12 +241,17 @@ func backup(r *run, d T) {
 	}
 	r.phase(Phase{Name: "backups"}, 0, nil)
 	start, round := now(), r.shuffled()
+	archive := map[bool][]string{true: {r.dir + "/archive", "--key", r.dir + "/archive.key"}}[r.rec.Scenario == "archivedloss"] // in place of the files
 	for _, from := range round {
 		if from == dc || from == o[3] {
 			meanwhile(from)
 		}
-		r.command("B2", "backup", "take", r.dir+"/"+from+".backup", "--dc", from, "--rate", "4")
-		r.command("B2", "backup", "verify", r.dir+"/"+from+".backup")
+		if archive != nil {
+			r.command("P8", append([]string{"archive", "--once", "--dc", from}, archive...)...)
+		} else {
+			r.command("B2", "backup", "take", r.dir+"/"+from+".backup", "--dc", from, "--rate", "4")
+			r.command("B2", "backup", "verify", r.dir+"/"+from+".backup")
+		}
 		time.Sleep(r.between(0, sec))
 	}
 	r.rec.Round = [2]T{start, now()}
@@ -291,7 +296,11 @@ func backup(r *run, d T) {
 		if from == dc {
 			meanwhile(into)
 		}
-		r.command("B3", "restore", "from", r.dir+"/"+from+".backup", "--dc", into, "--actors", "300")
+		if archive == nil {
+			r.command("B3", "restore", "from", r.dir+"/"+from+".backup", "--dc", into, "--actors", "300")
+		} else if from == dc {
+			r.command("P8", append([]string{"restore", "from", "--dc", into, "--actors", "300"}, archive...)...)
+		}
 	}
 	r.phase(Phase{Name: "released"}, 2*sec, func() { r.command("B6", "restore", "release", dc, "--dc", o[1]) })
 	r.heal("restored", "R8", func() {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// uncopied names the scenarios that hold a namespace with no standby to its promises about holds, backups and lost state, or that begin with none.
-	uncopied = withLosses + " movedbackup restoredthere seeding shortuncopied"
+	uncopied = withLosses + " archivedloss movedbackup restoredthere seeding shortuncopied"
 
 	copyLag      = sec      // a local write is copied within this,
 	catchUpTime  = 30 * sec // or within this of a heal, an election or the loss of its standby

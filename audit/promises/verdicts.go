@@ -73,7 +73,7 @@ var testedBy = map[string]string{
 	"B15": "overwritten lazyoverwritten", "Y19": "halfrecovered", "Y20": "blackout", "Y21": "catchup cut", "F12": "failoverpair", "F14": "failoverhosts", "B16": "failoverdiscard",
 	"K10": withStories, "T6": withStories, "T7": withStories, "W14": withStories, "W15": withStories, "W16": withStories, "W17": withStories, "H10": withStories,
 	"Y22": "upgradespread", "V7": "following", "Y23": withDeclare,
-	"P1": withArchive, "P2": withArchive, "P3": withArchive, "P4": withArchive, "P5": withArchive, "P6": withArchive, "P7": "", "P8": "",
+	"P1": withArchive, "P2": withArchive, "P3": withArchive, "P4": withArchive, "P5": withArchive, "P6": withArchive, "P7": "", "P8": "archivedloss",
 	"E20": "", "E21": "", "F13": "", "M9": "",
 	"E19": "", "C7": "", "Y17": "", "Y18": "", "M8": "", "F11": "", "V5": "", "V6": "", "M5": "", "M6": "", "I6": "",
 }
@@ -86,7 +86,7 @@ var showsAs = map[string]string{
 	"G2": safety + " C1 C4 C5 C6 R3 R8 Y1 Y3 Y6", "G5": safety + " K8",
 	"F2": "Y10 D1 E5 E6 E11", "F4": "K4 X2 X3 X4", "F7": "T1 J5 W1 W4 W5", "F9": "C1 E2", "V2": safety + " Y1 Y10", "V4": safety + " V1 Y1 Y3 Y4 Y10", "M1": "D9", "M2": safety + " E4 R8 Y1", "M3": "D9 D1 E4", "M4": "D9 D1 E4", "H8": "H1", "I4": "D1 K5", "I5": "I1 I2", "N2": safety,
 	"H10": "D1 D2 D4", "V7": safety + " T1", "Y23": safety + " Y1 Y3 Y4 Y11 Y12", "Y22": "Y1 Y3 Y4 Y14", "M7": "D9 D1 E4", "H9": "H1", "F10": "Y10 D1 F2", "D15": "B11 B12",
-	"P3": "P1", "B15": "D9", "F14": "F2 F5", "B16": "Y1 Y3 Y4", "Y19": "D6 D9 R8", "Y20": "Y14", "Y21": "Y7 C1", "F12": "Y10 D1 F2 K4 X2 X3 X4 E5 E6 E11",
+	"P3": "P1", "P8": "B2 B4 D4 D5 D9", "B15": "D9", "F14": "F2 F5", "B16": "Y1 Y3 Y4", "Y19": "D6 D9 R8", "Y20": "Y14", "Y21": "Y7 C1", "F12": "Y10 D1 F2 K4 X2 X3 X4 E5 E6 E11",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
