@@ -95,6 +95,7 @@ type DB struct {
 	garbage   garbageLimit
 	cursors   sync.Map // those that are open, as keys
 	imports   atomic.Uint64
+	fileReads atomic.Int32
 	rewriting atomic.Pointer[string] // see checkedFS
 
 	stopping  atomic.Bool
@@ -107,9 +108,10 @@ type DB struct {
 // pending is a shard's writes on their way to Pebble. Either buffer may be nil.
 type pending struct {
 	sync.Mutex
-	filling *buffer
-	leaving *buffer // older, and being read by Flush
-	hadBulk atomic.Bool
+	filling  *buffer
+	leaving  *buffer // older, and being read by Flush
+	hadBulk  atomic.Bool
+	lastRuns int // in the last buffer that was sealed
 }
 
 func (p *pending) buffers() [2]*buffer { return [...]*buffer{p.filling, p.leaving} }
@@ -152,7 +154,7 @@ func openPebble(d *disk.Disk, fsys vfs.FS, cfg Config, why purpose) (_ *DB, err 
 	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes}
 	db.givenUp, db.closing, db.compacted = make(chan error, 1), make(chan struct{}), make(chan struct{}, 1)
 	db.pacer = &pacer{budget: cfg.Budget, now: cfg.Now, sleep: time.Sleep}
-	db.fs = pacedFS{checkedFS{fsys, &db.rewriting}, db.pacer.newUpkeep(db.flushDebt), db.pacer.newUpkeep(db.compactionDebt)}
+	db.fs = pacedFS{checkedFS{readCountingFS{fsys, &db.fileReads}, &db.rewriting}, db.pacer.newUpkeep(db.flushDebt), db.pacer.newUpkeep(db.compactionDebt)}
 	db.options = db.tune(cfg)
 	db.options.ReadOnly, db.options.DisableConsistencyCheck = why != toWrite, why == toSalvage
 	db.garbage.govern(db.options)
@@ -187,7 +189,7 @@ func (db *DB) Apply(shard wire.Shard, mark Mark, batch kv.Batch) error {
 	p.Lock()
 	defer p.Unlock()
 	if p.filling == nil {
-		p.filling = &buffer{latest: map[uint64]int{}}
+		p.filling = newBuffer(p.lastRuns)
 	}
 	b := p.filling
 	before := b.bytes
