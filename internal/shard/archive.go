@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
@@ -26,7 +27,7 @@ func (l *Leader) listChanges(from wire.Addr, m *wire.Backup) {
 	}
 	changed := log.Between(list.Since, page.Until)
 	l.t.Confirm(func() {
-		lister := &lister{t: l.t, states: l.states, holds: l.dir.Holds(), request: list, page: page}
+		lister := &lister{t: l.t, states: l.states, holds: l.dir.Holds(), unsettled: home.NewUnsettled(l.home), request: list, page: page}
 		l.t.Aside(func() {
 			charge := log.Meter.Start(m)
 			switch {
@@ -46,11 +47,12 @@ func (l *Leader) listChanges(from wire.Addr, m *wire.Backup) {
 
 // lister fills a page of changes. It runs aside.
 type lister struct {
-	t       *lead.Term
-	states  *states.Table
-	holds   directory.Holds
-	request *wire.ListChanges
-	page    *wire.Changes
+	t         *lead.Term
+	states    *states.Table
+	holds     directory.Holds
+	unsettled home.Unsettled
+	request   *wire.ListChanges
+	page      *wire.Changes
 }
 
 // some lists the first of these keys, which are in order, and of those that the request names.
@@ -96,6 +98,8 @@ func (r *lister) add(key string, b *wire.Binding) {
 		LeftAt: wire.OfDC(b.LeftAt, r.t.DC()),
 	}
 	if b.Live() && b.Home == r.t.DC() {
+		b.Key = key
+		c.Unsettled = r.unsettled.Has(b)
 		number := r.states.StoredLast(b.Id)
 		c.Generation, c.Seq = number.Generation, number.Seq
 		if placement := new(wire.Placement); r.request.OnlyKeys {

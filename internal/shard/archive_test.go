@@ -25,8 +25,11 @@ type archiveStage struct {
 	meanwhile func(*wire.Backup)
 }
 
-func newArchiveStage(t *testing.T) *archiveStage {
-	s, keyFile := &archiveStage{backupStage: newBackupStage(t)}, filepath.Join(t.TempDir(), "key")
+func newArchiveStage(t *testing.T) *archiveStage { return archiving(newBackupStage(t)) }
+
+func archiving(stage *backupStage) *archiveStage {
+	t := stage.T
+	s, keyFile := &archiveStage{backupStage: stage}, filepath.Join(t.TempDir(), "key")
 	place, _ := archive.OpenPlace(t.TempDir())
 	if _, err := archive.MakeKey(t.Context(), keyFile, place); err != nil {
 		t.Fatal(err)
@@ -221,5 +224,36 @@ func TestAPassSeesDisksGoBack(t *testing.T) {
 	s.must(err)
 	if newest, err := m.Newest(h); err != nil || newest.At != lost.At {
 		t.Errorf("the newest state is %v, with %v", newest, err)
+	}
+}
+
+// The actor goes on from its copy, and so never stands as the old disks have it. That is so even if the last pass has just that state.
+func TestAPassTakesNoStateThatACopyWillReplace(t *testing.T) {
+	for name, sawNewer := range map[string]bool{"the last pass has the newer state": true, "it has the older": false} {
+		t.Run(name, func(t *testing.T) {
+			s := archiving(newCopiedStage(t, 1))
+			old := s.copyDisk(0)
+			s.write(s.call(0), 2, 1)
+			if s.run(copyTime); sawNewer {
+				s.wantPass(1, 0)
+			}
+			_, before := s.archived()
+			s.drops = func(f wire.Frame) bool { _, is := f.Body.(*wire.FoundCopy); return is }
+			s.putBack(old)
+			pass, err := s.archiver.Pass(t.Context())
+			if _, state := s.archived(); err != nil || pass.Failed != 1 || state.Gap == "" {
+				t.Fatalf("while it awaits its copy, it is archived as %v, with %v", state, err)
+			}
+			now, err := archive.LookUp(t.Context(), s.archiver.Ask, &wire.BackedUp{Datacenter: before.Home, Shards: 1}, []string{savedKey})
+			if err != nil || before.StillIs(now[savedKey]) {
+				t.Fatalf("a restore would take it for unchanged: %v, with %v", now, err)
+			}
+			s.drops = nil
+			s.run(time.Minute)
+			s.wantPass(1, 0)
+			if s.wantAs(s.present(0)); entryOf(s.present(0).Actors[0].Entries, "u0")[0] != 2 {
+				t.Fatal("it has not been recovered")
+			}
+		})
 	}
 }

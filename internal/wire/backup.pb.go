@@ -662,7 +662,9 @@ type Backup struct {
 	// With a large actor's second part: the asker has a state of it from after this mark, so what has been written since would do.
 	PatchSince *ChangeMark `protobuf:"bytes,33,opt,name=patch_since,json=patchSince,proto3" json:"patch_since,omitempty"`
 	// If it is set, the work is charged to the node's budget, with this debt: see internal/base/budget.
-	Debt          *float32 `protobuf:"fixed32,34,opt,name=debt,proto3,oneof" json:"debt,omitempty"`
+	Debt *float32 `protobuf:"fixed32,34,opt,name=debt,proto3,oneof" json:"debt,omitempty"`
+	// Omit an actor whose state a newer copy may yet replace.
+	ForArchive    bool `protobuf:"varint,35,opt,name=for_archive,json=forArchive,proto3" json:"for_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *Backup) GetDebt() float32 {
 		return *x.Debt
 	}
 	return 0
+}
+
+func (x *Backup) GetForArchive() bool {
+	if x != nil {
+		return x.ForArchive
+	}
+	return false
 }
 
 // EarlierBundle says where and when a Bundle of an earlier backup was read.
@@ -2108,7 +2117,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xa2\x04\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xc3\x04\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -2128,7 +2137,9 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\barchived\x18  \x01(\v2\x17.berth.v1.ArchiveReportR\barchived\x125\n" +
 	"\vpatch_since\x18! \x01(\v2\x14.berth.v1.ChangeMarkR\n" +
 	"patchSince\x12\x17\n" +
-	"\x04debt\x18\" \x01(\x02H\x00R\x04debt\x88\x01\x01B\a\n" +
+	"\x04debt\x18\" \x01(\x02H\x00R\x04debt\x88\x01\x01\x12\x1f\n" +
+	"\vfor_archive\x18# \x01(\bR\n" +
+	"forArchiveB\a\n" +
 	"\x05_debtJ\x04\b\x06\x10\aJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"M\n" +
 	"\rEarlierBundle\x12\x12\n" +

@@ -220,6 +220,7 @@ func (m *Backup) CloneVT() *Backup {
 	r.List = m.List.CloneVT()
 	r.Archived = m.Archived.CloneVT()
 	r.PatchSince = m.PatchSince.CloneVT()
+	r.ForArchive = m.ForArchive
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1137,6 +1138,18 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.ForArchive {
+		i--
+		if m.ForArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Debt != nil {
 		i -= 4
@@ -2770,6 +2783,9 @@ func (m *Backup) SizeVT() (n int) {
 	}
 	if m.Debt != nil {
 		n += 6
+	}
+	if m.ForArchive {
+		n += 3
 	}
 	if m.Part != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Part))
@@ -4993,6 +5009,26 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 			v2 := float32(math.Float32frombits(v))
 			m.Debt = &v2
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForArchive = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)

@@ -104,6 +104,7 @@ func (m *Change) CloneVT() *Change {
 	r.Generation = m.Generation
 	r.Seq = m.Seq
 	r.HostVersion = m.HostVersion
+	r.Unsettled = m.Unsettled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -409,6 +410,16 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unsettled {
+		i--
+		if m.Unsettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.HostVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostVersion))
@@ -747,6 +758,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.HostVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
+	}
+	if m.Unsettled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1536,6 +1550,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

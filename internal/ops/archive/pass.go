@@ -189,7 +189,7 @@ func (p *pass) inShard(ctx context.Context, shard uint32) *shardPass {
 
 // ask waits afterwards for as long as the node's budget demands.
 func (s *shardPass) ask(question *wire.Backup) (*wire.BackedUp, error) {
-	question.Shard, question.Debt = s.shard, s.debt()
+	question.Shard, question.Debt, question.ForArchive = s.shard, s.debt(), true
 	question.Datacenter = cmp.Or(question.Datacenter, s.series.datacenter())
 	answer, err := s.Ask(s.ctx, question)
 	if err != nil {
@@ -261,7 +261,7 @@ func (s *shardPass) differing(all []*wire.Change) (changes []*wire.Change, _ err
 		if err != nil {
 			return nil, err
 		}
-		same := was != nil && was.Version == c.Version && was.Id == c.Id && was.Generation == c.Generation && was.Seq == c.Seq
+		same := was != nil && was.Version == c.Version && was.Id == c.Id && was.Generation == c.Generation && was.Seq == c.Seq && !c.Unsettled
 		wasHere := was != nil && was.Home == here && was.Kind != wire.ArchiveRecord_DESTROYED
 		cameAndWent := s.lastBegan != 0 && c.LeftAt+clockSlack >= s.lastBegan
 		if was.GetKind() == wire.ArchiveRecord_UNREAD || !same && (c.Home == here || wasHere || cameAndWent) {

@@ -52,7 +52,7 @@ func LookUp(ctx context.Context, ask Ask, here *wire.BackedUp, keys []string) (m
 // StillIs reports whether a key's actor is known to have just this state now.
 func (s *State) StillIs(now *wire.Change) bool {
 	numbered := s.Generation != 0 || s.Seq != 0 // or else it may have been read after its first Save, or in another home
-	return now.GetId() == s.Id && now.Version == s.Version && now.Generation == s.Generation && now.Seq == s.Seq && numbered && !now.Orphan
+	return now.GetId() == s.Id && now.Version == s.Version && now.Generation == s.Generation && now.Seq == s.Seq && numbered && !now.Orphan && !now.Unsettled
 }
 
 // WrittenBy reports whether a version of the program has saved one of a key's states since the moment.

@@ -310,6 +310,10 @@ func (r *bundleReader) add(b *wire.Binding) {
 		r.omit(b, "its home has restarted, and waits to hear whether "+r.h.t.NameOf(holder)+" has a newer copy of its state; back up again once that is back, or is declared lost")
 		return
 	}
+	if r.request.ForArchive && (Unsettled{r.h, r.losses, r.prospects, r.holderWait}).Has(b) {
+		r.omit(b, wire.AwaitsRecovery)
+		return
+	}
 	loss := r.h.storedUnmarkedLoss(b)
 	read := &reading{number: r.number, state: &wire.ActorState{Key: b.Key, Id: b.Id}}
 	revision := r.open(read, b)
@@ -389,9 +393,8 @@ func (r *bundleReader) omit(b *wire.Binding, reason string) {
 
 // awaitsRecovery reports whether an actor with no state here may yet get some from a copy. No release ends that wait.
 func (r *bundleReader) awaitsRecovery(b *wire.Binding) bool {
-	life := lossLife(r.losses)
-	floor := directory.GenerationFloor(b, life)
-	if life <= b.HomeLife && directory.Adoption(b) == nil || floor == directory.MaxGeneration || !r.prospects.MayHaveCopy(b) {
+	floor, mayRecover := recoveryFloor(b, r.losses, r.prospects)
+	if !mayRecover {
 		return false
 	}
 	var p wire.Placement
