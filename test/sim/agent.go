@@ -69,7 +69,8 @@ type run struct {
 	saw     uint32 // how many calls had written before it
 	emitted int
 	wrote   bool
-	saved   bool // its receipt has committed
+	saved   bool   // its receipt has committed
+	shown   uint32 // the highest count that anything which has left its host depends on
 }
 
 func (w *world) agentKind() *hosting.Kind {
@@ -212,6 +213,7 @@ func (h *host) inspectAgent(body wire.Message) bool {
 	}
 	if r != nil {
 		m := r.call.Request
+		r.shown = max(r.shown, r.saw)
 		h.w.inspectRun(h, m.Key, m.Id, m.Generation)
 		h.w.inspectResult(h, m.Key, result{count: r.saw})
 		h.w.requireCountCopied("a part or a call", m.Key, m.Id, r.saw)
@@ -223,6 +225,9 @@ func (h *host) inspectAgent(body wire.Message) bool {
 func (r *run) inspectEnd() {
 	if r.wrote && !r.saved {
 		r.w.failf("released before it was saved: the result of run %d", r.number)
+	}
+	if r.shown = r.saw; r.wrote {
+		r.shown++
 	}
 }
 

@@ -14,12 +14,10 @@ func (w *world) expectWorkBackedUp() func(*wire.ActorState) {
 	if w.workers != nil {
 		started = w.workers.started
 	}
-	counted := map[string]uint32{}
+	var runs []run // as they are now
 	if w.agents != nil {
 		for _, r := range w.agents.runs {
-			if id := r.call.Request.Id; r.wrote && r.saved {
-				counted[id] = max(counted[id], r.saw+1)
-			}
+			runs = append(runs, *r)
 		}
 	}
 	return func(a *wire.ActorState) {
@@ -36,8 +34,8 @@ func (w *world) expectWorkBackedUp() func(*wire.ActorState) {
 			return has
 		}
 		count, _ := state.handlersValue("", counterKey)
-		if whole && parseResult(count).count < counted[a.Id] {
-			w.failf("stale backup: the agent %s counts %d, and had saved %d", a.Id, parseResult(count).count, counted[a.Id])
+		if least := w.leastCount(a.Id, runs); whole && parseResult(count).count < least {
+			w.failf("stale backup: the agent %s counts %d, and had saved %d", a.Id, parseResult(count).count, least)
 		}
 		if whole && slices.ContainsFunc(started, func(task *wire.TaskRef) bool { return w.workers.actors[task.Id] == a.Id && !hasStarted(task.Id) }) {
 			w.failf("stale backup: %s lacks a task whose start had been answered", a.Id)
@@ -48,4 +46,17 @@ func (w *world) expectWorkBackedUp() func(*wire.ActorState) {
 			}
 		}
 	}
+}
+
+// leastCount returns the count that an agent has let out, or has saved since it last failed over. A failover may leave behind a write
+// that nobody has been shown, since only what leaves the host waits for the second datacenter.
+func (w *world) leastCount(id string, runs []run) (least uint32) {
+	for _, r := range runs {
+		if m := r.call.Request; m.Id == id {
+			if least = max(least, r.shown); r.wrote && r.saved && m.Generation > w.failovers.adopted[id] {
+				least = max(least, r.saw+1)
+			}
+		}
+	}
+	return least
 }

@@ -234,6 +234,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	sweep(t, slices.Values([]uint64{
 		21991232555610,                         // each question about a held actor waited for the disk by itself
 		122,                                    // the refusals of a stopping actor made one slow handler look like many
+		887510431432704002,                     // the check wanted a backup to have a write that a failover had left behind unanswered
 		5478347643611960715,                    // a destroy that had been rolled back went on, and crashed its leader
 		450377554930594027, 306244779963661483, // the check missed a recovery that refused a call at once
 		3338595075096953621,                                                                                 // a release missed an actor that had failed over twice
