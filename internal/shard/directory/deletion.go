@@ -187,6 +187,8 @@ func (x *Deletions) finish(namespace string) {
 		}
 	}
 	d.t.Clear(lead.KeyLists) // they are not filed by namespace, and one that is missing only costs a longer copy
+	d.t.Clear(lead.Recent)
+	d.t.Delete(lead.Recent, "")
 	d.t.PutValue(lead.Progress, deletedPrefix+namespace, []byte(erased))
 }
 

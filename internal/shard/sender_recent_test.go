@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+)
+
+// numberReads counts the reads of actors' numbers.
+type numberReads struct {
+	kv.Reader
+	count int
+}
+
+func (r *numberReads) Get(key []byte) ([]byte, bool) {
+	if lead.Table(key[0]) == lead.LastSaves {
+		r.count++
+	}
+	return r.Reader.Get(key)
+}
+
+// electWithUnsent replaces a leader that has yet to send a Save of each of some actors.
+func (s *senderStage) electWithUnsent(savers []*saver, unsentFor time.Duration) {
+	s.loses = isDeltas
+	for _, w := range savers {
+		s.put(w, entry("u", "unsent"))
+	}
+	s.run(unsentFor)
+	s.elect()
+	s.loses = nil
+}
+
+func TestANewLeaderLooksOnlyAtTheActorsThatHaveLatelyChanged(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(1000)
+	s.writeAtOnce(savers)
+	s.run(3 * time.Second)
+	s.electWithUnsent(savers[500:510], 0)
+	reads := &numberReads{Reader: s.leaders[0].t.Reader}
+	s.leaders[0].t.Reader = reads
+	if s.run(2 * time.Second); reads.count > 100 || s.lag() > time.Second {
+		t.Fatalf("%d numbers were read, and the lag is %v", reads.count, s.lag())
+	}
+	s.wantCopied(1, savers[490:520]...)
+}
+
+func TestANewLeaderFindsWritesWhoseKeysHaveBeenErased(t *testing.T) {
+	s := newSenderStage(t)
+	savers := s.newSavers(3)
+	s.writeAtOnce(savers)
+	s.run(3 * time.Second)
+	s.electWithUnsent(savers, 70*time.Second)
+	if n := s.records(0, lead.Recent); n != 1 {
+		t.Fatalf("%d records of recent batches are left, beside their extent", n-1)
+	}
+	s.run(5 * time.Second)
+	s.wantCopied(1, savers...)
+}
