@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -66,4 +67,26 @@ func TestBusyActorsDoNotWaitForSpareTimeAfterAnElection(t *testing.T) {
 	s.writeAtOnce(savers)
 	s.run(time.Second)
 	s.wantCopied(1, savers...)
+}
+
+// Each step of the home's background work takes so long that it may have only one a second.
+func TestALargeStateThatACallerWaitsForDoesNotWaitForSpareTime(t *testing.T) {
+	s := newSenderStage(t)
+	w := s.newSaver("k")
+	s.setStandby(false)
+	s.run(time.Second)
+	s.fill(w, 64)
+	var watch time.Duration
+	home := s.leaders[0]
+	home.t.Stopwatch = func() time.Duration {
+		watch += time.Second
+		return watch
+	}
+	s.setStandby(true)
+	s.run(time.Second)
+	copied := false
+	home.sender.Await(home.dir.Binding(w.state.Key), func(_ standby.Copied, ok bool) { copied = ok })
+	if s.run(time.Second); !copied {
+		t.Fatal("the caller still waits")
+	}
 }

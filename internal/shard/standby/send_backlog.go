@@ -189,7 +189,7 @@ func (s *sender) reviewBacklog() {
 
 func (s *sender) debt() budget.Debt {
 	awaited := func(o *outbound) bool {
-		return slices.ContainsFunc(o.uploads, func(u *upload) bool { return u.actor.awaited() })
+		return slices.ContainsFunc(o.larges, (*queued).awaited) // it waits for a place among the uploads
 	}
 	if awaited(s.main) || slices.ContainsFunc(s.detours, awaited) {
 		return 1
