@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
 )
 
 // numberReads counts the reads of actors' numbers.
@@ -54,6 +55,30 @@ func TestANewLeaderFindsWritesWhoseKeysHaveBeenErased(t *testing.T) {
 	s.electWithUnsent(savers, 70*time.Second)
 	if n := s.records(0, lead.Recent); n != 1 {
 		t.Fatalf("%d records of recent batches are left, beside their extent", n-1)
+	}
+	s.run(5 * time.Second)
+	s.wantCopied(1, savers...)
+}
+
+// A leader of release 0.3.0 would leave a gap in them.
+func TestTheKeysOfBatchesAreStoredOnlyOnceAnUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	s := newUncopiedStage(t)
+	s.clusterVersion = wire.Version3
+	s.setStandby(true)
+	s.run(2 * time.Second)
+	savers := s.newSavers(4)
+	s.writeAtOnce(savers)
+	s.run(3 * time.Second)
+	s.loses = isDeltas
+	s.put(savers[0], entry("u", "before"))
+	if n := s.records(0, lead.Recent); n > 0 {
+		t.Fatalf("%d records were stored", n)
+	}
+	s.clusterVersion = wire.Version4
+	s.run(time.Second)
+	if s.electWithUnsent(savers[1:], 0); s.records(0, lead.Recent) < 2 {
+		t.Fatal("no keys were stored")
 	}
 	s.run(5 * time.Second)
 	s.wantCopied(1, savers...)
