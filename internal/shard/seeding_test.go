@@ -103,19 +103,20 @@ func TestARestartSeedsTheStandbyAgainOnlyIfDataMayHaveBeenLost(t *testing.T) {
 }
 
 func TestAnElectionAsksOnlyAboutTheAwakeActorsThatHaveWritten(t *testing.T) {
-	s := newSenderStage(t)
-	quiet, late := s.newSaver("quiet"), s.newSaver("late")
-	s.put(quiet, entry("u", "1"))
-	s.put(late, entry("u", "1"))
-	s.run(3 * time.Second)
-	s.loses = isDeltas
-	s.put(late, entry("u", "2"))
-	s.elect()
-	s.loses = nil
-	s.sentSince()
-	s.run(prologue)
-	s.wantCopied(1, quiet, late)
-	if deltas, _ := s.sentSince(); slices.ContainsFunc(deltas, func(d *wire.Delta) bool { return d.Key == quiet.state.Key }) {
-		t.Fatal("it has asked about an actor that has not written")
-	}
+	withEitherScan(t, func(t *testing.T, s *senderStage, elect func()) {
+		quiet, late := s.newSaver("quiet"), s.newSaver("late")
+		s.put(quiet, entry("u", "1"))
+		s.put(late, entry("u", "1"))
+		s.run(3 * time.Second)
+		s.loses = isDeltas
+		s.put(late, entry("u", "2"))
+		elect()
+		s.loses = nil
+		s.sentSince()
+		s.run(prologue)
+		s.wantCopied(1, quiet, late)
+		if deltas, _ := s.sentSince(); slices.ContainsFunc(deltas, func(d *wire.Delta) bool { return d.Key == quiet.state.Key }) {
+			t.Fatal("it has asked about an actor that has not written")
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -20,6 +21,22 @@ func (r *numberReads) Get(key []byte) ([]byte, bool) {
 		r.count++
 	}
 	return r.Reader.Get(key)
+}
+
+// withEitherScan runs a test whose new leader has the keys of recent batches, and again with one that must read the placements.
+func withEitherScan(t *testing.T, test func(t *testing.T, s *senderStage, elect func())) {
+	t.Run("recent batches", func(t *testing.T) {
+		s := newSenderStage(t)
+		test(t, s, s.elect)
+	})
+	t.Run("placements", func(t *testing.T) {
+		s := newSenderStage(t)
+		test(t, s, func() {
+			disk := s.diskOf(0)
+			maps.DeleteFunc(disk, func(key string, _ []byte) bool { return lead.Table(key[0]) == lead.Recent })
+			s.electOn(0, disk)
+		})
+	})
 }
 
 // electWithUnsent replaces a leader that has yet to send a Save of each of some actors.
