@@ -41,7 +41,26 @@ One shard on one node, 330,000 actors of which all had a host, and 3,000 writes 
 
 In all of these runs, before and after, the node refused thousands of the calls that had waited for it. The standby was sent 166 whole states and no seeding in the run that counted them. Later writes were copied meanwhile.
 
-## What is left
+## Storing the keys of each batch
 
-**The time still grows with the actors that were awake,** at about 20 µs each, on the budget of a node that is also waking them. A placement has no ID, so each needs its binding and then its number. A shard of the benchmark has 25,000.
-Sleepers cost only a sequential read of their placements.
+That left a time which grew with the shard: 20 µs for each actor that was awake, and a read of every placement. Every move of a leader paid it, and at full size leaders move all the time.
+Those scans took 1.3% of all nodes' CPU at the peak, or 5.6 µs a write, and 31% of a node that had just taken five shards and refused 26,000 calls. Until one ended, the last leader's unsent writes would have been lost with the home.
+
+So the second option above was built after all (`standby/send_recent.go`). Each batch stores the keys that it changes, under its beat, and they are erased after 30 to 60 s. A scan reads those from the watermark on.
+It turns to the placements if the keys do not reach back that far, if they outnumber the namespace's actors, if one awaits recovery, or if a backlog has overflowed.
+
+| One run each, on four cores of a busy machine | Before | After |
+|---|---|---|
+| From a node's start until the lag is under 1 s, with 330,000 actors and 3,000 writes a second | 11.9 s | 5.6 s, which includes its rejoin |
+| Logged bytes for a small write that has a batch to itself, in the simulator | 311 | 353 |
+| The same among many | 188 | 213 |
+
+That is 1 to 2% of the 2,600 bytes that one of the benchmark's Saves and its copy log, by arithmetic.
+
+| Option | Verdict |
+|---|---|
+| Store the keys only once a handover is planned | Not built. It would cost nothing otherwise, but a crash would still scan, and the store would have to warn its leader a second ahead. |
+| Store an actor's key once in each period | Not built. Most awake actors write in any period, and a scan would read the number of each. |
+| Raise the beat for a batch with no Save, to make its record's key unique | Dropped before it ran. A shard on old disks could count past the witness of its loss. Such a record has a random suffix. |
+
+**A trap.** Two mutants of the scan of placements then survived, since their tests no longer reached it. Those tests now run with the keys and without.
