@@ -40,6 +40,7 @@ const (
 
 // line is one key's calls.
 type line struct {
+	key     keyHash
 	places  int // taken
 	calls   int // that have taken them
 	sockets socketShare
@@ -49,7 +50,7 @@ type line struct {
 	gained  float64    // places, beyond minPlaces
 	waiting []*request // oldest first; some may have finished
 
-	slowCopy bool // its kind is replicated, and its last Save took slowCopy to get to a second datacenter
+	slowCopy bool // its kind is replicated, and its last call waited slowCopy for Saves to get to a second datacenter
 }
 
 // pace tells a slow actor from one that has paused once, to wake or to stream: only the first is slow in two spans running.
@@ -154,8 +155,9 @@ func (g *Gateway) place(r *request, id string) bool {
 
 // lineOf returns a key's line, and opens one if it has none. Most last for a single call, so they are reused.
 func (g *Gateway) lineOf(key string) *line {
-	l := g.lines[key]
-	if l != nil {
+	hash := hashOf(key)
+	l, open := g.lines.get(hash)
+	if open {
 		return l
 	}
 	if last := len(g.spareLines) - 1; last >= 0 {
@@ -163,12 +165,13 @@ func (g *Gateway) lineOf(key string) *line {
 	} else {
 		l = new(line)
 	}
-	l.pace.since, g.lines[key] = g.now, l
+	l.key, l.pace.since = hash, g.now
+	g.lines.put(hash, l)
 	return l
 }
 
-func (g *Gateway) closeLine(key string, l *line) {
-	delete(g.lines, key)
+func (g *Gateway) closeLine(l *line) {
+	g.lines.remove(l.key)
 	*l = line{}
 	if len(g.spareLines) < maxSpareLines {
 		g.spareLines = append(g.spareLines, l)
@@ -177,9 +180,12 @@ func (g *Gateway) closeLine(key string, l *line) {
 
 // timeCopy takes a host's reply. It may be called on nil.
 func (l *line) timeCopy(m *wire.Reply) {
-	if l != nil && m.SavingUs > 0 {
-		l.slowCopy = m.Replicated && m.SavingUs >= wire.Microseconds(slowCopy)
+	if l == nil || m.SavingUs == 0 {
+		return
 	}
+	// Many Saves that are each quick enough can hold a call up for as long. The actor then spends most of its time in no handler.
+	stalled := m.Held() >= slowCopy && 2*m.HandlerUs < wire.Microseconds(l.each)
+	l.slowCopy = m.Replicated && (m.SavingUs >= wire.Microseconds(slowCopy) || stalled)
 }
 
 // lineRefusal blames a line on the wait for a second datacenter, if that is what holds it up, and not on the load.
@@ -219,7 +225,7 @@ func (g *Gateway) leaveLine(r *request) {
 		g.use(r.tenant, usage{inLine: -1, load: r.cost})
 	}
 	if was >= waiting && r.Method == wire.SocketMethod {
-		if l := g.lines[r.Key]; l != nil && l.sockets.events > 0 { // one that is refused as late may have outlasted its line
+		if l, open := g.lines.get(hashOf(r.Key)); open && l.sockets.events > 0 { // one that is refused as late may have outlasted its line
 			l.sockets.events--
 		}
 	}
@@ -246,7 +252,7 @@ func (g *Gateway) leaveLine(r *request) {
 	}
 	waitsForCopies := l.slowCopy
 	if l.places == 0 {
-		g.closeLine(r.Key, l)
+		g.closeLine(l)
 	}
 	for _, w := range late {
 		if w.standing == waiting { // one that left to wait for a copy, and came back, is listed twice but must end once

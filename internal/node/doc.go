@@ -9,7 +9,7 @@
 //   - Starting and stopping: run.go, drain.go, origins.go, versions.go. memory.go shares out the memory budget.
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames. heartbeat.go takes hosts' heartbeats.
-//   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
+//   - A request's way: lane.go, forward.go, inbox.go, leader.go. Reads of the disk go to readers.go, and long ones to aside.go.
 //   - The other nodes: dial.go, occupant.go, outdated.go, roster.go, reach.go, balance.go, health.go, contention_linux.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and stats.go for /metrics; report.go and warnings.go for the status;
 //     traffic.go for who is busiest; eventlog.go for the log. operator.go has the advice of /readyz, and takes an operator's vouch.
@@ -23,8 +23,8 @@
 // that news to change (gateway/retry.go: block).
 //
 // A leader's reads are tied to its term, so one that is held up never takes its successor's commits for its own
-// (base/kv/term.go). A new leader has nothing cached, so it makes a backlog's reads side by side
-// (shard/lead/prefetch.go).
+// (base/kv/term.go). It does not wait for the disk: a frame whose records are not in memory is parked (shard/parking.go)
+// while the node's readers fetch them (readers.go). A leader whose turn or read hangs gives up its shard (health.go: check).
 //
 // A node that is told to stop turns /readyz off, hands its shards over, and finishes the requests that it has
 // (drain.go). One that starts turns it on only once it has caught up and been given its shards back (node.go: Ready).
