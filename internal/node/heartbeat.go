@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -40,13 +39,6 @@ type hostHeartbeats struct {
 
 func (n *node) newHeartbeats(g *externalConn, from *sender) *hostHeartbeats {
 	return &hostHeartbeats{node: n, externalConn: g, from: from, limiter: rate.NewLimiter(heartbeatsPerSecond, spareHeartbeats+2*len(n.leaders))}
-}
-
-// withinMachine reports whether both ends of a connection have the same address.
-func withinMachine(conn net.Conn) bool {
-	local, _ := conn.LocalAddr().(*net.TCPAddr)
-	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
-	return local != nil && remote != nil && local.IP.Equal(remote.IP)
 }
 
 func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {

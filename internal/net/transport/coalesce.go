@@ -27,6 +27,8 @@ type coalescer struct {
 	// The last few pings' waits belong to the reader. The least counts, since one ping may have met a pause.
 	waits    [4]time.Duration
 	nextWait int
+	// There a ping waits only for cores. The loop's interval answers that, and a slot would only add to it.
+	withinMachine bool
 
 	slot    atomic.Int64
 	hurried atomic.Bool   // the next write waits for no slot
@@ -35,6 +37,9 @@ type coalescer struct {
 
 // observe takes how much longer a round trip was than the connection's best.
 func (c *coalescer) observe(wait time.Duration) {
+	if c.withinMachine {
+		return
+	}
 	c.waits[c.nextWait], c.nextWait = wait, (c.nextWait+1)%len(c.waits)
 	slot := time.Duration(0)
 	if half := slices.Min(c.waits[:]) / 2; half >= shortestSlot {

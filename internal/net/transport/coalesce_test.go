@@ -91,3 +91,15 @@ func TestAFrameThatWaitsForItsSlotLeaves(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionWithinAMachineHasNoSlots(t *testing.T) {
+	dialled, accepted := pair(t)
+	for _, c := range []*Conn{dialled, accepted} {
+		for range c.coalescer.waits {
+			c.coalescer.observe(time.Second)
+		}
+		if slot := time.Duration(c.coalescer.slot.Load()); slot != 0 {
+			t.Errorf("it has slots of %v", slot)
+		}
+	}
+}

@@ -60,6 +60,13 @@ func (c *Conn) GreetedAt() time.Duration { return time.Duration(c.echoed.Load())
 // Socket returns what lies beneath Stream. It must not be read or written.
 func (c *Conn) Socket() net.Conn { return c.socket.Conn }
 
+// WithinMachine reports whether both ends have the same address.
+func (c *Conn) WithinMachine() bool {
+	local, _ := c.socket.LocalAddr().(*net.TCPAddr)
+	remote, _ := c.socket.RemoteAddr().(*net.TCPAddr)
+	return local != nil && remote != nil && local.IP.Equal(remote.IP)
+}
+
 // SetSocket puts another way to the same socket beneath Stream, which must not yet be in use.
 func (c *Conn) SetSocket(socket net.Conn) { c.socket.Conn = socket }
 
