@@ -419,3 +419,27 @@ func TestAFolderIsAPlace(t *testing.T) {
 		t.Errorf("the listing is %v, with %v", objects, err)
 	}
 }
+
+// The later run has few of the keys, as after a busy minute.
+func BenchmarkComparingAListing(b *testing.B) {
+	v := Archive{folder(b.TempDir()), newKey(b)}.vault(b.Context())
+	s := shelf{v, "n/"}
+	var runs []*wire.ArchiveRun
+	for at, keys := range []int{100_000, 1000} {
+		w, block := &runWriter{shelf: s, packer: newPacker(1, 1)}, new(blockWriter)
+		for i := range 2 * keys {
+			_ = block.add(w, &wire.ArchiveRecord{Shard: uint32(i / keys), Key: fmt.Sprintf("n/k/%08d", i%keys), At: uint64(at + 1)})
+		}
+		err := block.flush()
+		run, _ := w.end()
+		if runs = append(runs, run...); errors.Join(err, w.packer.flush()) != nil {
+			b.Fatal("the run was not stored")
+		}
+	}
+	cursors := cursorsOf(openRuns(s, runs))
+	for i := 0; b.Loop(); i++ {
+		if r, err := find(cursors, position{0, fmt.Sprintf("n/k/%08d", i%100_000), Latest}); r == nil {
+			b.Fatal(i, err)
+		}
+	}
+}

@@ -123,7 +123,7 @@ type world struct {
 	sent      int // bytes of entries
 }
 
-func newKey(t *testing.T) *Key {
+func newKey(t testing.TB) *Key {
 	identity, err := age.GenerateX25519Identity()
 	if err != nil {
 		t.Fatal(err)

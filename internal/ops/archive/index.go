@@ -131,15 +131,30 @@ func (c *cursor) record() *wire.ArchiveRecord {
 
 // seek goes to the first record that is not before a position.
 func (c *cursor) seek(p position) error {
+	if err := c.seekInBlock(p); err != nil {
+		return err
+	}
+	c.index--
+	return c.next()
+}
+
+// seekInBlock is seek, but stays at the end of a block if the next starts with another key. A listing looks for many keys that fall
+// between two blocks, and would otherwise decode both for each.
+func (c *cursor) seekInBlock(p position) error {
 	blocks, err := c.blocks()
 	if err != nil {
 		return err
 	}
-	if err := c.load(max(0, sort.Search(len(blocks), func(i int) bool { return firstIn(blocks[i]).compare(p) > 0 })-1)); err != nil {
+	after := sort.Search(len(blocks), func(i int) bool { return firstIn(blocks[i]).compare(p) > 0 })
+	if err := c.load(max(0, after-1)); err != nil {
 		return err
 	}
-	c.index = sort.Search(len(c.records), func(i int) bool { return positionOf(c.records[i]).compare(p) >= 0 }) - 1
-	return c.next()
+	c.index = sort.Search(len(c.records), func(i int) bool { return positionOf(c.records[i]).compare(p) >= 0 })
+	if c.index < len(c.records) || after == len(blocks) || blocks[after].Shard != p.shard || string(blocks[after].Key) != p.key {
+		return nil
+	}
+	c.index = 0
+	return c.load(after)
 }
 
 func (c *cursor) next() error {
@@ -168,7 +183,7 @@ func find(cursors []*cursor, p position) (*wire.ArchiveRecord, error) {
 		if c.From > p.at {
 			continue
 		}
-		if err := c.seek(p); err != nil {
+		if err := c.seekInBlock(p); err != nil {
 			return nil, err
 		}
 		if r := c.record(); r != nil && r.Shard == p.shard && r.Key == p.key {
