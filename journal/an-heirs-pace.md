@@ -61,6 +61,14 @@ The floor is then 100 actors a second for a node of eight cores, and rises to 60
 
 The sweep for uncalled actors goes by the budget alone, after the callers' rush. It no longer takes one actor a second while writes queue for 20 ms, so the rule that ended that after ten minutes has gone too. [Headroom](recovering-with-no-room.md) now bounds only callers' adoptions.
 
+## A declaration waited for the newest leader
+
+With 80 shards, a declaration at full size took 3.5 s, where it had taken 1.5. It waits for every shard, and each shard for all of its leaders that are in reach. A new leader first listened for 2.5 s, and one of the 320 had begun just then. Others had every second or so.
+Calls that meet the cut twice pause for 6 s more, so that also delayed the last of them.
+
+A leader now answers once it has heard every datacenter that its node reaches. Its node has had no way to any other for 3 s, so listening could show nothing more. A node that has just started takes all for reached, and so waits as before.
+Our first attempt asked only about the lost datacenter. Its test showed that a new leader would then leave out a survivor that it had yet to hear.
+
 ## Reading a run
 
 `berth_loss_steps_total`, and a line in each leader's log, count the actors that are inherited, searched for and put off, by why. The report's `declared_late`, `failover_late` and `survivors_late` say when calls were late, and whose.

@@ -102,6 +102,38 @@ func TestALiveDatacenterIsNotDeclaredLostAfterAPowerCut(t *testing.T) {
 }
 
 // Only b, which is rejoining, gets what c sends.
+func TestADeclarationDoesNotWaitForNewLeadersWhoseNodesAreCutOffFromTheDatacenter(t *testing.T) {
+	s := newBackupStage(t)
+	s.cut[dcA] = true
+	s.run(prologue)
+	for _, dc := range []wire.DC{dcB, dcC} {
+		s.electOn(dc, s.diskOf(dc))
+		s.leaders[dc].t.CutOff = func(other wire.DC) bool { return s.cut[other] }
+	}
+	began := s.now
+	if s.declareLost(dcB, dcA); s.now-began > time.Second {
+		t.Errorf("slow: it took %v", s.now-began)
+	}
+}
+
+// Only c hears a, and b's new leader has yet to hear c.
+func TestANewLeaderWaitsForEveryDatacenterThatItsNodeReaches(t *testing.T) {
+	s := newStageOfFive(t)
+	muted := false
+	s.drops = func(f wire.Frame) bool {
+		from, to := f.From.DC(), f.To.DC()
+		return from == dcA && to != dcC || muted && from == dcC && to == dcB
+	}
+	s.run(prologue)
+	muted = true
+	s.electOn(dcB, s.diskOf(dcB))
+	s.leaders[dcB].t.CutOff = func(other wire.DC) bool { return other == dcA }
+	s.after(time.Second, func() { muted = false })
+	if err := s.tryToDeclare(dcB, dcA); err.GetCode() != wire.CodeStillHeard {
+		t.Errorf("declared too soon: the answer is {%v}", err)
+	}
+}
+
 func TestADeclarationIsRefusedWhileARejoiningShardHearsTheDatacenter(t *testing.T) {
 	s := newBackupStage(t)
 	s.cut[2] = true

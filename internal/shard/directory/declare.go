@@ -90,7 +90,7 @@ func (d *Directory) reportedLately(p *peer) bool {
 // reportsOfSilence returns a recent report from every peer in reach, provided that none of them hears the datacenter and that
 // they make a majority with this shard.
 func (d *Directory) reportsOfSilence(dc wire.DC) ([]*wire.LossReport, *wire.Error) {
-	if !d.hasListened() {
+	if !d.knowsWhomItHears() {
 		return nil, wire.Errorf(wire.CodeUnavailable, "still listening for %s", d.name(dc))
 	}
 	var reports []*wire.LossReport
@@ -124,6 +124,16 @@ func (d *Directory) stillHeard(by, dc wire.DC) *wire.Error {
 // could be declared lost just after all the others had restarted.
 func (d *Directory) hasListened() bool { return d.t.Now >= d.t.Inherited(silence) }
 
+// knowsWhomItHears reports whether every datacenter has spoken, or is known to be silent. A new leader need not listen for one that
+// its node has long been cut off from. In a large cluster some leader is nearly always new, and a declaration waits for every shard.
+func (d *Directory) knowsWhomItHears() bool {
+	if d.t.CutOff == nil || d.hasListened() {
+		return d.hasListened()
+	}
+	reached := d.peersThat(func(p *peer) bool { return !d.lost(p) && !d.t.CutOff(p.dc) })
+	return uint32(reached)&^d.hearing() == 0
+}
+
 // hearing has a bit for each datacenter that has really spoken of late, if only to rejoin. Unlike Hears, it assumes nothing.
 func (d *Directory) hearing() (bits uint32) {
 	for _, p := range d.peers {
@@ -136,7 +146,7 @@ func (d *Directory) hearing() (bits uint32) {
 
 // onLossPoll confirms its lead before it answers, since a deposed leader hears nobody.
 func (d *Directory) onLossPoll(from *peer, m *wire.LossPoll) {
-	if !d.hasListened() {
+	if !d.knowsWhomItHears() {
 		return // the poll is repeated
 	}
 	report := &wire.LossReport{Term: m.Term, AskedAt: m.AskedAt, FirstLives: d.declarations(), Seats: d.lives(), Hears: d.hearing()}
