@@ -26,7 +26,9 @@ func waitsItsTurn(err *wire.Error, b *wire.Binding, from wire.DC) bool {
 const crowdedWait = shardTarget / 2
 
 // crowded reports whether this gateway is short of room. See wire.Ask.Crowded.
-func (g *Gateway) crowded() bool { return len(g.queueing) > 0 || g.sharedWait() >= crowdedWait }
+func (g *Gateway) crowded() bool {
+	return len(g.queueing) > 0 || max(g.sharedWait(), g.limit.Standing()) >= crowdedWait
+}
 
 // awaitAdoption has a request ask again for an orphan that the shard has no room to adopt yet. Meanwhile it is no part of the load,
 // or such requests would soon hold every place under the limit, and calls to the survivors' own actors would be refused.

@@ -418,18 +418,33 @@ func TestAfterATakeoverTheHeirKeepsItsPaceThoughWritesQueue(t *testing.T) {
 		}
 		return inherited
 	}
-	if inherited := askForASecond(100, true); inherited == 0 || inherited > 130 {
+	if inherited := askForASecond(100, true); inherited == 0 || inherited > 45 {
 		t.Errorf("not paced: it takes %d of a flood in its first second, while its gateways have no room", inherited)
 	}
 	s.run(10 * time.Second)
-	if inherited := askForASecond(20, true); inherited < 200 {
+	if inherited := askForASecond(8, true); inherited < 80 {
 		t.Errorf("starved: after 10 s the heir takes only %d called actors a second", inherited)
 	}
-	if inherited := askForASecond(100, true); inherited > 400 {
+	if inherited := askForASecond(100, true); inherited > 130 {
 		t.Errorf("not paced: it takes %d of a flood in a second", inherited)
 	}
 	if inherited := askForASecond(100, false); inherited < 1000 {
 		t.Errorf("held back: though its gateways have room, the heir takes only %d called actors", inherited)
+	}
+}
+
+// The calls that it would pass on are refused at the same gateways as those to its own actors.
+func TestAfterATakeoverAnotherSurvivorWithNoRoomPassesFewCallsOn(t *testing.T) {
+	s, heir := newOrphanStage(t, 0)
+	other := s.anyBut(dcA, heir)
+	s.destroyDatacenter(dcA, prologue)
+	s.awaitTakeover(other)
+	s.run(time.Second)
+	for from, crowded := range []bool{true, false} {
+		s.askHeir(other, 200*from, 200*from+200, crowded)
+		if putOff := s.leaders[other].Stats().Recovery.Counts[recovery.PutOffBusy]; putOff < 50 || putOff >= 200 {
+			t.Errorf("it has put off %d calls, of 200 for which it had no room", putOff)
+		}
 	}
 }
 

@@ -85,6 +85,13 @@ func TestShardsShareTheNearStandbysAndOnlyALostOnesMove(t *testing.T) {
 	})
 }
 
+// The first node of three leads all of these, in every datacenter.
+func TestTheShardsOfOneNodeHaveDifferentStandbys(t *testing.T) {
+	for shard, standby := range map[wire.Shard]wire.DC{0: 1, 9: 2, 18: 3} {
+		t.Run(fmt.Sprint(shard), func(t *testing.T) { newSpreadStage(t, shard, 0).wantStandby(standby) })
+	}
+}
+
 func TestADatacenterThatComesNearTakesOnlyItsOwnShare(t *testing.T) {
 	forSixShards(t, func(t *testing.T, shard wire.Shard) {
 		s := newSpreadStage(t, shard, 0)

@@ -72,8 +72,8 @@ type Query struct {
 type AdoptionLimit interface {
 	// MayAdopt reports whether there is room for an orphan, and if so takes it.
 	MayAdopt(orphan *wire.Binding) bool
-	// MayInherit is the same for an orphan of which this datacenter is the heir.
-	MayInherit(crowded bool) bool
+	// MayInherit is the same for an orphan that a takeover has given to an heir, which may be this datacenter.
+	MayInherit(crowded, heir bool) bool
 	// AwaitsTakeover is told of each query that is put off until a takeover has been decided.
 	AwaitsTakeover()
 }

@@ -111,7 +111,7 @@ func (t *Takeovers) resolve(q *Query, b *wire.Binding) {
 		}
 		q.waitsItsTurn(b)
 		return
-	case q.Adoptions != nil && takeover.Heir == d.t.DC() && !q.Adoptions.MayInherit(q.Crowded):
+	case q.Adoptions != nil && !q.Adoptions.MayInherit(q.Crowded, takeover.Heir == d.t.DC()):
 		q.waitsItsTurn(b)
 		return
 	}

@@ -13,8 +13,8 @@ const (
 	// So callers have windows too. They are more patient than the sweep's, but shrink before a queue is long enough for a gateway to refuse.
 	calledWindow, calledQueueing = 128, 200 * time.Millisecond
 
-	// inheritCost is about what a called actor costs its heir's node: its recovery, its wake, its copy and the calls that it lets in.
-	inheritCost = time.Millisecond
+	// These are about what a called actor costs a busy node, with the calls that it lets in: its heir's, and one that only passes those on.
+	inheritCost, passOnCost = 3 * time.Millisecond, 500 * time.Microsecond
 	// inheritAhead is how far an heir may run ahead of its budget. Calls come in bursts, and one that is turned away loses half a second.
 	inheritAhead = 200 * time.Millisecond
 	// After inheritDue, called actors count as overdue.
@@ -114,19 +114,24 @@ func (r *Recoverer) MayAdopt(b *wire.Binding) bool {
 // A call for an inherited actor has been admitted by a gateway, as one that wakes an actor is. But gateways refuse all calls alike,
 // and the survivors' own come first. So one that is short of room says so, and the actor then goes by the node's budget. That has
 // a floor, which rises with the wait, since the shortage may have another cause.
-func (r *Recoverer) MayInherit(crowded bool) bool {
-	c, now := &r.called, r.t.Now
-	c.noteAdoption(now)
+func (r *Recoverer) MayInherit(crowded, heir bool) bool {
+	c, now, cost := &r.called, r.t.Now, passOnCost
+	if c.noteAdoption(now); heir {
+		cost = inheritCost
+	}
 	switch {
 	case !crowded:
 	case c.inheritAt <= now+inheritAhead:
-		c.inheritAt = r.t.Budget.Charge(now, &c.account, inheritCost, budget.DebtAfter(now-c.orphanedAt, inheritDue))
+		r.t.Budget.Observe(now, r.t.Queueing, fullQueueing) // it sees only the queues of leaders by itself
+		c.inheritAt = r.t.Budget.Charge(now, &c.account, cost, budget.DebtAfter(now-c.orphanedAt, inheritDue))
 	default:
 		c.crowdedUntil = now + rushGap
 		r.counts[PutOffBusy]++
 		return false
 	}
-	r.counts[Inherited]++
+	if heir {
+		r.counts[Inherited]++
+	}
 	return true
 }
 

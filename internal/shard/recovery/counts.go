@@ -19,7 +19,7 @@ const (
 	// Any other recovery has asked them, as each must.
 	Searched
 	Recovered
-	// A request was told to try again: a takeover is pending, the heir is short of room, or too many adoptions are under way.
+	// A request was told to try again: a takeover is pending, this node is short of room, or too many adoptions are under way.
 	PutOffPending
 	PutOffBusy
 	PutOffAdoptions

@@ -117,7 +117,9 @@ func (s *sender) inTurn(of quorum.Set) wire.DC {
 		return nearest
 	}
 	turns := slices.AppendSeq([]wire.DC{nearest}, (s.near(of) &^ quorum.Of(nearest)).All())
-	return turns[int(s.t.Shard)%len(turns)]
+	// Nodes take turns at leading too. Unless these shifted, one node of each standby could lead all the shards that it holds, and inherit them all.
+	shard, period := int(s.t.Shard), len(turns)*s.t.Cluster.Datacenters[s.t.DC()].Founders()
+	return turns[(shard+shard/period)%len(turns)]
 }
 
 // timedAll reports whether every allowed datacenter is in reach, and has answered so often.
