@@ -41,6 +41,7 @@ Nor can the heir leave out sending it on: until then the actor has one copy.
 | Only its gateway's admission, as for a wake | 0.04 | 5.0 | 19 | **2,907; 4,016** | a failure |
 | That, and the budget once the leader's writes queue for 40 ms | 0.04 | 7.2 | 19 | 0; 0 | 230 |
 | **That, and the budget once its gateway is short of room.** With the fewer reads | 0.045 | 5.3 | 4.2 | 0; 0 | 144 |
+| The same | 0.055 | 9.5 | 20 | 1; 0 | 317 |
 
 The first row has the old inventories. **Admission alone is the quickest, and the only one to fail:** a gateway refuses all calls alike.
 
@@ -52,14 +53,23 @@ These had 500,000 awake actors and three nodes in each datacenter, at scale 0.25
 | | 12 | 8.5 | 21 | 8,479; 1,868 |
 | `400f3795`: the third row above, with the fewer reads | 11 | 5.2 | 19 | 5,777; 1,828 |
 | | 21 | 6.2 | 20 | 3,120; 6,840 |
+| `48f09b5a`: the fourth row above | 47 | 7.4 | 20 | 8,905; 3,773 |
+| | 11 | 7.5 | 21 | 2,023; 3,443 |
 
-**So the leader's own queue was the wrong signal.** Nearly all refusals were for the way from another datacenter to one heir's node, which shuts only when 400 ms stand on it, and for that node's own lag.
-And the budget was charged only for learning the version and writing the state, and not for the wake, the copy or the calls.
+**None of those spared the survivors there.** Most refusals were for a full way, to an heir's node or to its hosts. The counts showed two causes.
 
-The rule now has one signal. A gateway marks its question as `crowded` while requests wait for admission there, or any shared queue stands for 40 ms. Only then is an actor charged to the budget, at a fixed millisecond, which stolen time cannot inflate.
-The floor is then 100 actors a second for a node of eight cores, and rises to 600 within 10 s.
+- **One node of each heir inherited all of its shards.** Three standbys took turns by the shard's number, and so did three nodes. The standbys' turns now shift every nine shards.
+- The budget hears only of its leaders' queues, which were short. So it stayed far above its floor, and a node with no room went on inheriting 4,000 actors a second.
 
-The sweep for uncalled actors goes by the budget alone, after the callers' rush. It no longer takes one actor a second while writes queue for 20 ms, so the rule that ended that after ten minutes has gone too. [Headroom](recovering-with-no-room.md) now bounds only callers' adoptions.
+At full size, the fourth row's build had a `declared_recovery_s` of 12.7, and refused 46,918 of the survivors' calls within 5 s. Nearly all were at two nodes, which had been 73 and 80% busy before the declaration.
+The busier one inherited only 50 to 300 actors a second, but the rush added 1.3 cores to it. A scan of its store took about a millisecond, so an actor cost it several. It also passed on the calls to other heirs' actors, and its holders' sweeps hurried.
+
+### The rule
+
+A gateway marks its question as `crowded` while requests wait for admission there, or any queue that its calls share stands for 40 ms. An inherited actor then goes by the budget, **at every survivor,** and the budget falls to its floor.
+It is charged a fixed 3 ms at its heir and 0.5 ms elsewhere, which stolen time cannot inflate. So an heir's node of eight cores that has no room takes 33 a second at first, and 200 after 10 s. One that has room takes them as they come.
+
+The sweep for uncalled actors goes by the budget alone, after the callers' rush, which the holders' own sweeps wait out too. It no longer takes one actor a second while writes queue for 20 ms, so the rule that ended that after ten minutes has gone too. [Headroom](recovering-with-no-room.md) now bounds only callers' adoptions.
 
 ## A declaration waited for the newest leader
 
@@ -78,12 +88,13 @@ They were added after a run of `ca6773fd` at full size, on good machines, had a 
 |---|---|
 | 4 to 8 failures a second until the end | Moves to the lost datacenter. No call failed after the first 22 s. |
 | 13,000 attempts a second that ended as `unavailable`, 30 s after the declaration | Probably the fence, since their calls succeeded, 190 ms late at the median. |
-| 50 timeouts a second for 30 s | Probably one busy actor of a survivor, which answered nothing from the declaration on. Not traced. |
+| 50 timeouts a second for 30 s | Probably one busy actor of a survivor, which answered nothing from the declaration on. Its whole state may have been waiting behind a seeding. |
 | The figure itself | Calls that were held up for over a second, 47 to 51 s after the declaration. The survivors' own were too, and one generator's machine had lost 56% of its time. |
 
 ## What stands in the way
 
 - **One call in a thousand that takes a second, at any later time, sets both figures.** For actors that fail over that is 52 calls in 10 s at full size.
+- An inherited actor's state is scanned four times: for its recovery, its wake, its next copy, and to erase the old one. The first could serve the second and third.
 - The fence doubles an inherited actor's calls for 30 s. The lost home may have been answering until the declaration, so it cannot be shortened. A client could remember its number, but few call one actor twice in that time.
 - The last clients come back 3.3 s after the declaration at best, since they pause for 2 s. That is within the target, and was left.
 - An heir that has no room cannot pass actors to a survivor that has.
