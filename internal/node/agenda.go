@@ -17,14 +17,14 @@ const maxTaken = 256
 // Claims from abroad come at the pace of the quickest majority, so they can bury a slower leader for as long as they last.
 // Its hosts would then lose their actors, and its actors fail over, though nothing had failed.
 type agenda struct {
-	calls, leases []letter
-	reads         []*lead.Read
+	calls, leases       []letter
+	reads, patientReads readQueue
 	// These count from the start of those.
-	doneCalls, doneLeases, doneReads int
+	doneCalls, doneLeases int
 }
 
 func (a *agenda) len() int {
-	return len(a.calls) - a.doneCalls + len(a.leases) - a.doneLeases + len(a.reads) - a.doneReads
+	return len(a.calls) - a.doneCalls + len(a.leases) - a.doneLeases + len(a.reads) + len(a.patientReads)
 }
 
 // fill begins a turn.
@@ -46,23 +46,35 @@ func (a *agenda) next(now time.Duration, mayPass bool) (_ letter, ok bool) {
 	return letter{}, false
 }
 
-// nextRead returns a read that has run, or nil. Reads and letters take turns.
-func (a *agenda) nextRead() *lead.Read {
-	if a.doneReads == len(a.reads) {
-		return nil
-	}
-	a.doneReads++
-	return a.reads[a.doneReads-1]
-}
-
 // dropAll counts everything as done.
 func (a *agenda) dropAll() {
-	a.doneCalls, a.doneLeases, a.doneReads = len(a.calls), len(a.leases), len(a.reads)
+	a.doneCalls, a.doneLeases, a.reads, a.patientReads = len(a.calls), len(a.leases), nil, nil
 }
 
-// tidy ends a turn. It lets go of all that is done.
+// tidy ends a turn. It lets go of the letters that are done.
 func (a *agenda) tidy() {
-	*a = agenda{
-		calls: slices.Delete(a.calls, 0, a.doneCalls), leases: slices.Delete(a.leases, 0, a.doneLeases), reads: slices.Delete(a.reads, 0, a.doneReads),
+	a.calls, a.leases = slices.Delete(a.calls, 0, a.doneCalls), slices.Delete(a.leases, 0, a.doneLeases)
+	a.doneCalls, a.doneLeases = 0, 0
+}
+
+// addReads takes reads that have run.
+func (a *agenda) addReads(reads []*lead.Read) {
+	for _, r := range reads {
+		if r.Patient {
+			a.patientReads = append(a.patientReads, r)
+		} else {
+			a.reads = append(a.reads, r)
+		}
 	}
+}
+
+// readQueue is first in, first out.
+type readQueue []*lead.Read
+
+// pop returns nil if there is none.
+func (q *readQueue) pop() (r *lead.Read) {
+	if len(*q) > 0 {
+		r, (*q)[0], *q = (*q)[0], nil, (*q)[1:]
+	}
+	return r
 }

@@ -57,7 +57,7 @@ func (p *readers) add(l *leader, reads []*lead.Read) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, r := range reads {
-		if r.Patient {
+		if r.Patient && !r.Follows {
 			p.patient = append(p.patient, pendingRead{r, l})
 		} else {
 			p.urgent = append(p.urgent, pendingRead{r, l})

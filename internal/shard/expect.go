@@ -65,6 +65,8 @@ func (l *Leader) expect(f wire.Frame) {
 		}
 	case *wire.Deltas, *wire.FindCopy, *wire.FetchCopy, *wire.ReleaseCopies, *wire.LostWatermarks:
 		l.holder.Expect(m)
+	case *wire.Save:
+		home.Expect(l.home).Save(m)
 	case *wire.Load:
 		home.Expect(l.home).Load(m)
 	case actorFrame:

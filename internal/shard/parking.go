@@ -22,6 +22,8 @@ const (
 	maxParkedAsks = 8 << 10
 	// A namespace's questions beyond so many give way to all other reads, so that its flood of wakes delays only its own.
 	fewParkedAsks = 16
+	// So many of those are fetched at a time. More would only hold their pages for longer, and be doubted for others' writes meanwhile.
+	maxPatientFetches = 256
 	// A question whose reads have not begun after askPatience is dropped, since its gateway is about to repeat it.
 	// Once that has gone on for longer than a burst, such questions are refused.
 	askPatience, longestBurst = 600 * time.Millisecond, 2 * time.Second
@@ -33,7 +35,15 @@ type parking struct {
 	bytes int
 	asks  limiter.Shares
 
+	fetching int           // patient ones
+	queued   []queuedFetch // behind those
+
 	lateFrom, lateAt time.Duration // the first and the last of the latest run of questions that were late
+}
+
+type queuedFetch struct {
+	key lineKey
+	*parked
 }
 
 type lineKey struct {
@@ -106,14 +116,41 @@ func (l *Leader) join(key lineKey, p *parked) {
 	}
 }
 
-// begin starts a frame's reads. If it turns out to need none, the frame is ready at once, and the caller must advance its line.
+// begin starts a frame's reads, or has it wait for its turn. If it needs none it is ready at once, and the caller must advance its line.
 func (l *Leader) begin(key lineKey, p *parked) {
-	p.begun = true
-	if l.t.Fetch(&p.fetch); !p.ready {
-		p.fetch.Done = func() {
-			p.ready = true
-			l.advance(key)
+	k := l.parking
+	if p.begun = true; p.fetch.Patient && k.fetching >= maxPatientFetches {
+		if l.t.With(&p.fetch, p.fetch.Wants); l.t.Unwant() {
+			k.queued = append(k.queued, queuedFetch{key, p})
+			return
 		}
+	}
+	l.fetch(key, p)
+}
+
+func (l *Leader) fetch(key lineKey, p *parked) {
+	k := l.parking
+	if l.t.Fetch(&p.fetch); p.ready {
+		return
+	}
+	if p.fetch.Patient {
+		k.fetching++
+	}
+	p.fetch.Done = func() {
+		p.ready = true
+		if l.advance(key); p.fetch.Patient {
+			k.fetching--
+			l.fetchQueued()
+		}
+	}
+}
+
+func (l *Leader) fetchQueued() {
+	for k := l.parking; k.fetching < maxPatientFetches && len(k.queued) > 0; {
+		next := k.queued[0]
+		k.queued[0], k.queued = queuedFetch{}, k.queued[1:]
+		l.fetch(next.key, next.parked)
+		l.advance(next.key)
 	}
 }
 

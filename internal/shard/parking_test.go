@@ -220,8 +220,12 @@ func TestAFloodOfWakesIsBoundedAndLeavesRoomForOtherNamespaces(t *testing.T) {
 	if len(*answers) != 10 || (*answers)[0].Error.GetCode() != wire.CodeOverloaded {
 		t.Errorf("%d of 10 questions too many were refused", len(*answers))
 	}
-	if last := len(disk.waiting) - 1; last != maxParkedAsks || disk.waiting[last].Patient || !disk.waiting[last-1].Patient {
+	if last := len(disk.waiting) - 1; last != fewParkedAsks+maxPatientFetches || disk.waiting[last].Patient || !disk.waiting[last-1].Patient {
 		t.Errorf("of %d reads, only the other namespace's last one should pass the flood", last+1)
+	}
+	disk.open = true
+	if s.run(100 * time.Millisecond); len(*answers) != len(keys) || s.leaders[0].parking.fetching != 0 {
+		t.Errorf("%d of %d questions were answered, and %d are being fetched", len(*answers), len(keys), s.leaders[0].parking.fetching)
 	}
 }
 

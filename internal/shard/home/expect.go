@@ -77,6 +77,17 @@ func (e Expecter) Host(key, id string) *wire.Binding {
 	return nil
 }
 
+// Save is Host for a Save.
+func (e Expecter) Save(m *wire.Save) {
+	a := e.h.awake[m.Key]
+	if a == nil || a.saved == 0 {
+		e.Host(m.Key, m.Id)
+	}
+	if a != nil && a.saved == 0 {
+		e.h.states.WantJumps(a.binding.Id, a.beforeSaves, a.generation)
+	}
+}
+
 // Load is Host for a request for state. Only the first page is sent at once.
 func (e Expecter) Load(m *wire.Load) {
 	h := e.h

@@ -21,8 +21,10 @@ const (
 
 // Read is work for a thread beside the leader. Config.Beside calls Run on any thread, and then has the leader's call Term.Finish.
 type Read struct {
-	// Patient lets other reads go first.
+	// Patient lets other work go first, among the readers and then in the leader's turns.
 	Patient bool
+	// Follows says that it goes on from earlier reads, which would be wasted if it waited long.
+	Follows bool
 
 	term       *Term
 	until      time.Duration
@@ -61,7 +63,7 @@ type Fetch struct {
 	Wants func()
 	// Done is called once, with the records at hand, and perhaps before Term.Fetch returns.
 	Done func()
-	// Patient is as in Read, and holds until the first records have come.
+	// Patient is as in Read.
 	Patient bool
 	// Until is optional. A read that could not begin by then is not made, and Late is set.
 	Until time.Duration
@@ -148,8 +150,8 @@ func (t *Term) Fetch(f *Fetch) {
 		return false
 	})
 	for some := range slices.Chunk(wanted, recordsPerRead) {
-		r := &Read{Patient: f.Patient && f.rounds == 0, term: t, read: func() { t.readRecords(some) }}
-		if f.rounds == 0 { // or the first round's reads would have been in vain
+		r := &Read{Patient: f.Patient, Follows: f.rounds > 0, term: t, read: func() { t.readRecords(some) }}
+		if !r.Follows {
 			r.until = f.Until
 		}
 		r.then = func() {

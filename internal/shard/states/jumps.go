@@ -24,6 +24,13 @@ func WithinRange(earlier, later uint64) bool {
 	return later >= earlier && later-earlier <= LargestContinuation
 }
 
+// WantJumps is lead.Term.Want for what the first Save of a generation reads, if the number before it is known.
+func (s *Table) WantJumps(id string, before Known, generation uint64) {
+	if s.Knows(before) && before.number != (SaveNumber{}) && !WithinRange(before.number.Generation, generation) {
+		s.t.Want(lead.LastSaves, jumpsKey(id))
+	}
+}
+
 func (s *Table) noteJump(id string, save Save) {
 	if save.From == (SaveNumber{}) || WithinRange(save.From.Generation, save.To.Generation) {
 		return
