@@ -80,7 +80,6 @@ Other traffic, in single runs on the four shared cores:
 ## What stands in the way
 
 - Four fifths of a node's time is the system call, which on loopback includes the receiver's side of TCP. Only `io_uring` or more nodes would shorten a round.
-- **Nothing bounds what a node's sockets keep in the kernel.** In that run of over ten times too much, the machine's memory for TCP ran out, the kernel dropped 479,000 packets, and there were **two elections**. We did not trace those, but the nodes' links share that memory.
-  The listeners' buffers were on the same machine. A limit on each socket's unsent bytes (`TCP_NOTSENT_LOWAT`) would leave a backlog in the shared log instead, and was not tried.
+- In that run of over ten times too much, the machine's memory for TCP ran out, and there were two elections. [Each socket now keeps about 48 KB there](bugs/sockets-fill-kernel-memory.md).
 - Writers use their half of the cores whenever posts come faster than a round. That buys latency, and no more deliveries.
 - A host keeps an entry for each socket, and an actor's sockets at one node are at most 65,536.

@@ -43,7 +43,9 @@ A shard had 64 moves under way, and has 32, since [a cut strands](bugs/cut-off-h
 With 3,000 actors that were called once a second, on four shared cores, all 2,700 whose users had gone were there after 32 s. None of the other 300 moved, and no call failed (`go run ./experiments/follow`).
 
 With 100,000 actors and 50,000 calls a second on 32 cores, in one run, the first moved after about 50 s, once each had had 24 calls. They then went at about 1,900 a second, and **47.5% had followed when the run ended** at 74 s.
-None of the 10,000 that were split had moved, and no call had failed. At that pace the rest need 25 s more, which was not seen.
+None of the 10,000 that were split had moved, and no call had failed. 
+A later run went to its end, with the budget's charge and 32 moves at a time. It had three datacenters of one node and four shards, and 12,000 calls a second, on four cores of a machine whose load average was 45 (`-datacenters 3 -nodes 1 -rate 12000 -rounds 50`).
+The first moved after about 200 s, once each had had 24 calls, and they went at about 430 a second. **After 421 s all 90,000 had followed,** none of the 10,000 that were split had moved, and no call had failed.
 
 ## What is missing
 

@@ -45,8 +45,10 @@ On six cores of a machine whose others ran the fan-out benchmark, the old and ne
 | Before | 2,800; 2,800; 2,800 | 24; 19; 20 | 16.9; 16.5; 16.5 s |
 | Now | 5,600; 5,200; 7,700 | 32; 37; 25 | under 0.1 s |
 
-**The target of 8,000 a second is missed,** and calls pay about 10 ms for the gain, as the window allows. A million alarms were not run: the front seeks past them, so the other alarm should not notice their number.
-These figures are from a program that is not in the repository. `go run ./experiments/backlog -one-shard` measures the same with another kind of actor, and has not been run since it gained that flag.
+Calls pay about 10 ms for the gain, as the window allows. Those figures are from a program that is not in the repository, and missed the target of 8,000.
+
+**`e5f44cf5` meets it.** `go run ./experiments/backlog -one-shard` has one node, whose folder was in memory, on four cores of a machine with a load average of 50. Three runs rang 10,700, 11,300 and 13,300 a second. Calls meanwhile had a p99 of 19 to 23 ms, and the other alarm was 11 to 18 ms late.
+The ringer had not changed. The program, the machine and the leader's reads had, and their parts were not told apart.
 
 ## What stands in the way
 

@@ -86,6 +86,15 @@ These two runs had four cores for everything, on a shared machine whose load ave
 | Reads a second, 64 callers | | 29,500, 19,400 | 16,300, 13,500 | 8,200, 6,500 | 4,400, 3,200 |
 | Writes a second, 64 callers | 4,000 | 10,700, 6,200 | 6,400, 5,300 | 3,700, 3,300 | 3,000, 2,400 |
 
+Two later runs of `e5f44cf5` had four cores to themselves, on a machine whose load average was 46. Python's hot path had not changed, so the miss above was the machine's.
+
+| | Go | TypeScript | `async def` | Plain `def` |
+|---|---|---|---|---|
+| A lone read, p50 in ms | 0.09, 0.11 | 0.23, 0.17 | 0.29, 0.42 | 0.38, 0.48 |
+| Writes a second | 28,200, 29,000 | 19,300, 16,600 | **8,900, 6,900** | 4,600, **3,200** |
+
+A plain `def` still misses the aim at times. It differs only in being handed to a thread, which must then take turns with the event loop for the interpreter's lock.
+
 | p50 in ms, with a state of | Almost nothing | 100 KB | 1 MB |
 |---|---|---|---|
 | A read of a small field | 0.61, 0.80 | 0.69, 0.92 | 0.77, 0.83 |
@@ -118,3 +127,7 @@ A timed run on enough cores is still owed. The plan has the lines for it.
 - A reverse scan started each page at the last key that it had yielded, and dropped that one. A value that filled a page by itself then came back for ever. The conformance story for lazy keys found it; it was the only one of 100 that failed on the first run.
 - Leaving a stream's loop in the synchronous client did not hang up. The generator had been started off the loop's thread, so the loop did not know that it had to close it.
 - The audit found schedules that made up for a missed run. The host works out the next time as it gives a run its turn, which in Go is as it starts. Here the run could then wait seconds for a starved child or a lease. The child now says when it starts, and the host works the time out again.
+- A second reading of the host's side, the codec and the clients found three more: [a number as a name](bugs/python-number-ends-a-host.md), [a handler that keeps reading](bugs/python-reads-hide-a-blocked-loop.md) and [a generator left open](bugs/python-generator-outlives-its-call.md).
+  It left out the test kit and the declaration of kinds. One `AsyncClient` that two event loops use at once can mix up their connections, which was seen only in the code.
+
+The lost cancellation now has `test_requests_to_a_node_that_never_answers_end_by_themselves`, which was not run against httpx. The schedule has `TestAScheduleIsAskedAgainAsItsRunStartsInTheChild`, which fails without its fix.

@@ -13,7 +13,7 @@ Its fair part goes by its capacity. Steps, errors and the minute's stay are as b
 
 | What shows lateness | Verdict |
 |---|---|
-| The node's pings | Kept only for a bad link, at three times the median. A node sees its own trouble in them, and its busy connections wait for [slots](coalescing.md), so each shard would have emptied its own share. |
+| The node's pings | They only keep new actors away, at three times the median. A node sees its own trouble in them, and its busy connections wait for [slots](coalescing.md), so each shard would have emptied its own share. |
 | Each call's round trip, at the gateway | The same bias, and each node sees only its share. |
 | The kernel's figures for steal and pressure | Only on Linux, and blind to a blocked event loop or a frozen process. |
 | **How late the host's ticks come, plus its handlers' wait for a thread** | Built. It is the same for every node and in every SDK, and needs no new timer. There are only ten ticks a second, so a delay of 8 ms takes about 8 s to be sure of. |
@@ -32,7 +32,9 @@ Only the first and the last were built.
 | A slow host is taken to bear two thirds of what it had. | It otherwise hovers at the edge of slowness. In the hour after the first two minutes, the case below moved 1,354 actors with all of it, 1,071 with four fifths, 436 with two thirds and 660 with half. Each is one run. |
 | A pool moves 512 actors a step for each node, those called twice first. | 200 slow hosts that each gave up a fifth would move 13,000 actors a second, where a datacenter wakes about 740. |
 
-**A wrong guess.** A step was charged each actor's concurrency with the call that had just ended. For an actor that is called every ten seconds that is five times too much, so steps ended early.
+**Wrong guesses.** At first long pings took actors away too. They outlast a host's trouble by 8 s. So when four Python hosts joined two that were overloaded, one of those went on giving, and stayed at 0.6 of the mean in two runs of two.
+Without that, two runs had 0.79 to 1.19 from 30 s after the join, and no actor moved twice. The build before this page had 0.73 to 1.21 in one run.
+A step was charged each actor's concurrency with the call that had just ended. For an actor that is called every ten seconds that is five times too much, so steps ended early.
 
 ## Measurements
 
@@ -47,6 +49,16 @@ Only the first and the last were built.
 
 The first step came after 8 s, and half of a host's calls had gone 6 s later.
 
+**At full size** there were two runs of `a9d4c8a9`, whose capacities still began as cores. On those machines that makes no difference. Their steal differed from that of the run without the rule, so no gain in latency can be given.
+
+| Stolen from the worst hosts' machine | Actors moved in its datacenter | In the other four | Its part of all calls, which was 7% |
+|---|---|---|---|
+| 18 to 33%, beside one with 17 to 26% | 689 | 704 | Unchanged |
+| 56%, for 30 s, beside 2 and 15% | 34,000 | 93 | 4% over those 30 s |
+
+So it leaves ordinary steal alone, and acts on a bad machine with no call failing meanwhile. That machine still had 39% of the slowest reads, and its generator ran on it too.
+In that run a third of the hosts were then killed, and that datacenter alone refused 62,448 calls. It had 16 shards where the other run had 80, and two slow machines of three. Whether the moves made that worse is not known.
+
 On the simulated clock (`internal/shard/slow_hosts_test.go`):
 
 | Case | Result |
@@ -60,4 +72,5 @@ On the simulated clock (`internal/shard/slow_hosts_test.go`):
 
 - A bout of steal that lasts under 15 s is over before much has moved.
 - Hosts of one machine are each judged alone. Together their samples would be sure sooner.
+- A host whose link is slow, and whose cores are not, keeps its busy actors.
 - A Python child that is late by under 100 ms shows only in its handlers' times.

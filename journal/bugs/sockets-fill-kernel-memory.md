@@ -6,4 +6,9 @@ The kernel dropped 479,000 packets, and the nodes held two elections. Every post
 **Cause.** Not traced. A node counts what waits in its own queues, but not what it has written to a socket, which may be megabytes for each. Its links to other nodes draw on the same memory of the kernel's.
 The listeners were on the same machine, so their buffers took some of it.
 
-**Still open,** with no test. `TCP_NOTSENT_LOWAT` on each socket would leave a backlog in [the shared log](../fan-out.md), where it counts once. It was not tried.
+**Fix.** Each WebSocket has `TCP_NOTSENT_LOWAT` of 16 KiB, so a backlog stays in [the shared log](../fan-out.md) and the sockets' queues, where it counts once. A socket that is not read keeps 48 KB in the kernel, where it kept 3.8 MB.
+
+With 6,000 sockets and 10,000 posts in one second, the nodes' send queues peaked at 293 MB in place of 1,122, in one run each. The backlog drained a tenth more slowly. Neither had an election.
+The first run was not repeated, since its listeners would still fill a shared machine. The bound is for each socket, so a node with 65,000 that have all stalled has 3 GB there.
+
+**Test.** `TestTheKernelKeepsLittleForAClientThatDoesNotRead`.

@@ -22,8 +22,8 @@
 //
 // # A slow host
 //
-// A node also times each host's echoes of its pings (node/heartbeat.go). A home takes actors from a host that is three
-// times slower than the median of its kind, as from one that reports a long delay (shard/home/level.go: lateness).
+// A node also times each host's echoes of its pings (node/heartbeat.go). A home gives no actor to a host that is three
+// times slower than the median of its kind, if there is another (shard/home/level.go: far).
 package health
 
 import (

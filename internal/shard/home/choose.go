@@ -141,7 +141,7 @@ func (c *chooser) forgetSurveys() { c.surveysUntil = 0 }
 // lastResort reports whether a host should get an actor only if no other can.
 func (c *chooser) lastResort(s *session, kind string) bool {
 	p := c.h.byKind[kind]
-	return p != nil && (c.slow(s, p) || c.overworked(s, p))
+	return p != nil && (c.slow(s, p) || c.far(s, p) || c.overworked(s, p))
 }
 
 // choose picks the less loaded of two hosts drawn at random. Every shard chooses at once from the same stale figures,

@@ -26,16 +26,12 @@ func (e estimate) atLeast() float64 { return e.mean - 2*e.err }
 func (e estimate) atMost() float64  { return e.mean + 2*e.err }
 
 // lateness returns how many seconds more a call takes on a host than on a good one of its pool, or 0 if it is within the slack.
-// The host measures that itself. Only this node can see a bad link, but it sees its own trouble too, so that needs a wider margin.
 func (c *chooser) lateness(s *session, p *pool) estimate {
 	m := s.concurrency
-	if m.GetDelay() <= delaySlack && s.roundTrip.Sustained <= health.MinHostRoundTrip {
+	if m.GetDelay() <= delaySlack {
 		return estimate{}
 	}
 	good := c.standardOf(p)
-	if s.roundTrip.Sustained > good.longestTrip {
-		return estimate{mean: max((s.roundTrip.Sustained - good.longestTrip/2).Seconds(), m.GetDelay()-good.delay)}
-	}
 	limit := slowFactor*good.delay + delaySlack + slackOfHandler*m.GetMean()/max(m.GetRate(), 1)
 	if over := m.GetDelay() - limit; over > 0 {
 		late := m.Delay - good.delay
@@ -46,6 +42,12 @@ func (c *chooser) lateness(s *session, p *pool) estimate {
 
 // slow reports whether a host is surely slower than the others of a pool.
 func (c *chooser) slow(s *session, p *pool) bool { return c.lateness(s, p).atLeast() > 0 }
+
+// far reports whether a host's round trips are much longer than the others'. That keeps actors away, but takes none from it:
+// the figure includes this node's own trouble, and outlasts a host's by eight seconds, in which that would give up far too much.
+func (c *chooser) far(s *session, p *pool) bool {
+	return s.roundTrip.Sustained > health.MinHostRoundTrip && s.roundTrip.Sustained > c.standardOf(p).longestTrip
+}
 
 // standard is what may be expected of a pool's hosts.
 type standard struct {
@@ -77,7 +79,7 @@ func (c *chooser) loadOf(s *session, p *pool) estimate {
 	m := s.concurrency
 	load := estimate{m.GetMean(), m.GetError()}
 	if late := c.lateness(s, p); late.atLeast() > 0 {
-		load = estimate{load.mean + m.GetRate()*late.mean, math.Hypot(load.err, m.GetRate()*min(late.err, m.GetDelayError()))}
+		load = estimate{load.mean + m.GetRate()*late.mean, math.Hypot(load.err, m.GetRate()*m.GetDelayError())}
 	}
 	return load
 }
@@ -129,7 +131,7 @@ func (c *chooser) levelOf(p *pool, version uint64) *level {
 	for _, s := range measured {
 		load, fair := c.loadOf(s, p), l.all.partOf(s)
 		l.excess += max(0, load.mean-fair)
-		if load.mean >= fair || !c.h.fit(s) || c.h.full(s) || c.lateness(s, p).mean > 0 {
+		if load.mean >= fair || !c.h.fit(s) || c.h.full(s) || c.lateness(s, p).mean > 0 || c.far(s, p) {
 			continue
 		}
 		if load.atMost() < underusedBelow*fair {
