@@ -76,7 +76,7 @@ The sweep for uncalled actors goes by the budget alone, after the callers' rush,
 With 80 shards, a declaration at full size took 3.5 s, where it had taken 1.5. It waits for every shard, and each shard for all of its leaders that are in reach. A new leader first listened for 2.5 s, and one of the 320 had begun just then. Others had every second or so.
 Calls that meet the cut twice pause for 6 s more, so that also delayed the last of them.
 
-A leader now answers once it has heard every datacenter that its node reaches. Its node has had no way to any other for 3 s, so listening could show nothing more. A node that has just started takes all for reached, and so waits as before.
+A leader now answers once it has heard every datacenter that its node reaches. Its node has had no way to any other for 3 s, in which it ran and reached a majority, so listening could show nothing more. After a start, a pause or a cut of its own, it waits as before.
 Our first attempt asked only about the lost datacenter. Its test showed that a new leader would then leave out a survivor that it had yet to hear.
 
 ## Reading a run

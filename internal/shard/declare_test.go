@@ -108,7 +108,7 @@ func TestADeclarationDoesNotWaitForNewLeadersWhoseNodesAreCutOffFromTheDatacente
 	s.run(prologue)
 	for _, dc := range []wire.DC{dcB, dcC} {
 		s.electOn(dc, s.diskOf(dc))
-		s.leaders[dc].t.CutOff = func(other wire.DC) bool { return s.cut[other] }
+		s.leaders[dc].t.Silent = func(other wire.DC) bool { return s.cut[other] }
 	}
 	began := s.now
 	if s.declareLost(dcB, dcA); s.now-began > time.Second {
@@ -127,7 +127,7 @@ func TestANewLeaderWaitsForEveryDatacenterThatItsNodeReaches(t *testing.T) {
 	s.run(prologue)
 	muted = true
 	s.electOn(dcB, s.diskOf(dcB))
-	s.leaders[dcB].t.CutOff = func(other wire.DC) bool { return other == dcA }
+	s.leaders[dcB].t.Silent = func(other wire.DC) bool { return other == dcA }
 	s.after(time.Second, func() { muted = false })
 	if err := s.tryToDeclare(dcB, dcA); err.GetCode() != wire.CodeStillHeard {
 		t.Errorf("declared too soon: the answer is {%v}", err)

@@ -130,7 +130,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 				n.w.costs.countCommit(len(b))
 				t.submit(b)
 			},
-			CutOff:             func(dc wire.DC) bool { return n.mesh.View().CutOff(dc) },
+			Silent:             func(dc wire.DC) bool { return n.mesh.View().Silent(dc) },
 			IdleHosts:          n.idleHosts,
 			Note:               n.noteEvent,
 			Aside:              func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },

@@ -46,6 +46,8 @@ type Mesh struct {
 	leads   []uint64
 	health  *health.Monitor
 	reached []time.Duration // when each datacenter last had a way to it
+	// isolatedAt is when this node last had no way to a majority, or went on after a pause.
+	isolatedAt time.Duration
 	// leaderlessSince has the shards that are known to have no leader, and when this node first saw that.
 	leaderlessSince map[group]time.Duration
 
@@ -211,7 +213,7 @@ func (m *Mesh) survey(now time.Duration) *View {
 	for dc, d := range m.cluster.Datacenters {
 		v.datacenters[dc].via = make([]wire.Addr, len(d.Nodes))
 	}
-	relayed := m.heardByRelays()
+	relayed, paused := m.heardByRelays(), now-m.reached[m.self.DC()] > cutAfter/3
 	for _, node := range m.nodes {
 		if via := m.way(node, relayed); via != 0 {
 			v.datacenters[node.DC()].via[node.Index()], m.reached[node.DC()] = via, now
@@ -224,9 +226,13 @@ func (m *Mesh) survey(now time.Duration) *View {
 			v.slowNeighbours = append(v.slowNeighbours, node)
 		}
 	}
+	if paused || !v.ReachesMajority() {
+		m.isolatedAt = now
+	}
 	for dc := range v.datacenters {
 		d := &v.datacenters[dc]
 		d.cutOff = now-m.reached[dc] > cutAfter || m.cluster.Retired(wire.DC(dc))
+		d.silent = d.cutOff && now-m.isolatedAt > cutAfter
 		leads := make([][]uint64, len(d.via))
 		for i := range leads {
 			leads[i] = m.leadsOf(wire.NodeAddr(wire.DC(dc), i))

@@ -48,6 +48,35 @@ func TestAStreamKeepsToALinkThatIsInDoubt(t *testing.T) {
 	}
 }
 
+func TestANodeThatWasPausedOrCutOffTakesNoDatacenterForSilent(t *testing.T) {
+	c := &cluster.Cluster{Shards: 1}
+	for rank := range 3 {
+		c.Datacenters = append(c.Datacenters, cluster.Datacenter{Rank: rank, Nodes: make([]cluster.Node, 1)})
+	}
+	const step, dead = 50 * time.Millisecond, 2
+	self, peer := c.Nodes()[0], c.Nodes()[1]
+	m, other, now := New(c, self, 0), New(c, peer, 0), time.Duration(0)
+	run := func(length time.Duration, linked bool) (silent bool) {
+		for end := now + length; now < end; now += step {
+			if _, status := m.Settle(now); status != nil && linked {
+				other.Heard(now, self, status)
+			}
+			if _, status := other.Settle(now); status != nil && linked {
+				m.Heard(now, peer, status)
+			}
+		}
+		return m.View().Silent(dead)
+	}
+	for _, trouble := range []func(){func() {}, func() { now += 2 * cutAfter }, func() { run(2*cutAfter, false) }} {
+		if trouble(); run(cutAfter-2*step, true) {
+			t.Fatalf("silent too soon, at %v", now)
+		}
+		if !run(cutAfter, true) {
+			t.Fatalf("still not silent at %v", now)
+		}
+	}
+}
+
 // gossip passes statuses over the links that work, until there is nothing new to tell.
 func gossip(c *cluster.Cluster, cut func(from, to wire.DC) bool) map[wire.Addr]*Mesh {
 	meshes := map[wire.Addr]*Mesh{}

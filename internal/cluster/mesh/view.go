@@ -27,6 +27,7 @@ type datacenter struct {
 	leaders    []wire.Addr // by shard
 	leaderless []bool      // by shard
 	cutOff     bool
+	silent     bool
 }
 
 // Cluster returns the cluster with the nodes that it has now.
@@ -77,6 +78,11 @@ func (v *View) NeighbourIsCopy() bool { return v.neighbourIsCopy }
 // CutOff reports whether there has been no way to a datacenter for some seconds.
 func (v *View) CutOff(dc wire.DC) bool {
 	return int(dc) < len(v.datacenters) && v.datacenters[dc].cutOff
+}
+
+// Silent reports whether a datacenter is CutOff, though this node has been running and in reach of a majority for all that time.
+func (v *View) Silent(dc wire.DC) bool {
+	return int(dc) < len(v.datacenters) && v.datacenters[dc].silent
 }
 
 // Leaderless reports whether a shard has had no leader in a datacenter for some seconds, which is far longer than an election takes.
@@ -133,6 +139,6 @@ func (v *View) equal(other *View) bool {
 		return false
 	}
 	return v.cluster == other.cluster && slices.EqualFunc(v.datacenters, other.datacenters, func(a, b datacenter) bool {
-		return a.cutOff == b.cutOff && slices.Equal(a.via, b.via) && slices.Equal(a.leaders, b.leaders) && slices.Equal(a.leaderless, b.leaderless)
+		return a.cutOff == b.cutOff && a.silent == b.silent && slices.Equal(a.via, b.via) && slices.Equal(a.leaders, b.leaders) && slices.Equal(a.leaderless, b.leaderless)
 	})
 }

@@ -125,12 +125,12 @@ func (d *Directory) stillHeard(by, dc wire.DC) *wire.Error {
 func (d *Directory) hasListened() bool { return d.t.Now >= d.t.Inherited(silence) }
 
 // knowsWhomItHears reports whether every datacenter has spoken, or is known to be silent. A new leader need not listen for one that
-// its node has long been cut off from. In a large cluster some leader is nearly always new, and a declaration waits for every shard.
+// its node has long found silent. In a large cluster some leader is nearly always new, and a declaration waits for every shard.
 func (d *Directory) knowsWhomItHears() bool {
-	if d.t.CutOff == nil || d.hasListened() {
+	if d.t.Silent == nil || d.hasListened() {
 		return d.hasListened()
 	}
-	reached := d.peersThat(func(p *peer) bool { return !d.lost(p) && !d.t.CutOff(p.dc) })
+	reached := d.peersThat(func(p *peer) bool { return !d.lost(p) && !d.t.Silent(p.dc) })
 	return uint32(reached)&^d.hearing() == 0
 }
 
