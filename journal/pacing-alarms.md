@@ -47,8 +47,10 @@ On six cores of a machine whose others ran the fan-out benchmark, the old and ne
 
 Calls pay about 10 ms for the gain, as the window allows. Those figures are from a program that is not in the repository, and missed the target of 8,000.
 
-**`e5f44cf5` meets it.** `go run ./experiments/backlog -one-shard` has one node, whose folder was in memory, on four cores of a machine with a load average of 50. Three runs rang 10,700, 11,300 and 13,300 a second. Calls meanwhile had a p99 of 19 to 23 ms, and the other alarm was 11 to 18 ms late.
+**With 50,000 alarms, `e5f44cf5` meets it.** `go run ./experiments/backlog -one-shard` has one node, whose folder was in memory, on four cores of a machine with a load average of 50. Three runs rang 10,700, 11,300 and 13,300 a second. Calls meanwhile had a p99 of 19 to 23 ms, and the other alarm was 11 to 18 ms late.
 The ringer had not changed. The program, the machine and the leader's reads had, and their parts were not told apart.
+
+**A million are still unproven.** Two runs with `-actors 1000000` had alarms left after 125 and 130 s, so they were under 8,000 a second, and printed no figure for the other alarm. Both shared their four cores with builds or other clusters for much of that time.
 
 ## What stands in the way
 
