@@ -17,9 +17,10 @@ const retirementSeeds = 1 << 62
 
 // retirement is that operator. The datacenter is the evacuation's.
 type retirement struct {
-	used    bool
-	decided map[wire.Shard]*wire.Retirement
-	running *datacenter // some shard has retired it, and its machines have yet to be switched off
+	used     bool
+	decided  map[wire.Shard]*wire.Retirement
+	declared bool        // see declareIfForgotten
+	running  *datacenter // some shard has retired it, and its machines have yet to be switched off
 }
 
 func (w *world) troubleRetirement() {
@@ -58,6 +59,7 @@ func (w *world) pollRetirement() {
 		w.drawVoters()
 	}
 	w.askForGrowth()
+	w.declareIfForgotten()
 	for _, group := range pick(w, w.datacenters...).groups {
 		record := group.data.binding(closedKey).GetClosure()
 		if record.GetLeaving() != 0 && (!w.readyToRetire() || group.shard == 0 && len(r.decided) < w.plan.shards-1) {
@@ -67,6 +69,30 @@ func (w *world) pollRetirement() {
 		n.do(func() {
 			n.transmit(wire.Frame{From: n.addr, To: wire.LeaderAddr(group.dc.index), Shard: group.shard, Body: m})
 		})
+	}
+}
+
+// declareIfForgotten does as the command then tells the operator. The retired datacenter is switched off on the first disk's
+// decision. If that disk is lost before any other has it, the shard is in the same place as if both datacenters had failed.
+func (w *world) declareIfForgotten() {
+	r, gone := &w.retirement, w.evacuation.dc
+	if r.running != nil || r.declared || len(r.decided) < w.plan.shards {
+		return
+	}
+	for shard := range wire.Shard(w.plan.shards) {
+		known, emptied := false, false
+		for _, dc := range w.datacenters {
+			if data := dc.groups[shard].data; dc != gone {
+				known = known || data.binding(closedKey).GetClosure().Retired() != 0
+				emptied = emptied || data.progress().GetRejoining() && data.progress().GetLossWitnessed()
+			}
+		}
+		if !known && emptied && !r.declared && gone.loss.declared >= len(gone.groups) {
+			r.declared, gone.loss.declared = true, 0
+			for _, g := range gone.groups {
+				w.declare(gone, gone.loss, g.shard)
+			}
+		}
 	}
 }
 
