@@ -82,5 +82,5 @@ Decoding each saved `Progress` for its lives was the one large part, at 9%, and 
 Silencing an idle Raft group was not built. Those commits prove the lead, on which hosts' leases, freshness leases and the dating of a loss all rest, so a quiet shard needs another proof of it first. And under load no shard is idle.
 What remains then is that each shard batches less.
 
-**So four shards a node stays the default.** On separate machines, in one run each, 64 shards took 188 µs an operation and 16 took 181. But with 64 a slow node needed over 10 s to give up its 24 leaders, and a write's p99 was 2 s where it had been 0.17.
+**So four shards a node stayed the default,** [until later](enough-shards.md). On separate machines, in one run each, 64 shards took 188 µs an operation and 16 took 181. But with 64 a slow node needed over 10 s to give up its 24 leaders, and a write's p99 was 2 s where it had been 0.17.
 Leaders must move faster before a default of many shards is safe. A cluster that will grow should still be founded with more.

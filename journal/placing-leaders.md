@@ -87,7 +87,7 @@ They came before the rules for capacity. The load is 11,000 calls a second, and 
 With 47% of that machine stolen, 64% failed at 8,000.
 Five moves are the least, and eight runs of the twelve made five. The others made 6 to 10, and in two a shard moved twice. In one of the three runs with no frozen node, a shard went away and came back. Those were not traced.
 
-**Four shards a node stays the default.** The guess was that 8 to 12 would do better, since one move is then a smaller step. They do spread evenly, but each shard batches less, and that costs more than the unevenness.
+**Four shards a node stayed the default,** [until later](enough-shards.md). The guess was that 8 to 12 would do better, since one move is then a smaller step. They do spread evenly, but each shard batches less, and that costs more than the unevenness.
 That is for nodes that are short of CPU. It was not measured on nodes with cores to spare.
 
 ## At full size, speed is not capacity

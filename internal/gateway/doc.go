@@ -26,7 +26,7 @@
 //     milliseconds (node/leader.go: handle). The wait for a processor counts as well (base/loop/turnstile.go). Time
 //     in a handler does not.
 //  2. Limit. A limiter has no limit until that sum has stood over 180 ms. It then moves the limit so as to keep it near
-//     80 ms (base/limiter/limiter.go).
+//     80 ms (base/limiter/limiter.go). It doubles a limit that is filled by calls which wait for something else.
 //  3. Queue. What is over the limit waits in an admission queue for its namespace, and the namespace with least under
 //     way goes first (queue.go, tenant.go). The queue holds about two seconds of work, so a burst or a stall fails
 //     nothing. It holds less the longer it has been growing (patience.go). If it overflows, the overload is lasting: the queue
