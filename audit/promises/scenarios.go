@@ -43,7 +43,7 @@ var scenarios = map[string]scenario{
 	"thawed": {thawed, sec}, "newest": {newest, sec}, "arrivals": {arrivals, sec}, "orphans": {orphans, 30 * sec}, "breaks": {breaks, sec},
 	"unsavedalarms": {unsavedAlarms, sec}, "skippedhooks": {skippedHooks, sec}, "encodings": {encodings, sec}, "minority": {minority, 6 * sec}, "keys": {keys, sec},
 	"missedblocks": {missedBlocks, 7 * sec}, "cutrequests": {cutRequests, sec},
-	"blackout": {blackout, sec}, "destroyed": {destroyed, sec}, "catchup": {catchUp, 15 * sec}, "seeding": {seeding, sec}, "again": {lostAgain, sec}, "takenback": {takenBack, 40 * sec},
+	"justarrived": {justArrived, sec}, "blackout": {blackout, sec}, "destroyed": {destroyed, sec}, "catchup": {catchUp, 15 * sec}, "seeding": {seeding, sec}, "again": {lostAgain, sec}, "takenback": {takenBack, 40 * sec},
 	"upgrade": {upgrade, 25 * sec}, "resident": {resident, sec}, "rules": {rules, 15 * sec}, "restoredthere": {restoredThere, sec},
 	"copiedmayhem": {copied(mayhem), 60 * sec}, "copiedfaults": {copied(faults), 100 * sec}, "copiedrewind": {copied(rewind), 8 * sec},
 	"copiedtwodisks": {copied(twoDisks), 30 * sec}, "copiedlosses": {copied(losses), 45 * sec}, "copiedlatedisk": {copied(lateDisk), 14 * sec},

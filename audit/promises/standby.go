@@ -499,3 +499,24 @@ func takenBack(r *run, d T) {
 	r.reclaim(k, "Y6", dc, now()+15*sec)
 	r.heal("taken back", "R4", nil)
 }
+
+// justArrived destroys a home that actors of several pages have just moved to. Each has written there over a second before.
+func justArrived(r *run, _ T) {
+	r.order0 = append([]string{"ap-northeast"}, except("ap-northeast")...) // the farthest from its standby
+	o := r.beginCopied()
+	dc, left := o[0], o[1:]
+	key := func(i int) string { return fmt.Sprint("a/arrived-", i) }
+	each(upTo(12), func(i int) { r.refill(key(i), left[0], 2) })
+	r.awaitNoLag(catchUpTime, left[0])
+	r.phase(Phase{Name: "large actors move to " + dc}, 0, nil)
+	each(upTo(12), func(i int) {
+		time.Sleep(T(i) * 200 * ms)
+		r.insist("R8", patience, Attempt{Kind: "move", Class: "large", Key: key(i), DC: dc, To: dc})
+		r.insist("R8", patience, Attempt{Kind: "add", Class: "large", Key: key(i), DC: dc, Keyed: true})
+	})
+	time.Sleep(1100 * ms)
+	l := r.demolish(dc, never)
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
+	r.recovered(l, dc, left[1])
+	r.replaceAll(dc)
+}
