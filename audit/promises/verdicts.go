@@ -57,7 +57,7 @@ var testedBy = map[string]string{
 	"S1": "tenants keys", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked minority missedblocks", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
 	"X10": "losses copiedlosses", "R12": "destroyed again", "R13": "", "B13": "restoredthere",
 	"D13": "rules", "D14": "rules", "E15": "rules", "E16": "rules", "E17": "rules", "W7": "rules", "W8": "rules", "W9": "rules", "H7": "rules",
-	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
+	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback justarrived", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
 	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": withCopies, "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare, "Y15": "resident",
 	"U1": withUpgrade, "U2": withUpgrade, "U3": withUpgrade, "U4": withUpgrade,
 	"E18": "cargo upgradecargo", "Y16": "tasks live sized", "U5": "",
