@@ -114,12 +114,18 @@ func (d *Dice) scalar(field protoreflect.FieldDescriptor, was protoreflect.Value
 	case protoreflect.Int64Kind:
 		return protoreflect.ValueOfInt64(int64(d.number(uint64(was.Int()))))
 	case protoreflect.DoubleKind:
-		return protoreflect.ValueOfFloat64(Pick(d, 0, -1, 0.5, float64(d.Roll(256)), 1e9, math.Inf(1), math.NaN()))
+		return protoreflect.ValueOfFloat64(d.float())
+	case protoreflect.FloatKind:
+		return protoreflect.ValueOfFloat32(float32(d.float()))
 	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		return protoreflect.ValueOfUint32(uint32(d.number(was.Uint())))
 	default:
 		return protoreflect.ValueOfUint64(d.number(was.Uint()))
 	}
+}
+
+func (d *Dice) float() float64 {
+	return Pick(d, 0, -1, 0.5, float64(d.Roll(256)), 1e9, math.Inf(1), math.NaN())
 }
 
 func (d *Dice) number(was uint64) uint64 {
