@@ -101,4 +101,4 @@ This prototype had no door for calls from abroad, and kept the store's gathering
 | 3 | 0.3.0 | 372 | 0 | A p99 overhead of 1,435 ms, 153 µs an operation, no violation |
 | 3 | `d002fba7` | 587 | 0 | 2,060 ms, 124 µs, no violation |
 
-At 0.7 only 0.3.0 ran, once, and was stopped too. So what slots do to one machine's p99 overhead is not known.
+At 0.7 only 0.3.0 ran, once, and was stopped too. [Later runs](twice-the-load.md#what-was-kept) found that slots only slow calls on one machine, so a connection within a machine now has none. That goes for `--local-trip` too.
