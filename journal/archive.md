@@ -21,6 +21,8 @@ An actor that has left is read once from its new home. Without that, it could wr
 
 A leader proves its lead before each bundle, and not once a pass. The first version did it once. A deposed leader could then have sent a state that was older than the number which its successor had listed, and no later listing would have seen a difference.
 
+A backup takes what old disks have of an actor that awaits its copy, and [an archive must not](bugs/archive-takes-old-disks-for-the-present.md).
+
 ## Large actors
 
 Chunks are cut by the hashes of keys, and so are the lists of chunks. One flat list of a gigabyte's 32,000 chunks would itself be over a megabyte, in every pass.
@@ -55,4 +57,29 @@ minio-go and age add 6 MB to a binary of 77.
 
 ## Measurements
 
-To follow.
+One datacenter of one node, with 12 shards, no standby, and 10 million counters of about 30 bytes. The node, its host, the load and the archive shared four cores of a busy machine, whose load average was 30 to 50 on 32 cores.
+The disks and the place were folders in memory. So these figures leave out a disk's and a bucket's latency, and the actors are far smaller than most. Each is one run, unless several are given.
+
+| | Target | Measured |
+|---|---|---|
+| A pass in which 1,000 of 10 million have changed | Seconds | 0.22, 0.11 and 0.13 s, and 185 KiB each |
+| One changed row of a database of 1.08 GB | Under 1 MB | 92, 53 and 134 KiB, in 0.1 s |
+| One actor's earlier state, among 10 million | 2 s | 0.02 s, three times. The archive had four passes, and not a week's. |
+| Putting 100,000 back, with the archiving of their present states | A minute | 19 s, in 520 MB of memory |
+| The slowest 1% of calls, at a quarter of the peak | A fifth higher | Met in two pairs of three: see below |
+
+The peak was 32,000 calls a second, of which 30% were writes, over 20,000 keys. Minutes at 8,000 a second took turns with and without a pass. Each pass had nearly all of those keys, and took 2.4 to 2.8 s. Steal was under 0.1%.
+
+| Pair | No pass | A pass | |
+|---|---|---|---|
+| 1 | 2.03 ms | 5.24 ms | +158% |
+| 2 | 1.90 ms | 2.15 ms | +13% |
+| 3 | 2.60 ms | 2.43 ms | −7% |
+
+The first pair's median rose too, by a fifth, which a pass of 2.4 s cannot explain. So that was probably the machine, but nothing shows it. The log of changes was on in all six minutes, and the seconds of a pass were not measured by themselves.
+
+**The first pass** took 831 s and stored 815 MB. That is 12,000 actors a second, and the limit is the node's one thread for slow reads, which spends 70 µs on each actor in Pebble, as for a backup. Listing is an eighth of that.
+The database's first pass took 17 s, and its export 3 s.
+
+**A listing after a restart** had not ended after 338 s, when it was stopped. For a key that fell between two blocks of a run, the archive decoded both, each time. `BenchmarkComparingAListing` went from 176 µs a key to 1 µs when it no longer did.
+The listing of 10 million has not been timed since. By the first pass's profile, the node's part is about 8 µs a key.

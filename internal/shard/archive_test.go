@@ -13,6 +13,8 @@ import (
 
 	"berth.dev/berth/internal/ops/archive"
 	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/shard/home"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -255,5 +257,30 @@ func TestAPassTakesNoStateThatACopyWillReplace(t *testing.T) {
 				t.Fatal("it has not been recovered")
 			}
 		})
+	}
+}
+
+// A copy of many pages is swapped into place over several commits, and the state has its old number until the last.
+func TestAnActorIsUnsettledUntilItsCopyIsInPlace(t *testing.T) {
+	s := newCopiedStage(t, 12)
+	old := s.copyDisk(0)
+	s.write(s.call(0), 2, 12)
+	s.run(copyTime)
+	s.drops = func(f wire.Frame) bool { _, is := f.Body.(*wire.FoundCopy); return is }
+	s.putBack(old)
+	s.drops = nil
+	l, b := s.leaders[0], s.latest()
+	number, sawSwap := l.states.StoredLast(b.Id), false
+	for limit := s.now + time.Minute; l.home.Recovery.Awaits(b); s.run(tick) {
+		_, swapping := l.t.StoredValue(lead.Swaps, b.Key)
+		if sawSwap = sawSwap || swapping; s.now > limit {
+			t.Fatal("it is never recovered")
+		}
+		if l.states.StoredLast(b.Id) == number && !home.NewUnsettled(l.home).Has(b) {
+			t.Fatal("a listing would take the state of the old disks for its present one")
+		}
+	}
+	if !sawSwap {
+		t.Fatal("there was no swap")
 	}
 }
