@@ -118,7 +118,14 @@ func archived(r *run, d T) {
 		time.Sleep(a.oldest - now())
 		r.together(nodesOf(o[0])...)
 		r.do("resume", nodesOf(o[0])...)
-		time.Sleep(8 * sec)
+		time.Sleep(7 * sec)
+		blank := make([]string, 100)
+		each(upTo(len(blank)), func(i int) {
+			blank[i] = fmt.Sprint("b/last-", i)
+			r.send(Attempt{Kind: "create", Class: "last", Key: blank[i], DC: o[0]})
+		})
+		time.Sleep(sec)
+		each(blank, func(key string) { r.send(Attempt{Kind: "add", Class: "last", Key: key, DC: o[0], Keyed: true}) }) // some lose their only write
 		r.lost(o[0])
 		r.power("kill", o[0])
 		r.do("rollback", nodesOf(o[0])...)
@@ -385,6 +392,9 @@ func (v *verdict) notAsOf(at T, lives []*history, histories map[string]*history,
 		}
 	}
 	switch {
+	case lasting != nil && is.write == nil && is.id != "" && lasting.emptyBetween(since, at):
+		v.counts["actors put back to the empty state that a loss had left"]++
+		return ""
 	case lasting != nil && (is.write == nil || is.write.ID != lasting.id):
 		return "lacks the state of " + lasting.id
 	case lasting == nil && (is.write == was.write || is.write == nil):
@@ -405,4 +415,17 @@ func (v *verdict) notAsOf(at T, lives []*history, histories map[string]*history,
 		return "has the state of an actor that had been destroyed by then"
 	}
 	return ""
+}
+
+// emptyBetween reports whether a loss had left an actor with no write at all at some moment between two times. That is so if its hook for
+// lost state ran on none, all that it had shown before the first time was lost, and the home that had those writes lost them before the second.
+func (h *history) emptyBetween(since, at T) bool {
+	if h.final == nil {
+		return false
+	}
+	i := slices.IndexFunc(h.execs, func(e *Exec) bool { return e.What == "told" && e.Parent == "" && holds(h.final.at, e) })
+	return i >= 0 && !slices.ContainsFunc(h.sights, func(s *sight) bool {
+		lost := h.Lost[s.at.DC]
+		return s.head != "" && s.done < since && (holds(s.at, h.execs[i]) || lost == 0 || lost > at)
+	})
 }

@@ -2,7 +2,10 @@
 
 package main
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // rewound is the record of an actor that writes p, q and r around a pass at 10 s. It is put back to 15 s, and that is undone.
 func rewound() *Record {
@@ -56,6 +59,41 @@ func TestDoctoredRewindsFail(t *testing.T) {
 		r := rewound()
 		if c.doctor(r); check(r).broken[c.item] == nil {
 			t.Errorf("%s holds, though %s", c.item, c.name)
+		}
+	}
+}
+
+// emptied is the record of an actor whose only write is lost at 5 s. It is told so at 30 s, and then put back to 15 s, when it had no write.
+func emptied() *Record {
+	r := rewound()
+	p, told, swept, toldAgain := r.Execs[0], r.Execs[2], r.Execs[3], r.Execs[4]
+	told.At, told.Turn, told.What, told.Parent, told.Op = 30*sec-ms, 30*sec-ms, "told", "", 0
+	toldAgain.Parent = ""
+	r.Execs = append([]*Exec{p}, r.Execs[2:]...)
+	r.Attempts = slices.DeleteFunc(r.Attempts, func(a *Attempt) bool { return a.Reply != p && a.Reply != swept })
+	r.Lost = map[string]T{"x": 5 * sec}
+	return r
+}
+
+func TestOnlyAnActorThatALossHadEmptiedMayBePutBackEmpty(t *testing.T) {
+	if broken := check(emptied()).broken["P1"]; broken != nil {
+		t.Fatal(broken)
+	}
+	for name, doctor := range map[string]func(r *Record){
+		"nothing was lost":            func(r *Record) { r.Lost = nil },
+		"another home lost its data":  func(r *Record) { r.Lost = map[string]T{"y": 5 * sec} },
+		"the loss came after":         func(r *Record) { r.Lost["x"] = 16 * sec },
+		"its write outlived the loss": func(r *Record) { r.Execs[1].Parent = "p" },
+		"it was never told":           func(r *Record) { r.Execs[1].What = "add" },
+		"it is gone":                  func(r *Record) { r.Rewinds[1].Found["a/k"] = nil },
+		"it had written again before the pass": func(r *Record) {
+			r.Execs[1].At = 7 * sec
+			r.Attempts = append(r.Attempts, &Attempt{Kind: "told", Key: "a/k", DC: "x", Sent: 7 * sec, Done: 8 * sec, Outcome: "ok", ID: "A", Reply: r.Execs[1]})
+		},
+	} {
+		r := emptied()
+		if doctor(r); check(r).broken["P1"] == nil {
+			t.Errorf("P1 holds, though %s", name)
 		}
 	}
 }

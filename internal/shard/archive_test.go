@@ -284,3 +284,39 @@ func TestAnActorIsUnsettledUntilItsCopyIsInPlace(t *testing.T) {
 		t.Fatal("there was no swap")
 	}
 }
+
+// A restore is killed, and the home finishes its swap alone. The state must not keep its old number until then.
+func TestUndoingARestoreDoesNotPassOverAnActorInItsSwap(t *testing.T) {
+	s := &swapStage{backupStage: newCopiedStage(t, swapPages)}
+	file := s.homeBackUp()
+	s.writeNewer()
+	s.run(copyTime)
+	a := archiving(s.backupStage)
+	_, before := a.archived()
+	unchanged := func() bool {
+		now, err := archive.LookUp(t.Context(), a.archiver.Ask, &wire.BackedUp{Datacenter: before.Home, Shards: 1}, []string{savedKey})
+		a.must(err)
+		return before.StillIs(now[savedKey])
+	}
+	if !unchanged() {
+		t.Fatal("it has changed before the restore")
+	}
+	s.offer = backup.NewOffer(file.header, 1, file.bundle, func(string, *wire.Verdict) {})
+	s.offer.Overwrite = true
+	s.operate()
+	for end := s.now + time.Minute; !s.halfWay(true); s.run(tick) {
+		if s.now > end {
+			t.Fatal("there was no swap")
+		}
+	}
+	s.operator, s.onAnswer = false, nil
+	s.stopGrowth()
+	if unchanged() {
+		t.Fatal("in its swap, a restore would take it for unchanged")
+	}
+	s.leaders[dcA].t.Space = nil
+	s.run(time.Minute)
+	if s.wantPages(1, swapPages); unchanged() {
+		t.Fatal("after its swap, a restore would take it for unchanged")
+	}
+}
