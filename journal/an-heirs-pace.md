@@ -69,6 +69,20 @@ The busier one inherited only 50 to 300 actors a second, but the rush added 1.3 
 A gateway marks its question as `crowded` while requests wait for admission there, or any queue that its calls share stands for 40 ms. An inherited actor then goes by the budget, **at every survivor,** and the budget falls to its floor.
 It is charged a fixed 3 ms at its heir and 0.5 ms elsewhere, which stolen time cannot inflate. So an heir's node of eight cores that has no room takes 33 a second at first, and 200 after 10 s. One that has room takes them as they come.
 
+| With that rule, and the shifted turns | Scale | Steal, s | `declared_recovery_s` | `recovery_s` | Its calls that failed; survivors' | Survivors' p99 before; declared, ms |
+|---|---|---|---|---|---|---|
+| On the 32 cores | 0.25 | 152 | 6.6 | 18 | **0; 0** | 54; 348 |
+| | 0.25 | 8 | 7.1 | 19 | **0; 0** | 46; 494 |
+| On four cores of a busy machine | 0.055 | 0 | 9.4 | 19 | 372; **1,587** | 41; 472 |
+| | 0.055 | 0 | 6.2 | 18 | 0; 0 | 42; 390 |
+
+These did not alternate with the earlier builds, which also lack other changes of the same day, and the rule was not timed apart from the turns.
+The declaration comes 14 s after the loss, so a `recovery_s` of 18 says that its rush still held up actors that had failed over, for 4 s.
+In the run that failed, one node was the heir of half of the shards, and took 1,700 actors a second while it put off three calls in four. Probably the signal comes and goes, and each gap lets in all who have waited.
+
+**The one run at full size since then missed everything, and shows little.** In us-west one node lost 54% of its time to steal, and two lost a fifth. It refused calls from 8 s after the loss until the end: 488,545 of the survivors' before the declaration, and 277,547 after it. `declared_recovery_s` was 55.
+Its own sweep nearly stopped. But before the declaration the others' sweeps adopted 80,000 actors, against 32,000 for all callers, and it had to vote on each. Headroom used to cut those, so that may have made it worse.
+
 The sweep for uncalled actors goes by the budget alone, after the callers' rush, which the holders' own sweeps wait out too. It no longer takes one actor a second while writes queue for 20 ms, so the rule that ended that after ten minutes has gone too. [Headroom](recovering-with-no-room.md) now bounds only callers' adoptions.
 
 ## A declaration waited for the newest leader
@@ -94,6 +108,8 @@ They were added after a run of `ca6773fd` at full size, on good machines, had a 
 ## What stands in the way
 
 - **One call in a thousand that takes a second, at any later time, sets both figures.** For actors that fail over that is 52 calls in 10 s at full size.
+- **The survivors' p99 is six to ten times the usual in the phase after a declaration,** against a target of twice. A call is put off only once a queue stands, and all that were put off come back when it has gone. A rate that rose gradually from the floor might do better.
+- A failover's sweep does not hear that another datacenter has no room.
 - An inherited actor's state is scanned four times: for its recovery, its wake, its next copy, and to erase the old one. The first could serve the second and third.
 - The fence doubles an inherited actor's calls for 30 s. The lost home may have been answering until the declaration, so it cannot be shortened. A client could remember its number, but few call one actor twice in that time.
 - The last clients come back 3.3 s after the declaration at best, since they pause for 2 s. That is within the target, and was left.
