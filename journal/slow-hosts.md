@@ -3,7 +3,7 @@
 
 ## The problem
 
-[At full size](where-the-time-goes.md) two hosts' machines had 13% of the calls and 60% of the slowest. Their handlers took microseconds, so [spreading](spreading-busy-actors.md) saw no load.
+[At full size](second-runs-at-full-size.md) two hosts' machines had 13% of the calls and 60% of the slowest. Their handlers took microseconds, so [spreading](spreading-busy-actors.md) saw no load.
 The other rule, three times the median round trip, only kept new actors away, and is blind when two of a datacenter's three machines are slow. Spreading also ignored a host's size.
 
 ## One figure

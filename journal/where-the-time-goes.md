@@ -1,102 +1,107 @@
 # Where the time goes at full size
 <!-- topic: Speed -->
 
-**The questions, written before the runs.** With spread standbys, slots for packets, shares of hosts and the mended placement, is the peak carried within twice the limit, beside 0.3.0 on the same machines?
-Does the takeover recover a lost datacenter in 10 s, and does the sweep then find every key? Do 40 million actors get through the brief's faults? Fewer datacenters have no choice of standby, and no majority after a loss.
+**The questions.** Why did 40 million actors [fail 3% of the peak](second-runs-at-full-size.md), and does their record pass the check? Do more shards end the refusals beside idle cores, and at what cost?
+With its scans gone, does an heir recover a lost datacenter in 10 s? One machine can carry neither that load nor that population.
 
-**The answers.** With 4 million actors the peak is carried with no failure, at twice the limit for the median call and 2.3 times for the slowest 1%. 0.3.0 failed 5.4% of it.
-**A lost datacenter is still not recovered within a minute. And with 40 million actors one datacenter failed 15% of its peak, which was not traced.**
+**The answers.** The population was not the cause: on better machines the same build carried the peak with no failure. Eighty shards ended the refusals after a loss of hosts, for 8% more CPU in nodes.
+**A declared loss took 13 s on the best machines, and did not end on the worst. And the heal of a cut still breaks P5.** No run lost a replicated write, gave a wrong answer, or failed a read of its sweep.
 
-Every figure is from one run, on the same 35 virtual machines of 8 cores. Each of five sites had four nodes, and three machines with 200 hosts and a generator each. The load was 327,000 operations a second.
-The nodes' machines lost 12 to 20% of their time to steal, where [the earlier ones](first-runs-at-full-size.md) had lost 7, and single ones lost [two thirds at times](candidates-on-machines.md#stolen-cores-go-from-machine-to-machine).
-All traffic crosses a tunnel that runs on the same cores. [The runs on fourteen machines](candidates-on-machines.md) tried the changes one at a time.
+There were three sets of 35 virtual machines of 8 cores, called A, B and C here. Each of five sites had four nodes, and three machines with 200 hosts and a generator each. The load was 327,000 operations a second.
+Every figure is from one run. Stolen time goes [from machine to machine](candidates-on-machines.md#stolen-cores-go-from-machine-to-machine), and **decides more than the build does,** so it stands beside each. All traffic crosses a tunnel that runs on the same cores.
 
-## The peak, with 4 million actors
+## The peak, with 40 million actors
 
 **The limit** for a local read is two bare round trips in a row: caller to node, and node to host. A write adds two more, for its Save and its commit. The trips were timed between the same machines during the run, and drawn at random.
-One took 5.6 ms at p50 and 48 at p99. The limit leaves out the disk and all computing.
+The limit leaves out the disk and all computing. These are the first 60 s of `peak.json`.
 
-| Local calls, ms | p50 | Limit | Times | p99 | Limit | Times |
-|---|---|---|---|---|---|---|
-| `80f40320`: a read | 26 | 13 | 2.0 | 172 | 73 | 2.4 |
-| A write | 55 | 29 | 1.9 | 249 | 108 | 2.3 |
-| 0.3.0, which ran next: a read | 29 | 15 | 1.9 | 577 | 87 | 6.6 |
-| A write | 64 | 34 | 1.9 | 1,015 | 131 | 7.7 |
+| Build; machines; nodes' time stolen | Failed, % | | p50, ms | Limit | Times | p99, ms | Limit | Times |
+|---|---|---|---|---|---|---|---|---|
+| `ca6773fd`, 16 shards; A; 13% | 0 | A read | 14 | 8 | 1.8 | 95 | 45 | 2.1 |
+| | | A write | 31 | 18 | 1.7 | 151 | 67 | 2.3 |
+| `b02ae4e9`, 80 shards; C; 16% | **0.31** | A read | 29 | 16 | 1.9 | 377 | 87 | **4.3** |
+| | | A write | 65 | 35 | 1.8 | 540 | 129 | **4.2** |
+| The same run's last 12 s before its storms; 13% | 0 | A write | 58 | 32 | 1.8 | 217 | 121 | 1.8 |
 
-After 40 s of the peak, one node in each of four datacenters was frozen for half of the time.
+The rest of this section is of `b02ae4e9`. A bare round trip took 6.5 ms at p50 and 61 at p99. An operation took 2.6 packets, and wrote 4,159 bytes.
 
-| | Failed at the peak, % | In the first 10 s of slowness | In the next 40 | Stolen at the peak, % | For an operation: µs | Packets | Bytes written |
-|---|---|---|---|---|---|---|---|
-| `80f40320` | 0 | 0.24 | 0.64 | 12 | 215 | 2.7 | 3,971 |
-| 0.3.0 | 5.4 | 3.4 | 8.6 | 16 | 218 | 2.8 | 4,225 |
-
-0.3.0 met the worse minutes, so the gap may flatter. Its latencies are of the calls that it answered. Neither run had a violation. **An operation costs what it did:** the gain is in the tail and the failures.
-
-| Stage of 169,175 sampled calls, ms | Typical read | Slowest 1% | Typical write | Slowest 1% |
+| Stage of 87,137 sampled calls, ms | Typical read | Slowest 1% | Typical write | Slowest 1% |
 |---|---|---|---|---|
-| The generator's lateness, the client's queue and its earlier attempts | 1.6 | 16 | 1.6 | 9 |
-| Client to node, and back | 9.0 | 71 | 9.7 | 58 |
-| In the gateway | 0.1 | 5 | 0.1 | 7 |
-| Node to host, and back | 9.5 | 66 | 9.0 | 66 |
-| In the host: its turn and the handler | 1.2 | 46 | 1.2 | 45 |
-| Waiting for other Saves | 0.2 | 28 | 0.4 | 16 |
-| Its Save to the leader, and back | | | 9.2 | 57 |
-| In the leader's inbox | | | 0.6 | 15 |
-| The commit | | | 14.7 | 38 |
-| Queues for sending | 4.7 | 16 | 8.0 | 25 |
-| In all | 26.2 | 247 | 54.8 | 335 |
+| The generator's lateness, the client's queue and its earlier attempts | 1.7 | 23 | 2.0 | 29 |
+| Client to node, and back | 10.1 | 167 | 10.9 | 162 |
+| In the gateway | 0.1 | **561** | 0.1 | **589** |
+| Node to host, and back | 10.1 | 46 | 9.9 | 48 |
+| In the host: its turn and the handler | 1.3 | 9 | 1.4 | 5 |
+| Waiting for other Saves | 0.2 | 47 | 0.5 | 25 |
+| Its Save to the leader, and back | | | 10.3 | 55 |
+| In the leader's inbox | | | 0.8 | 12 |
+| The commit | | | 19.1 | 117 |
+| Queues for sending | 5.8 | 21 | 9.9 | 40 |
+| In all | 29.1 | 875 | 64.8 | 1,081 |
 
 | By machine | Half | 90% | The last |
 |---|---|---|---|
-| The median call through a node, ms | 35 | 44 | 45 |
-| Making the awake actors, s | 25 | 32 | 32 |
-| The final sweep, s | 8.3 | 9.7 | 10.6 |
-| Handing in the records, s | 2.5 | 7.7 | 8.8 |
+| The median call through a node, ms | 40 | 58 | 148 |
+| Making the sleeping actors that the run leaves alone, s | 183 | 224 | 224 |
+| Making the awake ones, s | 17 | 22 | 22 |
+| The final sweep, s | 16 | 18 | 18 |
+| Handing in the records, s | 6 | 18 | 21 |
+
+One machine then checked the record, in 79 s.
 
 | Cores during the peak | Computing | In the kernel, where sending is | Stolen | On disk | Idle |
 |---|---|---|---|---|---|
-| Nodes' machines | 24% | 23% | 12% | 1% | 40% |
-| Hosts' and generators' | 19% | 19% | 20% | 0% | 42% |
+| Nodes' machines | 29% | 23% | 16% | 1% | 31% |
+| Hosts' and generators' | 20% | 18% | 17% | 0% | 45% |
 
-**Why the last were last: slower machines.** Two hosts' machines had 13% of the calls, and about 60% of the slowest. No call waits long in a gateway any more.
-A node's profile is flat: 18% is system calls, 27% its leaders, 8% copying memory, and 6% its gateway.
+**Why the last were last: slower machines.** Two of us-west's four nodes lost 47 and 37% of their time. That datacenter's callers had 99% of the refusals, all in the first 19 s, and two of its nodes had nearly three quarters of the slowest calls.
+
+## The brief's faults
+
+The same two runs went on through these. The cut's column leaves out the calls that had to fail.
+
+| Failed | Storms | A slow node | A node killed | A third of a datacenter's hosts killed | Refused in a cut of 94 s | In the 30 s after it | Violations of P5 |
+|---|---|---|---|---|---|---|---|
+| `ca6773fd`, on A | 0 | 0 | 0 | 85,380 | 100 | 8,867 | 41 |
+| `b02ae4e9`, on C | 0 | 0 | 0 | 0 | 1,226 | **17,919** | **11,028** |
+
+Of the 85,380, about 26,000 were at the restarted node of another datacenter, as it took its shards back. The last two columns are [the healed datacenter's refusing its own calls](bugs/returning-home-refuses-its-own.md), for 8 s and for 3.
+
+## The changes, one after another
+
+These had 8 million actors. After the peak, one node in each of two datacenters was frozen for half of the time. Then a node was killed, and then a third of one datacenter's hosts. The rows are not in the order in which they ran.
+
+| Build; machines | Stolen at the peak, %: nodes; hosts | A write: p50, p99, ms | Its limit | Failed: the peak | Slow nodes | The node | The hosts | µs an operation |
+|---|---|---|---|---|---|---|---|---|
+| `ca6773fd`, 16 shards; B | 15; 19 | 62, 313 | 32, 117 | 31,147 | 0 | 0 | 49,462 | 220 |
+| With [slow hosts' actors moved](slow-hosts.md), and the standby's arrears; B | 9; 10 | 41, 166 | 19, 57 | 0 | 0 | 0 | 62,448 | 210 |
+| That, with [80 shards](enough-shards.md); B | 9; 7 | 39, 153 | 19, 56 | 0 | 0 | 33,290 | 0 | 221 |
+| And [reads beside the leader](reads-beside-the-leader.md), and [fixes for lost hosts](lost-hosts.md); B | 11; 14 | 45, 403 | 25, 100 | 0 | 46,859 | 16,204 | 11 | 230 |
+@MID@
+
+The 33,290 followed a stall of one disk, and the 46,859 and 16,204 were in a datacenter with two nodes that lost half of their time beside the frozen one. None was where the node had been killed.
+So only the column for hosts shows a change's own gain, and the second row's figure there may be partly due to actors that were being moved. **An operation has become dearer, and not cheaper.**
 
 ## A lost datacenter
 
-`region-loss.json` ran twice at the whole rate, with 10 million actors. [The takeover's page](takeover.md#at-full-size) has the details, and what limits an heir. 0.3.0 did not run it.
+`region-loss.json` ran at the whole rate, with 10 million actors. The loss came at 40 s and the declaration at 100, and the run ended at 150. [The heir's page](an-heirs-pace.md) has each change.
 
-| | Target | `80f40320` | With three fixes |
-|---|---|---|---|
-| The first answer of an actor that fails over, s | 5 | 4.0 | 4.1 |
-| `recovery_s` | 10 | **111,** which is never | **112** |
-| `declared_recovery_s` | 10 | **57,** the run's end | **59** |
-| Failed in the 20 s before the loss, % | 0 | 2.9 | 0.1 |
-| Survivors' calls that failed after the declaration, of 9.7 million | None | 529,380 | 332,373 |
-| Replicated writes lost; local ones | None | None; 682 | None; 247 |
-| The copy's lag at p99, over the whole run, s | 1 | 10 | 30 |
-| Reads of the sweep that failed, of 2.2 million | None | **973** | **2,143** |
+| Build; machines | Nodes' time stolen once declared, % | First answer, s | `recovery_s` | `declared_recovery_s` | Lost actors' calls that failed once declared, of 813,000 | Survivors' calls that failed: before it; after |
+|---|---|---|---|---|---|---|
+| Target | | 5 | 10 | 10 | | None |
+| `ca6773fd`; A | 6 | 3.9 | 109 | 52 | 15,039 | 0; 1,099 |
+| With the index of copies, no window, and 80 shards; B | 5 | 3.8 | 110 | 34 | 10,866 | 0; 47,558 |
+| And paced only at a crowded gateway, with reads beside the leader; B | 2 | 3.5 | 68 | **12.7** | 6,594 | 0; 46,918 |
+| And paced at every survivor (`b02ae4e9`); C | 9 | 3.8 | 112 | 55 | 97,492 | 531,526; 277,547 |
+@LOSS@
 
-Neither had a violation, but the keys of those reads are unverified. Each generator's first such failure was a refusal for overload. The fixes were for [a new leader's first turn](bugs/new-leader-sorts-dead-votes.md), the gateway's patience and the heir's pace.
-In both runs one heir's datacenter was so short of good cores that it refused its own callers before the declaration too. So on these machines, `recovery_s` measures a lack of room as much as the recovery.
-
-## The brief's faults, with 40 million actors
-
-**This run has no report, and its record was never checked.** Our own script ended it after 15 minutes, while the records were being gathered. These figures are from the generators' lines of progress. The cut came 5 s late.
-
-| Failed, % | The peak | Storms | A slow node | A node killed | Hosts killed | A cut | The 30 s after it |
-|---|---|---|---|---|---|---|---|
-| All | 3.0 | 2.7 | 6.5 | 13.1 | 10.5 | 15.0 | 10.5 |
-| From us-west | **14.6** | 13.0 | 31.4 | 58.0 | 40.9 | 47.2 | 44.1 |
-| From the worst of the other four | 0.2 | 0.2 | 0.3 | 2.5 | 7.1 | 14.2 | 2.9 |
-
-The columns are rounded to 5 s, and those of faults include calls that had to fail. Three of us-west's nodes mostly gave their own lag as the cause. The fourth's log was not kept, and nor was any machine's steal.
-So we do not know whether that datacenter had bad machines, or whether something grows with the population. The same site failed most with 0.3.0 in the run above, and so did its namesake on other machines before.
-It is still the only standby of ap-northeast, and has a third of us-east's copies.
+**The first two figures end with the last period of 10 s in which one call in a thousand took over a second,** whatever the cause. In the third run, calls to actors that fail over were prompt 5 s after the loss. The declaration's rush then held some up for 6 s, and that is its 68.
+In the fourth, one of us-west's nodes lost 45 to 60% of its time throughout, and another 10 to 30%. That datacenter refused its own callers from the loss on, and some of its shards had [failed over under setup's load](bugs/flood-of-creates-caused-a-failover.md).
 
 ## What stands in the way
 
-- **A datacenter of four such nodes has no room to lose one and a half.** Nodes refuse calls with a fifth of their cores idle, and in both losses the refusals gathered where only two or three good ones were left.
-- **Nothing takes actors from a host whose machine is slow,** unless it is three times slower than the median.
-- **An heir is paced too tightly, and scans take three times what recoveries do.**
+- **A datacenter of four such nodes can do without one, and not without one and a half.** Most refusals that are left came where two machines were bad at once. Nothing sends a datacenter's work elsewhere.
+- **An heir is chosen for its copies, and not for its room.** The nodes that refused calls in the third run were 73 and 80% busy before the declaration.
+- **The backlog after a heal still takes the room of calls,** for some seconds.
 - **The median is hops.** A write crosses four round trips, and is within twice their time.
-- **CPU and bytes for an operation have not fallen.** [Neither the ring nor folding](keeping-writes-out-of-pebble.md) won.
+- **[The cost of an operation is flat,](twice-the-load.md)** and more shards add to it.
