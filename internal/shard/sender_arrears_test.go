@@ -90,3 +90,32 @@ func TestALargeStateThatACallerWaitsForDoesNotWaitForSpareTime(t *testing.T) {
 		t.Fatal("the caller still waits")
 	}
 }
+
+// The standby takes half of what is offered, and often falls silent. The writes of each silence must be answered.
+func TestASlowStandbyThatOftenFallsSilentFallsNoFurtherBehind(t *testing.T) {
+	for _, every := range []time.Duration{2500 * time.Millisecond, 4 * time.Second} {
+		t.Run(every.String(), func(t *testing.T) {
+			s := newFloodStage(t)
+			s.leaders[0].t.StandbyQueueBytes = 1 << 20
+			var busyUntil time.Duration
+			s.drops = func(f wire.Frame) bool {
+				m, ok := f.Body.(*wire.Deltas)
+				if !ok || f.From.DC() != 0 {
+					return false
+				}
+				busyUntil = max(busyUntil, s.now)
+				for range m.Deltas {
+					if busyUntil += 2 * time.Millisecond; busyUntil%every < time.Second {
+						busyUntil += time.Second - busyUntil%every
+					}
+				}
+				s.deliver(f, busyUntil-s.now+remote)
+				return true
+			}
+			s.flood(45*time.Second, 600)
+			if t.Log(s.longestLag, s.writes); s.longestLag > 8*time.Second || s.writes < 5000 {
+				t.Fatalf("the lag reached %v, with %d writes", s.longestLag, s.writes)
+			}
+		})
+	}
+}

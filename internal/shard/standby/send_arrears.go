@@ -20,6 +20,13 @@ const (
 type arrears struct {
 	stale int       // how many of the stale actors count, whichever are queued next
 	due   []*queued // those that are to be sent, in turn
+	// outrunBy is the namespaces that have had a line while it was outrun. They are refused until the arrears are sent, whenever the holder has
+	// just answered. Otherwise a second's writes would gather again after each silence, and the next would let them all go.
+	outrunBy []string
+
+	// The holder is slow if it answers late, or falls silent again, before they have all been sent.
+	unpaid, slow bool
+	slowTicks    int // in which it has taken some since
 
 	silentTicks int    // since the holder last answered, and took copies
 	answered    uint64 // the beat of that answer
@@ -29,7 +36,7 @@ type arrears struct {
 // those that join an old backlog, such as a recovery's, while the holder answers.
 func (o *outbound) owesSaves(ns *namespace) bool {
 	counted := o == o.s.main && !o.s.succeeding && ns.mark.beat != 0
-	return counted && o.arrears.silentTicks < cutAfterTicks && (!o.flowing() || ns.lag < youngBacklog)
+	return counted && !o.arrears.cut() && (!o.flowing() || ns.lag < youngBacklog)
 }
 
 // inBackground reports whether an actor is sent on the budget. A state of many pages always is.
@@ -43,6 +50,18 @@ func (o *outbound) reviewArrears() {
 	if o.backlog.stale.keys == 0 {
 		k.stale = 0
 	}
+	switch {
+	case k.cut() || o.flowing() && !k.pending():
+		k.slow, k.slowTicks, k.outrunBy = false, 0, nil
+	case !o.flowing():
+		k.slow = k.slow || k.unpaid
+	default:
+		k.slow = k.slow || o.steady.slowest > targetLag
+		if k.slow && o.s.t.Now-o.steady.advancedAt < sendEvery && o.s.t.Now-o.steady.lostAt >= refuseAfter {
+			k.slowTicks++
+		}
+	}
+	k.unpaid = o.flowing() && k.pending()
 	if o.flowing() && o.answered > k.answered {
 		k.silentTicks, k.answered = 0, o.answered
 	} else if k.silentTicks++; k.silentTicks >= cutAfterTicks {
@@ -54,6 +73,11 @@ func (o *outbound) reviewArrears() {
 		}
 	}
 }
+
+func (k *arrears) cut() bool { return k.silentTicks >= cutAfterTicks }
+
+// outrun reports whether a slow holder has been taking the arrears for long enough to show that load keeps them from ending.
+func (k *arrears) outrun() bool { return time.Duration(k.slowTicks)*sendEvery >= refuseAfter }
 
 // pending reports whether some of the arrears have yet to be sent.
 func (k *arrears) pending() bool { return k.stale > 0 || len(k.due) > 0 }
