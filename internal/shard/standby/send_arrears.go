@@ -1,6 +1,9 @@
 package standby
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Writers are let go once the standby has been silent for stallAfter, since that may be a cut. But a home or a holder that is short
 // of CPU causes such silences too. Had the writes of each silence to wait for spare time there, they would never be copied.
@@ -20,13 +23,8 @@ const (
 type arrears struct {
 	stale int       // how many of the stale actors count, whichever are queued next
 	due   []*queued // those that are to be sent, in turn
-	// outrunBy is the namespaces that have had a line while it was outrun. They are refused until the arrears are sent, whenever the holder has
-	// just answered. Otherwise a second's writes would gather again after each silence, and the next would let them all go.
-	outrunBy []string
 
-	// The holder is slow if it answers late, or falls silent again, before they have all been sent.
-	unpaid, slow bool
-	slowTicks    int // in which it has taken some since
+	overload overload
 
 	silentTicks int    // since the holder last answered, and took copies
 	answered    uint64 // the beat of that answer
@@ -50,18 +48,7 @@ func (o *outbound) reviewArrears() {
 	if o.backlog.stale.keys == 0 {
 		k.stale = 0
 	}
-	switch {
-	case k.cut() || o.flowing() && !k.pending():
-		k.slow, k.slowTicks, k.outrunBy = false, 0, nil
-	case !o.flowing():
-		k.slow = k.slow || k.unpaid
-	default:
-		k.slow = k.slow || o.steady.slowest > targetLag
-		if k.slow && o.s.t.Now-o.steady.advancedAt < sendEvery && o.s.t.Now-o.steady.lostAt >= refuseAfter {
-			k.slowTicks++
-		}
-	}
-	k.unpaid = o.flowing() && k.pending()
+	k.overload.review(o)
 	if o.flowing() && o.answered > k.answered {
 		k.silentTicks, k.answered = 0, o.answered
 	} else if k.silentTicks++; k.silentTicks >= cutAfterTicks {
@@ -75,9 +62,6 @@ func (o *outbound) reviewArrears() {
 }
 
 func (k *arrears) cut() bool { return k.silentTicks >= cutAfterTicks }
-
-// outrun reports whether a slow holder has been taking the arrears for long enough to show that load keeps them from ending.
-func (k *arrears) outrun() bool { return time.Duration(k.slowTicks)*sendEvery >= refuseAfter }
 
 // pending reports whether some of the arrears have yet to be sent.
 func (k *arrears) pending() bool { return k.stale > 0 || len(k.due) > 0 }
@@ -99,5 +83,38 @@ func (o *outbound) sendArrears() {
 		default:
 			o.sendDeltas(a, true)
 		}
+	}
+}
+
+// overload is the evidence that writers outrun a holder which keeps falling silent, so that its arrears would never end.
+// The line cannot show that, since each silence empties it.
+type overload struct {
+	unpaid bool // at the last tick the holder was answering, and had yet to be sent some arrears
+	slow   bool // it has answered late, or fallen silent again, before it had them all
+	ticks  int  // in which it has taken some since then, with no frame lost of late
+	// The hosts of these namespaces refuse writes whenever the holder has just answered, until the arrears have been sent.
+	namespaces []string
+}
+
+func (k *overload) review(o *outbound) {
+	switch now, flowing := o.s.t.Now, o.flowing(); {
+	case o.arrears.cut() || flowing && !o.arrears.pending():
+		*k = overload{}
+	case !flowing:
+		k.slow, k.unpaid = k.slow || k.unpaid, false
+	default:
+		k.slow, k.unpaid = k.slow || o.steady.slowest > targetLag, true
+		if k.slow && now-o.steady.advancedAt < sendEvery && now-o.steady.lostAt >= refuseAfter {
+			k.ticks++
+		}
+	}
+}
+
+func (k *overload) proven() bool { return time.Duration(k.ticks)*sendEvery >= refuseAfter }
+
+// blame takes a namespace whose Saves wait for the steady stream.
+func (k *overload) blame(namespace string) {
+	if k.proven() && !slices.Contains(k.namespaces, namespace) {
+		k.namespaces = append(k.namespaces, namespace)
 	}
 }

@@ -138,8 +138,8 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 		l.bulkyUntil = g.t.Now + lineLingers
 	}
 	o := g.ofNamespace(name.namespace).main
-	if !name.backlog && o.arrears.outrun() && !slices.Contains(o.arrears.outrunBy, name.namespace) {
-		o.arrears.outrunBy = append(o.arrears.outrunBy, name.namespace)
+	if !name.backlog {
+		o.arrears.overload.blame(name.namespace)
 	}
 	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested(); n++ {
 		next := l.waiting[0]
@@ -164,11 +164,11 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 // WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
 func (g *Senders) WritePause(namespace string) (pause time.Duration, slowed bool) {
 	s, now := g.ofNamespace(namespace), g.t.Now
-	if len(g.lines) == 0 && len(s.main.arrears.outrunBy) == 0 {
+	if len(g.lines) == 0 && len(s.main.arrears.overload.namespaces) == 0 {
 		return 0, false
 	}
 	l, k := g.lines[lineName{namespace: namespace}], &s.main.steady
-	outruns := slices.Contains(s.main.arrears.outrunBy, namespace)
+	outruns := slices.Contains(s.main.arrears.overload.namespaces, namespace)
 	if outruns || l != nil && l.tooLong(k, now) {
 		pause = max(0, k.advancedAt+pauseFor-now)
 	}

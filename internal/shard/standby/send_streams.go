@@ -211,11 +211,10 @@ func (o *outbound) reviewSteady() {
 		}
 	}
 	switch least := o.s.queueBytes() / leastLimitPart; {
-	case o.arrears.cut() || k.limit >= o.steadyRoom():
-		k.limit = 0
-	case o.arrears.slow: // its time goes to the arrears, or each silence would add more than is sent
+	case o.arrears.overload.proven(): // the holder's time goes to the arrears, or each silence would add more than is sent
 		k.limit = least
-	case !flowing:
+	case !flowing || k.limit >= o.steadyRoom():
+		k.limit = 0
 	case k.slowest > targetLag:
 		k.limit = max(least, int(float64(k.copied.bytes)*targetLag.Seconds()))
 	case k.slowest > 0 || k.bytes == 0:
