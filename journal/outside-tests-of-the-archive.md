@@ -9,7 +9,7 @@ The runs are those of [the audit](../audit/promises/README.md). Each had a fresh
 | Find | Verdict |
 |---|---|
 | **A wrong state from the archive.** A home's disks went back by 8 s. While its actors waited for their copies, passes stored the older states as the present ones. A restore to such a time gave 7 actors a state of 31 s before, and named no gap. | Fixed in `b02ae4e9`. Of three runs of `archived 4` since, two passed. **One broke P1 for one actor, and its record was deleted unread.** The same seed then passed, so the cause is unknown. |
-| **Writes that were up to 1.7 s old were lost with their home,** where Y3 allows a second. Their actors had just moved there, and were told. | [Open](bugs/moved-state-delays-its-copy.md), and as old as `ca6773fd` at least. |
+| **Writes that were up to 1.7 s old were lost with their home,** where Y3 allows a second. Their actors had just moved there, and were told. | [Fixed since](bugs/moved-state-delays-its-copy.md), and as old as `ca6773fd` at least. |
 
 ## While the changes were merged
 

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // starveBackground has the standby answer as one does that has no time to spare for a backlog.
@@ -91,31 +92,42 @@ func TestALargeStateThatACallerWaitsForDoesNotWaitForSpareTime(t *testing.T) {
 	}
 }
 
-// The standby takes half of what is offered, and often falls silent. The writes of each silence must be answered.
-func TestASlowStandbyThatOftenFallsSilentFallsNoFurtherBehind(t *testing.T) {
-	for _, every := range []time.Duration{2500 * time.Millisecond, 4 * time.Second} {
-		t.Run(every.String(), func(t *testing.T) {
-			s := newFloodStage(t)
-			s.leaders[0].t.StandbyQueueBytes = 1 << 20
-			var busyUntil time.Duration
-			s.drops = func(f wire.Frame) bool {
-				m, ok := f.Body.(*wire.Deltas)
-				if !ok || f.From.DC() != 0 {
-					return false
-				}
-				busyUntil = max(busyUntil, s.now)
-				for range m.Deltas {
-					if busyUntil += 2 * time.Millisecond; busyUntil%every < time.Second {
-						busyUntil += time.Second - busyUntil%every
-					}
-				}
-				s.deliver(f, busyUntil-s.now+remote)
-				return true
+// floodAStarvedStandby offers 600 writes a second to a standby that takes 500 while it runs, and stands still for one second in each period.
+func floodAStarvedStandby(t *testing.T, period time.Duration) *floodStage {
+	s := newFloodStage(t)
+	s.leaders[0].t.StandbyQueueBytes = 1 << 20
+	var busyUntil time.Duration
+	s.drops = func(f wire.Frame) bool {
+		m, ok := f.Body.(*wire.Deltas)
+		if !ok || f.From.DC() != 0 {
+			return false
+		}
+		busyUntil = max(busyUntil, s.now)
+		for range m.Deltas {
+			if busyUntil += 2 * time.Millisecond; busyUntil%period < time.Second {
+				busyUntil += time.Second - busyUntil%period
 			}
-			s.flood(45*time.Second, 600)
-			if t.Log(s.longestLag, s.writes); s.longestLag > 8*time.Second || s.writes < 5000 {
+		}
+		s.deliver(f, busyUntil-s.now+remote)
+		return true
+	}
+	s.flood(45*time.Second, 600)
+	return s
+}
+
+func TestASlowStandbyThatOftenFallsSilentFallsNoFurtherBehind(t *testing.T) {
+	for _, period := range []time.Duration{2500 * time.Millisecond, 4 * time.Second} {
+		t.Run(period.String(), func(t *testing.T) {
+			if s := floodAStarvedStandby(t, period); s.longestLag > 8*time.Second || s.writes < 5000 {
 				t.Fatalf("the lag reached %v, with %d writes", s.longestLag, s.writes)
 			}
 		})
+	}
+}
+
+func TestAStarvedStandbyIsAtMostASecondBehindBesideItsSilences(t *testing.T) {
+	knownbug.Expect(t, "overload-starves-the-copy", "the lag reached")
+	if s := floodAStarvedStandby(t, 4*time.Second); s.longestLag > 2*time.Second {
+		t.Fatalf("the lag reached %v", s.longestLag)
 	}
 }

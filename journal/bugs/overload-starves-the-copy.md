@@ -86,3 +86,23 @@ A congested leader also no longer drops the standby's answers, or leaves them be
 **What no design can do.** To a home, a standby that is frozen for over 0.9 s looks just like a cut, which may delay no write for longer. So the writes of that silence are answered, and the lag reaches its length.
 
 `TestTheWritesOfShortSilencesDoNotWaitForSpareTime`, `TestTheWritesOfACutWaitForSpareTime` and `TestBusyActorsDoNotWaitForSpareTimeAfterAnElection` each have a mutant.
+
+## A starved standby
+
+**Open in part.** The same case was then run the other way round: the home had three cores, and both other nodes shared one with 12 busy loops. They stood still for over a second about every four, and took about half of the 4,000 writes.
+With arrears alone the lag still rose by a second each second, and a write of 8.1 s was lost.
+
+Each silence let a whole line of Saves go, which was a second's writes, and then reset the steady stream's limit. New writes took two thirds of what the holder could do, and no line stood for long enough that anybody was refused.
+
+So the sender now gathers evidence across silences (`overload`, in `standby/send_arrears.go`). The holder must have answered late or fallen silent again before it had all the arrears, and then taken some for a second with no frame lost.
+From then until they are sent, the steady stream has its least limit, and the namespaces that wait are refused whenever the holder has just answered.
+
+| | The lag, on real processes | In the shards' model, over 45 s |
+|---|---|---|
+| Arrears alone | Over 9 s within 15 s, in two runs | 18.9 and 9.4 s |
+| The least limit after any late answer | Over 9 s | |
+| And a line that has once been too long keeps its writers refused | 1.2 to 7.5 s in one run, and over 9 s in another | |
+| The least limit from a second silence on | | 7.2 and 7.4 s, but among short cuts a write waited for 1.7 s |
+| **Both, once there is that evidence** | REAL | 7.7 and 7.3 s |
+
+What is left is the writes of the silences before the evidence is in, divided by the holder's rate. To refuse sooner would refuse writes for a cut. `TestAStarvedStandbyIsAtMostASecondBehindBesideItsSilences` is expected to fail.

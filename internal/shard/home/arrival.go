@@ -134,7 +134,7 @@ func (h *Home) settleArrival(old, b *wire.Binding) {
 		return
 	}
 	h.states.Arrive(b)
-	if arrival.StateBytes+arrival.ReceiptBytes >= precopyBytes(h.t) {
+	if arrival.StateBytes+arrival.ReceiptBytes >= min(precopyBytes(h.t), slowToCopyBytes) {
 		h.Replicated.Standby.Arrived(b, old.Home)
 	}
 	h.resizeAsleep(b.Key, wire.Size{State: arrival.StateBytes, Receipts: arrival.ReceiptBytes})

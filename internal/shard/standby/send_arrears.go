@@ -37,7 +37,7 @@ func (o *outbound) owesSaves(ns *namespace) bool {
 	return counted && !o.arrears.cut() && (!o.flowing() || ns.lag < youngBacklog)
 }
 
-// inBackground reports whether an actor is sent on the budget. A state of many pages always is.
+// inBackground reports whether an actor is slowed as the backlog's are. One that goes in pages always is.
 func (a *queued) inBackground() bool {
 	return a.behind && (!a.owed || a.whole && a.large || a.upload != nil)
 }

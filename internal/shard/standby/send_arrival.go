@@ -7,9 +7,10 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Sending a large actor whole after its move takes long enough to fail every call that waits for a copy. But its former home has
-// kept the very state that arrived. So its Saves go there as deltas: for good if that is the standby, and otherwise by a detour,
-// until the standby has the state too. If the former home says that it lacks the state, that goes whole, as after any mismatch.
+// Sending a large actor whole after its move takes long enough to fail every call that waits for a copy, and to lose other writes.
+// But its former home has kept the very state that arrived. So its Saves go there as deltas: for good if that is the standby, and
+// otherwise by a detour, until the standby has the state too.
+// If the former home says that it lacks the state, that goes whole, as after any mismatch.
 
 // maxArrivals bounds a list that each waiter searches.
 const maxArrivals = 1024
