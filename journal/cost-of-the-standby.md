@@ -101,3 +101,26 @@ In the one pair that was left alone the copy cost 2%, and the medians differ by 
 | The same, 1,000 callers of as many | 37.0, 23.4, 16.9 | 16.7, 16.0, 13.7 |
 
 Other work landed between those commits, but a local write took the same 2 ms at both. The fourth row is the gain from Saves that run ahead, and the others that from the commit. A kind is now slower than a call, probably because its receipts are copied too.
+
+## At full size
+
+These are from the profiles of all 20 nodes of `ca6773fd` at the peak, with 40 million actors: 16 s, and about 1.4 million writes. They leave out the holder's three stores and their links, which are the larger part.
+
+| | µs a write | |
+|---|---|---|
+| The holder reads records that its cache lacks | 7.4 | The cache has room for all that are awake. So we take these for new leaders' first reads, and those of actors that have just woken. They are now made beside the leader, at the same cost. |
+| The holder applies deltas | 5.8 | |
+| The steady stream | 7.2 | |
+| A new leader's scan | 5.6 | [Replaced](restarting-a-stream.md#storing-the-keys-of-each-batch), for 25 to 42 more bytes of log a write. The gain was not measured at this size. |
+| The holder's sweep | 5.3 | Each new leader hurries through all of its records. A saved position and count would end that. Not built. |
+
+**So the targets of 120 µs for a write and 2.5 KB for an operation are missed,** and none of these was built:
+
+| Idea | Most that it could gain, by arithmetic | Why not |
+|---|---|---|
+| Merge for longer | 3% of the holder's keys for each further 250 ms | With 20 shards a node, a shard's Saves already gather for most of a tick. |
+| Fewer commits at the holder | Little | It makes one for every 40 Saves at a full node's load. |
+| Leave out the replies that callers have | 500 of a Save's 2,600 bytes: 4.2 KB an operation would be 3.4 | Only a caller knows that it has one. That needs a message from each SDK through the gateway to the leader, and deltas that wait for it. A mistake answers a repeat with an empty reply. |
+| Keep brief receipts only in the memory of the holder's leader | The same, and a third of the holder's keys | Whenever that leader had just moved, a recovery would wait 30 s again. |
+
+With no copy at all an operation would still write about 2.1 KB. So 2.5 cannot come from the copy alone.

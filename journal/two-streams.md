@@ -76,6 +76,22 @@ The cases ran side by side on one quiet machine, each on cores of its own. The f
 
 So the heal on throttled nodes still fails in one run of three, which was not traced. In the other two its p99 was 372 and 1,046 ms, beside 748 before the cut in the second. `cutoff.json` was not measured.
 
+All ran again with [arrears](bugs/overload-starves-the-copy.md#a-starved-home-took-its-own-slowness-for-a-cut), on four cores of a busy machine with under 1% of steal and the folders in memory. Each figure is one run.
+
+| Case | Target | |
+|---|---|---|
+| The cut of 10 s under 20,000 writes a second: caught up; refused; the oldest write lost | 30 s; none; 1 s | 4.8 s; none; 0.03 s |
+| New actors a second, against the standby off. With 512 callers both wait mostly for round trips | 0.8 | 0.88 |
+| The lag after a restart, with 330,000 actors | Seconds | 5.6 s |
+| A standby whose round trip rises to 540 ms is replaced | | Yes |
+| `uneven-heal.json`: failed after the heal | None | 0, 0, 0 |
+| There, p99 after the heal over that before the cut | 2 | 0.5, 1.9, **2.4** |
+| `cutoff.json` at scale 0.04, a quarter of its sleepers and one node in each datacenter, with the cores 63 to 70% busy: failed after the heal | None | 0 |
+| There, the backlog is gone | 270 s | 5 s |
+| There, p99 before, in the 10 s after the heal, and later | Twice | 4, **20** and 8 ms |
+
+The 31,759 failures did not come back, and so are still not traced. At full size, before these changes, a healed datacenter refused 8,800 calls while its leaders moved, and its backlog took a fifth of its CPU.
+
 ## A cheaper copy
 
 **The holder's cache** of copies' records was divided among all the shards that a node holds, of which it leads a third. It is now divided among those that it leads. That was not timed. An earlier trial of four times the cache took a holder's reads from 18 µs a write to 7.
