@@ -115,16 +115,6 @@ func floodAStarvedStandby(t *testing.T, period time.Duration) *floodStage {
 	return s
 }
 
-func TestASlowStandbyThatOftenFallsSilentFallsNoFurtherBehind(t *testing.T) {
-	for _, period := range []time.Duration{2500 * time.Millisecond, 4 * time.Second} {
-		t.Run(period.String(), func(t *testing.T) {
-			if s := floodAStarvedStandby(t, period); s.longestLag > 8*time.Second || s.writes < 5000 {
-				t.Fatalf("the lag reached %v, with %d writes", s.longestLag, s.writes)
-			}
-		})
-	}
-}
-
 func TestAStarvedStandbyIsAtMostASecondBehindBesideItsSilences(t *testing.T) {
 	knownbug.Expect(t, "overload-starves-the-copy", "the lag reached")
 	if s := floodAStarvedStandby(t, 4*time.Second); s.longestLag > 2*time.Second {

@@ -89,12 +89,12 @@ A congested leader also no longer drops the standby's answers, or leaves them be
 
 ## A starved standby
 
-**Open in part.** The same case was then run the other way round: the home had three cores, and both other nodes shared one with 12 busy loops. They stood still for over a second about every four, and took about half of the 4,000 writes.
+**Open.** The same case was then run the other way round: the home had three cores, and both other nodes shared one with 12 busy loops. They stood still for over a second about every four, and took about half of the 4,000 writes.
 With arrears alone the lag still rose by a second each second, and a write of 8.1 s was lost.
 
 Each silence let a whole line of Saves go, which was a second's writes, and then reset the steady stream's limit. New writes took two thirds of what the holder could do, and no line stood for long enough that anybody was refused.
 
-So the sender now gathers evidence across silences (`overload`, in `standby/send_arrears.go`). The holder must have answered late or fallen silent again before it had all the arrears, and then taken some for a second with no frame lost.
+**Tried, and left out** (`experiments/variants/overloaded-standby.patch`, which applies to `68dc3aed`): gather evidence across silences. The holder must have answered late or fallen silent again before it had all the arrears, and then taken some for a second with no frame lost.
 From then until they are sent, the steady stream has its least limit, and the namespaces that wait are refused whenever the holder has just answered.
 
 | | The lag, on real processes | In the shards' model, over 45 s |
@@ -103,6 +103,9 @@ From then until they are sent, the steady stream has its least limit, and the na
 | The least limit after any late answer | Over 9 s | |
 | And a line that has once been too long keeps its writers refused | 1.2 to 7.5 s in one run, and over 9 s in another | |
 | The least limit from a second silence on | | 7.2 and 7.4 s, but among short cuts a write waited for 1.7 s |
-| **Both, once there is that evidence** | REAL | 7.7 and 7.3 s |
+| Both, once there is that evidence | See below | 7.7 and 7.3 s |
 
-What is left is the writes of the silences before the evidence is in, divided by the holder's rate. To refuse sooner would refuse writes for a cut. `TestAStarvedStandbyIsAtMostASecondBehindBesideItsSilences` is expected to fail.
+The model misled. In three alternate runs each on a quiet machine, the lag after 30 s was 31.8, 29.6 and 30.1 s without the patch, and 23.8, 27.5 and 29.5 with it. It refused over half of the writes, and the lag still rose. Those runs were not traced.
+
+**What stands in the way.** A cut may delay a write by at most a second, and refuses none. So the writes of each longer silence are answered, and if those alone are more than the holder takes, no rule of the home's can keep up.
+The holder would have to say that it is starved, so that the home could go on refusing through a silence, or choose another standby. `TestAStarvedStandbyIsAtMostASecondBehindBesideItsSilences` is expected to fail.

@@ -1,9 +1,6 @@
 package standby
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Writers are let go once the standby has been silent for stallAfter, since that may be a cut. But a home or a holder that is short
 // of CPU causes such silences too. Had the writes of each silence to wait for spare time there, they would never be copied.
@@ -24,8 +21,6 @@ type arrears struct {
 	stale int       // how many of the stale actors count, whichever are queued next
 	due   []*queued // those that are to be sent, in turn
 
-	overload overload
-
 	silentTicks int    // since the holder last answered, and took copies
 	answered    uint64 // the beat of that answer
 }
@@ -34,7 +29,7 @@ type arrears struct {
 // those that join an old backlog, such as a recovery's, while the holder answers.
 func (o *outbound) owesSaves(ns *namespace) bool {
 	counted := o == o.s.main && !o.s.succeeding && ns.mark.beat != 0
-	return counted && !o.arrears.cut() && (!o.flowing() || ns.lag < youngBacklog)
+	return counted && o.arrears.silentTicks < cutAfterTicks && (!o.flowing() || ns.lag < youngBacklog)
 }
 
 // inBackground reports whether an actor is slowed as the backlog's are. One that goes in pages always is.
@@ -48,7 +43,6 @@ func (o *outbound) reviewArrears() {
 	if o.backlog.stale.keys == 0 {
 		k.stale = 0
 	}
-	k.overload.review(o)
 	if o.flowing() && o.answered > k.answered {
 		k.silentTicks, k.answered = 0, o.answered
 	} else if k.silentTicks++; k.silentTicks >= cutAfterTicks {
@@ -60,8 +54,6 @@ func (o *outbound) reviewArrears() {
 		}
 	}
 }
-
-func (k *arrears) cut() bool { return k.silentTicks >= cutAfterTicks }
 
 // pending reports whether some of the arrears have yet to be sent.
 func (k *arrears) pending() bool { return k.stale > 0 || len(k.due) > 0 }
@@ -83,38 +75,5 @@ func (o *outbound) sendArrears() {
 		default:
 			o.sendDeltas(a, true)
 		}
-	}
-}
-
-// overload is the evidence that writers outrun a holder which keeps falling silent, so that its arrears would never end.
-// The line cannot show that, since each silence empties it.
-type overload struct {
-	unpaid bool // at the last tick the holder was answering, and had yet to be sent some arrears
-	slow   bool // it has answered late, or fallen silent again, before it had them all
-	ticks  int  // in which it has taken some since then, with no frame lost of late
-	// The hosts of these namespaces refuse writes whenever the holder has just answered, until the arrears have been sent.
-	namespaces []string
-}
-
-func (k *overload) review(o *outbound) {
-	switch now, flowing := o.s.t.Now, o.flowing(); {
-	case o.arrears.cut() || flowing && !o.arrears.pending():
-		*k = overload{}
-	case !flowing:
-		k.slow, k.unpaid = k.slow || k.unpaid, false
-	default:
-		k.slow, k.unpaid = k.slow || o.steady.slowest > targetLag, true
-		if k.slow && now-o.steady.advancedAt < sendEvery && now-o.steady.lostAt >= refuseAfter {
-			k.ticks++
-		}
-	}
-}
-
-func (k *overload) proven() bool { return time.Duration(k.ticks)*sendEvery >= refuseAfter }
-
-// blame takes a namespace whose Saves wait for the steady stream.
-func (k *overload) blame(namespace string) {
-	if k.proven() && !slices.Contains(k.namespaces, namespace) {
-		k.namespaces = append(k.namespaces, namespace)
 	}
 }

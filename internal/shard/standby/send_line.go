@@ -1,7 +1,6 @@
 package standby
 
 import (
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/base/timer"
@@ -137,10 +136,6 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 	if l.bulk >= bulkWindow {
 		l.bulkyUntil = g.t.Now + lineLingers
 	}
-	o := g.ofNamespace(name.namespace).main
-	if !name.backlog {
-		o.arrears.overload.blame(name.namespace)
-	}
 	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested(); n++ {
 		next := l.waiting[0]
 		if overdue := name.backlog && g.t.Now-next.since >= stallAfter; !overdue && g.mustWait(name, next.bytes) {
@@ -151,7 +146,7 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 		l.bulk -= bulkOf(next.bytes)
 		next.write()
 	}
-	if !o.flowing() {
+	if !g.ofNamespace(name.namespace).main.flowing() {
 		l.since = g.t.Now
 	}
 	if len(l.waiting) == 0 && g.t.Now >= l.emptiedAt+lineLingers {
@@ -163,21 +158,17 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 
 // WritePause returns for how long a namespace's hosts should refuse calls that write, and whether it is being slowed at all.
 func (g *Senders) WritePause(namespace string) (pause time.Duration, slowed bool) {
-	s, now := g.ofNamespace(namespace), g.t.Now
-	if len(g.lines) == 0 && len(s.main.arrears.overload.namespaces) == 0 {
+	if len(g.lines) == 0 {
 		return 0, false
 	}
-	l, k := g.lines[lineName{namespace: namespace}], &s.main.steady
-	outruns := slices.Contains(s.main.arrears.overload.namespaces, namespace)
-	if outruns || l != nil && l.tooLong(k, now) {
-		pause = max(0, k.advancedAt+pauseFor-now)
+	l, k, now := g.lines[lineName{namespace: namespace}], &g.ofNamespace(namespace).main.steady, g.t.Now
+	if l == nil {
+		return 0, false
 	}
-	return pause, outruns || l != nil
-}
-
-// tooLong reports whether new callers should be refused.
-func (l *line) tooLong(k *steady, now time.Duration) bool {
 	// Only an acknowledgement shows that the line has stood because of load, and not because of a cut.
 	stood := k.advancedAt-max(l.since, k.lostAt) >= refuseAfter
-	return stood && (l.total.exceeds(k.copied) || now < l.bulkyUntil)
+	if stood && (l.total.exceeds(k.copied) || now < l.bulkyUntil) {
+		pause = max(0, k.advancedAt+pauseFor-now)
+	}
+	return pause, true
 }

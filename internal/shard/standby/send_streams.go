@@ -210,13 +210,11 @@ func (o *outbound) reviewSteady() {
 			k.lag = max(k.lag, o.s.t.Now-a.saves[0].written.at)
 		}
 	}
-	switch least := o.s.queueBytes() / leastLimitPart; {
-	case o.arrears.overload.proven(): // the holder's time goes to the arrears, or each silence would add more than is sent
-		k.limit = least
+	switch {
 	case !flowing || k.limit >= o.steadyRoom():
 		k.limit = 0
 	case k.slowest > targetLag:
-		k.limit = max(least, int(float64(k.copied.bytes)*targetLag.Seconds()))
+		k.limit = max(o.s.queueBytes()/leastLimitPart, int(float64(k.copied.bytes)*targetLag.Seconds()))
 	case k.slowest > 0 || k.bytes == 0:
 		k.limit = int(float64(k.limit) * float64(targetLag) / float64(max(k.slowest, targetLag/2)))
 	}
