@@ -422,3 +422,33 @@ Rivet's figures are for one datacenter. The generator took another 42 µs, with 
 ## Drawing the plots
 
     go run ./experiments/plot
+
+## Releases 0.1.0 to 0.3.0 on one machine
+
+The builds ran alternately on 32 cores and one disk, for 15 timed seconds with 250,000 actors. Only 0.2.0 and later copy state to a second datacenter.
+
+| Median and range of three alternate runs, with some steal | 0.2.0, `75e64305` | 0.3.0 |
+|---|---|---|
+| **At 82,000 operations a second:** p99 overhead, ms | 50 (39–67) | 50 (22–63), and 19 (17–19) in three quiet runs |
+| A local read; a durable write, p50, ms | 1.9; 5.2 | 2.2; 6.0 |
+| CPU for an operation, µs | 223 (216–228) | 230 (211–232) |
+| Disk, as a multiple of the data | 4.2 | 4.8 |
+| **At 115,000:** p99 overhead, ms | 46 (46–55) | **155** (87–393) |
+| A durable write, p50, ms | 7.5 | 9.7 |
+| CPU for an operation, µs | 166 (165–167) | 169 (163–169) |
+| Recovery from a lost datacenter, s; not alternate | 5.2 (5.2–5.3) | **16.5** (12.3–28.5) |
+
+The difference is [what fixes of bugs cost](second-bug-round.md#what-the-fixes-cost).
+
+| Median and range of three runs | [Baseline](baseline.md), `8bd95ad` | 0.1.0, `fd41856e` | 0.2.0 |
+|---|---|---|---|
+| **At 82,000 operations a second:** p99 overhead, ms | 93 (64–325) | 21 (17–50) | **20** (17–26) |
+| A local read, p50, ms | not reported | 3.2 (3.2–3.8) | **1.9** (1.5–2.5) |
+| A local durable write, p50, ms | not reported | 8.0 (7.6–9.6) | **5.4** (4.4–7.1) |
+| A create's overhead, p50, ms | 23 (19–142) | 10 (9–13) | **10** (9–13) |
+| CPU for an operation, µs | 263 (189–272) | 186 (185–203) | **228** (219–229) |
+| **At 115,000:** p99 overhead, ms | not run | not run | **26** (20–54) |
+| CPU for an operation, µs | not run | not run | **165** (163–168) |
+| The slowest call when a node is killed, s | not run | not run | **0.38** (0.38–0.46) |
+| When a host is | not run | not run | **2.3** (2.2–2.5) |
+| Recovery from a lost datacenter, s | its state is lost | only from a backup | **5.2** (5.1–46) |

@@ -5,7 +5,7 @@
 With its scans gone, does an heir recover a lost datacenter in 10 s? One machine can carry neither that load nor that population.
 
 **The answers.** The population was not the cause: on better machines the same build carried the peak with no failure. Eighty shards ended the refusals after a loss of hosts, for 8% more CPU in nodes.
-**A declared loss took 13 s on the best machines, and did not end on the worst. And the heal of a cut still breaks P5.** No run lost a replicated write, gave a wrong answer, or failed a read of its sweep.
+**A declared loss took 13 s on the best machines, and 34 to 55 s on others, and survivors' calls were refused in every run. And the heal of a cut still breaks P5.** No run lost a replicated write, gave a wrong answer, or failed a read of its sweep.
 
 There were three sets of 35 virtual machines of 8 cores, called A, B and C here. Each of five sites had four nodes, and three machines with 200 hosts and a generator each. The load was 327,000 operations a second.
 Every figure is from one run. Stolen time goes [from machine to machine](candidates-on-machines.md#stolen-cores-go-from-machine-to-machine), and **decides more than the build does,** so it stands beside each. All traffic crosses a tunnel that runs on the same cores.
@@ -93,10 +93,13 @@ So only the column for hosts shows a change's own gain, and the second row's fig
 | With the index of copies, no window, and 80 shards; B | 5 | 3.8 | 110 | 34 | 10,866 | 0; 47,558 |
 | And paced only at a crowded gateway, with reads beside the leader; B | 2 | 3.5 | 68 | **12.7** | 6,594 | 0; 46,918 |
 | And paced at every survivor (`b02ae4e9`); C | 9 | 3.8 | 112 | 55 | 97,492 | 531,526; 277,547 |
-@LOSS@
+| The same, and fewer wakes read at once (`feb480fa`); C | 7 | 3.8 | 70 | 51 | 6,228 | 0; 42,697 |
 
 **The first two figures end with the last period of 10 s in which one call in a thousand took over a second,** whatever the cause. In the third run, calls to actors that fail over were prompt 5 s after the loss. The declaration's rush then held some up for 6 s, and that is its 68.
 In the fourth, one of us-west's nodes lost 45 to 60% of its time throughout, and another 10 to 30%. That datacenter refused its own callers from the loss on, and some of its shards had [failed over under setup's load](bugs/flood-of-creates-caused-a-failover.md).
+In the fifth, on the same machines at a better time, the last of the lost actors' calls failed about 16 s after the declaration. Bouts of slow calls at eu-west then set the figure.
+
+**In the second, third and fifth runs eu-west's callers had most of the refusals, 4 to 13 s after the declaration, and about as many each time.** So the three ways of pacing have not changed that, and it is probably not the machines' doing.
 
 ## What stands in the way
 
