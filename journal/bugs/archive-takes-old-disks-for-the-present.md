@@ -9,4 +9,4 @@ The listing had the same fault: if the old disks had just the state of the last 
 
 **The fix.** `shard/home/unsettled.go` says which actors a copy may yet replace. For an archive those are omitted, whatever state they have, and the listing marks them. So the wait is a gap, each pass tries again, and a restore does not overwrite one before it has been recovered and archived.
 
-**Tests.** `TestAPassTakesNoStateThatACopyWillReplace` in `internal/shard`, with a mutant. The audit's scenario has [failed once since](archive-wrong-once-after-old-disks.md).
+**Tests.** `TestAPassTakesNoStateThatACopyWillReplace` in `internal/shard`, with a mutant. A later failure of the audit's scenario was [most likely its checker's](archive-wrong-once-after-old-disks.md).
