@@ -2,7 +2,7 @@
 <!-- topic: Speed -->
 
 **A leader no longer reads a sleeping actor's records in its turn.** One shard wakes about twice as many, and awake actors are no longer refused while it does.
-Their p99 still rises to several times the usual, where the target was twice.
+But at its limit their p99 is 25 to 63 ms against a usual 3, where the target was twice the usual.
 
 ## The problem
 
@@ -53,6 +53,13 @@ The same ran on a quiet machine of 32 cores with 3 million actors, three times i
 | Evicted, 5,000 | All | All | 35, 63, 113 | 15, 25, 28 |
 | Evicted, 40,000 | 8.4, 3.3, 2.2 | 14.3, 9.9, 8.6 | 74 to 91% refused | **59 to 76% refused** |
 
+Then letters went first, and at most 256 wakes were read at a time. That ran on the same kind of machine with 1.5 million actors, of which the block cache holds nearly all that one shard has.
+
+| 40,000 wakes offered a second | Woken, thousands: parked | And letters first | Awake calls: parked | Their p99, ms, with letters first |
+|---|---|---|---|---|
+| Cached | 8.6, 10.6, 16.2 | 12.4, 13.6, 16.7 | 58 to 77% refused | 63, 57, 63; none refused |
+| Evicted | 15.3, 14.4, 18.3 | 16.3, 19.3, 16.9 | 44 to 56% refused | 60, 52, 47; none refused |
+
 **It costs CPU at low rates,** since each round wakes two threads: 2.2 cores against 1.9 for 3,000 wakes a second on four cores, and 2.1 to 2.3 against 1.5 for 5,000 on 32.
 At full size with 80 shards the nodes took 3% more than in a run before it, with other changes too.
 
@@ -78,7 +85,7 @@ One thing did grow with the population: [a survey of all bindings](bugs/overtake
 
 ## What stands in the way
 
-- Awake actors still wait behind the turns that wakes and sleeps fill. Their p99 is already 14 to 25 ms at 5,000 wakes a second with everything cached, and that was not traced.
+- Awake actors still wait behind the turns that wakes and sleeps fill. Their p99 is already 14 to 22 ms at 5,000 wakes a second with everything cached, and that was not traced.
 - Some reads are still made in turns: those of a destroy or move after its commit, a recalled receipt, listings, surveys, recoveries, and the standby's scans. All but the first two are paced.
 - A scan of a table of records looks at each of that table's writes in the buffer: 1.5 ms for a page at full size.
 - A wake is four reads. One record for the placement, the number and a small state would make it two, and needs a new format.
