@@ -7,7 +7,7 @@ The links, the placing of leaders and of actors, the standby's sender, a leader'
 ## Open, the worst first
 
 - **[A starved standby's copy falls behind without bound](bugs/overload-starves-the-copy.md),** and all of that is lost with the home. It is as old as `ca6773fd` at least. A starved home's no longer does, though its lag reached 2 and 4 s.
-@ARCHIVE@
+- **One audit found a wrong state after a restore to a time, and its record was deleted unread.** [A fault of the checker](bugs/archive-wrong-once-after-old-disks.md) gives the same verdict, and is the likely cause. That is not proven. A real wrong state was found and fixed before it.
 - **[Undoing a restore](bugs/undo-lacks-the-last-writes.md) lacks the writes that came during it.** That has no test.
 - **A declaration at full size refused 43,000 or more of the survivors' calls in each of the last four runs,** mostly in one datacenter. On `ca6773fd`, with its tighter window, 1,099 failed, in one run. So the quicker recovery may be at their cost.
   The sweep for uncalled actors no longer hears of other datacenters' queues, and its test is looser for that.
