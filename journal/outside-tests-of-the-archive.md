@@ -4,11 +4,31 @@
 The archive, the heir's recovery, the standby's arrears, reads beside the leader, more shards, reused buffers, spreading and following were tried on real processes as each was merged, by a model that wrote none of their code.
 The runs are those of [the audit](../audit/promises/README.md). Each had a fresh seed, and was made once.
 
+**On the merged code, `2c65155c`, 19 of 22 runs passed.** None gave a wrong answer, crashed, or lost a write that a promise covers. The three others are below, and were not repeated.
+
+## The merged code
+
+Four clusters ran at once, each on six or seven cores. They made 865,985 requests, and met 680 faults.
+
+| Passed | Scenarios |
+|---|---|
+| Upgrades from 0.3.0 | `upgrade 0` (forward, back and forward), `upgradespread 2`, `destroyed 2` with each standby on the other release |
+| Losses | `justarrived` and `destroyed 0` with 60 shards, which had both lost writes before. `again 1`, `failover 3`, `takenback 2`, `catchup 4`, `resident 1`, `copiedlosses 1`, `blackout`, `shortuncopied` |
+| Others | `short` in Go and in Python, `evacuated 0`, `following 0`, `bulk 1`, `rules` in TypeScript |
+
+| Failed | What the record shows |
+|---|---|
+| `cargo 1`: Y7 | Amid power cuts 3 s apart, 112 requests that had not asked for a copy were refused as `not_replicated`. Those that were read waited for a restarted home to hear from another datacenter. The cores were not starved, so **that wait breaks Y7 as it is written.** |
+| `retired 0`: D8 | One actor was told of a loss. Its only call had gone to the retiring datacenter and ended in doubt, and its generation and time are those of the datacenter that was then destroyed. So it was very likely created there, which the checker does not allow for. The checker is unchanged. |
+| `stories 7`: W1 | In a cut, two sockets waited about 5 s for an echo. Their actor's handler was calling across the cut, and failed after 4.9 s. Both sockets then got their echoes. The checker is unchanged. |
+
+The simulator passed 1,500 fresh mixed seeds there.
+
 ## What was found
 
 | Find | Verdict |
 |---|---|
-| **A wrong state from the archive.** A home's disks went back by 8 s. While its actors waited for their copies, passes stored the older states as the present ones. A restore to such a time gave 7 actors a state of 31 s before, and named no gap. | Fixed in `b02ae4e9`. Of three runs of `archived 4` since, two passed. **One broke P1 for one actor, and its record was deleted unread.** The same seed then passed, so the cause is unknown. |
+| **A wrong state from the archive.** A home's disks went back by 8 s. While its actors waited for their copies, passes stored the older states as the present ones. A restore to such a time gave 7 actors a state of 31 s before, and named no gap. | Fixed in `b02ae4e9`. One later run broke P1 for one actor, and its record was deleted unread. [The likely cause](bugs/archive-wrong-once-after-old-disks.md) is a fault of the checker, which directed runs then showed. |
 | **Writes that were up to 1.7 s old were lost with their home,** where Y3 allows a second. Their actors had just moved there, and were told. | [Fixed since](bugs/moved-state-delays-its-copy.md), and as old as `ca6773fd` at least. |
 
 ## While the changes were merged
@@ -24,8 +44,8 @@ Those were 49 runs, with 1,832,053 requests and 1,048 faults, and 40 passed. A c
 | Also reads beside the leader, and the roll call (`e5f44cf5`, `0de3f7b8`) | `afresh 0`, `lazy 1`, `following 1`, `stories 3`, `upgradecargo 1`, `lazysql 3` | `cargo 1`: Y7. `destroyed 0` with 60 shards: **Y3** |
 | Also the table of recent keys (`3c406980`, `b02ae4e9`) | `archived 4`, and `justarrived` three times | `justarrived` with 60 shards: **Y3** |
 
-- **Y7.** After power cuts, 4 and 84 calls were refused as `not_replicated` while their restarted home waited to hear from another datacenter. That [was seen before](outside-tests-of-the-redesigns.md), and is untraced.
-- **`rules` in TypeScript** had 39 and 3 probes refused with "the way to the actor's host is full". In the first a socket also closed, since its actor took no message for 20 s. There was no control on free cores.
+- **Y7.** After power cuts, 4 and 84 calls were refused as `not_replicated` while their restarted home waited to hear from another datacenter. That [was seen before](outside-tests-of-the-redesigns.md), and again on the merged code.
+- **`rules` in TypeScript** had 39 and 3 probes refused with "the way to the actor's host is full". In the first a socket also closed, since its actor took no message for 20 s. It passed on the merged code, with more cores.
 
 The simulator passed 5,300 fresh seeds of `TestMixedFeatures`: 300 on `4089fcd3`, and 2,500 each on `1fd75e3c` and `e5f44cf5`.
 
@@ -61,6 +81,8 @@ That test does not notice if a number with no beat is taken for unchanged: so sm
 | The simulator's operator declares a retired datacenter that every disk has forgotten | As strict. The fault and the required end are the same, and R4 allows the wait. |
 | Following with every feature never retires a listed datacenter | Right, since the command refuses that |
 | Following's check of needless moves passes over those that a list or an evacuation may have made | Needed for the new mixtures |
+| A restored actor may be empty if a loss had left it so | As strict. It must have been told on no state, and have lost all its shown writes before that time. A first draft of this rule was looser, and was dropped. |
+| The test of a moved actor's copy is no longer expected to fail | Its assertion is the same. |
 | Three tests of elections run with either scan | Stricter |
 | A prefetched record never hides a write | Moved to the reads beside the leader, with its mutants |
 | The ceilings of a write's bytes | Raised on purpose, by 5 to 14%, for the recent keys |
@@ -68,5 +90,6 @@ That test does not notice if a number with no beat is taken for unchanged: so sm
 ## Not checked
 
 - The archive in a bucket, a deleted or listed namespace in it (P7), `--written-by-version`, the loss of a whole cluster, and a restore to a time under load or in TypeScript. Only `e2e` and the package's own tests have some of those.
+- The archive on the merged code, and a starved standby.
 - More than 60 shards, cold disks, slow nodes and hosts, and anything on separate machines. Spreading ran only as far as the audit's load sets it off.
 - The scripts of earlier bugs, real losses of power, and most of the plan's lines.
