@@ -12,12 +12,14 @@ The links, the placing of leaders and of actors, the standby's sender, a leader'
 - **A declaration at full size refused 43,000 or more of the survivors' calls in each of the last four runs,** mostly in one datacenter. On `ca6773fd`, with its tighter window, 1,099 failed, in one run. So the quicker recovery may be at their cost.
   The sweep for uncalled actors no longer hears of other datacenters' queues, and its test is looser for that.
 - **[A healed datacenter refuses its own calls](bugs/returning-home-refuses-its-own.md).** At full size that broke P5 11,028 times, where `ca6773fd` did 41 times on better machines. Neither was traced.
+- **On the worst machines, one killed node failed 826,000 calls in 50 s,** as many as 0.3.0 did in its whole run there. The node was back, and led nothing for 20 s. An operation cost 18% more CPU than in 0.3.0.
 - **Twenty shards a node rest on one pair of runs.** They cost 8% more CPU in nodes, and give each shard less memory for its standby. The tests' clusters still have four a node, and the audit has run with at most 60 in all.
   Setup's load stalled shards for seconds in three of the four runs of a loss that had 80, and [failed some over](bugs/flood-of-creates-caused-a-failover.md) in one. It did not in the one that had 16.
 - **Reads beside the leader have met no slow disk.** The disks here answer in 0.1 ms. Awake actors' p99 still rises to several times the usual under a flood of wakes.
 - **Moving actors away from slow hosts** showed its gain only in an early form, on one machine. With hosts that are small for good, a few actors go back and forth in the simulator.
 - **The archive was timed with tiny actors, in memory, on one node.** It has never met a real bucket's latency, or a week of passes. Its listing of 10 million keys after a restart has not been timed since it was mended. The simulator runs none.
-- **After power cuts, a few calls were refused as `not_replicated`** in two audits, which is untraced. Python has no timed verdict from the audit, and its install by `venv` and `pip` has never run.
+- **Three of the last 22 audits failed, and were not run again.** After power cuts, 112 calls that had asked for no copy were refused as `not_replicated`. Two echoes came 5 s late in a cut. One actor was told of a loss, which is probably a gap in the checker.
+  Python has no timed verdict from the audit, and its install by `venv` and `pip` has never run.
 - **The roll from 0.3.0 refuses a few calls on a starved machine.** After `finish` all shards change their standbys and build their index of copies at once, which is untested at size. That index has no row in the tests of old folders.
 - **`uneven-steady.json` failed 2,805 calls in one run of four,** untraced. Leaders still move under an even load.
 - **Spread standbys send a replicated write up to 35 ms further.**

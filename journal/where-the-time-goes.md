@@ -77,10 +77,14 @@ These had 8 million actors. After the peak, one node in each of two datacenters 
 | With [slow hosts' actors moved](slow-hosts.md), and the standby's arrears; B | 9; 10 | 41, 166 | 19, 57 | 0 | 0 | 0 | 62,448 | 210 |
 | That, with [80 shards](enough-shards.md); B | 9; 7 | 39, 153 | 19, 56 | 0 | 0 | 33,290 | 0 | 221 |
 | And [reads beside the leader](reads-beside-the-leader.md), and [fixes for lost hosts](lost-hosts.md); B | 11; 14 | 45, 403 | 25, 100 | 0 | 46,859 | 16,204 | 11 | 230 |
-@MID@
+| 0.3.0; C | 19; 29 | 89, 776 | 51, 238 | 64,297 | 260,393 | 247,600 | 284,587 | 208 |
+| `feb480fa`, which ran next; C | 17; 21 | 68, 321 | 39, 130 | 0 | 0 | **491,131** | **334,970** | 246 |
 
 The 33,290 followed a stall of one disk, and the 46,859 and 16,204 were in a datacenter with two nodes that lost half of their time beside the frozen one. None was where the node had been killed.
-So only the column for hosts shows a change's own gain, and the second row's figure there may be partly due to actors that were being moved. **An operation has become dearer, and not cheaper.**
+**The last row's failures were nearly all where it had been.** The three other nodes there lost 12 to 63% of their time, and two of them led 40 shards each. The killed one was back after 8 s and half idle, but led nothing for 20 s more, while those two refused calls.
+So over the whole run that build failed as many calls as 0.3.0, and took 18% more CPU for an operation, or 25% in its nodes.
+
+Only the column for hosts shows a change's own gain, and the second row's figure there may be partly due to actors that were being moved. **An operation has become dearer, and not cheaper.**
 
 ## A lost datacenter
 
@@ -104,6 +108,7 @@ In the fifth, on the same machines at a better time, the last of the lost actors
 ## What stands in the way
 
 - **A datacenter of four such nodes can do without one, and not without one and a half.** Most refusals that are left came where two machines were bad at once. Nothing sends a datacenter's work elsewhere.
+- **A node that returns is trusted too slowly** for a datacenter that is refusing calls without it.
 - **An heir is chosen for its copies, and not for its room.** The nodes that refused calls in the third run were 73 and 80% busy before the declaration.
 - **The backlog after a heal still takes the room of calls,** for some seconds.
 - **The median is hops.** A write crosses four round trips, and is within twice their time.
