@@ -165,7 +165,7 @@ func (o *outbound) backlogHasWindow() bool {
 }
 
 func (o *outbound) hasWindowFor(a *queued) bool {
-	return a.owed && o.backlogBytes < o.wholeWindow() || o.backlogHasWindow()
+	return a.owed && o.backlogBytes < o.arrearsWindow() || o.backlogHasWindow()
 }
 
 // reviewBacklog runs at each tick.

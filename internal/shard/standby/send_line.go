@@ -99,6 +99,7 @@ func (g *Senders) mustWait(name lineName, bytes int) bool {
 	case !o.lacksRoom(ns, bytes) || !o.flowing():
 		return false
 	}
+	o.strain.waitedAt = g.t.Now
 	o.sendFresh()
 	return true
 }
@@ -161,14 +162,19 @@ func (g *Senders) WritePause(namespace string) (pause time.Duration, slowed bool
 	if len(g.lines) == 0 {
 		return 0, false
 	}
-	l, k, now := g.lines[lineName{namespace: namespace}], &g.ofNamespace(namespace).main.steady, g.t.Now
+	l, o, now := g.lines[lineName{namespace: namespace}], g.ofNamespace(namespace).main, g.t.Now
 	if l == nil {
 		return 0, false
 	}
+	k, bulky := &o.steady, now < l.bulkyUntil
+	switch {
+	case o.strain.proven(): // the next silence makes arrears of the whole line
+		if bulky || l.total.exceeds(amount{k.copied.saves / 2, k.copied.bytes / 2}) {
+			pause = max(k.advancedAt, o.backlog.advancedAt) + stallAfter - now
+		}
 	// Only an acknowledgement shows that the line has stood because of load, and not because of a cut.
-	stood := k.advancedAt-max(l.since, k.lostAt) >= refuseAfter
-	if stood && (l.total.exceeds(k.copied) || now < l.bulkyUntil) {
-		pause = max(0, k.advancedAt+pauseFor-now)
+	case k.advancedAt-max(l.since, k.lostAt) >= refuseAfter && (bulky || l.total.exceeds(k.copied)):
+		pause = k.advancedAt + pauseFor - now
 	}
-	return pause, true
+	return max(0, pause), true
 }

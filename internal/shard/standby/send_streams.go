@@ -128,7 +128,7 @@ func (o *outbound) fallBehind(a *queued) {
 	o.setBehind(a, true)
 	a.surplus, a.owed = a.surplus || !hasPlace, a.owed || a.dropped+len(a.saves) > 0 && o.owesSaves(a.namespace)
 	switch {
-	case !hasPlace && len(a.waiters) == 0 && !a.expected:
+	case !hasPlace && len(a.waiters) == 0 && !a.expected && !a.awaitsAnswer():
 		o.evict(a)
 	case !o.keeps(a, 0):
 		o.dropSaves(a)
@@ -166,11 +166,14 @@ func (o *outbound) keeps(a *queued, bytes int) bool {
 func (o *outbound) steadyLimit() int {
 	proven := int(float64(o.steady.copied.bytes) * targetLag.Seconds())
 	most := min(o.steadyRoom(), max(o.s.queueBytes(), minWindow, proven)) * 7 / 8
+	most = min(most, o.strainedLimit())
 	if o.steady.limit == 0 {
 		return most
 	}
 	return min(o.steady.limit, most)
 }
+
+func (o *outbound) leastLimit() int { return o.s.queueBytes() / leastLimitPart }
 
 // crowded reports whether the steady stream is so full that its Saves should no longer gather.
 func (o *outbound) crowded() bool {
@@ -214,7 +217,7 @@ func (o *outbound) reviewSteady() {
 	case !flowing || k.limit >= o.steadyRoom():
 		k.limit = 0
 	case k.slowest > targetLag:
-		k.limit = max(o.s.queueBytes()/leastLimitPart, int(float64(k.copied.bytes)*targetLag.Seconds()))
+		k.limit = max(o.leastLimit(), int(float64(k.copied.bytes)*targetLag.Seconds()))
 	case k.slowest > 0 || k.bytes == 0:
 		k.limit = int(float64(k.limit) * float64(targetLag) / float64(max(k.slowest, targetLag/2)))
 	}
