@@ -131,6 +131,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 				t.submit(b)
 			},
 			Silent:             func(dc wire.DC) bool { return n.mesh.View().Silent(dc) },
+			Linked:             func(dc wire.DC) bool { return n.mesh.View().Linked(dc, l.shard) },
 			IdleHosts:          n.idleHosts,
 			Note:               n.noteEvent,
 			Aside:              func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },

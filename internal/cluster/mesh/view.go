@@ -63,6 +63,12 @@ func (v *View) Leader(dc wire.DC, shard wire.Shard) wire.Addr {
 	return v.datacenters[dc].leaders[shard]
 }
 
+// Linked reports whether the node that leads a shard in a datacenter has a working link to this one. A cut ends that within a second.
+func (v *View) Linked(dc wire.DC, shard wire.Shard) bool {
+	leader := v.Leader(dc, shard)
+	return leader != 0 && v.Via(leader) == leader
+}
+
 // Led lists the shards for which Leader gives this node. The list must not be changed.
 func (v *View) Led() []wire.Shard { return v.led }
 

@@ -171,6 +171,9 @@ func (g *Senders) WritePause(namespace string) (pause time.Duration, slowed bool
 	case o.strain.proven(): // the next silence makes arrears of the whole line
 		if bulky || l.total.exceeds(amount{k.copied.saves / 2, k.copied.bytes / 2}) {
 			pause = max(k.advancedAt, o.backlog.advancedAt) + stallAfter - now
+			if o.onlySlow() {
+				pause = max(pause, sendEvery)
+			}
 		}
 	// Only an acknowledgement shows that the line has stood because of load, and not because of a cut.
 	case k.advancedAt-max(l.since, k.lostAt) >= refuseAfter && (bulky || l.total.exceeds(k.copied)):

@@ -1,6 +1,9 @@
 package standby
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A holder that is short of CPU answers in lumps, and the more it is sent, the longer the gaps between them. A gap of stallAfter
 // lets the writers go, as a cut must, and their Saves then make the next gap longer. So the sender remembers across silences that
@@ -12,6 +15,8 @@ const (
 	lateBy = sendEvery
 	// Time in which the holder answers promptly counts for only this part, since it may be about to catch up after short cuts.
 	promptPart = 5
+	// Writers wait for so long at most for a holder that takes nothing, though its node is heard.
+	slowSilence = 2500 * time.Millisecond
 	// A strain ends once nothing has waited for this long.
 	calmAfter = time.Second
 )
@@ -31,6 +36,16 @@ type strain struct {
 }
 
 func (k *strain) proven() bool { return k.window > 0 }
+
+// onlySlow reports whether a silence of the holder is sure to be no cut, and likely to end: writers were waiting for its late answers
+// already, and its node is still heard. They then go on waiting.
+func (o *outbound) onlySlow() bool {
+	t, k := o.s.t, &o.strain
+	if !k.proven() && k.lateAt == 0 || t.Linked == nil {
+		return false
+	}
+	return t.Now-cmp.Or(o.steady.unansweredSince, o.answeredAt) < slowSilence && o.reachable() && t.Linked(o.to)
+}
 
 // observe takes the answer to a frame.
 func (k *strain) observe(now time.Duration, f *flight) {

@@ -55,7 +55,7 @@ func (a amount) exceeds(b amount) bool { return a.saves > b.saves || a.bytes > b
 // flowing reports whether the holder is taking the steady stream, so that a short wait would make room in it.
 func (o *outbound) flowing() bool {
 	since := o.steady.unansweredSince
-	return o.open() && !o.noRoom && (since == 0 || o.s.t.Now-since < stallAfter)
+	return !o.noRoom && (o.open() && (since == 0 || o.s.t.Now-since < stallAfter) || o.onlySlow())
 }
 
 // steadyRoom is how many bytes of the steady stream's Saves may be unacknowledged.
