@@ -420,3 +420,29 @@ func TestAnAnswerFromANewHomeNeedsALossBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// z takes no actors from 1 s on, and x is the nearest to it. The actor is told in y at 30 s.
+func TestOnlyARequestThatMayHaveBeenSentOnToTheLostHomeExplainsATelling(t *testing.T) {
+	for _, c := range []struct {
+		name, outcome, from, lost string
+		sent, firstRun            T
+		explains                  bool
+	}{
+		{"in doubt at a closed datacenter", "maybe", "z", "x", 5 * sec, 30 * sec, true},
+		{"refused", "no", "z", "x", 5 * sec, 30 * sec, false},
+		{"answered", "ok", "z", "x", 5 * sec, 30 * sec, false},
+		{"at an open datacenter", "maybe", "y", "x", 5 * sec, 30 * sec, false},
+		{"a farther one was lost", "maybe", "z", "w", 5 * sec, 30 * sec, false},
+		{"sent after the loss", "maybe", "z", "x", 11 * sec, 30 * sec, false},
+		{"it had run in y before the loss", "maybe", "z", "x", 5 * sec, 6 * sec, false},
+	} {
+		trips := map[string]int{"x": 10, "w": 20}
+		r := &Record{Lost: map[string]T{c.lost: 10 * sec}, RTT: map[string]map[string]int{"y": trips, "z": trips}, Evacuations: []*Evacuation{{DC: "z", From: sec, To: never}}}
+		h := &history{verdict: &verdict{Record: r, broken: map[string][]string{}, counts: map[string]int{}}, id: "A",
+			all:   []*Attempt{{Kind: "add", DC: c.from, Sent: c.sent, Done: c.sent + sec, Outcome: c.outcome}},
+			execs: []*Exec{{What: "get", DC: "y", At: c.firstRun}, {What: "told", DC: "y", At: 30 * sec}}}
+		if h.told(); (h.broken["D8"] == nil) != c.explains {
+			t.Errorf("%s: D8 has %q", c.name, h.broken["D8"])
+		}
+	}
+}

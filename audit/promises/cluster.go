@@ -63,6 +63,7 @@ type run struct {
 	berth, host, dir string
 	control, token   string
 	shards           int
+	localTrip        T
 	rng              *rand.Rand // for the schedule alone, so that a seed fixes it
 	dev              *exec.Cmd
 	bridges          []*exec.Cmd
@@ -176,6 +177,9 @@ func (r *run) start(port int, dcs []string) {
 		"--shards", fmt.Sprint(r.shards), "--node-memory", "2GiB", "--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", rebuildAfter}
 	if r.releases != nil {
 		dev[0] = r.releases.install(r.releases.oldBerth)
+	}
+	if r.localTrip != 0 {
+		dev = append(dev, "--local-trip", r.localTrip.String())
 	}
 	if len(dcs) != 5 {
 		dev = append(dev, "--datacenters", fmt.Sprint(len(dcs)))

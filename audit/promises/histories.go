@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -277,6 +278,16 @@ func (h *history) mayHavePicked(a *Attempt, lost func(dc string) bool) bool {
 	})
 }
 
+// mayHaveSentOn says whether a request that ended in doubt, at a datacenter that took no new actors, may have created the actor in the nearest one, and that was lost.
+func (h *history) mayHaveSentOn(a *Attempt, lost func(dc string) bool) bool {
+	if !a.creates() || a.Outcome != "maybe" || a.Place != "" || a.Sent > h.execs[0].At || !h.wasClosed(a.DC, a.Sent, a.Done) {
+		return false
+	}
+	trips := h.RTT[a.DC]
+	nearest := slices.MinFunc(slices.Sorted(maps.Keys(trips)), func(x, y string) int { return trips[x] - trips[y] })
+	return lost(nearest) && a.Sent < h.Lost[nearest] && h.execs[0].At > h.Lost[nearest]
+}
+
 // declaredBy returns when the last command that declared a datacenter lost ended, or 0.
 func (r *Record) declaredBy(dc string) (end T) {
 	for _, f := range r.Faults {
@@ -296,7 +307,7 @@ func (h *history) told() {
 		h.counts["actors told of a loss, with "+map[bool]string{true: "no state", false: map[bool]string{true: "a backup", false: "older state"}[e.Backup]}[e.Due == 0]]++
 		lost := func(dc string) bool { return h.Lost[dc] != 0 && h.Lost[dc] < e.At }
 		if !slices.ContainsFunc(h.execs, func(x *Exec) bool { return lost(x.DC) }) && !slices.ContainsFunc(h.all, func(a *Attempt) bool {
-			return h.mayHavePicked(a, lost) || a.ID == h.id && lost(a.Home) || a.Kind == "move" && lost(a.To) || a.creates() && lost(cmp.Or(a.Place, a.DC))
+			return h.mayHavePicked(a, lost) || h.mayHaveSentOn(a, lost) || a.ID == h.id && lost(a.Home) || a.Kind == "move" && lost(a.To) || a.creates() && lost(cmp.Or(a.Place, a.DC))
 		}) && (!strings.Contains(e.Key, "/inner-") || len(h.Lost) == 0) {
 			h.failAt("D8", e.At, "an actor was told of a loss, though none of its homes had lost more than one disk: "+e.String())
 		}

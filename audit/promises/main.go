@@ -38,6 +38,7 @@ func main() {
 		port     = flag.Int("port", 18000, "the first of 500 ports")
 		seed     = flag.Uint64("seed", 1, "fixes the schedule of faults")
 		shards   = flag.Int("shards", 6, "in each datacenter")
+		trip     = flag.Duration("local-trip", 0, "a round trip to add inside each datacenter; not with an upgrade")
 		duration = flag.Duration("duration", 0, "of the scenario's main part; default: its own")
 		scenario = flag.String("scenario", "chaos", strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
 		timed    = flag.Bool("timed", true, "also fail on what a busy machine can break; only the short scenarios can do without")
@@ -121,7 +122,7 @@ func main() {
 	dir, _ := filepath.Abs(cmp.Or(*out, filepath.Join(os.TempDir(), fmt.Sprint("audit-", os.Getpid()))))
 	must(os.Mkdir(dir, 0o755))
 	fmt.Println("the record and logs go to", dir)
-	r := &run{berth: *berth, host: *host, dir: dir, shards: *shards, rng: rand.New(rand.NewPCG(*seed, 0)),
+	r := &run{berth: *berth, host: *host, dir: dir, shards: *shards, localTrip: *trip, rng: rand.New(rand.NewPCG(*seed, 0)),
 		rec: Record{Scenario: *scenario, Seed: *seed, Untimed: !*timed, TypeScript: strings.HasSuffix(*host, ".mjs"), Lost: map[string]T{}, Listings: map[string][]string{}, Seen: map[string][]string{}}}
 	if strings.HasPrefix(*scenario, "upgrade") || *stage != "" {
 		r.releases = &releases{installed: dir + "/berth", berth: *berth, oldBerth: *old + "/berth", oldHost: *old + "/audit-host"}

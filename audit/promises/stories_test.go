@@ -119,3 +119,26 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		}
 	}
 }
+
+// A message waits from 11 s until 30 s, behind a handler in x that began at 10 s.
+func TestOnlyAHandlersCallAcrossACutExtendsTheWaitForAnEcho(t *testing.T) {
+	for _, c := range []struct {
+		name, fault, targetRanIn string
+		reply                    *Exec
+		ended, want              T
+	}{
+		{"its call fails in a cut", "cut", "y", nil, 14 * sec, 3 * sec},
+		{"it outlasts its time", "cut", "y", nil, 29 * sec, 4 * sec},
+		{"it had ended", "cut", "y", nil, 10*sec + ms, 0},
+		{"its call is answered", "cut", "y", &Exec{}, 14 * sec, 0},
+		{"it calls a neighbour", "cut", "x", nil, 14 * sec, 0},
+		{"there is no cut", "berth", "y", nil, 14 * sec, 0},
+	} {
+		v := &verdict{Record: &Record{Faults: []*Fault{{c.fault, "links", sec, 40 * sec}}},
+			ops: map[int64][]*Attempt{1: {{Order: Order{Relation: "q/inner"}}}}, runs: map[string][]*Exec{"q/inner": {{DC: c.targetRanIn, At: sec}}}}
+		h := &history{verdict: v, execs: []*Exec{{What: "relay", Op: 1, DC: "x", At: 10 * sec, Ended: c.ended, Inner: c.reply}}}
+		if got := h.callingAcrossACut(11*sec, 30*sec); got != c.want {
+			t.Errorf("%s: %v, want %v", c.name, got, c.want)
+		}
+	}
+}

@@ -179,16 +179,31 @@ func (h *history) echoes(s *Socket) {
 		}
 	}
 	for i, sent := range s.SentAt {
-		from, limit := max(sent, heard[i]), 30*sec // it is enough that the actor is taking them
+		from, until, limit := max(sent, heard[i]), cmp.Or(heard[i+1], s.Closed), 30*sec // it is enough that the actor is taking them
 		if home[i] == s.DC && h.runsAtHome(heard[i], from+atOnce) {
 			h.counts["messages held to 3 s"]++
-			limit = atOnce
+			limit = atOnce + h.callingAcrossACut(from, until)
 		}
-		if until := cmp.Or(heard[i+1], s.Closed); until > from+limit && (!s.is(hasty) || heard[i+1] != 0) {
+		if until > from+limit && (!s.is(hasty) || heard[i+1] != 0) {
 			h.failAt(h.timely("W1", from, until), from, fmt.Sprint("no echo and no close, for message ", i+1, " of ", s))
 			return
 		}
 	}
+}
+
+// callingAcrossACut returns for how long, between two times, the actor's own handlers kept its turn for a call that a cut made fail.
+// The actor that they called must never have run in their datacenter, and each counts for no more than a handler's time.
+func (h *history) callingAcrossACut(from, to T) (held T) {
+	const handlersTime = 5 * sec
+	for _, e := range h.execs {
+		if e.What != "relay" || e.Inner != nil || h.ops[e.Op] == nil || h.during(e.At, e.Ended, func(f *Fault) bool { return f.Verb == "cut" }) == nil {
+			continue
+		}
+		if !slices.ContainsFunc(h.runs[h.ops[e.Op][0].Relation], func(x *Exec) bool { return x.DC == e.DC && x.At < e.At }) {
+			held += max(0, min(to, e.Ended, e.At+handlersTime)-max(from, e.At))
+		}
+	}
+	return held
 }
 
 // backOff checks that an alarm whose hook failed waited for 1 s, and then twice as long each time.
