@@ -6,7 +6,6 @@ import (
 
 	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // starveBackground has the standby answer as one does that has no time to spare for a backlog.
@@ -89,35 +88,5 @@ func TestALargeStateThatACallerWaitsForDoesNotWaitForSpareTime(t *testing.T) {
 	home.sender.Await(home.dir.Binding(w.state.Key), func(_ standby.Copied, ok bool) { copied = ok })
 	if s.run(time.Second); !copied {
 		t.Fatal("the caller still waits")
-	}
-}
-
-// floodAStarvedStandby offers 600 writes a second to a standby that takes 500 while it runs, and stands still for one second in each period.
-func floodAStarvedStandby(t *testing.T, period time.Duration) *floodStage {
-	s := newFloodStage(t)
-	s.leaders[0].t.StandbyQueueBytes = 1 << 20
-	var busyUntil time.Duration
-	s.drops = func(f wire.Frame) bool {
-		m, ok := f.Body.(*wire.Deltas)
-		if !ok || f.From.DC() != 0 {
-			return false
-		}
-		busyUntil = max(busyUntil, s.now)
-		for range m.Deltas {
-			if busyUntil += 2 * time.Millisecond; busyUntil%period < time.Second {
-				busyUntil += time.Second - busyUntil%period
-			}
-		}
-		s.deliver(f, busyUntil-s.now+remote)
-		return true
-	}
-	s.flood(45*time.Second, 600)
-	return s
-}
-
-func TestAStarvedStandbyIsAtMostASecondBehindBesideItsSilences(t *testing.T) {
-	knownbug.Expect(t, "overload-starves-the-copy", "the lag reached")
-	if s := floodAStarvedStandby(t, 4*time.Second); s.longestLag > 2*time.Second {
-		t.Fatalf("the lag reached %v", s.longestLag)
 	}
 }

@@ -147,7 +147,7 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 		l.bulk -= bulkOf(next.bytes)
 		next.write()
 	}
-	if !g.ofNamespace(name.namespace).main.flowing() {
+	if o := g.ofNamespace(name.namespace).main; o.noRoom || !o.answering() {
 		l.since = g.t.Now
 	}
 	if len(l.waiting) == 0 && g.t.Now >= l.emptiedAt+lineLingers {

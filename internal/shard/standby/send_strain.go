@@ -7,14 +7,14 @@ import (
 
 // A holder that is short of CPU answers in lumps, and the more it is sent, the longer the gaps between them. A gap of stallAfter
 // lets the writers go, as a cut must, and their Saves then make the next gap longer. So the sender remembers across silences that
-// its writers outrun the holder. It then sends only what is soon answered, arrears first, and hosts refuse the rest.
+// its writers outrun the holder. It then sends only what is soon answered, and hosts refuse the rest.
 //
-// Only answers count as evidence, and a cut makes just one lump of them late. See journal/bugs/overload-starves-the-copy.md.
+// The evidence is a second of late answers. A cut makes just one lump of them late. See journal/bugs/overload-starves-the-copy.md.
 const (
 	// An answer is late if it takes this much longer than the shortest round trip.
 	lateBy = sendEvery
-	// Time in which the holder answers promptly counts for only this part, since it may be about to catch up after short cuts.
-	promptPart = 5
+	// A strained holder's window may add this much to the time that its answers take.
+	strainedQueue = 3 * sendEvery / 2
 	// Writers wait for so long at most for a holder that takes nothing, though its node is heard.
 	slowSilence = 2500 * time.Millisecond
 	// A strain ends once nothing has waited for this long.
@@ -23,37 +23,40 @@ const (
 
 // strain is the evidence that writers outrun an outbound's holder.
 type strain struct {
-	// The quickest and the slowest answer to a frame of deltas since the last tick, or 0.
-	quickest, slowest time.Duration
-	waitedAt          time.Duration // when a Save last waited for the steady stream, or there were arrears
+	quickest time.Duration // of the answers to frames of deltas since the last tick, or 0
+	late     bool          // the last of them was
+	since    time.Duration // earlier frames do not count: they were sent under another window, or a cut may have held them up
+	waitedAt time.Duration // when a Save last waited for the steady stream, or there were arrears
 
-	evidence time.Duration // for how long the holder has answered without gaining on its arrears
-	arrears  int           // their number when that began
-	lateAt   time.Duration // the last tick that had answers, if all of those were late
+	lateSince time.Duration // every answer has been late from then on, and the holder has not gained on its arrears; or 0
+	arrears   int           // their number then
 
-	window int           // how many bytes may be unanswered, or 0 until the strain is proven
-	since  time.Duration // earlier frames say nothing: they were sent before the window shrank, or a cut may have held them up
+	window   int           // how many bytes may be unanswered, or 0 until the strain is proven
+	base     time.Duration // the quickest answer since then. No window would shorten what the holder's other work adds
+	inTimeAt time.Duration // when one last took at most strainedQueue longer
+	wasSlow  bool          // one has taken longer than that
 }
 
 func (k *strain) proven() bool { return k.window > 0 }
 
-// onlySlow reports whether a silence of the holder is sure to be no cut, and likely to end: writers were waiting for its late answers
-// already, and its node is still heard. They then go on waiting.
+// onlySlow reports whether a silence of the holder is no cut, nor an election: it was slow already, and its node is still heard.
+// Writers then go on waiting.
 func (o *outbound) onlySlow() bool {
 	t, k := o.s.t, &o.strain
-	if !k.proven() && k.lateAt == 0 || t.Linked == nil {
+	if !k.proven() && !k.late || t.Linked == nil {
 		return false
 	}
 	return t.Now-cmp.Or(o.steady.unansweredSince, o.answeredAt) < slowSilence && o.reachable() && t.Linked(o.to)
 }
 
 // observe takes the answer to a frame.
-func (k *strain) observe(now time.Duration, f *flight) {
-	if took := max(1, now-f.sentAt); len(f.items) > 0 && f.sentAt >= k.since {
-		if k.quickest == 0 || took < k.quickest {
-			k.quickest = took
-		}
-		k.slowest = max(k.slowest, took)
+func (k *strain) observe(now, trip time.Duration, f *flight) {
+	if len(f.items) == 0 {
+		return
+	}
+	took := max(1, now-f.sentAt)
+	if k.late = took > trip+lateBy; f.sentAt >= k.since {
+		k.quickest = min(cmp.Or(k.quickest, took), took)
 	}
 }
 
@@ -64,62 +67,59 @@ func (o *outbound) reviewStrain() {
 		k.waitedAt = now
 	}
 	switch {
-	case o.arrears.cut || now-k.waitedAt >= calmAfter && o.flowing():
+	case o.arrears.cut:
 		*k = strain{}
-	case k.slowest == 0 || o.s.succeeding: // nobody waits for a successor
+	case now-k.waitedAt >= calmAfter && o.flowing():
+		*k = strain{late: k.late}
+	case k.quickest == 0 || o.s.succeeding: // nobody waits for a successor
 	case k.proven():
-		o.resizeStrained()
+		k.resize(now, 2*o.leastLimit(), o.highestLimit())
 	case o.arrears.actors == 0 && o.backlogBytes > 0: // background work gives way first
-		k.evidence, k.lateAt = 0, 0
+		k.lateSince = 0
 	case k.weigh(now, k.quickest > o.s.trip(o.to)+lateBy, o.arrears.actors):
 		o.s.t.Note("found that writers outrun a standby")
-		k.window = o.steadyLimit()
+		k.window, k.since = 2*o.leastLimit(), now
 		o.oweYoungBacklog()
-		o.resizeStrained()
 	}
-	if k.quickest, k.slowest = 0, 0; !o.flowing() && k.evidence == 0 && !k.proven() {
+	if k.quickest = 0; !o.answering() && k.lateSince == 0 {
 		k.since = now
 	}
 }
 
 // weigh takes a tick that has had answers, and reports whether that proves the strain.
 func (k *strain) weigh(now time.Duration, late bool, arrears int) bool {
-	if k.evidence == 0 {
-		k.arrears = arrears
-	}
-	if late && k.lateAt != 0 {
-		k.evidence += now - k.lateAt
-	} else {
-		k.evidence += sendEvery / promptPart
-	}
-	if k.lateAt = 0; late {
-		k.lateAt = now
-	}
-	if k.evidence < refuseAfter {
-		return false
-	}
-	k.evidence = 0
-	return arrears >= k.arrears
-}
-
-// resizeStrained keeps the answers well within stallAfter.
-func (o *outbound) resizeStrained() {
-	k := &o.strain
-	if aim := min(targetLag, o.s.trip(o.to)+2*lateBy); k.slowest > aim {
-		k.window, k.since = int(float64(k.window)*float64(aim)/float64(k.slowest)), o.s.t.Now
-	} else {
-		k.window += k.window / 8
-	}
-	k.window = min(max(k.window, 2*o.leastLimit()), o.steadyRoom())
-}
-
-// strainedLimit bounds the steady stream. While there are arrears, it has only enough to keep its line moving.
-func (o *outbound) strainedLimit() int {
 	switch {
-	case !o.strain.proven():
-		return o.steadyRoom()
-	case o.arrears.pending():
-		return o.leastLimit()
+	case !late:
+		k.lateSince = 0
+	case k.lateSince == 0 || arrears < k.arrears: // it may be about to catch up
+		k.lateSince, k.arrears = now, arrears
+	}
+	return late && now-k.lateSince >= refuseAfter
+}
+
+// resize takes one step for each round trip. The holder also stands still whatever it is sent. If that shrank the window, writers
+// would get a tenth of what it can take. So the window shrinks only once no answer has been in time for longer than such a silence.
+func (k *strain) resize(now time.Duration, least, most int) {
+	k.base = min(cmp.Or(k.base, k.quickest), k.quickest)
+	inTime := k.quickest <= k.base+strainedQueue
+	switch {
+	case inTime && k.wasSlow:
+		k.window, k.inTimeAt = k.window+k.window/4, now
+	case inTime:
+		k.window, k.inTimeAt = 2*k.window, now
+	case now-k.inTimeAt > slowSilence:
+		k.window = k.window * 2 / 3
+	default:
+		k.wasSlow = true
+		return
+	}
+	k.window, k.since = max(least, min(k.window, most)), now
+}
+
+// strainedLimit takes the place of the steady stream's own. Arrears have two thirds of the holder's time.
+func (o *outbound) strainedLimit() int {
+	if o.arrears.pending() {
+		return o.strain.window / 2
 	}
 	return o.strain.window
 }

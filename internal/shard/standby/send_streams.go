@@ -1,6 +1,9 @@
 package standby
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Each queued actor belongs to one of two streams, which have separate memory and separate windows.
 //
@@ -53,9 +56,11 @@ func (a *amount) add(saves, bytes int) { a.saves, a.bytes = a.saves+saves, a.byt
 func (a amount) exceeds(b amount) bool { return a.saves > b.saves || a.bytes > b.bytes }
 
 // flowing reports whether the holder is taking the steady stream, so that a short wait would make room in it.
-func (o *outbound) flowing() bool {
+func (o *outbound) flowing() bool { return !o.noRoom && (o.answering() || o.onlySlow()) }
+
+func (o *outbound) answering() bool {
 	since := o.steady.unansweredSince
-	return !o.noRoom && (o.open() && (since == 0 || o.s.t.Now-since < stallAfter) || o.onlySlow())
+	return o.open() && (since == 0 || o.s.t.Now-since < stallAfter)
 }
 
 // steadyRoom is how many bytes of the steady stream's Saves may be unacknowledged.
@@ -161,16 +166,20 @@ func (o *outbound) keeps(a *queued, bytes int) bool {
 	return o.streamOf(a).bytes+bytes <= room && a.bytes+bytes <= room/2
 }
 
-// steadyLimit leaves an eighth of the room to the namespaces that write little, and to actors that come back from the backlog.
-// Room beyond the memory is used only as far as the link has lately carried that much in time, or a burst would lie seconds behind.
+// steadyLimit is how many bytes the steady stream may have before writers wait.
 func (o *outbound) steadyLimit() int {
-	proven := int(float64(o.steady.copied.bytes) * targetLag.Seconds())
-	most := min(o.steadyRoom(), max(o.s.queueBytes(), minWindow, proven)) * 7 / 8
-	most = min(most, o.strainedLimit())
-	if o.steady.limit == 0 {
-		return most
+	most := o.highestLimit()
+	if o.strain.proven() {
+		return min(o.strainedLimit(), most)
 	}
-	return min(o.steady.limit, most)
+	return min(cmp.Or(o.steady.limit, most), most)
+}
+
+// highestLimit leaves an eighth of the room to the namespaces that write little, and to actors that come back from the backlog.
+// Room beyond the memory is used only as far as the link has lately carried that much in time, or a burst would lie seconds behind.
+func (o *outbound) highestLimit() int {
+	proven := int(float64(o.steady.copied.bytes) * targetLag.Seconds())
+	return min(o.steadyRoom(), max(o.s.queueBytes(), minWindow, proven)) * 7 / 8
 }
 
 func (o *outbound) leastLimit() int { return o.s.queueBytes() / leastLimitPart }
