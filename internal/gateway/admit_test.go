@@ -157,7 +157,7 @@ func TestCallsThatWaitForAnAdoptionKeepNoOtherOut(t *testing.T) {
 	c.trickle(new(wire.Reply), host1, host2)
 	for range 1000 {
 		c.submit(call())
-		c.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
+		c.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there, FailoverLease: 1}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
 	}
 	c.submit(callOf(0))
 	c.hostReplies(host1, nil)
@@ -172,21 +172,6 @@ func TestCallsThatWaitForAnAdoptionKeepNoOtherOut(t *testing.T) {
 	}
 }
 
-func TestCallsThatWaitedForATakeoverAskAgainSoonAfterItsEnd(t *testing.T) {
-	c := newCrowd(t)
-	c.submit(call())
-	for refusals := range 3 {
-		c.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
-		for len(c.sent) == 0 && refusals < 2 {
-			c.wait(maxBackoff / 4)
-		}
-	}
-	c.g.recall(&wire.Answer{Binding: &wire.Binding{Takeovers: new(wire.Takeovers)}})
-	if c.wait(2 * maxBackoff); len(c.sent) != 1 {
-		t.Errorf("%d asked again", len(c.sent))
-	}
-}
-
 func TestACallThatAnHeirHasNoRoomForWaitsOutsideTheWayToIt(t *testing.T) {
 	s := newStage(t)
 	s.hearRemote()
@@ -194,6 +179,8 @@ func TestACallThatAnHeirHasNoRoomForWaitsOutsideTheWayToIt(t *testing.T) {
 	s.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 2, Id: x, Home: there}})
 	forwarded := takeSent[*wire.Request](s, nodeThere)
 	orphan, refusal := &wire.Binding{Key: key, Version: 1, Id: x, Home: yonder}, wire.Errorf(wire.CodeUnavailable, "not yet")
+	s.g.Receive(s.now, wire.Frame{From: nodeThere, Body: &wire.Reply{Seq: forwarded.Seq, Binding: orphan, Error: refusal}})
+	forwarded = takeSent[*wire.Request](s, nodeThere) // with a turn
 	s.g.Receive(s.now, wire.Frame{From: nodeThere, Body: &wire.Reply{Seq: forwarded.Seq, Binding: orphan, Error: refusal}})
 	if len(s.sent) != 0 || s.g.load != 0 || s.g.wayTo(nodeThere).load != 0 {
 		t.Fatalf("%d frames were sent, and the call has a load of %d here and %d on its way", len(s.sent), s.g.load, s.g.wayTo(nodeThere).load)
@@ -213,7 +200,7 @@ func TestAThrottledClientWaitsForAnAdoptionOutsideItsWindow(t *testing.T) {
 	s, m := newStage(t), call()
 	m.FailsOver, m.Throttled = true, true
 	s.submit(m)
-	s.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
+	s.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there, FailoverLease: 1}, Error: wire.Errorf(wire.CodeUnavailable, "not yet")})
 	s.callerGets(outcome{code: wire.CodeUnavailable})
 }
 

@@ -12,7 +12,7 @@
 //
 // It limits what it has under way while a queue stands on the path (admit.go). The excess waits in a queue for each
 // namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go),
-// and has large calls take turns (room.go).
+// and has large calls take turns (room.go). So do the requests for a lost home's actors (turns.go).
 //
 // # Overload
 //

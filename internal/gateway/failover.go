@@ -30,7 +30,7 @@ func (g *Gateway) crowded() bool {
 	return len(g.queueing) > 0 || max(g.sharedWait(), g.limit.Standing()) >= crowdedWait
 }
 
-// awaitAdoption has a request ask again for an orphan that the shard has no room to adopt yet. Meanwhile it is no part of the load,
+// awaitAdoption has a request wait for an orphan that some shard has no room for yet. Meanwhile it is no part of the load,
 // or such requests would soon hold every place under the limit, and calls to the survivors' own actors would be refused.
 func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
 	// It would fill its own gateway's way to this heir, which calls to this home's own actors share. So it waits there, outside that.
@@ -38,27 +38,21 @@ func (g *Gateway) awaitAdoption(r *request, m *wire.Answer) {
 		g.finish(r, &wire.Reply{Binding: m.Binding, Error: m.Error})
 		return
 	}
-	// It would still count in its client's window, which such calls would soon fill. The client repeats it, and waits outside that.
-	if r.FailsOver && (r.Throttled || r.tenant.queue.patience.shedding()) {
-		g.fail(r, m.Error)
-		return
-	}
 	r.to, r.lastErr = 0, m.Error
 	g.leaveWay(r)
 	g.waitFor(r, wire.LeaderAddr(m.Binding.Home))
-	g.retryWithin(r, 2*maxBackoff<<min(r.refused, 2)) // thousands may wait, and each question costs the leader a read
-	r.refused++
+	switch {
+	case m.Binding.FailoverLease == 0:
+		g.awaitTurn(r)
+	case r.fillsAWindow():
+		g.fail(r, m.Error)
+	default: // an actor that fails over has been promised a time, so it waits behind no other
+		g.retryWithin(r, 2*maxBackoff<<min(r.refused, 2))
+		r.refused++
+	}
 }
 
-// onTakeover shortens the pauses of the requests that have waited while a takeover was pending.
-func (g *Gateway) onTakeover(record *wire.Takeovers) {
-	if record.Pending != nil {
-		return
-	}
-	for _, number := range g.pending.numbers() {
-		if r := g.pending.get(number); r != nil && r.away && r.to == 0 && r.blocked == 0 {
-			r.refused = 0
-			g.retryWithin(r, 2*maxBackoff)
-		}
-	}
+// fillsAWindow reports whether a request that waited here would keep others out of its client's window. The client waits outside that.
+func (r *request) fillsAWindow() bool {
+	return r.FailsOver && (r.Throttled || r.tenant.queue.patience.shedding())
 }

@@ -42,6 +42,7 @@ type tenant struct {
 	usage
 	namespace   string
 	queue       admissionQueue
+	turns       turns
 	large       limiter.LargeLimit
 	hostRooms   map[wire.Addr]*hostRoom
 	counts      *Counts

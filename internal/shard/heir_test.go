@@ -448,6 +448,24 @@ func TestAfterATakeoverAnotherSurvivorWithNoRoomPassesFewCallsOn(t *testing.T) {
 	}
 }
 
+func TestARequestThatLacksATurnGivesNoOrphanAHome(t *testing.T) {
+	s, heir := newOrphanStage(t, 0)
+	s.destroyDatacenter(dcA, prologue)
+	s.awaitTakeover(heir)
+	l := s.leaders[heir]
+	l.dir.Learn(&wire.Binding{Key: orphan(0), Version: 1, Id: fmt.Sprintf("%020d", 0)})
+	for _, lacks := range []bool{true, false, true} {
+		had := l.dir.Owns(l.dir.Binding(orphan(0)))
+		l.Receive(s.now, wire.Frame{From: wire.NodeAddr(heir, gatewayNode), Body: &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: orphan(0), LacksTurn: lacks}})
+		if has := l.dir.Owns(l.dir.Binding(orphan(0))); has != (had || !lacks) {
+			t.Errorf("out of turn: inherited is %v, after a request for which lacking a turn is %v", has, lacks)
+		}
+	}
+	if putOff := l.Stats().Recovery.Counts[recovery.PutOffTurn]; putOff != 1 {
+		t.Errorf("%d requests were sent back for a turn, want only the first", putOff)
+	}
+}
+
 // Most of these stories meet a takeover when they run by themselves.
 func TestStoriesOfALossWithNoTakeover(t *testing.T) {
 	for _, story := range []func(*testing.T){

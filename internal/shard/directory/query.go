@@ -48,8 +48,8 @@ type Query struct {
 	AdoptHere bool
 	// Adoptions is optional. An orphan that it has no room for is the Binding of a Result with a retryable error.
 	Adoptions AdoptionLimit
-	// Crowded is as in wire.Ask.
-	Crowded bool
+	// These are as in wire.Ask, and need Adoptions.
+	Crowded, LacksTurn bool
 	// Repeat says that an earlier attempt at the same create may be on its way.
 	Repeat bool
 	// Fence is the number of the last fence that the create has met.
@@ -76,6 +76,8 @@ type AdoptionLimit interface {
 	MayInherit(crowded, heir bool) bool
 	// AwaitsTakeover is told of each query that is put off until a takeover has been decided.
 	AwaitsTakeover()
+	// LacksTurn is told of each that is put off until its gateway gives it a turn.
+	LacksTurn()
 }
 
 // Result is the answer to a Query.
@@ -100,6 +102,9 @@ func (d *Directory) advance(q *Query) {
 	switch {
 	case b.Erased():
 		q.fail(wire.DeletedNamespace(wire.NamespaceOf(q.Key)))
+	case q.LacksTurn && q.Need != Routine && b.GetFailoverLease() == 0 && (d.Takeovers.closes(b) || next == nil && d.adopts(q, b)):
+		q.Adoptions.LacksTurn()
+		q.waitsItsTurn(b)
 	case q.Need != Routine && d.Takeovers.closes(b):
 		d.Takeovers.resolve(q, b)
 	case next != nil && d.mustAwait(q, b):

@@ -138,6 +138,9 @@ func (r *Recoverer) MayInherit(crowded, heir bool) bool {
 // AwaitsTakeover implements directory.AdoptionLimit.
 func (r *Recoverer) AwaitsTakeover() { r.counts[PutOffPending]++ }
 
+// LacksTurn implements directory.AdoptionLimit.
+func (r *Recoverer) LacksTurn() { r.counts[PutOffTurn]++ }
+
 func (r *Recoverer) noteQueueing(queueing time.Duration) {
 	r.headroom.observe(r.t.Now, queueing, r.called.underWay())
 }

@@ -23,6 +23,8 @@ const (
 	PutOffPending
 	PutOffBusy
 	PutOffAdoptions
+	// A request was sent back to its gateway for a turn, as most are once.
+	PutOffTurn
 
 	steps
 )
@@ -31,7 +33,7 @@ const (
 func (s Step) String() string {
 	return [steps]string{
 		"inherited", "adopted", "swept", "searched_no_copy", "searched_no_inventory", "searched_named", "searched", "recovered",
-		"put_off_pending", "put_off_busy", "put_off_adoptions",
+		"put_off_pending", "put_off_busy", "put_off_adoptions", "put_off_turn",
 	}[s]
 }
 
