@@ -40,90 +40,98 @@ func fenceName(key string) string {
 	return string(sum[:16])
 }
 
-func (d *Directory) loadCreateFences() {
-	d.fences = map[string]time.Duration{}
-	d.t.Scan(lead.Progress, fencePrefix, nil, func(name, until []byte) bool {
-		d.fences[string(name)] = time.Duration(lead.ParseNumber(until))
-		return true
-	})
-	d.dropEndedFences()
+// createFences is a shard's fences.
+type createFences struct {
+	d     *Directory
+	t     *lead.Term
+	until map[string]time.Duration // the age at which each ends, by fenceName
 }
 
-func (d *Directory) dropEndedFences() {
+func loadCreateFences(d *Directory) *createFences {
+	f := &createFences{d: d, t: d.t, until: map[string]time.Duration{}}
+	f.t.Scan(lead.Progress, fencePrefix, nil, func(name, until []byte) bool {
+		f.until[string(name)] = time.Duration(lead.ParseNumber(until))
+		return true
+	})
+	f.dropEnded()
+	return f
+}
+
+func (f *createFences) dropEnded() {
 	var ended []string
-	for name, until := range d.fences {
-		if until <= d.t.Age() {
+	for name, until := range f.until {
+		if until <= f.t.Age() {
 			ended = append(ended, name)
 		}
 	}
 	slices.Sort(ended)
 	for _, name := range ended {
-		delete(d.fences, name)
-		d.t.Delete(lead.Progress, fencePrefix+name)
+		delete(f.until, name)
+		f.t.Delete(lead.Progress, fencePrefix+name)
 	}
 }
 
-// needNoFence lets a call's query through, since that is no attempt at a get-or-create.
-func (d *Directory) needNoFence(q *Query) *wire.Error {
-	if q.Need != Routable && len(d.fences) > 0 && d.t.Age() < d.fences[fenceName(q.Key)] {
+// needNone lets a call's query through, since that is no attempt at a get-or-create.
+func (f *createFences) needNone(q *Query) *wire.Error {
+	if q.Need != Routable && len(f.until) > 0 && f.t.Age() < f.until[fenceName(q.Key)] {
 		return wire.Errorf(wire.CodeDiskFull, "a disk of the key's shard was full a moment ago, and creates of this key resume within about %.0f s", createLife.Seconds())
 	}
 	return nil
 }
 
 // fenceEveryKey is part of the end of a rejoin.
-func (d *Directory) fenceEveryKey() { d.saveFence(everyKey, d.t.Age()+createLife) }
+func (f *createFences) fenceEveryKey() { f.save(everyKey, f.t.Age()+createLife) }
 
 // RejoinFence returns the number with which hosts fence every call for as long, or 0. The disks may have lost the receipt of
 // a call that was answered, and another attempt at it must not run. It is small enough to be added to any other fence.
 func (d *Directory) RejoinFence() uint64 {
-	if d.t.Age() >= d.fences[everyKey] {
+	if d.t.Age() >= d.fences.until[everyKey] {
 		return 0
 	}
 	return d.own().Nonce >> 3
 }
 
-// needPassedFence refuses an attempt at a get-or-create that may be from before the last rejoin. The number is the nonce
+// needPassed refuses an attempt at a get-or-create that may be from before the last rejoin. The number is the nonce
 // of the present life. The life itself would not do, since disks that go back may take the same one again.
-func (d *Directory) needPassedFence(q *Query) *wire.Error {
-	if q.Need == Routable || q.Import != nil || q.Fence == d.own().Nonce || d.t.Age() >= d.fences[everyKey] {
+func (f *createFences) needPassed(q *Query) *wire.Error {
+	if q.Need == Routable || q.Import != nil || q.Fence == f.d.own().Nonce || f.t.Age() >= f.until[everyKey] {
 		return nil
 	}
-	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the key's shard has just rejoined", Fence: d.own().Nonce}
+	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the key's shard has just rejoined", Fence: f.d.own().Nonce}
 }
 
-// refuseCreate fails a query for a key that has no actor and no version in flight.
+// refuse fails a query for a key that has no actor and no version in flight.
 //
 // Only a disk that is full now starts a fence, or repeats that met one could keep it up for ever. And if the key's last
 // actor has only just ended, an earlier attempt may have created it.
-func (d *Directory) refuseCreate(q *Query, record *wire.Record, err *wire.Error) {
-	full := err.Code == wire.CodeDiskFull && d.t.DiskSpace().RefusesGrowth()
-	if !q.Repeat || !full || time.Duration(d.Since(record.VacatedAt))*time.Millisecond < createLife || !d.fenceCreates(q.Key) {
+func (f *createFences) refuse(q *Query, record *wire.Record, err *wire.Error) {
+	full := err.Code == wire.CodeDiskFull && f.t.DiskSpace().RefusesGrowth()
+	if !q.Repeat || !full || time.Duration(f.d.Since(record.VacatedAt))*time.Millisecond < createLife || !f.fence(q.Key) {
 		q.fail(err)
 		return
 	}
-	d.t.Note("fenced a key against creates")
+	f.t.Note("fenced a key against creates")
 	err.EndsDoubt = true
-	d.t.Confirm(func() { q.Done(Result{Err: err}) }) // a leader that has been deposed can fence nothing
+	f.t.Confirm(func() { q.Done(Result{Err: err}) }) // a leader that has been deposed can fence nothing
 }
 
-// fenceCreates reports false if there are too many fences for one more.
-func (d *Directory) fenceCreates(key string) bool {
-	name, until := fenceName(key), d.t.Age()+createLife
-	if d.fences[name] >= until {
+// fence reports false if there are too many fences for one more.
+func (f *createFences) fence(key string) bool {
+	name, until := fenceName(key), f.t.Age()+createLife
+	if f.until[name] >= until {
 		return true
 	}
-	if len(d.fences) >= maxCreateFences {
-		d.dropEndedFences()
+	if len(f.until) >= maxCreateFences {
+		f.dropEnded()
 	}
-	if _, renewed := d.fences[name]; !renewed && len(d.fences) >= maxCreateFences {
+	if _, renewed := f.until[name]; !renewed && len(f.until) >= maxCreateFences {
 		return false
 	}
-	d.saveFence(name, until+time.Second) // so that a flood of refusals writes only once a second
+	f.save(name, until+time.Second) // so that a flood of refusals writes only once a second
 	return true
 }
 
-func (d *Directory) saveFence(name string, until time.Duration) {
-	d.fences[name] = until
-	d.t.PutValue(lead.Progress, fencePrefix+name, []byte(lead.Number(uint64(until))))
+func (f *createFences) save(name string, until time.Duration) {
+	f.until[name] = until
+	f.t.PutValue(lead.Progress, fencePrefix+name, []byte(lead.Number(uint64(until))))
 }

@@ -53,7 +53,7 @@ type Directory struct {
 	deadVotes bool                // some have been deleted since the last sweep
 	reads     map[uint64]*read
 	readSeq   uint64
-	fences    map[string]time.Duration // the age at which each ends, by fenceName
+	fences    *createFences
 
 	marks      []*mark
 	remind     timer.Timer // sends them to the holders of leases again
@@ -102,7 +102,7 @@ func Open(t *lead.Term) *Directory {
 	d.Failover, d.Takeovers = newFailover(d), newTakeovers(d)
 	d.Promises, d.Bulletins = newPromises(d), newBulletins(t)
 	d.loadNamespaces()
-	d.loadCreateFences()
+	d.fences = loadCreateFences(d)
 	if t.Suspect || t.Progress.Rejoining {
 		d.startRejoin()
 	} else {

@@ -161,16 +161,16 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 // wins.
 func (d *Directory) claim(q *Query, record *wire.Record) {
 	home, err := d.mayClaim(q)
-	if err := cmp.Or(err, d.needRoom(q.Key, record.Binding), d.needNoFence(q)); err != nil {
+	if err := cmp.Or(err, d.needRoom(q.Key, record.Binding), d.fences.needNone(q)); err != nil {
 		// These refuse only a create. The key may have an actor that this datacenter has missed, which the claim would have shown.
 		if q.verified {
-			d.refuseCreate(q, record, err)
+			d.fences.refuse(q, record, err)
 		} else {
 			d.read(q)
 		}
 		return
 	}
-	if err := d.needPassedFence(q); err != nil {
+	if err := d.fences.needPassed(q); err != nil {
 		q.fail(err)
 		return
 	}

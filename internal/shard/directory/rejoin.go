@@ -262,7 +262,7 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 		votes = append(votes, intent)
 	}
 
-	d.fenceEveryKey()
+	d.fences.fenceEveryKey()
 	d.Voters.lineage.onRejoined()
 	d.beginLife(lostData)
 	if !servedAsHome {

@@ -61,7 +61,7 @@
 // (sdkcore/host/fence.go: canEndDoubt), and the shard's for a create (shard/directory/createfence.go).
 //
 // Old disks may lack that fence, so for 23 s after a rejoin a get-or-create creates only if it names a number that the
-// shard has drawn since (shard/directory/createfence.go: needPassedFence). The store refuses nothing until the reserve
+// shard has drawn since (shard/directory/createfence.go: needPassed). The store refuses nothing until the reserve
 // is nearly gone, so leases, wakes and deletes still commit. It flushes and compacts on a timer while space is short
 // (store/reclaim.go).
 package home
