@@ -49,9 +49,25 @@ Expiry at first ran between two passes. It copies every state that has not chang
 Objects are age files, which can be read from the middle, and with the `age` program. With no key named, one is made: an archive in the clear is the wrong default, and so is a command that fails until a key has been made by other means.
 minio-go and age add 6 MB to a binary of 77.
 
+## Undoing
+
+At first a restore archived all of its actors, printed that time, and overwrote whatever they had by then. [That lost the writes in between](bugs/undo-lacks-the-last-writes.md).
+
+| Option | Verdict |
+|---|---|
+| Stop every actor before archiving it | 100,000 actors would be held for the whole restore, and a home's table of changes has 1,024 places. |
+| The home keeps the replaced state until it is archived | A second stored copy, which moves, failovers and quotas would all have to know. |
+| Overwrite only the archived state, and else try again | An actor that writes faster than a bucket answers is never restored. |
+| **That, and claim the actors that have written** | Chosen. A claim is a restore's own stop, with no page. Idle actors are not held, and safety rests only on the comparison. |
+
+With a second try no one time has all the replaced states: by then a pass may have seen the first actors as restored. To date the later records earlier would break "no later than the time asked for".
+So an undo is no longer a restore to a time, which also used to put back actors that the restore had left alone. It reads the restores' own records.
+Each has the token of the last restore of its actor, so the next shows whether a try took effect. That needs no record after the overwrite, which a kill could leave out.
+
+A destroy has no such comparison. It wakes the actor for its hook, so a claim could not hold it. An actor that an undo destroys therefore lacks its last moments in the archive, as after any destroy.
+
 ## What it does not do
 
-- An overwrite is not conditional on the state that was archived just before, since a busy actor would then never be restored. A write in between can be lost.
 - Backups keep their own pacer. On the budget, one under load would fall to a twentieth of a core, and it has no due time by which to rise.
 - The simulator does not run an archive, which has goroutines. `internal/shard/archive_test.go` runs one against real leaders, and `internal/ops/archive` against a model.
 

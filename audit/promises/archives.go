@@ -161,7 +161,7 @@ func (a *archivist) rewindAll(times []T) {
 var (
 	namedFailure = regexp.MustCompile(`(?m)^failed: "default/(.*?)": (.*)`)
 	gapCause     = regexp.MustCompile(`^[a-z: ]*[a-z]`)
-	undoTime     = regexp.MustCompile(`restore them with --at (\S+)`)
+	undoTime     = regexp.MustCompile(`restore with --undo (\S+)`)
 )
 
 // rewind repeats the command until it leaves out only actors for which the archive has a gap. It returns the time for undoing it.
@@ -174,11 +174,15 @@ func (a *archivist) rewind(w *Rewind, at string, upset bool) (undo string) {
 		limits = []T{rand.N(2 * sec), rand.N(4 * sec)}
 		faults.Go(func() { a.overlap(5*sec, sec, func() (string, func()) { return a.upset(pick(dcs)) }) })
 	}
+	flag := "--at"
+	if w.Undoes {
+		flag = "--undo"
+	}
 	var notes string
 	if !within(90*sec, func() bool {
 		var out []byte
 		limits = append(limits, 60*sec)
-		out, notes, _ = a.berth(limits[0], "restore", a.place, "--at", at, "--yes", "--json", "--dc", pick(dcs))
+		out, notes, _ = a.berth(limits[0], "restore", a.place, flag, at, "--yes", "--json", "--dc", pick(dcs))
 		limits, w.Failed = limits[1:], map[string]string{}
 		if m := undoTime.FindStringSubmatch(notes); m != nil && undo == "" {
 			undo = m[1]
@@ -336,6 +340,10 @@ func (v *verdict) rewinds(histories map[string]*history) {
 					fail("P5", "has changed, though it was said to have failed")
 				}
 				continue
+			case w.Undoes && past[i-2].id == "" && histories[is.id] == nil: // a restored actor's call may have made it a new one
+				if is.write != nil {
+					fail("P4", "was made by the restore, and has outlasted its undoing")
+				}
 			case was.id != "" && is.id != was.id || was.id == "" && is.id != "" && histories[is.id] != nil:
 				fail("P2", "has another ID, or a destroyed one")
 			case changed && is.write != nil && (is.told == nil || is.told.At < w.Sent || !is.told.Backup):

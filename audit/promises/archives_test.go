@@ -54,6 +54,9 @@ func TestDoctoredRewindsFail(t *testing.T) {
 		{"P2", "it is not told", func(r *Record) { r.Execs[4].What = "add" }},
 		{"P2", "it has another ID", func(r *Record) { r.Execs[7].ID = "B" }},
 		{"P4", "the undoing lacks a write", func(r *Record) { r.Execs[5].Parent = "q" }},
+		{"P4", "the undoing leaves an actor that the restore made", func(r *Record) {
+			r.Rewinds[0].Found["a/k"], r.Execs[7].ID, r.Execs[8].ID = nil, "B", "B"
+		}},
 		{"P5", "it is changed though it was named", func(r *Record) { r.Rewinds[1].Failed = map[string]string{"a/k": "a gap"} }},
 	} {
 		r := rewound()

@@ -153,16 +153,17 @@ func (a *historyArgs) run(ctx context.Context, s *cli.Session, actor cli.Actor) 
 // rewindFlags are those of a restore that only an archive allows.
 type rewindFlags struct {
 	At        *moment  `group:"From an archive" placeholder:"TIME" help:"Put actors back as they were then, such as 2027-01-05T09:00:00Z. Those that have been destroyed since are made again, under new IDs."`
+	Undo      *moment  `group:"From an archive" placeholder:"TIME" help:"Undo the restores with --at or --undo since then. Each prints its time. Actors that they made are destroyed."`
 	Namespace string   `group:"From an archive" short:"n" help:"Only this namespace's actors. With --prefix or --only, the default is $$BERTH_NAMESPACE, or else default."`
 	Prefix    []string `group:"From an archive" sep:"none" placeholder:"NAME[/KEY-PREFIX]" help:"Only the actors of this name whose keys start so. It may be repeated."`
 	Only      []string `group:"From an archive" sep:"none" placeholder:"NAME/KEY" help:"Only this actor. It may be repeated."`
 	WrittenBy *uint64  `group:"From an archive" name:"written-by-version" placeholder:"VERSION" help:"Only the actors that hosts of this version have written since that time."`
-	DryRun    bool     `group:"From an archive" help:"Only list what --at would do."`
+	DryRun    bool     `group:"From an archive" help:"Only list what --at or --undo would do."`
 	keyFlag   `group:"From an archive"`
 }
 
 func (f *rewindFlags) given() bool {
-	return f.At != nil || f.Namespace != "" || len(f.Prefix)+len(f.Only) > 0 || f.WrittenBy != nil || f.DryRun
+	return f.At != nil || f.Undo != nil || f.Namespace != "" || len(f.Prefix)+len(f.Only) > 0 || f.WrittenBy != nil || f.DryRun
 }
 
 // choice refuses an empty name, which is most likely an unset variable and must not stand for every actor.
@@ -196,7 +197,9 @@ func (c *restoreCmd) fromArchives(ctx context.Context, s *cli.Session, pace cli.
 	switch {
 	case len(c.From.Overwrite) > 0:
 		return errors.New("--overwrite is for a backup's file: to put one actor back from an archive, use --at and --only")
-	case f.At == nil && (f.DryRun || f.WrittenBy != nil):
+	case f.Undo != nil && (f.At != nil || f.WrittenBy != nil || asNew.Always):
+		return errors.New("--undo takes none of --at, --written-by-version and --as-new")
+	case f.At == nil && f.Undo == nil && (f.DryRun || f.WrittenBy != nil):
 		return errors.New("--dry-run and --written-by-version need --at")
 	}
 	choice, err := f.choice()
@@ -207,11 +210,12 @@ func (c *restoreCmd) fromArchives(ctx context.Context, s *cli.Session, pace cli.
 	if err != nil {
 		return err
 	}
-	if f.At == nil {
+	if f.At == nil && f.Undo == nil {
 		return s.RestoreNewest(ctx, archives, choice, pace, asNew)
 	}
 	return s.Rewind(ctx, archives, cli.Rewind{
-		Choice: choice, At: f.At.millis(), WrittenBy: f.WrittenBy, DryRun: f.DryRun, Pace: pace, AsNew: asNew, ProgressBar: isTerminal(os.Stderr),
+		Choice: choice, At: cmp.Or(f.At, f.Undo).millis(), Undo: f.Undo != nil, WrittenBy: f.WrittenBy, DryRun: f.DryRun,
+		Pace: pace, AsNew: asNew, ProgressBar: isTerminal(os.Stderr),
 		Confirm: func(plan string) error {
 			return (&vouchFlags{Yes: c.From.Yes}).confirm("restore", strings.ReplaceAll(plan, "%", "%%"))
 		},

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"berth.dev/berth/internal/shard/directory"
@@ -97,14 +98,19 @@ func (r *lister) add(key string, b *wire.Binding) {
 		Key: key, Id: b.Id, Version: b.Version, Home: r.t.NameOf(b.Home), Destroyed: b.Destroyed, Orphan: r.holds.Orphan(b),
 		LeftAt: wire.OfDC(b.LeftAt, r.t.DC()),
 	}
+	if b.Live() && r.request.OnlyKeys {
+		c.RestoredBy = b.Import.GetToken()
+	}
 	if b.Live() && b.Home == r.t.DC() {
 		b.Key = key
 		c.Unsettled = r.unsettled.Has(b)
 		number := r.states.StoredLast(b.Id)
 		c.Generation, c.Seq = number.Generation, number.Seq
-		if placement := new(wire.Placement); r.request.OnlyKeys {
+		if r.request.OnlyKeys {
+			placement, note := new(wire.Placement), new(wire.Restoration)
 			r.t.Stored(lead.Placements, key, placement)
-			c.HostVersion = max(b.HostVersion, placement.HostVersion)
+			r.states.Stored(states.Of(b), wire.RestorationKey, note)
+			c.HostVersion, c.RestoredBy = max(b.HostVersion, placement.HostVersion), cmp.Or(home.LastRestore(note), c.RestoredBy)
 		}
 	}
 	r.page.Changes = append(r.page.Changes, c)

@@ -199,9 +199,9 @@ func TestAnActorThatAwaitsItsImportHasNothingToArchiveAndCanBeOverwritten(t *tes
 	t.Parallel()
 	s := newArchiveStage(t)
 	s.claim()
-	_, unread, err := s.archiver.Preserve(t.Context(), s.leaders[0].t.NameOf(0), []string{savedKey})
-	if _, state := s.archived(); err != nil || len(unread) > 0 || state.Kind != wire.ArchiveRecord_LOST {
-		t.Fatalf("it is archived as %v, with %v and %v", state, unread, err)
+	preserved, err := s.archiver.Preserve(t.Context(), s.leaders[0].t.NameOf(0), []string{savedKey})
+	if _, state := s.archived(); err != nil || len(preserved.States) != 1 || state.Kind != wire.ArchiveRecord_LOST {
+		t.Fatalf("it is archived as %v, with %v and %v", state, preserved, err)
 	}
 	s.bundle.Actors[0].Id = s.latest().Id
 	s.wantOffer(homeBackup{s.header, s.bundle}, 2, true, wire.Verdict_RESTORED)

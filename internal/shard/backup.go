@@ -160,7 +160,7 @@ func (l *Leader) restore(m *wire.Restore, p *wire.Piece, done func(*wire.Verdict
 			done(&wire.Verdict{Kind: wire.Verdict_ELSEWHERE, Home: l.t.Cluster.Datacenters[b.Home].Name, Version: b.Version})
 		default:
 			l.home.Restore(home.Restore{
-				Piece: p, Binding: b, Token: m.Token, Taken: m.Backup.Taken, Overwrite: m.Overwrite,
+				Piece: p, Binding: b, Token: m.Token, Taken: m.Backup.Taken, Overwrite: m.Overwrite, Claim: m.Claim,
 				Done: func(kind wire.Verdict_Kind) {
 					done(&wire.Verdict{Kind: kind, SwappedPages: l.home.SwappedPages(p.Key)})
 				},

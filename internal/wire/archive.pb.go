@@ -756,7 +756,9 @@ type ArchiveRecord struct {
 	// With UNREAD.
 	Reason string `protobuf:"bytes,15,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With PASS: as in ArchiveReport.
-	EveryMs       uint64 `protobuf:"varint,16,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	EveryMs uint64 `protobuf:"varint,16,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	// In a restore's series: as in Change.
+	RestoredBy    uint64 `protobuf:"fixed64,17,opt,name=restored_by,json=restoredBy,proto3" json:"restored_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +905,13 @@ func (x *ArchiveRecord) GetEveryMs() uint64 {
 	return 0
 }
 
+func (x *ArchiveRecord) GetRestoredBy() uint64 {
+	if x != nil {
+		return x.RestoredBy
+	}
+	return 0
+}
+
 var File_berth_v1_archive_proto protoreflect.FileDescriptor
 
 const file_berth_v1_archive_proto_rawDesc = "" +
@@ -957,7 +966,7 @@ const file_berth_v1_archive_proto_rawDesc = "" +
 	"\x02at\x18\x04 \x01(\x04R\x02at\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"A\n" +
 	"\fArchiveBlock\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.berth.v1.ArchiveRecordR\arecords\"\x89\x04\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.berth.v1.ArchiveRecordR\arecords\"\xaa\x04\n" +
 	"\rArchiveRecord\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.berth.v1.ArchiveRecord.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x10\n" +
@@ -977,7 +986,9 @@ const file_berth_v1_archive_proto_rawDesc = "" +
 	"\x05large\x18\r \x01(\bR\x05large\x12\x14\n" +
 	"\x05bytes\x18\x0e \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06reason\x18\x0f \x01(\tR\x06reason\x12\x19\n" +
-	"\bevery_ms\x18\x10 \x01(\x04R\aeveryMs\"M\n" +
+	"\bevery_ms\x18\x10 \x01(\x04R\aeveryMs\x12\x1f\n" +
+	"\vrestored_by\x18\x11 \x01(\x06R\n" +
+	"restoredBy\"M\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05STATE\x10\x00\x12\r\n" +
 	"\tDESTROYED\x10\x01\x12\n" +

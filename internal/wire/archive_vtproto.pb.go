@@ -274,6 +274,7 @@ func (m *ArchiveRecord) CloneVT() *ArchiveRecord {
 	r.Bytes = m.Bytes
 	r.Reason = m.Reason
 	r.EveryMs = m.EveryMs
+	r.RestoredBy = m.RestoredBy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -880,6 +881,14 @@ func (m *ArchiveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoredBy))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.EveryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EveryMs))
 		i--
@@ -1281,6 +1290,9 @@ func (m *ArchiveRecord) SizeVT() (n int) {
 	}
 	if m.EveryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EveryMs))
+	}
+	if m.RestoredBy != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3109,6 +3121,16 @@ func (m *ArchiveRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBy", wireType)
+			}
+			m.RestoredBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,8 +47,10 @@ const (
 	Verdict_UNORDERED Verdict_Kind = 9
 	// Of an import: the key has an actor that was not made for this state.
 	Verdict_TAKEN Verdict_Kind = 10
-	// With Restore.claim: the key's actor was made for this state.
+	// With Restore.claim: the key's actor was made for this state, or has stopped for it.
 	Verdict_CLAIMED Verdict_Kind = 20
+	// The actor has another state than Piece.replaces names, and is left as it is.
+	Verdict_CHANGED Verdict_Kind = 21
 )
 
 // Enum value maps for Verdict_Kind.
@@ -66,6 +68,7 @@ var (
 		9:  "UNORDERED",
 		10: "TAKEN",
 		20: "CLAIMED",
+		21: "CHANGED",
 	}
 	Verdict_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -80,6 +83,7 @@ var (
 		"UNORDERED":        9,
 		"TAKEN":            10,
 		"CLAIMED":          20,
+		"CHANGED":          21,
 	}
 )
 
@@ -1073,6 +1077,7 @@ type Restore struct {
 	// Instead of all that, only have the node say which cluster this is.
 	Identify bool `protobuf:"varint,212,opt,name=identify,proto3" json:"identify,omitempty"`
 	// With import: only make the actors, which are held until they get their state. A piece has no entries, but for one that shows any tasks.
+	// With overwrite, from cluster version 4: only stop the actors. Their callers are held until they get their state, or for a few seconds.
 	Claim bool `protobuf:"varint,213,opt,name=claim,proto3" json:"claim,omitempty"`
 	// With import: the entries have been fitted to a new actor. The command of release 0.2.0 does not do that.
 	Inherits      bool `protobuf:"varint,214,opt,name=inherits,proto3" json:"inherits,omitempty"`
@@ -1206,11 +1211,13 @@ type Piece struct {
 	Last    bool     `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// As in ActorState.
-	HostVersion   uint64    `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
-	WrittenUntil  uint64    `protobuf:"varint,8,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
-	Stays         []*Stay   `protobuf:"bytes,9,rep,name=stays,proto3" json:"stays,omitempty"`
-	SecondCopies  []uint64  `protobuf:"varint,10,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
-	Revision      *Revision `protobuf:"bytes,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	HostVersion  uint64    `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	WrittenUntil uint64    `protobuf:"varint,8,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	Stays        []*Stay   `protobuf:"bytes,9,rep,name=stays,proto3" json:"stays,omitempty"`
+	SecondCopies []uint64  `protobuf:"varint,10,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
+	Revision     *Revision `protobuf:"bytes,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	// With Restore.overwrite, from cluster version 4: replace only the state that has this version, generation and seq.
+	Replaces      *Change `protobuf:"bytes,12,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1325,13 @@ func (x *Piece) GetSecondCopies() []uint64 {
 func (x *Piece) GetRevision() *Revision {
 	if x != nil {
 		return x.Revision
+	}
+	return nil
+}
+
+func (x *Piece) GetReplaces() *Change {
+	if x != nil {
+		return x.Replaces
 	}
 	return nil
 }
@@ -2181,7 +2195,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05again\x18\xd3\x01 \x01(\bR\x05again\x12\x1b\n" +
 	"\bidentify\x18\xd4\x01 \x01(\bR\bidentify\x12\x15\n" +
 	"\x05claim\x18\xd5\x01 \x01(\bR\x05claim\x12\x1b\n" +
-	"\binherits\x18\xd6\x01 \x01(\bR\binherits\"\xd9\x02\n" +
+	"\binherits\x18\xd6\x01 \x01(\bR\binherits\"\x87\x03\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -2194,20 +2208,21 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05stays\x18\t \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
 	"\rsecond_copies\x18\n" +
 	" \x03(\x04R\fsecondCopies\x12.\n" +
-	"\brevision\x18\v \x01(\v2\x12.berth.v1.RevisionR\brevision\"\xbf\x01\n" +
+	"\brevision\x18\v \x01(\v2\x12.berth.v1.RevisionR\brevision\x12,\n" +
+	"\breplaces\x18\f \x01(\v2\x10.berth.v1.ChangeR\breplaces\"\xbf\x01\n" +
 	"\bRestored\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12-\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\x12\x19\n" +
 	"\acluster\x18\xd2\x01 \x01(\tR\acluster\x12\x17\n" +
 	"\x06shards\x18\xd3\x01 \x01(\rR\x06shards\x12\x17\n" +
-	"\x06claims\x18\xd4\x01 \x01(\bR\x06claims\"\xea\x02\n" +
+	"\x06claims\x18\xd4\x01 \x01(\bR\x06claims\"\xf7\x02\n" +
 	"\aVerdict\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.berth.v1.Verdict.KindR\x04kind\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
-	"\rswapped_pages\x18\x05 \x01(\x04R\fswappedPages\"\xb8\x01\n" +
+	"\rswapped_pages\x18\x05 \x01(\x04R\fswappedPages\"\xc5\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\r\n" +
@@ -2222,7 +2237,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\tUNORDERED\x10\t\x12\t\n" +
 	"\x05TAKEN\x10\n" +
 	"\x12\v\n" +
-	"\aCLAIMED\x10\x14\"\xf4\x04\n" +
+	"\aCLAIMED\x10\x14\x12\v\n" +
+	"\aCHANGED\x10\x15\"\xf4\x04\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -2319,7 +2335,8 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*SkippedBeats)(nil),  // 26: berth.v1.SkippedBeats
 	(*ArchiveTerms)(nil),  // 27: berth.v1.ArchiveTerms
 	(*Changes)(nil),       // 28: berth.v1.Changes
-	(*Binding)(nil),       // 29: berth.v1.Binding
+	(*Change)(nil),        // 29: berth.v1.Change
+	(*Binding)(nil),       // 30: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
@@ -2344,25 +2361,26 @@ var file_berth_v1_backup_proto_depIdxs = []int32{
 	21, // 19: berth.v1.Piece.entries:type_name -> berth.v1.Entry
 	20, // 20: berth.v1.Piece.stays:type_name -> berth.v1.Stay
 	6,  // 21: berth.v1.Piece.revision:type_name -> berth.v1.Revision
-	25, // 22: berth.v1.Restored.error:type_name -> berth.v1.Error
-	13, // 23: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 24: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	25, // 25: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	6,  // 26: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
-	6,  // 27: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
-	6,  // 28: berth.v1.Restoration.recovered_from:type_name -> berth.v1.Revision
-	15, // 29: berth.v1.Restoration.earlier_gaps:type_name -> berth.v1.Gap
-	6,  // 30: berth.v1.Gap.from:type_name -> berth.v1.Revision
-	6,  // 31: berth.v1.Gap.to:type_name -> berth.v1.Revision
-	29, // 32: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	25, // 33: berth.v1.Held.error:type_name -> berth.v1.Error
-	29, // 34: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	25, // 35: berth.v1.Discarded.error:type_name -> berth.v1.Error
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 22: berth.v1.Piece.replaces:type_name -> berth.v1.Change
+	25, // 23: berth.v1.Restored.error:type_name -> berth.v1.Error
+	13, // 24: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 25: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	25, // 26: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	6,  // 27: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
+	6,  // 28: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
+	6,  // 29: berth.v1.Restoration.recovered_from:type_name -> berth.v1.Revision
+	15, // 30: berth.v1.Restoration.earlier_gaps:type_name -> berth.v1.Gap
+	6,  // 31: berth.v1.Gap.from:type_name -> berth.v1.Revision
+	6,  // 32: berth.v1.Gap.to:type_name -> berth.v1.Revision
+	30, // 33: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	25, // 34: berth.v1.Held.error:type_name -> berth.v1.Error
+	30, // 35: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	25, // 36: berth.v1.Discarded.error:type_name -> berth.v1.Error
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }

@@ -249,7 +249,9 @@ type Change struct {
 	// With only_keys: as in ActorState.
 	HostVersion uint64 `protobuf:"varint,10,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// A newer copy may yet replace its state, so the number says nothing.
-	Unsettled     bool `protobuf:"varint,11,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled bool `protobuf:"varint,11,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// With only_keys: the token of the last restore that has given it state, or else of the import that made it, or 0.
+	RestoredBy    uint64 `protobuf:"fixed64,12,opt,name=restored_by,json=restoredBy,proto3" json:"restored_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *Change) GetUnsettled() bool {
 		return x.Unsettled
 	}
 	return false
+}
+
+func (x *Change) GetRestoredBy() uint64 {
+	if x != nil {
+		return x.RestoredBy
+	}
+	return 0
 }
 
 // ArchiveTerms is what a node tells an archive before each pass.
@@ -561,7 +570,7 @@ const file_berth_v1_changes_proto_rawDesc = "" +
 	"\x05until\x18\x03 \x01(\v2\x14.berth.v1.ChangeMarkR\x05until\x12\x1e\n" +
 	"\n" +
 	"unfiltered\x18\x04 \x01(\bR\n" +
-	"unfiltered\"\x9a\x02\n" +
+	"unfiltered\"\xbb\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -576,7 +585,9 @@ const file_berth_v1_changes_proto_rawDesc = "" +
 	"\x03seq\x18\t \x01(\x04R\x03seq\x12!\n" +
 	"\fhost_version\x18\n" +
 	" \x01(\x04R\vhostVersion\x12\x1c\n" +
-	"\tunsettled\x18\v \x01(\bR\tunsettled\"\x7f\n" +
+	"\tunsettled\x18\v \x01(\bR\tunsettled\x12\x1f\n" +
+	"\vrestored_by\x18\f \x01(\x06R\n" +
+	"restoredBy\"\x7f\n" +
 	"\fArchiveTerms\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x04R\x03now\x12-\n" +
 	"\x12deleted_namespaces\x18\x02 \x03(\tR\x11deletedNamespaces\x12.\n" +

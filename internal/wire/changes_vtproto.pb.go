@@ -105,6 +105,7 @@ func (m *Change) CloneVT() *Change {
 	r.Seq = m.Seq
 	r.HostVersion = m.HostVersion
 	r.Unsettled = m.Unsettled
+	r.RestoredBy = m.RestoredBy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -410,6 +411,12 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoredBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoredBy))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.Unsettled {
 		i--
@@ -761,6 +768,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.Unsettled {
 		n += 2
+	}
+	if m.RestoredBy != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1570,6 +1580,16 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unsettled = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBy", wireType)
+			}
+			m.RestoredBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

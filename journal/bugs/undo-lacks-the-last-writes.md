@@ -1,6 +1,10 @@
-# Undoing a restore lacks the writes that came during it
+# Undoing a restore lacked the writes that came during it
 
-**Open, and found by reading.** `berth restore --at` archives the present state of every chosen actor, and only then overwrites them. With 100,000 actors the whole took 19 s.
-An actor that is called meanwhile writes on. The overwrite discards that, as it is meant to, but no record has it either. So an undo goes back to some seconds before the overwrite, and does not say so.
+**How it showed.** By reading. `berth restore --at` archived the present state of every chosen actor, and only then overwrote them. With 100,000 actors the whole took 19 s.
+An actor that was called meanwhile wrote on. The overwrite discarded that, as it is meant to, but no record had it either. So an undo went back to some seconds before the overwrite, and did not say so.
 
-**A fix** would name the archived state's number in the overwrite, so that the home refuses it if the actor has written since. The command would then archive that actor again. A busy actor would have to be stopped first.
+**Fix.** The overwrite names the number of the archived state, and the home refuses it if the stopped actor has another. The command then keeps that actor stopped, archives it again, and overwrites it.
+[The archive's page](../archive.md#undoing) has the options, and why an undo became `--undo`.
+
+**Tests.** `TestARestoreToATimeOverwritesOnlyWhatItHasArchived`, `TestASaveOnTheWayToAStopIsNotOverwritten` and `TestAnUndoTakesTheStateThatWasOverwrittenFirst`, with a mutant each.
+`TestAnArchiveOutlastsKillsRivalsAndLosses` restores counters that never rest, and undoes that.

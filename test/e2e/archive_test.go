@@ -70,6 +70,11 @@ func (a *archived) rewind(at time.Time, flags string) cli.Rewound {
 	return decoded[cli.Rewound](a.world, a.run("restore PLACE --json --yes --at "+at.Format(time.RFC3339Nano)+" "+flags))
 }
 
+func (a *archived) undo(restore cli.Rewound, flags string) cli.Rewound {
+	a.Helper()
+	return decoded[cli.Rewound](a.world, a.run("restore PLACE --json --yes --undo "+restore.Undo.Format(time.RFC3339Nano)+" "+flags))
+}
+
 func (a *archived) wantRewound(at time.Time, flags string, restored, recreated, unchanged, madeSince int) cli.Rewound {
 	a.Helper()
 	got := a.rewind(at, flags)
@@ -175,15 +180,21 @@ func TestABadDeployIsUndoneFromABucket(t *testing.T) {
 	a.wantRewound(good, "--prefix counter/a- --dry-run", 3, 1, 1, 1)
 	a.wantRewound(good, "--prefix counter/a- --written-by-version 7", 0, 0, 0, 0)
 	a.wantCounts(map[string]int{"a-written": 2})
-	undo := a.wantRewound(good, "--prefix counter/a-", 3, 1, 1, 1).UndoAt
+	undo := a.wantRewound(good, "--prefix counter/a-", 3, 1, 1, 1)
 	restored := map[string]int{"a-written": 1, "a-destroyed": 1, "a-replaced": 1, "a-blank": 0, "a-still": 1, "a-new": 1, "b-written": 2, "copy": 1}
 	if a.wantCounts(restored); a.get("a-written").ID != written.ID || a.get("a-destroyed").ID == destroyed.ID {
 		t.Fatal("an actor has lost its ID, or a destroyed one has kept it")
 	}
 	a.rewind(good, "--prefix counter/a-")
 	a.wantCounts(restored)
-	a.rewind(undo, "--prefix counter/a-")
-	a.wantCounts(map[string]int{"a-written": 2, "a-replaced": 2, "a-blank": 1})
+	w.add(usEast, "a-new", 2)
+	undone := a.undo(undo, "")
+	a.wantCounts(map[string]int{"a-written": 2, "a-replaced": 2, "a-blank": 1, "a-still": 1, "a-new": 2})
+	if w.do(404, usEast, "POST", "a-destroyed/call/get?create=false", ""); undone.Destroyed != 1 {
+		t.Fatalf("the undo says %+v", undone)
+	}
+	a.undo(undone, "--only counter/a-destroyed")
+	a.wantCounts(map[string]int{"a-destroyed": 1, "a-written": 2})
 
 	damaged, at := a.query("d", digest), time.Now()
 	if a.wantRewound(good, "--only database/d --written-by-version 0", 1, 0, 0, 0); a.query("d", digest) != rows {
@@ -212,6 +223,46 @@ func countBefore(times []time.Time, limit time.Time) (n int) {
 		n++
 	}
 	return n
+}
+
+// undoesUnderLoad restores counters that never rest. An undo must have the last write that each had before it went back.
+func (a *archived) undoesUnderLoad() {
+	keys, url := []string{"busy0", "busy1", "busy2", "busy3"}, a.processes("node", usEast)[0].URL+"/v1/namespaces/default/actors/counter/"
+	for i, key := range keys {
+		a.add([]string{usEast, usWest}[i%2], key, 1)
+	}
+	a.pass(usEast)
+	a.pass(usWest)
+	good, last, inDoubt := time.Now(), make([]int, len(keys)), make([]int, len(keys))
+	ctx, stop := context.WithCancel(a.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for i, key := range keys {
+		last[i] = a.add(usEast, key, 2).Count
+		running.Go(func() {
+			for ctx.Err() == nil {
+				switch added := fetch("POST", url+key+"/call/add", ""); {
+				case added.Status != 200:
+					inDoubt[i]++
+				case added.Count <= last[i]:
+					return
+				default:
+					last[i], inDoubt[i] = added.Count, 0
+				}
+			}
+		})
+	}
+	restore := a.wantRewound(good, "--prefix counter/busy", len(keys), 0, 0, 0)
+	stop()
+	running.Wait()
+	a.pass(usEast)
+	a.undo(restore, "")
+	for i, key := range keys {
+		if got := a.get(key).Count; got < last[i] || got > last[i]+inDoubt[i] {
+			a.Fatalf("after the undo %s counts %d, and it had counted %d", key, got, last[i])
+		}
+	}
 }
 
 func TestAnArchiveOutlastsKillsRivalsAndLosses(t *testing.T) {
@@ -273,6 +324,8 @@ func TestAnArchiveOutlastsKillsRivalsAndLosses(t *testing.T) {
 			}
 		}
 	}
+
+	a.undoesUnderLoad()
 
 	// A damaged object stops a restore before it has changed anything.
 	w.add(euWest, "lost", 1)

@@ -306,7 +306,7 @@ func TestDeletionsAndListsCoverEverySeries(t *testing.T) {
 	w.move("deleted/k/b", "b")
 	w.pass("a", month)
 	w.pass("b", month)
-	_, _, err := w.archiver("a", month).Preserve(t.Context(), "a", []string{"deleted/k/a", "confined/k/a"})
+	_, err := w.archiver("a", month).Preserve(t.Context(), "a", []string{"deleted/k/a", "confined/k/a"})
 	w.must(err)
 	before := w.clock.mark()
 	w.terms.DeletedNamespaces, w.terms.Confined = []string{"deleted"}, []*wire.Confined{{Namespace: "confined", Datacenters: []string{"b"}}}

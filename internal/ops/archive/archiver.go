@@ -150,20 +150,3 @@ func (a *Archiver) Tidy(ctx context.Context) error {
 	}
 	return nil
 }
-
-// Preserve stores the present states of some actors of one home, which are about to be overwritten. They go in a series of their
-// own, so that a restore need not race the datacenter's passes. It returns why each of those that it could not read was not.
-// An actor that has no state, or waits for a restore, has nothing to lose.
-func (a *Archiver) Preserve(ctx context.Context, home string, keys []string) (_ *Summary, unread map[string]string, _ error) {
-	here, err := Terms(ctx, a.Ask)
-	if err != nil {
-		return nil, nil, err
-	}
-	_, undo, err := a.open(a.vault(ctx), here, undoPrefix+home)
-	if err != nil {
-		return nil, nil, err
-	}
-	p := a.newPass(undo, here)
-	unread, err = p.only(keys)
-	return &p.summary, unread, err
-}

@@ -42,7 +42,7 @@ func (s *shardPass) fetch(changes []*wire.Change) ([]*wire.ArchiveRecord, error)
 		left    []*wanted
 	)
 	for _, c := range changes {
-		w := &wanted{ArchiveRecord: &wire.ArchiveRecord{Shard: s.shard, Key: c.Key, Began: s.began}}
+		w := &wanted{ArchiveRecord: &wire.ArchiveRecord{Shard: s.shard, Key: c.Key, Began: s.began, RestoredBy: c.RestoredBy}}
 		if w.standsAs(c); c.Destroyed {
 			s.finish(w, wire.ArchiveRecord_DESTROYED, "")
 		}

@@ -119,30 +119,30 @@ func (p *pass) whole() error {
 	return p.commit(next)
 }
 
-// only stores some keys, and returns why it has not those that may have state.
-func (p *pass) only(keys []string) (map[string]string, error) {
-	byShard, unread := inTheirShards(keys, p.series.head.Shards), map[string]string{}
+// only stores some keys, unless their actors live in another home than the series'. Only its home knows the number of a state.
+func (p *pass) only(keys []string) (*Preserved, error) {
+	byShard, all := inTheirShards(keys, p.series.head.Shards), &Preserved{States: map[string]*wire.Change{}, Unread: map[string]string{}}
 	err := inShards(p.series.ctx, p.series.head.Shards, func(ctx context.Context, shard uint32) error {
 		s := p.inShard(ctx, shard)
 		for some := range slices.Chunk(byShard[shard], wire.MaxBundle) {
 			changes, err := s.lookUp(some)
-			if err == nil {
-				err = s.store(changes)
-			}
 			if err != nil {
 				return err
 			}
+			changes = slices.DeleteFunc(changes, func(c *wire.Change) bool { return !c.Destroyed && c.Home != p.series.datacenter() })
+			if err := s.store(slices.Clone(changes)); err != nil {
+				return err
+			}
+			p.mu.Lock()
+			all.add(changes, s)
+			p.mu.Unlock()
 		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		maps.Copy(unread, s.unread)
 		return s.block.flush()
 	})
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(unread, func(_, reason string) bool { return reason == wire.AwaitsRestore })
-	return unread, p.commit(p.series.draft())
+	return all, p.commit(p.series.draft())
 }
 
 // inTheirShards returns each shard's keys, in order.

@@ -15,6 +15,8 @@ type Offer struct {
 	File io.ReaderAt
 	// Overwrite, Import, Again and Claim are as in wire.Restore.
 	Overwrite, Import, Again, Claim bool
+	// Replaces has each key's wire.Piece.Replaces, if it has one.
+	Replaces map[string]*wire.Change
 	// NewKey is set if the one actor of an import has been given another key than it was backed up under.
 	NewKey string
 	// Home is where to ask first, and so where an import makes its actors. If it is empty, that is the node's datacenter.
@@ -114,6 +116,7 @@ func (o *Offer) Next() *wire.Restore {
 		piece := &wire.Piece{
 			Key: a.Key, Id: a.Id, HostVersion: a.HostVersion, Version: a.version, WrittenUntil: a.WrittenUntil, Stays: a.Stays,
 			SecondCopies: a.SecondCopies, Revision: a.Revision, Page: uint32(a.page), Last: a.page == len(a.pages)-1, Entries: entries,
+			Replaces: o.Replaces[a.Key],
 		}
 		if size > 0 && size+piece.RestoreSize() > wire.PageBytes {
 			return false

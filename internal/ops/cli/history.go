@@ -26,11 +26,12 @@ type Archived struct {
 
 func archived(r archive.Record) Archived {
 	a := Archived{At: archive.Time(r.At), Kind: "gap", ID: r.Id, Home: r.Home, Bytes: r.Bytes, HostVersion: r.About.GetHostVersion()}
+	if r.BeforeRestore() {
+		a.Note = "before a restore"
+	}
 	switch r.Kind {
 	case wire.ArchiveRecord_STATE:
-		if a.Kind = "state"; r.BeforeRestore() {
-			a.Note = "before a restore"
-		}
+		a.Kind = "state"
 	case wire.ArchiveRecord_DESTROYED:
 		a.Kind = "destroyed"
 	case wire.ArchiveRecord_LOST:

@@ -222,11 +222,13 @@ type restorer struct {
 	token uint64
 	// If overwrite is not nil, only the actors with its keys are offered, and each is set to true once it has been overwritten.
 	overwrite map[string]bool
+	replaces  map[string]*wire.Change // as in backup.Offer
 	bar       *bar
 
 	mu      sync.Mutex
 	outcome Outcome
 	failed  map[string]bool // the keys of the actors whose offers have failed, in this turn or an earlier one
+	changed []string        // the keys of those that had another state than the one to be replaced
 }
 
 func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
@@ -239,7 +241,7 @@ func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
 		}
 		r.omitFailed(bundle)
 		offer := backup.NewOffer(header, r.token, bundle, r.count)
-		offer.File, offer.Overwrite = file, r.overwrite != nil
+		offer.File, offer.Overwrite, offer.Replaces = file, r.overwrite != nil, r.replaces
 		return offers.start(ctx, offer, bundle)
 	})
 	return cmp.Or(offers.group.Wait(), err)
@@ -321,6 +323,10 @@ var errBusy = errors.New("it does not stop, is busy with another change, or is b
 func (r *restorer) count(key string, v *wire.Verdict) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if v.Kind == wire.Verdict_CHANGED {
+		r.changed = append(r.changed, key)
+		return
+	}
 	r.bar.add(1)
 	switch o := &r.outcome; v.Kind {
 	case wire.Verdict_RESTORED:

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +25,8 @@ const unarchivedAtOnce = 32
 type Rewind struct {
 	Choice
 	At uint64
+	// Undo has each go back instead to how it stood just before a restore first changed it after that time.
+	Undo bool
 	// WrittenBy, unless it is nil, leaves out the actors that no host of that version has written since.
 	WrittenBy *uint64
 	DryRun    bool
@@ -41,13 +43,15 @@ type Rewound struct {
 	DryRun    bool      `json:"dry_run,omitempty"`
 	Restored  int       `json:"restored"`
 	Recreated int       `json:"recreated"`
-	Unchanged int       `json:"unchanged"`
+	// Destroyed counts the actors that the restores which are undone had made.
+	Destroyed int `json:"destroyed,omitempty"`
+	Unchanged int `json:"unchanged"`
 	// MadeSince counts the keys that had no actor then. They are left alone.
 	MadeSince int      `json:"made_since"`
 	Failed    int      `json:"failed"`
 	Gaps      []string `json:"gaps,omitempty"`
-	// UndoAt is the time as of which the archive has what was overwritten.
-	UndoAt time.Time `json:"undo_at,omitzero"`
+	// Undo is the time with which this restore is undone.
+	Undo time.Time `json:"undo,omitzero"`
 }
 
 // rewinder is one such restore.
@@ -59,11 +63,11 @@ type rewinder struct {
 	here     *wire.BackedUp
 	cluster  status.Status
 
-	outcome             Rewound
-	overwrite, recreate []*target
+	outcome                      Rewound
+	overwrite, recreate, destroy []*target
 }
 
-// target is a key that had an actor at the time.
+// target is a key that had an actor at the time, or that a restore which is undone may have changed.
 type target struct {
 	state *archive.State
 	// written says that the chosen version has written it since, as far as the archive knows.
@@ -71,8 +75,12 @@ type target struct {
 	now     *wire.Change
 }
 
-// Rewind puts actors back as they were at a time. It reads all of their states, and archives those that they have now, before it
-// changes any. An actor that exists is overwritten, and any other is imported.
+func (t *target) lives() bool    { return t.now != nil && !t.now.Destroyed }
+func (t *target) idThen() string { return t.state.Id }
+func (t *target) idNow() string  { return t.now.Id }
+
+// Rewind puts actors back as they were at a time. It reads all of their states before it changes any, and archives the state
+// that it replaces (replace.go). An actor that exists is overwritten, and any other is imported.
 func (s *Session) Rewind(ctx context.Context, archives []archive.Archive, options Rewind) error {
 	r := &rewinder{Session: s, Rewind: options, archives: archives, outcome: Rewound{At: archive.Time(options.At), DryRun: options.DryRun}}
 	began := time.Now()
@@ -82,7 +90,7 @@ func (s *Session) Rewind(ctx context.Context, archives []archive.Archive, option
 	var err error
 	if r.DryRun {
 		r.list()
-	} else if len(r.overwrite)+len(r.recreate) > 0 {
+	} else if len(r.overwrite)+len(r.recreate)+len(r.destroy) > 0 {
 		if err = r.carryOut(ctx); err != nil && !errors.Is(err, errUnfinished) {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
@@ -93,6 +101,14 @@ func (s *Session) Rewind(ctx context.Context, archives []archive.Archive, option
 	}
 	if err == nil && o.Failed > 0 {
 		err = fmt.Errorf("%d actors cannot be restored, and it is safe to run the restore again", o.Failed)
+	}
+	if r.Undo {
+		return errors.Join(err, s.report(o, `%s. As before the restores since %s:
+%8d %sput back
+%8d %smade again, under new IDs
+%8d %sdestroyed, since those restores made them
+%8d had not been changed by those, or are back already
+%8d failed`, heading, o.At.Format(archive.TimeFormat), o.Restored, would, o.Recreated, would, o.Destroyed, would, o.Unchanged, o.Failed))
 	}
 	return errors.Join(err, s.report(o, `%s. As of %s:
 %8d %sput back
@@ -122,6 +138,9 @@ func (r *rewinder) plan(ctx context.Context) (err error) {
 	}
 	if r.cluster, err = r.Cluster(ctx); err != nil {
 		return err
+	}
+	if r.Undo && r.foreign() {
+		return errors.New("only a restore from the cluster's own archive can be undone")
 	}
 	r.outcome.Gaps = r.moment.Gaps(time.Now(), r.concerns)
 	for _, d := range r.cluster.Datacenters {
@@ -153,6 +172,15 @@ func (r *rewinder) targets(ctx context.Context) (map[string]*target, error) {
 	var mu sync.Mutex
 	targets, seen := map[string]*target{}, false
 	err := r.each(ctx, r.moment.Reader, func(key string, h archive.History) error {
+		if r.Undo {
+			state := r.moment.BeforeRestores(h)
+			mu.Lock()
+			defer mu.Unlock()
+			if state != nil {
+				targets[key] = &target{state: state, written: true}
+			}
+			return nil
+		}
 		state := r.moment.Choose(h)
 		written := r.WrittenBy == nil || r.moment.WrittenBy(*r.WrittenBy, h)
 		mu.Lock()
@@ -164,16 +192,22 @@ func (r *rewinder) targets(ctx context.Context) (map[string]*target, error) {
 		}
 		return nil
 	})
-	if err == nil && !seen {
+	if err == nil && r.Undo && len(targets) == 0 {
+		err = notFound("the archive has no restore of such an actor since then")
+	} else if err == nil && !r.Undo && !seen {
 		err = notFound("the archive has no such actor")
 	}
 	return targets, err
 }
 
 func (r *rewinder) decide(key string, t *target) {
-	lives := t.now != nil && !t.now.Destroyed
+	lives := t.lives()
 	switch {
 	case !t.written && (!lives || r.foreign() || t.now.HostVersion != *r.WrittenBy):
+	case r.Undo && t.state.Untouched(t.now):
+		r.outcome.Unchanged++
+	case t.state.Kind == wire.ArchiveRecord_DESTROYED:
+		r.destroy = append(r.destroy, t)
 	case t.state.Gap != "":
 		r.fail(key, "the archive has a gap: "+t.state.Gap)
 	case !lives || r.foreign():
@@ -194,34 +228,43 @@ func (r *rewinder) list() {
 	for _, t := range r.recreate {
 		fmt.Fprintf(r.Notes, "make again: %q\n", t.state.Key)
 	}
-	r.outcome.Restored, r.outcome.Recreated = len(r.overwrite), len(r.recreate)
+	for _, t := range r.destroy {
+		fmt.Fprintf(r.Notes, "destroy: %q\n", t.state.Key)
+	}
+	r.outcome.Restored, r.outcome.Recreated, r.outcome.Destroyed = len(r.overwrite), len(r.recreate), len(r.destroy)
 }
 
 // carryOut returns errUnfinished if it fails after it may have changed an actor.
 func (r *rewinder) carryOut(ctx context.Context) error {
-	err := r.Confirm(fmt.Sprintf("This puts %d actors back as they were at %s, and makes %d anew. Their alarms will ring again.",
-		len(r.overwrite), r.outcome.At.Format(archive.TimeFormat), len(r.recreate)))
-	if err != nil {
+	at := r.outcome.At.Format(archive.TimeFormat)
+	plan := fmt.Sprintf("This puts %d actors back as they were at %s, and makes %d anew.", len(r.overwrite), at, len(r.recreate))
+	if r.Undo {
+		plan = fmt.Sprintf("This undoes the restores since %s: it puts %d actors back, makes %d anew, and destroys %d.", at, len(r.overwrite), len(r.recreate), len(r.destroy))
+	}
+	if err := r.Confirm(plan + " Their alarms will ring again."); err != nil {
 		return err
 	}
 	overwrites, imports := newUnarchived(r.moment.Reader, false), newUnarchived(r.moment.Reader, true)
 	defer overwrites.close()
 	defer imports.close()
-	toImport, err := r.read(ctx, imports, r.recreate, func(t *target) string { return t.state.Id })
+	toImport, err := r.read(ctx, imports, r.recreate, (*target).idThen, r.newBar("Reading", len(r.recreate)))
 	if err != nil {
 		return err
 	}
-	toOverwrite, err := r.read(ctx, overwrites, r.overwrite, func(t *target) string { return t.now.Id })
+	toOverwrite, err := r.read(ctx, overwrites, r.overwrite, (*target).idNow, r.newBar("Reading", len(r.overwrite)))
 	if err != nil {
 		return err
 	}
-	preserved, err := r.preserve(ctx)
+	preserved, err := r.prepareUndo(ctx)
 	if err != nil {
 		return fmt.Errorf("the present states could not be archived first: %w", err)
 	}
 	// Imports go first, or an alarm that is put back could call a destroyed actor's key, and so create an empty one.
 	if err = r.importFiles(ctx, toImport); err == nil {
-		err = r.overwriteFrom(ctx, toOverwrite, preserved)
+		err = r.replace(ctx, toOverwrite, preserved)
+	}
+	if err == nil {
+		err = r.destroyMade(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnfinished, err)
@@ -230,12 +273,11 @@ func (r *rewinder) carryOut(ctx context.Context) error {
 }
 
 // read takes states from the archive, in about the order in which they lie there.
-func (r *rewinder) read(ctx context.Context, into *unarchived, targets []*target, idOf func(*target) string) (backups, error) {
+func (r *rewinder) read(ctx context.Context, into *unarchived, targets []*target, idOf func(*target) string, bar *bar) (backups, error) {
 	slices.SortFunc(targets, func(a, b *target) int {
 		x, y := a.state.Content, b.state.Content
 		return cmp.Or(cmp.Compare(x.GetNonce(), y.GetNonce()), cmp.Compare(x.GetOffset(), y.GetOffset()))
 	})
-	bar := r.newBar("Reading", len(targets))
 	defer bar.end()
 	group, ctx := errgroup.WithContext(ctx)
 	for some := range slices.Chunk(targets, len(targets)/unarchivedAtOnce+1) {
@@ -255,47 +297,12 @@ func (r *rewinder) read(ctx context.Context, into *unarchived, targets []*target
 	return into.end()
 }
 
-// preserve archives what is about to be overwritten, each actor where its home is archived. It returns the keys for which it has.
-func (r *rewinder) preserve(ctx context.Context) (map[string]bool, error) {
-	byHome, preserved := map[string][]*target{}, map[string]bool{}
-	for _, t := range r.overwrite {
-		byHome[t.now.Home] = append(byHome[t.now.Home], t)
+// homeFor returns where an actor is made again, or "" for the node's datacenter.
+func (r *rewinder) homeFor(old string) string {
+	if d := r.cluster.Named(old); r.AsNew.Homes[old] == "" && !r.foreign() && d.Evacuation == nil && (d.State == status.OK || d.State == status.Degraded) {
+		return old
 	}
-	bar := r.newBar("Archiving", len(r.overwrite))
-	defer bar.end()
-	for home, targets := range byHome {
-		var keys []string
-		for _, t := range targets {
-			keys = append(keys, t.state.Key)
-		}
-		to := archive.Archive{Place: cmp.Or(r.moment.PlaceOf(home), targets[0].state.Place()), Key: r.archives[0].Key}
-		archiver := &archive.Archiver{Archive: to, Ask: r.asking(), Now: time.Now}
-		var (
-			pass   *archive.Summary
-			unread map[string]string
-		)
-		err := untilFirst(ctx, func() (err error) {
-			pass, unread, err = archiver.Preserve(ctx, home, keys)
-			return err
-		})
-		if err != nil && !retryable(err) {
-			return nil, err
-		}
-		for _, key := range keys {
-			if reason, failed := unread[key]; err != nil || failed {
-				r.fail(key, "its present state could not be archived first: "+cmp.Or(reason, fmt.Sprint(err)))
-			} else {
-				preserved[key] = false
-			}
-		}
-		if bar.add(len(keys)); err == nil && pass.At.After(r.outcome.UndoAt) {
-			r.outcome.UndoAt = pass.At
-		}
-	}
-	if bar.end(); len(preserved) > 0 {
-		fmt.Fprintf(r.Notes, "Their present states are archived. To undo this, restore them with --at %s\n", r.outcome.UndoAt.Format(archive.TimeFormat))
-	}
-	return preserved, nil
+	return r.AsNew.Homes[old]
 }
 
 func (r *rewinder) importFiles(ctx context.Context, files backups) error {
@@ -308,12 +315,7 @@ func (r *rewinder) importFiles(ctx context.Context, files backups) error {
 	}
 	m.again, m.bar = !r.foreign(), r.newBar("Making again", len(r.recreate))
 	defer m.bar.end()
-	m.homeFor = func(old string) string {
-		if d := r.cluster.Named(old); r.AsNew.Homes[old] == "" && !r.foreign() && d.Evacuation == nil && (d.State == status.OK || d.State == status.Degraded) {
-			return old
-		}
-		return r.AsNew.Homes[old]
-	}
+	m.homeFor = r.homeFor
 	err = m.importNewest(ctx, files, r.AsNew.SkipFailed)
 	o := m.outcome
 	r.outcome.Recreated, r.outcome.Unchanged = o.Restored, r.outcome.Unchanged+o.RestoredBefore+o.Destroyed
@@ -321,22 +323,43 @@ func (r *rewinder) importFiles(ctx context.Context, files backups) error {
 	return err
 }
 
-// overwriteFrom is given the keys that it may overwrite, as restorer is.
-func (r *rewinder) overwriteFrom(ctx context.Context, files backups, keys map[string]bool) (err error) {
-	m := &restorer{Session: r.Session, token: rand.Uint64() | 1, overwrite: keys, failed: map[string]bool{}, bar: r.newBar("Putting back", len(keys))}
-	m.outcome.Elsewhere = map[string]int{}
-	for i := 0; i < len(files) && err == nil; i++ {
-		err = m.run(ctx, files[i], r.Pace)
-	}
-	m.bar.end()
-	r.outcome.Restored, r.outcome.Failed = m.outcome.Restored, r.outcome.Failed+len(m.failed)
-	for key, done := range keys {
-		if err == nil && !done && !m.failed[key] {
-			r.fail(key, "it has been destroyed or restored meanwhile")
+// destroyMade ends the actors that the restores which are undone have made. It archives them first, as late as it can.
+func (r *rewinder) destroyMade(ctx context.Context) error {
+	bar := r.newBar("Destroying", len(r.destroy))
+	defer bar.end()
+	for some := range slices.Chunk(r.destroy, maxClaimed) {
+		preserved, err := r.preserve(ctx, some, nil)
+		if err != nil {
+			return err
 		}
+		var group errgroup.Group
+		group.SetLimit(MaxOffers)
+		failures := make([]error, len(some))
+		for i, t := range some {
+			if failures[i] = errMoved; preserved.States[t.state.Key] != nil {
+				group.Go(func() error {
+					namespace, name, key := wire.SplitKey(t.state.Key)
+					_, _, failures[i] = r.act(ctx, Action{Actor: Actor{namespace, name, key}, ID: t.now.Id}, http.MethodDelete, "", nil)
+					return ctx.Err()
+				})
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for i, t := range some {
+			if _, named := preserved.Unread[t.state.Key]; failures[i] == nil {
+				r.outcome.Destroyed++
+			} else if !named {
+				r.fail(t.state.Key, "it could not be destroyed: "+failures[i].Error())
+			}
+		}
+		bar.add(len(some))
 	}
-	return err
+	return nil
 }
+
+var errMoved = errors.New("it has moved meanwhile")
 
 func (r *rewinder) newBar(label string, total int) *bar {
 	if !r.ProgressBar || total == 0 {

@@ -8,6 +8,17 @@ import (
 // A replica that was set aside may have an acknowledged write of an actor that seems intact, or that has written since.
 // Only an operator can choose between the two states, so a restore overwrites one only if it is told to, for a named actor.
 // From then on that actor counts as one that has lost state, which keeps it from running on a restore that was interrupted.
+//
+// A restore to a time names the state that it has archived, and overwrites no other. An actor that writes all the time would
+// never have that state, so the restore claims it: it is stopped as for a first page, and stays so while it is archived again.
+// A claim lapses as any stage of a change does, unless it is repeated. Nothing rests on it but progress.
+
+// findsAnotherState reports whether the actor has another state than the one that is to be replaced. Only once it has
+// stopped is a "no" final.
+func (r *Restore) findsAnotherState(h *Home) bool {
+	named := r.Replaces
+	return named != nil && (named.Version != r.Binding.Version || h.states.Last(r.Binding.Id) != states.SaveNumber{Generation: named.Generation, Seq: named.Seq})
+}
 
 // mayOverwrite is false once that very restore has finished, or a late repeat would undo what the actor has written since.
 func (h *Home) mayOverwrite(r *Restore) bool {

@@ -27,6 +27,8 @@ type Restore struct {
 	Taken   uint64 // the backup's time
 	// Overwrite is an operator's word that the state may replace any other: see overwrite.go.
 	Overwrite bool
+	// Claim asks only that the actor be stopped, and brings no page.
+	Claim bool
 	// Import says that the actor was made for this state: see import.go.
 	Import bool
 	// Done is called at most once. Its verdict may leave only once the lead is confirmed.
@@ -81,6 +83,12 @@ func (h *Home) Restore(r Restore) {
 	case c != nil && (c.restore == nil || c.Token != r.Token):
 		h.t.Note("put off a restore for another change")
 		r.Done(startAgain)
+	case c != nil && c.restore.pages == 0 && r.Page == 0: // it may follow a claim, which said nothing of the state
+		if c.restore = newIncoming(h, r); c.stage == filling {
+			h.startFilling(c)
+		}
+	case c != nil && r.Claim:
+		r.Done(startAgain)
 	case c != nil:
 		if c.restore.waiting = &r; c.stage == filling {
 			h.fill(c)
@@ -102,23 +110,28 @@ func (r *Restore) refusal(h *Home, offered dated) wire.Verdict_Kind {
 	switch {
 	case r.Import:
 		return importVerdict(h, r)
+	case r.findsAnotherState(h) && h.mayOverwrite(r):
+		return wire.Verdict_CHANGED
 	case h.restorable(r.Binding, offered), h.mayOverwrite(r):
 		return startAgain
 	}
 	return h.whyNotRestorable(r.Binding, r.Token, offered)
 }
 
-func (h *Home) startRestore(r Restore) {
+func newIncoming(h *Home, r Restore) *incoming {
 	in := &incoming{waiting: &r, asOf: max(1, r.asOf()), offered: r.offered()}
 	// A loss that showed only after the backup has left a gap in its state, of which the file knows nothing.
 	asBackedUp := &wire.Binding{Id: r.Binding.Id, LeftAt: r.Binding.LeftAt, Stays: r.Stays, SecondCopies: r.SecondCopies}
 	if loss := lateLoss(h.losses.Late, asBackedUp); loss != nil {
 		in.asOf = markFor(loss, in.asOf)
 	}
-	c := &change{restore: in, Change: Change{
-		Binding: r.Binding, Token: r.Token,
-		Failed: func(*wire.Error) { in.answer(startAgain) }, Retry: func() { in.answer(startAgain) },
-	}}
+	return in
+}
+
+func (h *Home) startRestore(r Restore) {
+	c := &change{restore: newIncoming(h, r), Change: Change{Binding: r.Binding, Token: r.Token}}
+	c.Retry = func() { c.restore.answer(startAgain) }
+	c.Failed = func(*wire.Error) { c.Retry() }
 	h.begin(c)
 	h.stop(c)
 }
@@ -176,6 +189,14 @@ func restoresIn(note *wire.Restoration) []uint64 {
 		return earlier
 	}
 	return append(slices.Clone(earlier[max(0, len(earlier)+1-maxEarlierRestores):]), note.Token)
+}
+
+// LastRestore returns the token of the last restore that has touched an actor's state, or 0.
+func LastRestore(note *wire.Restoration) uint64 {
+	if n := len(note.EarlierRestores); note.Token == 0 && n > 0 {
+		return note.EarlierRestores[n-1]
+	}
+	return note.Token
 }
 
 // unchanged reports whether a note says that its actor has written nothing since a loss or a restore.
@@ -243,7 +264,10 @@ func (h *Home) startFilling(c *change) {
 			h.finish(c, func() { c.restore.answer(refusal) })
 			return
 		}
-		h.enter(c, filling)
+		if h.enter(c, filling); c.restore.waiting.Claim {
+			c.restore.answer(wire.Verdict_CLAIMED)
+			return
+		}
 		h.fill(c)
 	})
 }
