@@ -89,7 +89,7 @@ A congested leader also no longer drops the standby's answers, or leaves them be
 
 ## A starved standby
 
-**Open.** The same case was then run the other way round: the home had three cores, and both other nodes shared one with 12 busy loops. They stood still for over a second about every four, and took about half of the 4,000 writes.
+The same case was then run the other way round: the home had three cores, and both other nodes shared one with 12 busy loops. They stood still for over a second about every four, and took about half of the 4,000 writes.
 With arrears alone the lag still rose by a second each second, and a write of 8.1 s was lost.
 
 Each silence let a whole line of Saves go, which was a second's writes, and then reset the steady stream's limit. New writes took two thirds of what the holder could do, and no line stood for long enough that anybody was refused.
@@ -107,5 +107,33 @@ From then until they are sent, the steady stream has its least limit, and the na
 
 The model misled. In three alternate runs each on a quiet machine, the lag after 30 s was 31.8, 29.6 and 30.1 s without the patch, and 23.8, 27.5 and 29.5 with it. It refused over half of the writes, and the lag still rose. Those runs were not traced.
 
-**What stands in the way.** A cut may delay a write by at most a second, and refuses none. So the writes of each longer silence are answered, and if those alone are more than the holder takes, no rule of the home's can keep up.
-The holder would have to say that it is starved, so that the home could go on refusing through a silence, or choose another standby. `TestAStarvedStandbyIsAtMostASecondBehindBesideItsSilences` is expected to fail.
+**Wrong guess:** that the standby stood still, so that only its own word could tell this from cuts.
+
+**The cause,** from a trace of each tick on real processes. The holder was merely slow: it took 400 of a shard's 1,000 deltas a second, and lost no frame. It answers all that it has taken with one commit, so the gaps between its answers grew with what it was sent.
+The home kept 3.4 MB in flight, and so made the silences itself. Each let the line go, and reset the limit. Hosts heard of a pause only with a lease or an answered Save, and it ran out between two lumps, so they refused a tenth of the writes where three fifths were too many.
+
+**The fix** (`standby/send_strain.go`).
+
+- A second in which every answer is late, while Saves wait and the arrears do not shrink, proves a *strain*. A cut makes only one lump of answers late. The strain outlasts silences, and sizes the windows by the holder's own quickest answer.
+- If the last answer was late and the mesh still hears the holder's node, a silence is no cut. Writers then wait for up to 2.5 s. A cut takes the link within a second, and lets them go.
+- A host whose Save must wait is told of a pause at once, by a `Saved` that names no actor. Hosts of 0.3.0 heed that too.
+- Actors whose deltas are in flight are no longer evicted by a silence, and so sent twice.
+
+The case has 4,000 writes a second of 4 KB, and the lag is the worst shard's, every 3 s for 25 s. Others loaded the machine heavily (load 50 to 70 on 32 cores).
+
+| Build | The lag's peak in each run | At the end | Answered a second |
+|---|---|---|---|
+| Before | 24 s, and rising | 24 | 3,700 |
+| The strain alone | 9; and 25, rising, after a silence of 3 s had passed for a cut | | 700 to 1,300 |
+| A young backlog then counts as arrears | 7, 8, 19 | 0.5, 3.1, 7.3 | 700 to 1,400 |
+| Writers wait while the node is heard, if they were waiting already | 6, 4, 1.2 | 0.6, 0.6, 1.0 | 700 to 1,400 |
+| **Or if its last answer was late; a window that silences do not shrink** | 2.2, 10, 2.2 | 1.6, 4.0, 1.3 | 1,000 to 1,600 |
+
+The median of the last row's 27 samples is 1.6 s. In the shards' model the lag fell from 18.9 s to under 2.
+
+**What failed on the way.** A window that shrank at every slow answer left writers a tenth of what a holder could take, if that also stood still by itself. Counting prompt answers as weak evidence refused writers among short cuts that lose no frame.
+
+**What is left.** The lag is at least as long as the holder's slowest answer. A node that is not heard at all for a second, or takes nothing for 2.5 s, still cannot be told from a cut, and the writes of that silence are answered: hence the 10 s. Writers then wait until those are copied.
+A starved standby slows its home's writers until it is replaced, which needs another that is twice as quick for a minute.
+
+The tests are in `internal/shard/sender_strain_test.go`, with four mutants.

@@ -19,7 +19,7 @@ import (
 const (
 	// A line must have stood for this long before anyone is refused. That is longer than any which a cut can cause.
 	refuseAfter = time.Second
-	// A pause of the hosts ends this long after the last acknowledgement.
+	// A pause of the hosts ends this long after the last acknowledgement, unless the holder is strained.
 	pauseFor = 2 * sendEvery
 	// A host sends no more Saves of minBulk or more while bulkWindow of them is unanswered.
 	minBulk, bulkWindow = 32 << 10, 512 << 10

@@ -24,7 +24,7 @@ const (
 // strain is the evidence that writers outrun an outbound's holder.
 type strain struct {
 	quickest time.Duration // of the answers to frames of deltas since the last tick, or 0
-	late     bool          // the last of them was
+	late     bool          // the last answer was late
 	since    time.Duration // earlier frames do not count: they were sent under another window, or a cut may have held them up
 	waitedAt time.Duration // when a Save last waited for the steady stream, or there were arrears
 
