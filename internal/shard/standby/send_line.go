@@ -137,9 +137,12 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 	if l.bulk >= bulkWindow {
 		l.bulkyUntil = g.t.Now + lineLingers
 	}
+	o := g.ofNamespace(name.namespace).main
 	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested(); n++ {
 		next := l.waiting[0]
-		if overdue := name.backlog && g.t.Now-next.since >= stallAfter; !overdue && g.mustWait(name, next.bytes) {
+		// A Save that one short cut has held up, or what that left to be sent, must not wait through all of the next too.
+		hadCut := o.steady.lostAt != 0 && next.since < o.steady.lostAt+refuseAfter && !o.strain.proven()
+		if overdue := (name.backlog || hadCut) && g.t.Now-next.since >= stallAfter; !overdue && g.mustWait(name, next.bytes) {
 			break
 		}
 		l.waiting[0], l.waiting, l.emptiedAt = waitingSave{}, l.waiting[1:], g.t.Now
@@ -147,7 +150,7 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 		l.bulk -= bulkOf(next.bytes)
 		next.write()
 	}
-	if o := g.ofNamespace(name.namespace).main; o.noRoom || !o.answering() {
+	if o.noRoom || !o.answering() {
 		l.since = g.t.Now
 	}
 	if len(l.waiting) == 0 && g.t.Now >= l.emptiedAt+lineLingers {
