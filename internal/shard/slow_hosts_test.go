@@ -69,16 +69,16 @@ func TestSmallHostsGetWhatTheyCanDoAndAreNotGivenTheRestBack(t *testing.T) {
 			s.addHosts(3-c.small, 8)
 			s.createAsleep(900)
 			s.load(0, 900, 650, 10*tick)
-			s.run(10 * time.Minute) // in which they try twice or so whether they can do more
+			s.run(5 * time.Minute)
 			s.failed = 0
 			clear(s.moves)
-			for range 30 {
+			for range 120 {
 				if used := s.partOfCalls(small) * 650 * 0.010 / float64(c.small*c.cores); used > 0.8 {
 					t.Errorf("their cores are %.2f full", used)
 				}
 			}
-			if s.Logf("%d moved", len(s.moves)); s.failed > 0 || len(s.moves) > 900/10 {
-				t.Errorf("back and forth: %d actors moved in five minutes, and %d calls failed", len(s.moves), s.failed)
+			if s.Logf("%d moved", len(s.moves)); s.failed > 0 || len(s.moves) > 0 {
+				t.Errorf("back and forth: %d actors moved in twenty minutes, and %d calls failed", len(s.moves), s.failed)
 			}
 		})
 	}

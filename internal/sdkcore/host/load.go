@@ -127,7 +127,7 @@ func (l *Load) endRound(now time.Duration) {
 	l.rounds = append(slices.Delete(l.rounds, 0, max(0, len(l.rounds)+1-maxRounds)), l.open)
 	l.estimate = concurrencyOf(l.rounds...)
 	l.estimate.Delay, l.estimate.DelayError = l.delay.estimate()
-	l.estimate.Capacity = l.capacity.regain(now - l.began)
+	l.estimate.Capacity = l.capacity.regain(now-l.began, l.estimate)
 	// Handlers wait for cores until the last of a backlog is gone. A host that stepped for so long would give up far too much.
 	l.stepped = 2*l.open.ended > 3*l.open.arrived+minBacklog
 	l.began, l.open, l.given, l.received, l.left = now, handlerTimes{}, 0, false, step{}
@@ -142,7 +142,7 @@ func (l *Load) begin(m *wire.Lease) {
 	}
 	l.stepped, l.left = true, step{m.Spread.Concurrency, m.Spread.Actors, maxStepBytes, askedAt + busiestFirst}
 	if m.Spread.Capacity > 0 {
-		l.capacity.lower(askedAt, m.Spread.Capacity)
+		l.capacity.lower(askedAt, m.Spread.Capacity, l.estimate)
 	}
 }
 
@@ -242,7 +242,7 @@ func (l *shardLoad) endTurn(s *Shard, c *Call) (moves bool) {
 
 // movable reports whether a stop would cost an actor no more than its sleep does, and fail nothing.
 func (a *actor) movable(s *Shard) bool {
-	if a.phase != serving || a.sleepEndsSockets() || a.tasks.keepAwake() || s.couldNotWake(a) {
+	if a.phase != serving || a.sleepEndsSockets() || a.tasks.keepAwake() || s.quotas.couldNotWake(s.now, a) {
 		return false
 	}
 	for c := a.work.queued.head; c != nil; c = c.next {

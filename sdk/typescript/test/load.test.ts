@@ -1,6 +1,7 @@
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { test } from "node:test";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { Capacity } from "../src/core/capacity.js";
 import { Load } from "../src/core/load.js";
 import { actor } from "../src/index.js";
 import { toNanoseconds } from "../src/wire/frame.js";
@@ -98,9 +99,19 @@ test("a host reports late ticks as its delay, but is unsure of one pause", () =>
 
 test("a host that was slow regains its capacity over minutes", async () => {
   const story = await busyStory();
+  for (let i = 0; i < 10; i++) await story.call("work", { idempotencyKey: "" });
   await moves(story, { capacity: 0.4 });
   const capacityAfter = (time: number) => story.shard.host.load?.report(story.time + time).capacity.toFixed(1);
   deepEqual([ROUND, 60_000, 300_000].map(capacityAfter), ["0.4", "0.6", "1.0"]);
+});
+
+test("a host regains nothing while it has half of what made it slow", () => {
+  const afterAnHour = (mean: number) => {
+    const capacity = new Capacity();
+    capacity.lower(0, 0.4, 2);
+    return capacity.regain(3_600_000, { mean, error: 0.1 });
+  };
+  deepEqual([0.7, 0.9, 2.1, 2.3].map(afterAnHour), [1, 0.4, 0.4, 1]);
 });
 
 test("a shard is idle only once it has had a lease and forgotten its actors", async () => {

@@ -77,8 +77,9 @@ export class Load {
     const changed = Math.abs(concurrencyOf([this.#open]).mean - mean) > 3 * error * Math.sqrt(this.#rounds.length + 1);
     if (changed || this.#received || this.#given > NOTICEABLE_PART * mean) this.#rounds = [];
     this.#rounds = [...this.#rounds, this.#open].slice(-MAX_ROUNDS);
-    const capacity = this.#capacity.regain(this.#open.during);
-    this.#estimate = { ...concurrencyOf(this.#rounds), ...this.delay.estimate(), capacity };
+    const concurrency = concurrencyOf(this.#rounds);
+    const capacity = this.#capacity.regain(this.#open.during, concurrency);
+    this.#estimate = { ...concurrency, ...this.delay.estimate(), capacity };
     // Handlers wait for each other until the last of a backlog is gone. A host that stepped for so long would give up far too much.
     const backlog = 2 * this.#open.ended > 3 * this.arrived + MIN_BACKLOG;
     this.#left = backlog ? { concurrency: 0, actors: 0, bytes: 0, anyFrom: 0 } : undefined;
@@ -93,7 +94,7 @@ export class Load {
     if (!spread || this.#left || toMilliseconds(askedAt) + 1 < (this.#began ?? 0)) return;
     const { concurrency, actors, capacity } = spread;
     this.#left = { concurrency, actors, bytes: MAX_STEP_BYTES, anyFrom: toMilliseconds(askedAt) + BUSIEST_FIRST };
-    if (capacity > 0) this.#capacity.lower(toMilliseconds(askedAt), capacity);
+    if (capacity > 0) this.#capacity.lower(toMilliseconds(askedAt), capacity, this.#estimate.mean);
   }
 
   /**
