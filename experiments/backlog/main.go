@@ -35,6 +35,7 @@ var (
 	port   = flag.Int("port", dev.DefaultPort, "the first of 500 free ports")
 	actors = flag.Int("actors", 50_000, "how many have an alarm")
 	alone  = flag.Bool("one-shard", false, "have one node with one shard, in place of five datacenters")
+	dueIn  = flag.Duration("due-in", 30*time.Second, "when they are due, which must leave time to set them all")
 	watch  = flag.Duration("watch", 30*time.Second, "how long to go on calling once they are due")
 )
 
@@ -72,17 +73,17 @@ func run(ctx context.Context) error {
 
 func measure(ctx context.Context, c *client.Client) error {
 	ref := func(i int) client.Ref { return c.Actor("default", "reminder", fmt.Sprint(i)) }
-	began := time.Now()
-	if err := each(func(i int) error { _, err := ref(i).GetOrCreate(ctx); return err }); err != nil {
-		return err
-	}
 	call(ctx, c, time.Now().Add(time.Second))
-	due := time.Now().Add(2*time.Since(began) + 2*quiet)
+	began := time.Now()
+	due := began.Add(*dueIn)
 	if err := each(func(i int) error { return ref(i).CallJSON(ctx, "remind", reminder.Note{At: due}, nil) }); err != nil {
 		return err
 	}
 	if err := ref(*actors).CallJSON(ctx, "remind", reminder.Note{At: due.Add(time.Second)}, nil); err != nil {
 		return err
+	}
+	if fmt.Printf("set in %v\n", time.Since(began).Round(time.Second)); time.Until(due) < quiet {
+		return errors.New("that is too close to when they are due: raise -due-in")
 	}
 	time.Sleep(time.Until(due.Add(-quiet)))
 	before, during := call(ctx, c, due), call(ctx, c, due.Add(*watch))

@@ -357,7 +357,7 @@ func (s *Shard) onTimer(a *actor) {
 		return
 	}
 	s.dropReceipts(a)
-	switch frees := a.work == nil && s.freesReceipts(a); {
+	switch frees := a.work == nil && s.quotas.freesReceipts(s.now, a); {
 	case s.now >= a.nextQuestion():
 		s.engage(a)
 		s.advance(a)
@@ -365,7 +365,7 @@ func (s *Shard) onTimer(a *actor) {
 		s.saveAge(a)
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)
-	case a.sleepAfter != 0 && (s.couldNotWake(a) || frees || a.sleepEndsSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
+	case a.sleepAfter != 0 && (s.quotas.couldNotWake(s.now, a) || frees || a.sleepEndsSockets() || a.tasks.keepAwake()): // one whose host needs its memory still sleeps
 		a.due = s.now + stayAwakeFor
 		s.timers.Set(&a.timer, a.due)
 	case a.receipts.any() && !a.tidy:

@@ -87,7 +87,7 @@ func (s *Shard) recallAnswer(c *Call) bool {
 
 // roomForAnswers is receiptRoom, lowered on a short disk to allow only marks, or nothing once the home has no room for those.
 func (s *Shard) roomForAnswers(a *actor) int {
-	switch q := s.quotas[wire.NamespaceOf(a.key)]; {
+	switch q := s.quotas.of(a); {
 	case !s.shortOfRoom(a):
 		return s.receiptRoom(a)
 	case q.disk.GetTakesMarks():

@@ -136,7 +136,7 @@ func (s *Shard) beginJournal(c *Call) {
 		a.journal = new(journal)
 	}
 	j, w := a.journal, a.work
-	j.tolerated = s.quotas[wire.NamespaceOf(a.key)].toleratesJournal(s.now, c)
+	j.tolerated = s.quotas.of(a).toleratesJournal(s.now, c)
 	typed := c.writes.typedState()
 	j.parts, j.bytes = splitIntoParts(&c.writes, s.partBytes()), 0
 	j.growth = c.growth() - typed.growthOver(a.state)
@@ -192,7 +192,7 @@ func (j *journal) queueApplying(size, final int64) {
 
 // flushJournal makes the journal's next step the actor's Save if it may, and reports whether the backlog must wait.
 func (s *Shard) flushJournal(a *actor) bool {
-	j, w, q := a.journal, a.work, s.quotas[wire.NamespaceOf(a.key)]
+	j, w, q := a.journal, a.work, s.quotas.of(a)
 	switch short := q != nil && q.disk != nil && !j.tolerated; {
 	case len(j.steps) == 0:
 		if j.parts == nil {

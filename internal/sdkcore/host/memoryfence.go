@@ -82,7 +82,7 @@ func (s *Shard) fenceEveryCall(a *actor) {
 }
 
 func (s *Shard) shortOfRoom(a *actor) bool {
-	q := s.quotas[wire.NamespaceOf(a.key)]
+	q := s.quotas.of(a)
 	return q != nil && (q.disk != nil || q.receiptsFull)
 }
 

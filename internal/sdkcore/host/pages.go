@@ -123,7 +123,7 @@ func (s *Shard) Unmeasured(c *Call) *Miss {
 	if r.readTo != endOfKeys {
 		// Where room is short, a hook for waking needs none for the values that it only puts back.
 		e, more := c.writes.after(r.readTo)
-		for ; more && c.Hook && c.Request.Method == HookWake && s.hooksNeedRoom(a); e, more = c.writes.after(e.key) {
+		for ; more && c.Hook && c.Request.Method == HookWake && s.quotas.hooksNeedRoom(a); e, more = c.writes.after(e.key) {
 			if gap, known := k.reach(Range{From: e.key, To: endOfKeys}); !known {
 				return &Miss{gap: gap}
 			}

@@ -22,6 +22,11 @@ type quota struct {
 	slowing                      slowing
 }
 
+// quotas has a shard's quota for each namespace that its home has told of.
+type quotas map[string]*quota
+
+func (all quotas) of(a *actor) *quota { return all[wire.NamespaceOf(a.key)] }
+
 // limitOf returns the most that an actor may store.
 func (q *quota) limitOf(a *actor) int64 {
 	if a.cache != nil {
@@ -67,10 +72,10 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 func (s *Shard) takeRoom(c *Call, reply []byte) *wire.Error {
 	a, waking := c.actor, c.Hook && c.Request.Method == HookWake
 	growth := c.growth()
-	if waking && s.hooksNeedRoom(a) {
+	if waking && s.quotas.hooksNeedRoom(a) {
 		c.writes = c.writes.changing(a) // one that puts back what is there then needs no room
 	}
-	s.noteWriter(c, growth, reply)
+	s.quotas.noteWriter(c, growth, reply)
 	if !c.wrote() {
 		return nil
 	}
@@ -149,22 +154,22 @@ func (q *quota) pausesHook(now time.Duration, n need) bool {
 }
 
 // hooksNeedRoom reports whether what an actor's hooks write draws on a tolerance.
-func (s *Shard) hooksNeedRoom(a *actor) bool {
-	q := s.quotas[wire.NamespaceOf(a.key)]
+func (all quotas) hooksNeedRoom(a *actor) bool {
+	q := all.of(a)
 	return q != nil && (q.limitsHooks || q.disk != nil)
 }
 
 // couldNotWake reports whether an actor has woken, and its hook for waking would now be refused, if it wrote what it did last time.
 // Asleep, that actor could not even be read.
-func (s *Shard) couldNotWake(a *actor) bool {
-	q := s.quotas[wire.NamespaceOf(a.key)]
-	return a.woken && q != nil && (q.limitsHooks && int64(a.waking.growth) > q.hookRoom || q.pausesHook(s.now, a.waking))
+func (all quotas) couldNotWake(now time.Duration, a *actor) bool {
+	q := all.of(a)
+	return a.woken && q != nil && (q.limitsHooks && int64(a.waking.growth) > q.hookRoom || q.pausesHook(now, a.waking))
 }
 
 // freesReceipts reports whether an actor should stay awake for its receipts to expire, since its namespace is short of room for them.
-func (s *Shard) freesReceipts(a *actor) bool {
-	q := s.quotas[wire.NamespaceOf(a.key)]
-	return q != nil && q.freesReceipts && a.size.Receipts >= wire.ReceiptStep && a.receipts.mayShrink(s.now)
+func (all quotas) freesReceipts(now time.Duration, a *actor) bool {
+	q := all.of(a)
+	return q != nil && q.freesReceipts && a.size.Receipts >= wire.ReceiptStep && a.receipts.mayShrink(now)
 }
 
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned

@@ -248,7 +248,7 @@ func (s *Shard) ShareReceipts(inAll int) (own int) {
 // receiptRoom returns about how much of the room for an actor's receipts is left, in percent, by the nearest of its limits.
 func (s *Shard) receiptRoom(a *actor) int {
 	room := 100 - (s.receipts+s.receiptsElsewhere+a.receipts.count())/(maxReceipts/100)
-	if q := s.quotas[wire.NamespaceOf(a.key)]; q != nil {
+	if q := s.quotas.of(a); q != nil {
 		return min(room, int(q.receiptRoom))
 	}
 	return room

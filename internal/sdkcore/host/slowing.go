@@ -23,8 +23,8 @@ func (w slowing) paused(now, pause time.Duration) slowing {
 }
 
 // noteWriter remembers whether a call that has succeeded wrote, other than to delete.
-func (s *Shard) noteWriter(c *Call, growth int64, reply []byte) {
-	q := s.quotas[wire.NamespaceOf(c.actor.key)]
+func (all quotas) noteWriter(c *Call, growth int64, reply []byte) {
+	q := all.of(c.actor)
 	if q == nil || q.slowing.writers == nil {
 		return
 	}
@@ -35,12 +35,12 @@ func (s *Shard) noteWriter(c *Call, growth int64, reply []byte) {
 
 // refuseWriter returns an error if a new call must give way to the copy. One that has a receipt writes nothing more.
 // Request.Repeat would not do, since many first attempts have it too.
-func (s *Shard) refuseWriter(a *actor, m *wire.Request) *wire.Error {
-	q := s.quotas[wire.NamespaceOf(a.key)]
-	if q == nil || s.now >= q.slowing.until || !q.slowing.writers[kindMethod{wire.KindOf(a.key), m.Method}] {
+func (all quotas) refuseWriter(now time.Duration, a *actor, m *wire.Request) *wire.Error {
+	q := all.of(a)
+	if q == nil || now >= q.slowing.until || !q.slowing.writers[kindMethod{wire.KindOf(a.key), m.Method}] {
 		return nil
 	}
-	if _, done := a.receipts.find(m.IdempotencyKey, s.now); done {
+	if _, done := a.receipts.find(m.IdempotencyKey, now); done {
 		return nil
 	}
 	return wire.Errorf(wire.CodeOverloaded, "the namespace writes faster than its standby's copy can follow")

@@ -65,7 +65,9 @@ func (h *Home) listAlarm(b *wire.Binding) bool {
 }
 
 func (h *Home) unlistAlarm(b *wire.Binding) {
-	if l := h.listingOf(b); l != "" {
+	if r := h.ringer.sent[states.Of(b)]; r != nil {
+		h.unlist(r.listing)
+	} else if l := h.listingOf(b); l != "" {
 		h.unlist(l)
 	}
 }

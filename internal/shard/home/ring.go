@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -44,6 +45,7 @@ const (
 // ringer is a shard's alarms that are due.
 type ringer struct {
 	rings  map[listing]*ring
+	sent   map[states.Copy]*ring // those that were found to be their actors' listings. A Save that answers one need not read that again
 	line   ringLine
 	shares limiter.Shares // of the rings that are in either of those
 	recent int
@@ -84,7 +86,8 @@ type ring struct {
 	repeat  timer.Timer
 	inLine  bool
 
-	generation uint64 // that was last rung, or 0
+	generation uint64      // that was last rung, or 0
+	state      states.Copy // its key in sent
 }
 
 func (r *ring) recent() bool { return 0 < r.tries && r.tries <= recentTries }
@@ -92,7 +95,7 @@ func (r *ring) recent() bool { return 0 < r.tries && r.tries <= recentTries }
 func (h *Home) loadAlarms() {
 	k := &h.ringer
 	k.rings, k.front, k.next, k.timer.Fire = map[listing]*ring{}, listing(lead.Number(wire.DueAtWork+1)), noAlarm, h.stepRinger
-	k.line, k.rears, k.sender.Fire = newRingLine(), map[string]*rear{}, h.sendRings
+	k.line, k.rears, k.sent, k.sender.Fire = newRingLine(), map[string]*rear{}, map[states.Copy]*ring{}, h.sendRings
 	h.t.Scan(lead.Alarms, "", nil, func(first, _ []byte) bool {
 		if listing(first) < k.front {
 			k.inherited = span{listing(first), k.front}
@@ -151,8 +154,7 @@ func (h *Home) armRinger() {
 func (h *Home) stepRinger() {
 	k, now := &h.ringer, wire.Millis(h.t.Wall())
 	k.window.step(h.t.Now - k.stepped)
-	k.stepped = h.t.Now
-	k.room = min(k.window.size()-k.recent, mostInStep)
+	k.stepped, k.room = h.t.Now, k.window.inStep()
 	if h.t.Backlog() > 0 { // answers do not show that, since a Save is one before it has committed
 		k.room = leastWindow - k.recent
 	}
@@ -175,22 +177,23 @@ func (h *Home) stepRinger() {
 	h.armRinger()
 }
 
-// sendRings uses some of the step's room. It leaves the rest to later turns, so that calls pass between.
+// sendRings fills some of the window. It leaves the rest to later turns, so that calls pass between.
+// Those also refill what answers have freed, which would otherwise lie unused until the next step.
 func (h *Home) sendRings() {
 	k := &h.ringer
 	var due []*ring
-	for ; k.room > 0 && k.line.length > 0 && len(due) < ringsInTurn && k.fetching < mostInStep && !h.t.Congested(); k.room-- {
+	for free := min(k.window.size()-k.recent-k.fetching, ringsInTurn); k.room > 0 && k.line.length > 0 && len(due) < free && !h.t.Congested(); k.room-- {
 		if r := k.line.pop(); k.rings[r.listing] == r {
 			due = append(due, r)
 		} else {
 			k.shares.Add(r.listing.namespace(), -1)
 		}
 	}
+	if k.room > 0 && k.line.length > 0 {
+		h.t.Timers.Set(&k.sender, h.t.Now+time.Millisecond)
+	}
 	if len(due) == 0 {
 		return
-	}
-	if len(due) == ringsInTurn {
-		h.t.Timers.Set(&k.sender, h.t.Now+time.Millisecond)
 	}
 	k.fetching += len(due)
 	h.t.Fetch(&lead.Fetch{
@@ -331,7 +334,10 @@ func (h *Home) ring(r *ring) {
 			return
 		}
 		h.t.Note(event.RangAlarm)
-		r.generation = route.Generation
+		if r.generation = route.Generation; r.listing.due() != 0 && r.state == (states.Copy{}) {
+			r.state = states.Of(b)
+			h.ringer.sent[r.state] = r
+		}
 		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now, StartsSchedules: starts}
 		if starts && h.olderTime(b) != 0 { // a host starts none before the hook for lost state has run
 			m.StartsSchedules, m.TellsOfLoss = false, true
@@ -376,4 +382,5 @@ func (h *Home) endRing(r *ring) {
 		h.ringer.shares.Add(r.listing.namespace(), -1)
 	}
 	delete(h.ringer.rings, r.listing)
+	delete(h.ringer.sent, r.state)
 }

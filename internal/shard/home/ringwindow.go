@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A ringer starts rings in steps this far apart.
+	// A ringer reads the index in steps this far apart.
 	ringStep = 10 * time.Millisecond
 	// The window is never less than leastWindow, so a backlog ends however slow its hooks are.
 	// A step starts at most mostInStep, and one turn of the leader at most ringsInTurn.
@@ -39,6 +39,11 @@ func (w *ringWindow) step(elapsed time.Duration) {
 	}
 	w.rate += (float64(w.answers)/max(elapsed, ringStep).Seconds() - w.rate) / 2
 	w.answers = 0
+}
+
+// inStep is how many may start in the next step, however quickly they are answered. So the pace grows only by what has been borne.
+func (w *ringWindow) inStep() int {
+	return min(leastWindow+int(2*w.rate*ringStep.Seconds()), mostInStep)
 }
 
 func (w *ringWindow) size() int {

@@ -59,6 +59,9 @@ type move struct {
 
 // loaded reports whether a host has enough load for its callers to gain by having less.
 func (c *chooser) loaded(s *session, p *pool) bool {
+	if m := s.concurrency; m.GetMean()+m.GetRate()*m.GetDelay() < minGap { // this spares most leaders a survey of all hosts
+		return false
+	}
 	load := c.loadOf(s, p).atLeast()
 	return load >= minLoad || load >= minGap && c.slow(s, p)
 }
