@@ -129,7 +129,7 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 	n.blanks.segment = n.log.Newest()
 	data := state.Config{
 		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: cmp.Or(cfg.BufferBytes, lim.bufferBytes()), Log: cfg.Log, Fail: env.fail,
-		Budget: cfg.Budget, Now: cfg.Now,
+		Budget: cfg.Budget, Now: cfg.Now, Records: cfg.Records,
 	}
 	if err := n.checkData(data); err != nil {
 		return nil, err

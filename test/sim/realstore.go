@@ -13,6 +13,7 @@ import (
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
@@ -75,6 +76,7 @@ func (w *world) storeConfig(c *cluster.Cluster, dc *datacenter, index int) store
 	cfg := store.Config{
 		Dir: "data", FS: dc.machines[index].fs, ClusterID: w.cluster.ID, Self: wire.NodeAddr(dc.index, index),
 		Nodes: c.NodesOf(dc.index), Founders: c.Datacenters[dc.index].Founders(), CacheBytes: 1 << 20,
+		Records: store.Records{Tables: lead.ActorRecords, Bytes: 16 << 10},
 	}
 	for shard := range wire.Shard(w.plan.shards) {
 		cfg.Replicas = append(cfg.Replicas, c.Replicas(dc.index, shard))

@@ -18,6 +18,17 @@ type Reader interface {
 	Scan(from, to []byte, visit func(key, value []byte) bool)
 }
 
+// MemoryReader is a Reader that can tell when a Get would not wait for the disk.
+type MemoryReader interface {
+	InMemory(key []byte) bool
+}
+
+// InMemory reports whether r is known to have a key in memory. That may change at any moment, so nothing but speed may depend on it.
+func InMemory(r Reader, key []byte) bool {
+	m, ok := r.(MemoryReader)
+	return ok && m.InMemory(key)
+}
+
 // Cursor is a Scan that can be paused. However long that takes, it sees the data as it was when the cursor was opened.
 // It is for one goroutine at a time.
 type Cursor interface {

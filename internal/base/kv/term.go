@@ -42,6 +42,8 @@ func (r *termReader) Get(key []byte) ([]byte, bool) {
 	return value, ok
 }
 
+func (r *termReader) InMemory(key []byte) bool { return InMemory(r.data, key) }
+
 func (r *termReader) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	r.data.Scan(from, to, func(key, value []byte) bool { return !r.over() && visit(key, value) })
 	r.check()

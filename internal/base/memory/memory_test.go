@@ -27,7 +27,7 @@ func TestSizesAreReadWithAUnit(t *testing.T) {
 func TestFullSharesFitTheBudget(t *testing.T) {
 	for budget := Size(1 << 30); budget <= 1<<40; budget *= 2 {
 		p := NodePlan(budget)
-		all := p.BlockCache + p.Routes + p.Bindings + p.Hosts + p.Reads + p.Requests + p.Inboxes + p.Commits + p.Standby + p.Links + WriteBuffers*p.WriteBuffer + p.Sends + p.Sockets
+		all := p.BlockCache + p.Records + p.Routes + p.Bindings + p.Hosts + p.Reads + p.Requests + p.Inboxes + p.Commits + p.Standby + p.Links + WriteBuffers*p.WriteBuffer + p.Sends + p.Sockets
 		if all > p.Budget*3/4 {
 			t.Errorf("the shares of %v come to %v", budget, Size(all))
 		}

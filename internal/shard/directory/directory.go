@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/consensus"
 	"berth.dev/berth/internal/shard/lead"
@@ -46,7 +47,7 @@ type Directory struct {
 
 	pulled lead.Job // learns the pages of their feeds
 
-	cache     lead.Cache
+	cache     kv.Cache
 	filter    filter
 	open      map[string]*version // those in flight, by key
 	undecided undecided           // their bytes
@@ -87,7 +88,7 @@ type Copies interface {
 func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
 	d.undecided.byNamespace = map[string]int{}
-	d.cache = lead.NewCache(t.CacheBytes)
+	d.cache = kv.NewCache(t.CacheBytes)
 	d.Deletions = newDeletions(d)
 	d.consensus.Self = t.DC()
 	d.seatPeers()

@@ -5,7 +5,7 @@
 // which is the key's binding. It guarantees that its copy of a binding only ever goes forward, that an answer is as fresh as
 // its query needs, and that a shard which may have forgotten its votes casts none until it has made up for that.
 //
-//   - binding.go reads and writes the local copy. A lead.Cache and filter.go spare the store most of those reads.
+//   - binding.go reads and writes the local copy. A kv.Cache and filter.go spare the store most of those reads.
 //   - query.go answers questions, from the local copy where that is fresh enough. read.go asks a majority where it is not.
 //   - version.go runs the consensus on the next version, and finishes one that hangs. undecided.go bounds how many are in flight.
 //     offer.go has a voter make the claims of a datacenter that has no vote.

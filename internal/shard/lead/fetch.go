@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"berth.dev/berth/internal/base/kv"
 )
 
 // A leader has one thread, and a read of the store may wait for the disk. So work first says which records it will need (Want).
@@ -98,7 +100,7 @@ type fetcher struct {
 // Want says that a record is about to be read. It reports whether that is at hand already. Call Fetch or Unwant next.
 func (t *Term) Want(table Table, key string) (atHand bool) {
 	full := t.key(table, key)
-	if _, dirty := t.dirty[string(full)]; dirty || t.writes == nil || t.atHand.find(full) != nil || t.memo.has(t.Now, full) {
+	if _, dirty := t.dirty[string(full)]; dirty || t.writes == nil || t.atHand.find(full) != nil || t.memo.has(t.Now, full) || kv.InMemory(t.Reader, full) {
 		return true
 	}
 	t.wanted = append(t.wanted, &record{key: string(full), since: t.writes.committed})

@@ -65,6 +65,8 @@ type Config struct {
 	CacheBytes int64
 	// BufferBytes is the most that all the buffers hold before some are Crowded. At twice that, the DB is Full.
 	BufferBytes int64
+	// Records is optional.
+	Records Records
 	// Budget is optional. Background work rests as it says, by the clock Now.
 	Budget *budget.Budget
 	Now    func() time.Duration
@@ -83,6 +85,7 @@ type DB struct {
 	fail    func(error)
 
 	shards      []pending
+	records     Records
 	bufferBytes int64
 	buffered    atomic.Int64 // bytes that are applied and not yet durable
 	inflow      inflow
@@ -112,6 +115,7 @@ type pending struct {
 	leaving  *buffer // older, and being read by Flush
 	hadBulk  atomic.Bool
 	lastRuns int // in the last buffer that was sealed
+	records  recordCache
 }
 
 func (p *pending) buffers() [2]*buffer { return [...]*buffer{p.filling, p.leaving} }
@@ -151,7 +155,7 @@ const (
 )
 
 func openPebble(d *disk.Disk, fsys vfs.FS, cfg Config, why purpose) (_ *DB, err error) {
-	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes}
+	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes, records: cfg.Records}
 	db.givenUp, db.closing, db.compacted = make(chan error, 1), make(chan struct{}), make(chan struct{}, 1)
 	db.pacer = &pacer{budget: cfg.Budget, now: cfg.Now, sleep: time.Sleep}
 	db.fs = pacedFS{checkedFS{readCountingFS{fsys, &db.fileReads}, &db.rewriting}, db.pacer.newUpkeep(db.flushDebt), db.pacer.newUpkeep(db.compactionDebt)}

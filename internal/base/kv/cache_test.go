@@ -1,4 +1,4 @@
-package lead
+package kv
 
 import (
 	"fmt"
@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"berth.dev/berth/internal/wire"
+	"github.com/cespare/xxhash/v2"
 )
 
 func TestTheCacheNeverCutsARecordShort(t *testing.T) {
@@ -30,7 +30,7 @@ func TestTheCacheKeepsWhatIsUsed(t *testing.T) {
 	for _, key := range []string{"used", "unused", "changed"} {
 		c.Put(key, []byte("first"))
 	}
-	filler := strings.Repeat("k", wire.MaxKey)
+	filler := strings.Repeat("k", 512)
 	for i := range 2 * cacheBytes / len(filler) {
 		c.Put(fmt.Sprint(filler, i), []byte("filler"))
 		holds("used", "first")
@@ -41,7 +41,7 @@ func TestTheCacheKeepsWhatIsUsed(t *testing.T) {
 	}
 	holds("unused", "")
 
-	c.fresh.spans[wire.HashKey("alike")] = c.fresh.spans[wire.HashKey("used")]
+	c.fresh.spans[xxhash.Sum64String("alike")] = c.fresh.spans[xxhash.Sum64String("used")]
 	holds("alike", "")
 }
 

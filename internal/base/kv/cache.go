@@ -1,10 +1,10 @@
-package lead
+package kv
 
 import (
 	"cmp"
 	"math"
 
-	"berth.dev/berth/internal/wire"
+	"github.com/cespare/xxhash/v2"
 )
 
 // cacheBytes is the default size of a shelf, which holds about 100,000 keys and records.
@@ -18,7 +18,13 @@ type Cache struct {
 }
 
 // NewCache returns one that takes about so many bytes: two shelves, and half as much again for their maps.
-func NewCache(bytes int) Cache { return Cache{shelfBytes: min(bytes/3, 1<<30)} }
+func NewCache(bytes int) (c Cache) {
+	c.Limit(bytes)
+	return c
+}
+
+// Limit changes that size. A cache that holds more shrinks as records are added.
+func (c *Cache) Limit(bytes int) { c.shelfBytes = min(bytes/3, 1<<30) }
 
 // A shelf is filled once, and then thrown away whole.
 type shelf struct {
@@ -34,7 +40,7 @@ type span struct {
 
 // Get returns a key's encoded record, or nil. It must not be changed.
 func (c *Cache) Get(key string) []byte {
-	hash := wire.HashKey(key)
+	hash := xxhash.Sum64String(key)
 	record := c.fresh.get(hash, key)
 	if record == nil {
 		if record = c.old.get(hash, key); record != nil {
@@ -64,13 +70,13 @@ func (c *Cache) Put(key string, record []byte) {
 	if s.spans == nil || len(s.bytes) >= cmp.Or(c.shelfBytes, cacheBytes) {
 		c.fresh, c.old = shelf{spans: map[uint64]span{}}, c.fresh
 	}
-	s.spans[wire.HashKey(key)] = span{uint32(len(s.bytes)), uint16(len(key)), uint16(len(record))}
+	s.spans[xxhash.Sum64String(key)] = span{uint32(len(s.bytes)), uint16(len(key)), uint16(len(record))}
 	s.bytes = append(append(append(s.bytes, key...), record...), 0)
 }
 
 // Drop forgets a key's record.
 func (c *Cache) Drop(key string) {
-	hash := wire.HashKey(key)
+	hash := xxhash.Sum64String(key)
 	delete(c.fresh.spans, hash)
 	delete(c.old.spans, hash)
 }
@@ -78,7 +84,7 @@ func (c *Cache) Drop(key string) {
 // Replace is Drop and Put, but writes over the old record if there is room. So a key that is written often does not push the others out.
 // What Get has returned for the key must no longer be in use.
 func (c *Cache) Replace(key string, record []byte) {
-	hash := wire.HashKey(key)
+	hash := xxhash.Sum64String(key)
 	if c.fresh.get(hash, key) != nil && c.fresh.overwrite(hash, record) {
 		delete(c.old.spans, hash) // or it would show again once another key took this hash
 		return
