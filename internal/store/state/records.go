@@ -33,14 +33,14 @@ func (r Records) erasedBy(b *buffer) bool {
 	return false
 }
 
-// recordCache has some of one shard's records, each with the value that Pebble has.
+// recordCache has some of one shard's records, each with the value that it was last flushed with.
 //
 // Only a flush adds to it, and does so while the buffer that it flushes still hides the old values. A read that added what it
 // found could be overtaken by a flush, and leave an old value behind.
 type recordCache struct {
 	mu    sync.Mutex
 	cache kv.Cache
-	used  bool // it is for whoever flushes, and needs no lock
+	share Records // zero until the shard is flushed. Only whoever flushes uses it.
 }
 
 func (c *recordCache) get(key []byte) (value []byte, ok bool) {
@@ -54,36 +54,35 @@ func (c *recordCache) get(key []byte) (value []byte, ok bool) {
 func (c *recordCache) clear() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.cache, c.used = kv.Cache{}, false
+	c.cache, c.share = kv.Cache{}, Records{}
 }
 
-// set takes the lock for one record at a time, since a leader reads in its turn.
-func (c *recordCache) set(key, value []byte, ok bool, limit int) {
+// note takes the lock for one record at a time, since a leader reads in its turn.
+func (c *recordCache) note(key, value []byte, ok bool) {
+	if !c.share.has(key) {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cache.Limit(limit); ok {
+	if c.cache.Limit(int(c.share.Bytes)); ok {
 		c.cache.Replace(string(key), value)
 	} else {
 		c.cache.Drop(string(key))
 	}
 }
 
-// keepRecords follows the commit of a buffer to Pebble, and must come before its release.
-func (db *DB) keepRecords(b sortedBuffer, watch *stopwatch) {
+// recordsFor makes a shard's records ready for the flush of a buffer.
+func (db *DB) recordsFor(b sortedBuffer) *recordCache {
 	c := &db.shards[b.shard].records
 	if db.records.erasedBy(b.buffer) {
 		c.clear()
 	}
-	c.used = true
-	held := 0 // a node has only some of the shards
+	held := int64(1) // a node has only some of the shards
 	for i := range db.shards {
-		if db.shards[i].records.used {
+		if other := &db.shards[i].records; other != c && other.share != (Records{}) {
 			held++
 		}
 	}
-	for _, entry := range b.records {
-		watch.step()
-		value, ok := b.value(int(entry))
-		c.set(b.key(int(entry)), value, ok, int(db.records.Bytes)/held)
-	}
+	c.share = Records{db.records.Tables, db.records.Bytes / held}
+	return c
 }
