@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/store/disk"
+	"berth.dev/berth/internal/wire"
 )
 
 // withALargeBuffer opens a DB whose shard 0 has as much to flush as one has at the peak.
@@ -77,5 +79,53 @@ func TestBuffersGrowWhileWritesAreHeavy(t *testing.T) {
 		if got := db.FlushBytes(); got != step.want {
 			t.Errorf("at %d bytes a period the buffers may hold %d; want %d", step.perPeriod, got, step.want)
 		}
+	}
+}
+
+// fillBuffers gives each of some shards so many writes, each of a value and of two records.
+func fillBuffers(t testing.TB, db *DB, random *rand.ChaCha8, shards, writes int) (filled []wire.Shard) {
+	id, value := make([]byte, 16), make([]byte, 600)
+	for shard := range wire.Shard(shards) {
+		for range writes {
+			_, _ = random.Read(id)
+			_, _ = random.Read(value)
+			var b kv.Batch
+			b.Add(kv.Put, append([]byte{kv.Bulk}, id...), value)
+			b.Add(kv.Put, append([]byte("p"), id...), value[:20])
+			b.Add(kv.Put, append([]byte("w"), id...), value[:20])
+			apply(t, db, shard, b)
+		}
+		filled = append(filled, shard)
+	}
+	return filled
+}
+
+func TestAFlushOfSeveralBatchesIsWholeOnceItReturns(t *testing.T) {
+	const writes = 8000 // so that two shards make a batch, and one is left over
+	fs := vfs.NewCrashableMem()
+	db := openSized(t, fs, "data", 8<<20, 64<<20)
+	shards := fillBuffers(t, db, rand.NewChaCha8([32]byte{}), 5, writes)
+	if must(t, db.Flush(append(shards, 9)...)); db.Buffered() != 0 {
+		t.Errorf("%d bytes are still counted", db.Buffered())
+	}
+	db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), "data")
+	for _, shard := range shards {
+		keys := 0
+		db.Reader(shard).Scan(nil, []byte{0xff}, func(_, _ []byte) bool { keys++; return true })
+		if mark, err := db.Mark(shard); keys != 3*writes || mark != someMark || err != nil {
+			t.Errorf("shard %d has %d keys, and is at %+v, %v", shard, keys, mark, err)
+		}
+	}
+}
+
+// BenchmarkFlush times a busy node's flush, which has about 100 MB of several shards. That bounds how fast the node takes writes.
+func BenchmarkFlush(b *testing.B) {
+	db, random := openSized(b, vfs.Default, b.TempDir(), 64<<20, 768<<20), rand.NewChaCha8([32]byte{})
+	for b.Loop() {
+		b.StopTimer()
+		shards := fillBuffers(b, db, random, 8, 15_000)
+		b.SetBytes(db.Buffered())
+		b.StartTimer()
+		must(b, db.Flush(shards...))
 	}
 }
