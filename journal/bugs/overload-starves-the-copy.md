@@ -136,4 +136,4 @@ The median of the last row's 27 samples is 1.6 s. In the shards' model the lag f
 **What is left.** The lag is at least as long as the holder's slowest answer. A node that is not heard at all for a second, or takes nothing for 2.5 s, still cannot be told from a cut, and the writes of that silence are answered: hence the 10 s. Writers then wait until those are copied.
 A starved standby slows its home's writers until it is replaced, which needs another that is twice as quick for a minute.
 
-The tests are in `internal/shard/sender_strain_test.go`, with four mutants.
+The tests are in `internal/shard/sender_strain_test.go`, with four mutants. The change also moved the timing of the test of short cuts, where a Save then waited through two of them, for 1.14 s. One that a lost frame has held up now goes after 0.9 s in all.
