@@ -56,6 +56,7 @@ func (n *node) watchHealth(ctx context.Context) {
 		}
 		n.acceptCopyOnceReady()
 		n.store.SetSlow(n.view.Load().SlowNeighbours())
+		n.store.SetRefusing(n.healthOf(n.self).GetFull())
 	})
 }
 

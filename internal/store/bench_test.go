@@ -4,11 +4,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/wire"
@@ -43,6 +47,28 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(all[len(all)*99/100].Seconds()*1000, "p99-ms")
 		})
 	}
+}
+
+// BenchmarkFlood writes to a store whose buffers are large, and whose flushes are slow. An op is a batch of 14 KB: run it with -benchtime 100000x.
+func BenchmarkFlood(b *testing.B) {
+	const shards = 16
+	slow := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if kind := filepath.Ext(op.Path); op.Kind == errorfs.OpFileWrite && (kind == ".sst" || kind == ".blob") {
+			time.Sleep(8 * time.Millisecond) // for 256 KiB
+		}
+		return nil
+	}))
+	r := newRack(b, slow, b.TempDir(), 1, shards, func(cfg *Config) { cfg.BufferBytes = 512 << 20 })
+	var drivers sync.WaitGroup
+	waits := make([][]time.Duration, shards)
+	for shard := range waits {
+		leader := r.commit(wire.Shard(shard), rackEvent{}, nil)
+		drivers.Go(func() { waits[shard] = r.drive(leader, b.N/shards+1, 4, 64) })
+	}
+	drivers.Wait()
+	all := slices.Sorted(slices.Values(slices.Concat(waits...)))
+	b.ReportMetric(all[len(all)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(all[len(all)-1].Seconds()*1000, "max-ms")
 }
 
 func (r *rack) drive(leader rackEvent, batches, inFlight, writes int) (waits []time.Duration) {

@@ -130,6 +130,25 @@ func TestSnapshotFinishesOnASlowDiskAfterOneWasAbandoned(t *testing.T) {
 
 // Shard 0 prefers a, and is small. It must stay with its other leader for as long as a receives shard 1.
 func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
+	s := catchingUpWithOneOfTwo(t)
+	ticks := s.until("a has caught up", func() bool { return s.ready(a) || s.ledgers[0].leader() == a })
+	if !s.ready(a) || ticks < 2*steadyTicks {
+		t.Fatalf("after %d ticks, a leads or is ready, and says %v", ticks, s.machines[a].node.readiness())
+	}
+	s.until("a leads", func() bool { return s.ledgers[0].leader() == a })
+}
+
+func TestANodeThatRefusesCallsHandsBackEachShardThatHasCaughtUp(t *testing.T) {
+	s := catchingUpWithOneOfTwo(t)
+	s.machines[s.ledgers[0].leader()].node.refusing = true
+	ticks := s.until("a leads", func() bool { return s.ledgers[0].leader() == a })
+	if s.ready(a) || ticks > 2*steadyTicks {
+		t.Fatalf("a led nothing for %d ticks, while calls were refused", ticks)
+	}
+}
+
+// catchingUpWithOneOfTwo returns once a has shard 0, and has long to go with shard 1.
+func catchingUpWithOneOfTwo(t *testing.T) *sim {
 	t.Parallel()
 	s := newSim(t, 1, 3, 2)
 	s.converge()
@@ -141,11 +160,7 @@ func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
 	s.until("another leads", func() bool { return s.ledgers[0].leader() > a })
 	s.start(a)
 	s.until("a has shard 0", func() bool { return s.machines[a].node.replicas[0].waitsFor() == "" })
-	ticks := s.until("a has caught up", func() bool { return s.ready(a) || s.ledgers[0].leader() == a })
-	if !s.ready(a) || ticks < 2*steadyTicks {
-		t.Fatalf("after %d ticks, a leads or is ready, and says %v", ticks, s.machines[a].node.readiness())
-	}
-	s.until("a leads", func() bool { return s.ledgers[0].leader() == a })
+	return s
 }
 
 func TestOldLogIsNotReadOnTheLoop(t *testing.T) {

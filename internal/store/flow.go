@@ -60,20 +60,6 @@ func (n *node) allows(p *pacer) bool {
 	return p.tokens > 0
 }
 
-// intake is the pace at which the node takes entries from each leader, itself included.
-// It falls from no limit to nothing as the buffers fill, and so settles at what the flushes can take.
-func (n *node) intake() pace {
-	switch pressure := n.state.Pressure(); {
-	case pressure <= 0:
-		return pace{}
-	case pressure >= 1:
-		return pace{limited: true}
-	default:
-		// The eighth lets the buffers fill if a flush hangs, which is how the node notices that.
-		return pace{true, uint64(float64(n.state.FlushBytes()) * (1/pressure - 1 + 1.0/8))}
-	}
-}
-
 // intakeFromPeers spares the network the entries that a full disk would have to drop.
 func (n *node) intakeFromPeers() pace {
 	if n.full {

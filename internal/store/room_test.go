@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -113,4 +114,53 @@ func TestFlushOfOneShardKeepsTheLogOfAnother(t *testing.T) {
 		s.crash(a)
 		s.converge()
 	}
+}
+
+// Each flush takes 2.5 s, as on a large machine that is short of cores, and the shards would write far more.
+func TestSlowFlushesSlowCommitsDownAndNeverStopThem(t *testing.T) {
+	t.Parallel()
+	const flushTicks = 25
+	s := newSim(t, 1, 3, 12)
+	s.bufferBytes = 1 << 20
+	for i := range s.machines {
+		s.crash(i)
+	}
+	s.converge()
+	s.run(2 * steadyTicks)
+	key, stopped, flushed := 0, 0, make([]int64, len(s.machines))
+	s.afterStep = func() {
+		for i, m := range s.machines {
+			if total := m.node.state.Flushed(); total != flushed[i] || !m.node.flushing {
+				flushed[i], m.stall[bulkLane] = total, s.now+flushTicks*stepsPerTick
+			}
+			if m.node.state.Full() {
+				stopped++
+			}
+		}
+		key++
+		s.ledgers[key%len(s.ledgers)].pad(fmt.Sprint("padding", key), 2<<10, 2)
+	}
+	if s.run(20 * flushTicks); stopped > 0 {
+		t.Errorf("nodes took no writes for %d ticks", stopped/stepsPerTick/len(s.machines))
+	}
+	if n := s.machines[a].node; n.state.Pressure() == 0 || flushed[a] < 2*n.state.FlushBytes() {
+		t.Errorf("flushes did not set the pace: they wrote %d bytes, and the pressure is %v", flushed[a], n.state.Pressure())
+	}
+}
+
+func TestAShardIsNotHandedToANodeWhoseFlushesAreFurtherBehind(t *testing.T) {
+	s, l := settled(t)
+	s.machines[b].stall[bulkLane] = math.MaxInt
+	for i := 0; s.machines[b].node.state.Pressure() == 0; i++ {
+		l.commit(kv.Put, fmt.Sprint("padding", i), make([]byte, 1<<10))
+	}
+	n := s.machines[a].node
+	want := n.members()[0]
+	want.Voters[0], want.Voters[1] = want.Voters[1], want.Voters[0]
+	n.reseat(0, want)
+	if s.run(2 * steadyTicks); l.leader() != a {
+		t.Fatal("the shard went to a node that is short of room")
+	}
+	s.machines[b].stall[bulkLane] = 0
+	s.until("b leads", func() bool { return l.leader() == b })
 }

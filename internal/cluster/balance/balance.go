@@ -9,6 +9,7 @@
 package balance
 
 import (
+	"cmp"
 	"slices"
 
 	"berth.dev/berth/internal/wire"
@@ -94,9 +95,10 @@ func NextReplicas(nodes []Node, shards []*wire.Members, atOnce int, led func(wir
 	return moves
 }
 
-// countAsMade takes the members of a shard that is moving. Its last voter is to go, and its learner to stay.
+// countAsMade takes the members of a shard that is moving. Its learner is to stay, in the place of its absent voter, or else of its last.
+// A voter that is catching up is both absent and the learner, and must not pass for a move that others would have to make up for.
 func (s *survey) countAsMade(m *wire.Members) {
-	s.holds[m.Voters[len(m.Voters)-1]]--
+	s.holds[cmp.Or(m.Absent, m.Voters[len(m.Voters)-1])]--
 	if m.Learner != 0 {
 		s.holds[m.Learner]++
 	}

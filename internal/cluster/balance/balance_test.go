@@ -218,3 +218,18 @@ func TestSeveralReplicasMoveAtOnceAndNoneNeedlessly(t *testing.T) {
 		underWay, made = underWay[1:], made+1
 	}
 }
+
+// Each of its last few shards lists it twice: as the absent voter, and as the learner.
+func TestANodeThatIsCatchingUpMakesNoReplicaMove(t *testing.T) {
+	d := foundedWith(4, 80)
+	back, behind := uint32(d.nodes[2].Addr), 0
+	for _, m := range d.shards {
+		if m.Voters[0] == back && behind < 4 {
+			m.Absent, m.Learner = back, back
+			behind++
+		}
+	}
+	if moves := NextReplicas(d.nodes, d.shards, 5, allLed); moves != nil {
+		t.Fatalf("a replica of shard %d was moved for a restart", moves[0].Shard)
+	}
+}

@@ -13,8 +13,10 @@ const (
 	Rest = time.Second
 	// urgentRest is left between the rounds in which a very slow node gives its shards away. It knows of those moves at first hand.
 	urgentRest = 200 * time.Millisecond
+	// fineRest is left between the last move of a leader and one that gains little.
+	fineRest = 15 * time.Second
 	// For recentFor after a shard's leader has been moved, another shard is moved if one will do. For as long after a shard has
-	// lost its preferred leader, only urgent moves are made, since that node's return would undo the others.
+	// lost its preferred leader, only urgent moves are made unless a node is full, since that node's return would undo the others.
 	recentFor = 30 * time.Second
 
 	// Moves wait for hostLossWait after a host is lost, but only once in hostLossEvery, or hosts that keep crashing would stop them.
@@ -45,6 +47,7 @@ type Balancer struct {
 	recentUntil, displacedAt []time.Duration
 
 	steppedAt, changedAt time.Duration
+	movedAt              time.Duration // when a shard last got another first voter
 	heldUntil            time.Duration // see NoteLostHost
 	cost                 float64
 	pending              bool
@@ -64,7 +67,7 @@ func (b *Balancer) NoteLostHost(now time.Duration) {
 // Step takes what the node knows, several times a second. It returns the moves that the node is to make now.
 func (b *Balancer) Step(now time.Duration, nodes []Node, shards []Shard) []Move {
 	b.follow(now, shards)
-	p := place(nodes, b.shards)
+	p := place(nodes, b.shards, now-b.movedAt >= fineRest)
 	b.cost, b.pending = p.seat(uint32(b.self)).cost, true
 
 	// Each node sees to its own urgent moves, so that they wait for no other's. Those that need no election cannot wait at all:
@@ -107,6 +110,12 @@ func (b *Balancer) next(now time.Duration, nodes []Node, p *placement) []Move {
 			nodes[i].Health = Leaving
 		}
 	}
+	// While calls are refused, relief cannot wait for a replica to fill or a node to return.
+	if slices.ContainsFunc(nodes, func(n Node) bool { return n.Told.GetFull() }) {
+		if moves := p.plan(p.stride, func(h handover) bool { return !Moving(h.shard.Members) }); moves != nil {
+			return moves
+		}
+	}
 	if moves := NextReplicas(nodes, members, p.stride, func(s wire.Shard) bool { return b.shards[s].Leader != 0 }); moves != nil || waits {
 		return moves
 	}
@@ -135,7 +144,7 @@ func (b *Balancer) follow(now time.Duration, shards []Shard) {
 			b.changedAt = now
 		}
 		if s.Members.Voters[0] != known.Members.Voters[0] {
-			b.recentUntil[i] = now + recentFor
+			b.recentUntil[i], b.movedAt = now+recentFor, now
 		}
 		if s.Leader == wire.Addr(s.Members.Voters[0]) {
 			b.displacedAt[i] = now

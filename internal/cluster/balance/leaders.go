@@ -23,6 +23,9 @@ const (
 	// A move must gain half of an idle shard's cost, and trafficMargin of what traffic costs the node that it relieves.
 	// Quiet shards are thus evened out exactly, and the noise in the traffic of busy ones moves nothing.
 	idleMargin, trafficMargin = 0.5, 0.1
+	// A busy shard's new leader spends a second or two of computing on reading what the old one had in memory, and stolen time comes
+	// and goes. So unless it is time for fine moves, one must gain coarseMargin of all that the node carries.
+	coarseMargin = 0.2
 	// A node is far slower than another if it has under this share of its speed.
 	farSlower = 0.5
 
@@ -56,7 +59,13 @@ type seat struct {
 func (s *seat) loadWith(added float64) float64 { return (s.cost + added) / s.speed }
 
 // worthMoving returns the load below which a move from this node must leave every other that it touches.
-func (s *seat) worthMoving() float64 { return s.loadWith(-max(idleMargin, trafficMargin*s.traffic)) }
+func (p *placement) worthMoving(s *seat) float64 {
+	margin := max(idleMargin, trafficMargin*s.traffic)
+	if p.coarse && !s.Told.GetFull() {
+		margin = max(margin, coarseMargin*s.cost)
+	}
+	return s.loadWith(-margin)
+}
 
 // takes reports whether the node may be given a shard. One that has only just started has yet to show its speed.
 func (s *seat) takes() bool { return s.Health == Fit && s.Told != nil }
@@ -75,9 +84,10 @@ type placement struct {
 	meanCost, mostLed float64
 	// stride is how many shards may move in one round.
 	stride int
+	coarse bool // see coarseMargin
 }
 
-func place(nodes []Node, shards []weighed) *placement {
+func place(nodes []Node, shards []weighed, fine bool) *placement {
 	p := &placement{byAddr: make(map[uint32]*seat, len(nodes))}
 	p.byCount = slices.ContainsFunc(nodes, func(n Node) bool { return n.Told != nil && n.Told.Speed == 0 })
 	for i := range shards {
@@ -85,6 +95,7 @@ func place(nodes []Node, shards []weighed) *placement {
 	}
 	p.stride = max(1, len(shards)/(roundsPerShare*max(1, len(nodes))))
 	busy := (p.meanCost-1)*float64(len(shards)) >= busyTraffic*float64(len(nodes))
+	p.coarse = busy && !fine
 	for _, n := range nodes {
 		s := &seat{Node: n, speed: health.Speed(n.Told)}
 		if p.byCount {
@@ -232,7 +243,7 @@ func (p *placement) relieve(allowed func(handover) bool) (handover, bool) {
 		}
 	}
 	for _, s := range p.seats {
-		if lightest >= 0 && lightest < s.worthMoving() { // which spares a balanced datacenter the search
+		if lightest >= 0 && lightest < p.worthMoving(s) { // which spares a balanced datacenter the search
 			busiest = append(busiest, s)
 		}
 	}
@@ -248,7 +259,7 @@ func (p *placement) relieve(allowed func(handover) bool) (handover, bool) {
 // chain finds a way to relieve a node. If no node that has room holds one of its shards, others each take one and pass one on.
 // It returns the last of those handovers, which makes room for the one before.
 func (p *placement) chain(first *seat, allowed func(handover) bool) (handover, bool) {
-	limit := first.worthMoving()
+	limit := p.worthMoving(first)
 	taken := map[*seat]float64{first: 0} // the cost of the shard that each node would be given
 	for reached, i := []*seat{first}, 0; i < len(reached); i++ {
 		from := reached[i]

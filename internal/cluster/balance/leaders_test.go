@@ -351,3 +351,36 @@ func TestLeadersStayWhileALostHostsLeaseRunsOutButNotWhileHostsKeepCrashing(t *t
 		t.Fatalf("while hosts keep crashing, the nodes lead %v", d.leads())
 	}
 }
+
+func TestAFullNodeIsRelievedWhileAReplicaFills(t *testing.T) {
+	d := foundedWith(4, 80)
+	d.setRates(busy / 5)
+	d.nodes[3].Told.Speed = 0.1
+	d.run(time.Minute)
+	m := d.shards[0]
+	m.Absent, m.Learner, d.nodes[3].Told.Speed = m.Voters[2], m.Voters[2], 1
+	if d.run(10 * time.Second); d.leads()[3] > 0 {
+		t.Fatalf("with no need for haste, the nodes lead %v", d.leads())
+	}
+	d.nodes[0].Told.Full = true
+	if d.run(5 * time.Second); d.leads()[3] < 15 {
+		t.Fatalf("while calls are refused, the nodes lead %v", d.leads())
+	}
+}
+
+// Stolen time comes and goes. Every few seconds each node's capacity is drawn anew.
+func TestSpeedsThatWanderMoveFewLeaders(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	d := foundedWith(4, 80)
+	d.setRates(busy / 5)
+	d.run(time.Minute)
+	for range 40 {
+		for _, n := range d.nodes {
+			n.Told.Speed = 0.8 + 0.2*random.Float32()
+		}
+		d.run(3 * time.Second)
+	}
+	if moved := len(d.handovers()); moved > 40 {
+		t.Fatalf("%d leaders moved in two minutes", moved)
+	}
+}

@@ -82,7 +82,7 @@ func (d *Directory) followLogs() {
 			p.seat.Followed = f.logHead
 		case !d.Hears(p.dc):
 			f.logHeadAt = d.t.Now // the other feeds may come back with this one
-		case d.t.Now-f.logHeadAt >= silence && slices.ContainsFunc(d.peers, stuck) && !d.t.DiskSpace().RefusesWrites(): // see lacksSpaceFor
+		case d.t.Now-f.logHeadAt >= silence && slices.ContainsFunc(d.peers, stuck) && !d.t.DiskSpace().RefusesWrites(): // see lacksRoomFor
 			if p.survey == nil {
 				p.survey = d.newSurvey(p.seat.Followed)
 			}

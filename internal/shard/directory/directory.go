@@ -192,8 +192,8 @@ func (d *Directory) Receive(f wire.Frame) {
 
 func (d *Directory) receive(p *peer, body wire.Message) {
 	p.heardAt = d.t.Now
-	if d.lacksSpaceFor(body) {
-		d.t.Note("dropped a new key for lack of disk space")
+	if d.lacksRoomFor(body) {
+		d.t.Note("dropped a new key for lack of disk space, or of time")
 		return
 	}
 	switch m := body.(type) {

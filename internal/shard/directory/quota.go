@@ -54,11 +54,13 @@ func (d *Directory) needRoom(key string, tombstone *wire.Binding) *wire.Error {
 	return nil
 }
 
-// lacksSpaceFor reports whether to drop a peer's message because it brings a new key to a disk that takes only deletes.
-// Other datacenters' creates would otherwise use up the space that reads and destroys need here. To them this is a lost
-// message: they decide without this datacenter, which pulls their feeds once it has room.
-func (d *Directory) lacksSpaceFor(body wire.Message) bool {
-	if !d.t.DiskSpace().RefusesWrites() {
+// lacksRoomFor reports whether to drop a peer's message because it brings a new key to a disk that takes only deletes, or to a store
+// that lags. Other datacenters create at the pace of their quickest majority. They would otherwise use up the space that reads and
+// destroys need here, or put seconds of writes before each lease. To them this is a lost message: they decide without this
+// datacenter, which pulls their feeds once it has room.
+func (d *Directory) lacksRoomFor(body wire.Message) bool {
+	feed, _ := body.(*wire.Feed)
+	if !d.t.DiskSpace().RefusesWrites() && (feed.GetPulled() || !d.t.Lagging()) { // a pulled page waits for the store by itself
 		return false
 	}
 	isNew := func(key string) bool { return wire.NamespaceOf(key) != "" && d.record(key).Binding == nil }

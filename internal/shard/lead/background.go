@@ -13,7 +13,7 @@ const (
 	byteCost = 20 * time.Nanosecond
 	// untimedCost is charged for a step if the term has no Stopwatch.
 	untimedCost = 500 * time.Microsecond
-	// A job waits while it has this much uncommitted. Saves cannot overtake what is already in the log.
+	// A job waits while it has this much uncommitted, or far less if the store lags. Saves cannot overtake what is already in the log.
 	maxUncommittedByJob = 512 << 10
 	// A job that finds the store behind tries again after this long.
 	storeRetry = 5 * time.Millisecond
@@ -50,7 +50,7 @@ func (t *Term) takeStep(j *Job) {
 	switch {
 	case t.Now < j.readyAt: // the last step asked for this one before it had been charged
 		t.Timers.Set(&j.timer, j.readyAt)
-	case t.Congested() || j.uncommitted >= maxUncommittedByJob:
+	case t.Congested() || j.uncommitted >= maxUncommittedByJob || j.uncommitted >= leastLagging && t.Lagging():
 		t.Timers.Set(&j.timer, t.Now+storeRetry)
 	default:
 		t.Charge(j, j.Step)

@@ -85,6 +85,7 @@ type DB struct {
 	shards      []pending
 	bufferBytes int64
 	buffered    atomic.Int64 // bytes that are applied and not yet durable
+	flushed     atomic.Int64 // see Flushed
 	inflow      inflow
 	dataBytes   atomic.Int64 // in tables and blobs, as of the last flush or compaction
 	sublevels   atomic.Int64 // of level 0, likewise
