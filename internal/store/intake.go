@@ -11,8 +11,8 @@ const (
 	intakeShare = 4
 	// A flush of under 1/leastTimedFlush of the buffers is mostly syncs. No rate counts as under 1/slowestFlush of them a second.
 	leastTimedFlush, slowestFlush = 16, 64
-	// A flush is taken to hang once it has lasted hangFactor times as long as the last, and at least leastHang.
-	hangFactor, leastHang = 4, 2 * time.Second
+	// A flush is taken to hang once it has lasted hangFactor times as long as the last, within these bounds.
+	hangFactor, leastHang, mostHang = 4, 2 * time.Second, 10 * time.Second
 )
 
 // flushMeter times a node's flushes.
@@ -36,7 +36,7 @@ func (m *flushMeter) end(now time.Duration, flushed, buffers int64) {
 // scale returns the bytes a second by which to set an intake. While a flush hangs there is no rate to keep to. The buffers
 // then serve for as long as they last, and the node gives its shards away once they are full.
 func (m *flushMeter) scale(now time.Duration, buffers int64) int64 {
-	if m.perSecond == 0 || m.began != 0 && now-m.began > max(leastHang, hangFactor*m.took) {
+	if m.perSecond == 0 || m.began != 0 && now-m.began > min(max(leastHang, hangFactor*m.took), mostHang) {
 		return buffers
 	}
 	return min(buffers, max(m.perSecond, buffers/slowestFlush)/intakeShare)
