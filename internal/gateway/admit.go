@@ -37,6 +37,9 @@ const (
 	// An attempt is not repeated until it is this many times as old as the shared queue is long. That may be growing.
 	queuedFactor = 4
 
+	// shuttingWait is the queue at which the limit of all requests comes into force.
+	shuttingWait = shardTarget + limiter.Margin
+
 	// A leader repeats its report of a backlog sooner than this.
 	backlogLife = 150 * time.Millisecond
 	// With no reply from a host for this long, the limit goes by the other queues alone.
@@ -84,8 +87,6 @@ func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
 	case m.Op == wire.Op_DECLARE_LOST:
 	case !g.skipsQueue(m, own) && g.turnsAway(m, own):
 		return g.behind()
-	case !g.creates.Admits(g.now, g.weigh(g.load, own.load)) && !g.routed(m):
-		return g.refusal(createsBehind, "the key's shard is behind with its creates")
 	}
 	return nil
 }
@@ -136,15 +137,19 @@ func (g *Gateway) timeArrival(m *wire.Request) {
 	}
 }
 
-// routed reports whether a request is a call with a cached route, and so creates nothing.
-func (g *Gateway) routed(m *wire.Request) bool {
-	_, ok := g.routes.get(m.Key)
-	return ok && m.Op == wire.Op_CALL || m.Op == wire.Op_TICKET
+// noRoomToCreate reports whether a request is to be refused if its key has no actor. Only the leader can tell that: after a handover
+// no route is cached, and calls to the datacenter's own actors would all pass for creates. One that may have acted is never refused.
+func (g *Gateway) noRoomToCreate(r *request) bool {
+	return !r.maybe && !r.inDoubt() && !g.creates.Admits(g.now, g.weigh(g.load-r.cost, r.tenant.load-r.cost))
+}
+
+func (g *Gateway) noteRefusal(c cause) {
+	g.stats.Refusals[c]++
+	g.Note("refused for overload")
 }
 
 func (g *Gateway) refusal(c cause, why string) *wire.Error {
-	g.stats.Refusals[c]++
-	g.Note("refused for overload")
+	g.noteRefusal(c)
 	return &wire.Error{Code: wire.CodeOverloaded, Detail: why}
 }
 

@@ -191,6 +191,14 @@ func (g *Gateway) admitQueued() {
 	g.admitting = false
 }
 
+// askBackgroundToYield uses the time for which a queue may stand to make room for it, before any call is refused.
+// The leader may be another node. Its callers wait at its own gateway, but this node's writes go through its log.
+func (g *Gateway) askBackgroundToYield() {
+	if g.Yield != nil && (len(g.queueing) > 0 || g.leaderWait() >= shuttingWait) {
+		g.Yield(g.now)
+	}
+}
+
 func (g *Gateway) nextToAdmit() *tenant {
 	g.queueing = slices.DeleteFunc(g.queueing, func(t *tenant) bool { return t.queue.oldest() == nil })
 	if len(g.queueing) == 0 {

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"berth.dev/berth/internal/base/budget"
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/gateway"
@@ -42,6 +44,7 @@ type eventLogger struct {
 	waiting  string
 	cutOff   map[wire.DC]bool
 	gateways gateway.Stats
+	budgeted budget.Stats
 }
 
 // eventLog runs until either context ends. What follows from stopping is no news.
@@ -57,6 +60,7 @@ func (n *node) eventLog(stop, failed context.Context) {
 		case <-look:
 			c.readiness()
 			c.reach()
+			c.background()
 			n.warnings.sample(n.gatewayStats())
 		case <-sumUp:
 			c.requests()
@@ -86,6 +90,22 @@ func (c *eventLogger) reach() {
 		}
 		c.cutOff[dc] = cutOff
 	}
+}
+
+// background tells of a second in which calls were held back, with what shows where they waited.
+func (c *eventLogger) background() {
+	before := c.budgeted
+	if c.budgeted = c.budget.Stats(clock.Now()); c.budgeted.Yielded == before.Yielded {
+		return
+	}
+	var unsent uint64
+	for _, peer := range c.nodes().NodesOf(c.self.DC()) {
+		unsent = max(unsent, c.store.Lag(peer).Unsent)
+	}
+	_, buffered := c.store.Memory()
+	c.log.Info("background work stood aside for calls", "for", (c.budgeted.Yielded - before.Yielded).Round(time.Millisecond),
+		"background_took", (c.budgeted.Spent - before.Spent).Round(time.Millisecond), "call_delay", c.budgeted.Delay.Round(time.Millisecond),
+		"uncommitted_bytes", c.memory.commits.Used()/commitCopies, "most_unsent_to_a_peer", unsent, "unflushed_bytes", buffered)
 }
 
 func (c *eventLogger) requests() {

@@ -260,5 +260,6 @@ func (s scraper) background(p page) {
 	stats := s.budget.Stats(clock.Now())
 	p.metric("berth_background_budget_threads", "How much of this node's time background work may take at present.")(stats.Rate)
 	p.metric("berth_background_seconds_total", "The time that background work has been charged, with a price for what it wrote.")(stats.Spent.Seconds())
+	p.metric("berth_background_yielded_seconds_total", "The time for which background work has stood aside for calls that were held back.")(stats.Yielded.Seconds())
 	p.metric("berth_call_delay_seconds", "How long calls lately waited for this node's leaders or for a commit, at the 90th percentile.")(stats.Delay.Seconds())
 }

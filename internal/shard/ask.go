@@ -77,7 +77,7 @@ func (a *ask) resolve() {
 func (a *ask) query(need directory.Need, done func(directory.Result)) {
 	q := &directory.Query{
 		Key: a.Key, Need: need, ID: a.Id, Version: a.Version,
-		Create: a.Create, Home: a.Home, NamedHome: a.NamedHome, Method: a.Method, Repeat: a.Repeat, Fence: a.Fence,
+		Create: a.Create, Home: a.Home, NamedHome: a.NamedHome, Method: a.Method, Repeat: a.Repeat, Fence: a.Fence, NoRoomToCreate: a.NoRoomToCreate,
 		Destroys: a.Op == wire.Op_DESTROY, Crowded: a.Crowded, Adoptions: a.l.home.Recovery, Done: done, Expires: a.expires,
 	}
 	if a.WantsCandidates {

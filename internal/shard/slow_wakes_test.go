@@ -125,3 +125,19 @@ func TestWakesThatWaitForTheDiskAreRefusedAndDoNotTimeOut(t *testing.T) {
 		t.Fatalf("the calls ended with %v, want at least 80%% of capacity answered, and the rest refused", codes)
 	}
 }
+
+func TestAShardWithNoRoomToCreateServesTheActorsThatItHas(t *testing.T) {
+	t.Parallel()
+	const keys = 20
+	w := newSlowWakes(t)
+	w.offer(keys, keys)
+	w.gateway.Transmit = func(f wire.Frame) bool {
+		if ask, ok := f.Body.(*wire.Ask); ok {
+			ask.NoRoomToCreate = ask.Create
+		}
+		return w.fromGateway(f)
+	}
+	if codes := w.offer(3*keys, 3*keys); codes[""] != keys || codes[wire.CodeOverloaded] != 2*keys {
+		t.Fatalf("calls to %d actors and %d new keys ended with %v", keys, 2*keys, codes)
+	}
+}

@@ -1295,9 +1295,11 @@ type Ask struct {
 	// Of a destroy, move or reschedule: how long its caller will still wait. Of those that meet, the one with least goes first.
 	LeftMs uint32 `protobuf:"varint,58,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
 	// Other requests are waiting at its gateway for room, or soon will. An heir then puts off most of the actors that it has yet to recover.
-	Crowded       bool `protobuf:"varint,62,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Crowded bool `protobuf:"varint,62,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// Of a create: the shard is behind with those, so refuse it as overloaded if the key has no actor.
+	NoRoomToCreate bool `protobuf:"varint,63,opt,name=no_room_to_create,json=noRoomToCreate,proto3" json:"no_room_to_create,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
@@ -1508,6 +1510,13 @@ func (x *Ask) GetLeftMs() uint32 {
 func (x *Ask) GetCrowded() bool {
 	if x != nil {
 		return x.Crowded
+	}
+	return false
+}
+
+func (x *Ask) GetNoRoomToCreate() bool {
+	if x != nil {
+		return x.NoRoomToCreate
 	}
 	return false
 }
@@ -1921,7 +1930,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"datacenter\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\x06R\x06issuer\x12\x1b\n" +
 	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x06R\x06number\"\xf3\x05\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\"\x9e\x06\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1953,7 +1962,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"named_call\x18\xab\x01 \x01(\bR\tnamedCall\x12\x18\n" +
 	"\astarved\x189 \x01(\bR\astarved\x12\x17\n" +
 	"\aleft_ms\x18: \x01(\rR\x06leftMs\x12\x18\n" +
-	"\acrowded\x18> \x01(\bR\acrowded\"\xed\x03\n" +
+	"\acrowded\x18> \x01(\bR\acrowded\x12)\n" +
+	"\x11no_room_to_create\x18? \x01(\bR\x0enoRoomToCreate\"\xed\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

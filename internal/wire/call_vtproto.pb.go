@@ -295,6 +295,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.Starved = m.Starved
 	r.LeftMs = m.LeftMs
 	r.Crowded = m.Crowded
+	r.NoRoomToCreate = m.NoRoomToCreate
 	if rhs := m.LastSave; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1522,6 +1523,18 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.NoRoomToCreate {
+		i--
+		if m.NoRoomToCreate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Crowded {
 		i--
 		if m.Crowded {
@@ -2379,6 +2392,9 @@ func (m *Ask) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftMs))
 	}
 	if m.Crowded {
+		n += 3
+	}
+	if m.NoRoomToCreate {
 		n += 3
 	}
 	if m.Unreachable != 0 {
@@ -5529,6 +5545,26 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crowded = bool(v != 0)
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoRoomToCreate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoRoomToCreate = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)

@@ -62,6 +62,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 		n.gateways = append(n.gateways, gateway.New(gateway.Config{
 			Cluster: n.cluster, Self: n.addr, Shard: shard,
 			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.noteEvent,
+			Yield:     n.budget.Yield,
 			RunWait:   n.runWait,
 			Standby:   n.standbySettings,
 			Connected: func(host wire.Addr) bool { return n.connected(w.hosts[host].process) },

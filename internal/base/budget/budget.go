@@ -6,7 +6,11 @@
 // So a node has one rate, in threads: seconds of work for each second. It follows how long calls wait at the node's leaders.
 // It falls by a third in each period in which they were late, and rises by an eighth in each in which some work had to rest.
 // It never falls below a floor, so all work ends. Each piece of work has an Account, and those in use share the rate.
-// Work that is overdue gets a larger share, and raises the floor. journal/background-budget.md has the measurements.
+// Work that is overdue gets a larger share, and raises the floor.
+//
+// A node's own calls do not show all the harm. What it writes is also logged by two neighbours, and its commits need only the
+// quicker one. So gateways call Yield while calls are held back anywhere in the datacenter, and the rate is then at its lowest,
+// whatever is overdue. journal/background-budget.md has the measurements.
 package budget
 
 import (
@@ -64,7 +68,9 @@ type Budget struct {
 	accounts []*Account // those in use
 	weights  float64    // their sum
 	delay    delay
+	yield    yield
 	total    time.Duration
+	yielded  time.Duration
 
 	began  time.Duration // the period
 	spent  time.Duration // in it
@@ -85,6 +91,16 @@ func (b *Budget) Observe(now, wait, standing time.Duration) {
 	b.delay.add(wait, standing)
 }
 
+// Yield says that calls are being held back, or are about to be. It must be repeated in each period for as long as that lasts.
+func (b *Budget) Yield(now time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.advance(now)
+	if b.yield.ask(now); b.yield.active(now) {
+		b.rate = b.floorFor(now, 0)
+	}
+}
+
 // Charge counts work that began at now, and returns when the account may do more.
 func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt Debt) (readyAt time.Duration) {
 	b.mu.Lock()
@@ -97,7 +113,7 @@ func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt 
 	}
 	a.debt = min(1, max(0, debt))
 	b.weights += a.weight()
-	b.rate = max(b.rate, b.floorFor(a.debt))
+	b.rate = max(b.rate, b.floorFor(now, a.debt))
 	b.spent, b.total = b.spent+cost, b.total+cost
 
 	rest := time.Duration(float64(cost) * b.weights / a.weight() / b.rate)
@@ -106,7 +122,10 @@ func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt 
 	return a.readyAt
 }
 
-func (b *Budget) floorFor(debt Debt) float64 {
+func (b *Budget) floorFor(now time.Duration, debt Debt) float64 {
+	if b.yield.active(now) {
+		debt = 0
+	}
 	return b.unit * (floorRate + (overdueFloorRate-floorRate)*float64(debt))
 }
 
@@ -116,10 +135,13 @@ func (b *Budget) advance(now time.Duration) {
 	if elapsed < period {
 		return
 	}
-	floor := b.floorFor(b.dropIdleAccounts(now))
+	b.yield.count(b.began, now)
+	floor, yields := b.floorFor(now, b.dropIdleAccounts(now)), b.yield.active(now)
 	used, first := float64(b.spent)/float64(elapsed), firstRate*b.unit
 	// Timers fire late and steps come whole, so work at the floor may be a little over it.
-	switch verdict := b.delay.judge(used <= 1.5*floor); {
+	switch verdict := b.delay.judge(used <= 1.5*floor && !yields); {
+	case yields:
+		b.rate, b.yielded = floor, b.yielded+elapsed
 	case verdict == late:
 		b.rate = min(b.rate, used) * 2 / 3
 	case b.rested && verdict == noCalls:
@@ -150,6 +172,8 @@ type Stats struct {
 	Rate  float64       // in threads
 	Spent time.Duration // since the start
 	Delay time.Duration // of calls, in the last period
+
+	Yielded time.Duration // since the start
 }
 
 // Stats returns the present figures.
@@ -157,5 +181,5 @@ func (b *Budget) Stats(now time.Duration) Stats {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.advance(now)
-	return Stats{Rate: b.rate, Spent: b.total, Delay: b.delay.last}
+	return Stats{Rate: b.rate, Spent: b.total, Delay: b.delay.last, Yielded: b.yielded}
 }

@@ -17,8 +17,8 @@ import (
 const (
 	// A round is long enough that the answers which a stall held back do not fill it.
 	roundTime, roundSamples = 100 * time.Millisecond, 4
-	// A limiter shuts only this far over its target, since a needless refusal is worse than a wait.
-	margin = 100 * time.Millisecond
+	// Margin is how far over its target a limiter shuts, since a needless refusal is worse than a wait.
+	Margin = 100 * time.Millisecond
 	// It opens once no queue has stood, and its limit has not been reached, for this long.
 	holdTime = time.Second
 	// It opens this long after a queue last stood, whatever the load. Slow handlers give no answers to raise a limit by.
@@ -129,7 +129,7 @@ func (v *Limiter) Observe(now, sent, wait time.Duration, load int) {
 	case v.Shut(now):
 		v.tolerate(now)
 		v.adjust(now)
-	case v.excess() > margin:
+	case v.excess() > Margin:
 		v.limit, v.floored = max(minLimit, float64(v.peak)), now
 		v.draining = !v.Queued
 		v.adjust(now)
@@ -182,7 +182,7 @@ func (v *Limiter) adjust(now time.Duration) {
 		// A cut shows only a whole wait later, and the answers until then must not make it twice.
 		cut := min(float64(v.done)*float64(excess)/float64(span+v.least), v.limit/2)
 		cut = max(cut-bonus, cut/4)
-		if excess > margin && float64(v.done) < v.limit/4 { // a queue that hardly moves gives few answers to cut by
+		if excess > Margin && float64(v.done) < v.limit/4 { // a queue that hardly moves gives few answers to cut by
 			cut = max(cut, v.limit/4)
 		}
 		v.limit = max(minLimit, v.limit-cut)

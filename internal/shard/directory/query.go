@@ -50,6 +50,8 @@ type Query struct {
 	Adoptions AdoptionLimit
 	// Crowded is as in wire.Ask.
 	Crowded bool
+	// NoRoomToCreate is as in wire.Ask.
+	NoRoomToCreate bool
 	// Repeat says that an earlier attempt at the same create may be on its way.
 	Repeat bool
 	// Fence is the number of the last fence that the create has met.
@@ -155,6 +157,10 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 // claim proposes a new actor for a key that has none. The query waits for the decision, and is answered with whichever claim
 // wins.
 func (d *Directory) claim(q *Query, record *wire.Record) {
+	if q.NoRoomToCreate { // first, since the other refusals may cost a read abroad
+		q.fail(wire.Errorf(wire.CodeOverloaded, "the key's shard is behind with its creates"))
+		return
+	}
 	home, err := d.mayClaim(q)
 	if err := cmp.Or(err, d.needRoom(q.Key, record.Binding), d.needNoFence(q)); err != nil {
 		// These refuse only a create. The key may have an actor that this datacenter has missed, which the claim would have shown.
