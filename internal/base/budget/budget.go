@@ -9,8 +9,8 @@
 // Work that is overdue gets a larger share, and raises the floor.
 //
 // A node's own calls do not show all the harm. What it writes is also logged by two neighbours, and its commits need only the
-// quicker one. So gateways call Yield while calls are held back anywhere in the datacenter, and the rate is then at its lowest,
-// whatever is overdue. journal/background-budget.md has the measurements.
+// quicker one. So gateways call Yield while calls are held back anywhere in the datacenter, and for some seconds the work then all
+// but stops, whatever is overdue. journal/background-budget.md has the measurements.
 package budget
 
 import (
@@ -22,8 +22,8 @@ const (
 	period = 100 * time.Millisecond
 
 	// These are in threads, for a node of coresPerUnit cores or fewer. A larger one has more in proportion.
-	floorRate, overdueFloorRate, firstRate = 0.05, 0.3, 0.25
-	coresPerUnit                           = 4
+	yieldRate, floorRate, overdueFloorRate, firstRate = 0.005, 0.05, 0.3, 0.25
+	coresPerUnit                                      = 4
 	// ceilingShare of the cores is the most, even with no call in sight. A read never reaches a leader, so its wait is not seen.
 	ceilingShare = 0.5
 
@@ -50,6 +50,7 @@ func DebtAfter(age, due time.Duration) Debt { return Debt(min(1, max(0, float64(
 // Account is one piece of work's standing with a Budget. The zero value is ready to use, and it needs no closing.
 type Account struct {
 	// Patient work gains nothing by ending sooner. While it has no debt its rests do not raise the rate, which would turn it into bursts.
+	// It keeps its floor through a Yield: it is the upkeep of calls' own writes, and those would stop if it did.
 	Patient bool
 
 	readyAt time.Duration
@@ -116,7 +117,11 @@ func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt 
 	b.rate = max(b.rate, b.floorFor(now, a.debt))
 	b.spent, b.total = b.spent+cost, b.total+cost
 
-	rest := time.Duration(float64(cost) * b.weights / a.weight() / b.rate)
+	rate := b.rate
+	if a.Patient {
+		rate = max(rate, b.usualFloor(a.debt))
+	}
+	rest := time.Duration(float64(cost) * b.weights / a.weight() / rate)
 	a.readyAt = min(max(a.readyAt, now-burst)+rest, now+longestRest)
 	b.rested = b.rested || a.readyAt > now+cost && (!a.Patient || a.debt > 0)
 	return a.readyAt
@@ -124,8 +129,12 @@ func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt 
 
 func (b *Budget) floorFor(now time.Duration, debt Debt) float64 {
 	if b.yield.active(now) {
-		debt = 0
+		return b.unit * yieldRate
 	}
+	return b.usualFloor(debt)
+}
+
+func (b *Budget) usualFloor(debt Debt) float64 {
 	return b.unit * (floorRate + (overdueFloorRate-floorRate)*float64(debt))
 }
 

@@ -25,7 +25,7 @@ func TestOverdueWorkStandsAsideForCallsThatAreHeldBack(t *testing.T) {
 	wantBetween(t, "threads used before", m.run(time.Second), 1.9, 2.1)
 	held = true
 	m.run(period)
-	wantBetween(t, "threads used while calls are held back", m.run(8*time.Second), 0.9*floorRate, 1.1*floorRate)
+	wantBetween(t, "threads used while calls are held back", m.run(8*time.Second), 0.7*yieldRate, 1.2*yieldRate)
 	wantBetween(t, "seconds yielded", m.budget.Stats(m.now).Yielded.Seconds(), 7.9, 8.2)
 	held = false
 	m.run(3 * time.Second)
@@ -51,7 +51,7 @@ func TestWorkStandsAsideAgainAfterALastingQueueHasEnded(t *testing.T) {
 	m.run(longestYield/yieldRecovery + time.Second)
 	held = true
 	m.run(period)
-	wantBetween(t, "threads used", m.run(9*time.Second), 0.9*floorRate, 1.1*floorRate)
+	wantBetween(t, "threads used", m.run(9*time.Second), 0.7*yieldRate, 1.2*yieldRate)
 }
 
 // Otherwise the background could afterwards slow calls by as much, and pass for harmless.
@@ -70,4 +70,12 @@ func TestTheDelayOfCallsThatAreHeldBackDoesNotBecomeUsual(t *testing.T) {
 	}
 	m.run(3 * time.Second)
 	wantBetween(t, "share of the room that was used", m.run(10*time.Second)/0.5, 0.65, 1.1)
+}
+
+// A flush that rested for a second at each step would let the buffers fill, and stop the very calls that wait.
+func TestUpkeepDoesNotStandAside(t *testing.T) {
+	m := newMachine()
+	m.heldBack(func() bool { return true })
+	m.hire(1).Patient = true
+	wantBetween(t, "threads used", m.run(5*time.Second), 0.9*overdueFloorRate, 1.1*overdueFloorRate)
 }

@@ -16,8 +16,9 @@ import (
 const (
 	// The queue is topped up while fewer actors than this wait to be sent.
 	readAhead = 256
-	// A backlog that has not been sent after this long is overdue, and gets more of the budget.
-	backlogDue = 10 * time.Second
+	// A backlog is overdue, and gets more of the budget, once it has taken as long to send as it took to build, within these.
+	// If a long cut's were due at once, it would press on a home just while that serves the calls which have waited for the heal.
+	soonestDue, latestDue = 10 * time.Second, 5 * time.Minute
 )
 
 // These size a step, in about the microseconds that reading takes. The budget charges for the time that the step really took.
@@ -34,6 +35,7 @@ type backlog struct {
 	stale      staleUsage
 	advancedAt time.Duration // when the holder last acknowledged some of it
 	since      time.Duration // it has had work, and a standby to take that, from then on; or 0
+	builtIn    time.Duration // its greatest lag by then
 
 	// growth is by how many bytes the Saves of large states have outrun half of what was sent. See send_line.go.
 	growth int
@@ -172,15 +174,20 @@ func (o *outbound) hasWindowFor(a *queued) bool {
 func (s *sender) reviewBacklog() {
 	k := &s.main.backlog
 	// A seeding is never overdue. It may take hours, just when the home has taken over a lost datacenter's actors.
-	late := slices.ContainsFunc(s.ordered, func(ns *namespace) bool {
-		return (ns.mark.beat != 0 || ns.shortcut.takenAt != 0) && ns.lag > targetLag
-	})
+	var lag time.Duration
+	for _, ns := range s.ordered {
+		if ns.mark.beat != 0 || ns.shortcut.takenAt != 0 {
+			lag = max(lag, ns.lag)
+		}
+	}
 	s.reviewTrend()
 	if !s.main.flowing() || k.actors == 0 && k.stale.keys == 0 {
 		k.growth = 0
 	}
-	if k.since = cmp.Or(k.since, s.t.Now); !late || !s.main.open() {
+	if lag <= targetLag || !s.main.open() {
 		k.since = 0
+	} else if k.since == 0 {
+		k.since, k.builtIn = s.t.Now, lag
 	}
 	if !s.main.open() {
 		k.window.restart()
@@ -194,5 +201,6 @@ func (s *sender) debt() budget.Debt {
 	if awaited(s.main) || slices.ContainsFunc(s.detours, awaited) {
 		return 1
 	}
-	return budget.DebtAfter(s.t.Now-cmp.Or(s.main.backlog.since, s.t.Now), backlogDue)
+	k := &s.main.backlog
+	return budget.DebtAfter(s.t.Now-cmp.Or(k.since, s.t.Now), min(max(k.builtIn, soonestDue), latestDue))
 }

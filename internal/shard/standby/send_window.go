@@ -17,6 +17,9 @@ const (
 	queueTarget = 30 * time.Millisecond
 	// The holder may be this far ahead of its budget, since a single frame of pages can put it half as far.
 	restSlack = 100 * time.Millisecond
+	// A holder that asks for this much rest cannot afford what it was sent. Its rest is capped, so only a smaller window slows it further.
+	// Otherwise each shard would bring it a window a second whatever its budget, and a node leads dozens.
+	exhaustedRest = 500 * time.Millisecond
 	// The quickest answer is remembered for one to two times this. The route may have become longer.
 	quickestLife = 30 * time.Second
 )
@@ -29,7 +32,8 @@ type pacedWindow struct {
 	shrunk         bool
 	filled         bool // in this round trip
 
-	restUntil time.Duration // nothing is sent before this, since the holder is over its own budget
+	restUntil  time.Duration // nothing is sent before this, since the holder is over its own budget
+	leastUntil time.Duration // and before this the window is at its smallest, whatever the debt
 
 	roundEnd time.Duration
 	inRound  time.Duration // the quickest answer in this round trip
@@ -41,6 +45,10 @@ type pacedWindow struct {
 func (w *pacedWindow) hasRoom(now time.Duration, debt budget.Debt) bool {
 	if now < w.restUntil {
 		return false
+	}
+	if now < w.leastUntil {
+		w.size, w.shrunk = leastPacedWindow, true
+		return w.inFlight < w.size
 	}
 	least := int(leastPacedWindow * (1 + (overdueWindows-1)*debt))
 	w.size = max(cmp.Or(w.size, firstPacedWindow), least)
@@ -55,6 +63,9 @@ func (w *pacedWindow) restart() { w.size, w.shrunk = 0, false }
 func (w *pacedWindow) rest(now, rest time.Duration) {
 	if rest > restSlack {
 		w.restUntil = max(w.restUntil, now+min(rest-restSlack, silentAfter))
+	}
+	if rest >= exhaustedRest {
+		w.leastUntil = w.restUntil + exhaustedRest
 	}
 }
 
