@@ -24,7 +24,7 @@ type backupCmd struct {
 	sessionFlags
 	Take struct {
 		File  string        `arg:"" help:"Where to write it, or - for the standard output."`
-		Rate  float64       `default:"32" help:"At most so many megabytes a second."`
+		Rate  float64       `default:"inf" help:"At most so many megabytes a second. In any case it takes only the time that calls leave."`
 		Round time.Duration `default:"24h" help:"At least how long it takes to back up all datacenters. Actors that moved away this recently are read from their new homes."`
 	} `cmd:"" default:"withargs" help:"Back up the actors that are homed in the node's datacenter, or have just left it. This is the default."`
 	Verify struct {

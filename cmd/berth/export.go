@@ -17,7 +17,7 @@ type exportArgs struct {
 	From []string `sep:"none" placeholder:"FILE|PLACE" help:"Take it from this backup or archive, and not from a cluster. If this is repeated, the newest state is taken."`
 	At   *moment  `placeholder:"TIME" help:"Take the state that an archive has as of this time, such as 2027-01-05T09:00:00Z."`
 	keyFlag
-	Rate float64 `default:"32" help:"At most so many megabytes a second."`
+	Rate float64 `default:"inf" help:"At most so many megabytes a second. In any case it takes only the time that calls leave."`
 }
 
 func (a *exportArgs) run(ctx context.Context, s *cli.Session, actor cli.Actor) error {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"berth.dev/berth/internal/base/budget"
 	"berth.dev/berth/internal/base/durable"
 	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/ops/backup"
@@ -25,6 +26,10 @@ const (
 	retryEvery = 100 * time.Millisecond
 	// maxQuestions is how many shards a backup asks at once. A node reads for one at a time, so most only hide a round trip.
 	maxQuestions = 12
+	// backupDue is when a backup counts as overdue, and gets more of a busy node's budget. An operator is waiting for it.
+	backupDue = 10 * time.Second
+	// longestRest is well within the time for which a leader keeps a backup's place in a large actor.
+	longestRest = time.Second
 	// stdio, as a file's name, is the standard output or input.
 	stdio = "-"
 	// incompleteSuffix is added to the name of a backup that lacks actors, if it would otherwise replace a file.
@@ -114,11 +119,25 @@ func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond fl
 	taker := backup.NewTaker(buffered, wire.Millis(time.Now()), options)
 	var p pacer
 	pace := func(m *wire.BackedUp) error { return p.wait(ctx, float64(len(m.Data))/1e6/megabytesPerSecond) }
-	if err := s.askAll(ctx, taker, pace); err != nil {
+	if err := s.askAll(ctx, onBudget{taker, time.Now()}, pace); err != nil {
 		return nil, err
 	}
 	s.nameFailures(taker.Omitted)
 	return taker, buffered.Flush()
+}
+
+// onBudget has the nodes count a backup as background work. Each answer then says how long its shard is to be left alone.
+type onBudget struct {
+	asker
+	began time.Time
+}
+
+func (b onBudget) Next() *wire.Backup {
+	question := b.asker.Next()
+	if question != nil {
+		question.Debt = new(float32(budget.DebtAfter(time.Since(b.began), backupDue)))
+	}
+	return question
 }
 
 func unpaced(*wire.BackedUp) error { return nil }
@@ -142,7 +161,13 @@ func (s *Session) askAll(ctx context.Context, asker asker, pace func(*wire.Backe
 			if question == nil {
 				break
 			}
-			go func() { answers <- s.ask(ctx, question, failing) }()
+			go func() {
+				a := s.ask(ctx, question, failing)
+				if a.err == nil {
+					a.err = sleep(ctx, min(time.Duration(a.answer.RestUs)*time.Microsecond, longestRest))
+				}
+				answers <- a
+			}()
 		}
 		if underWay == 0 {
 			return nil
