@@ -19,7 +19,7 @@ const (
 	restSlack = 100 * time.Millisecond
 	// A holder that asks for this much rest cannot afford what it was sent. Its rest is capped, so only a smaller window slows it further.
 	// Otherwise each shard would bring it a window a second whatever its budget, and a node leads dozens.
-	exhaustedRest = 500 * time.Millisecond
+	exhaustedRest = 900 * time.Millisecond
 	// The quickest answer is remembered for one to two times this. The route may have become longer.
 	quickestLife = 30 * time.Second
 )
