@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,6 +175,35 @@ func TestOldDisksShowNoStateWhileTheyWaitForAHolder(t *testing.T) {
 	}
 	s.cut[standby] = false
 	if s.run(3 * prologue); inspect().Error != nil {
+		t.Error("it still waits")
+	}
+}
+
+// After a power cut the holder's datacenter is often a second or two later than the home.
+func TestALocalCallWaitsForAHolderThatIsOnlyLate(t *testing.T) {
+	s := newLocalStage(t)
+	s.putReplicated("one")
+	standby, silent := s.standbyOf(dcA), false
+	s.restartHosts()
+	s.leadOn(t, dcA, s.copyDisk(dcA).data, true)
+	s.leaders[dcA].t.Silent = func(dc wire.DC) bool { return silent && dc == standby }
+	s.cut[standby] = true
+	want := func(when, code string, cutOff bool) {
+		t.Helper()
+		err := s.tryCall(dcA, savedKey).Error
+		if err.GetCode() != code || err.GetCutOff() != cutOff || !strings.Contains(err.Detail, "waits to hear whether") {
+			t.Fatalf("%s, a call gets {%v}", when, err)
+		}
+	}
+	s.run(prologue + time.Second)
+	want("while the holder may be restarting", wire.CodeUnavailable, false)
+	silent = true
+	want("once it is silent", wire.CodeNotReplicated, true)
+	silent = false
+	s.run(2 * prologue)
+	want("long after the restart", wire.CodeNotReplicated, true)
+	s.cut[standby] = false
+	if s.run(prologue); s.tryCall(dcA, savedKey).Error != nil {
 		t.Error("it still waits")
 	}
 }
