@@ -6,7 +6,11 @@
 // So a node has one rate, in threads: seconds of work for each second. It follows how long calls wait at the node's leaders.
 // It falls by a third in each period in which they were late, and rises by an eighth in each in which some work had to rest.
 // It never falls below a floor, so all work ends. Each piece of work has an Account, and those in use share the rate.
-// Work that is overdue gets a larger share, and raises the floor. journal/background-budget.md has the measurements.
+// Work that is overdue gets a larger share, and raises the floor.
+//
+// A node's own calls do not show all the harm. What it writes is also logged by two neighbours, and its commits need only the
+// quicker one. So gateways call Yield while calls are held back anywhere in the datacenter, and for some seconds the work then all
+// but stops, whatever is overdue. journal/background-budget.md has the measurements.
 package budget
 
 import (
@@ -18,8 +22,8 @@ const (
 	period = 100 * time.Millisecond
 
 	// These are in threads, for a node of coresPerUnit cores or fewer. A larger one has more in proportion.
-	floorRate, overdueFloorRate, firstRate = 0.05, 0.3, 0.25
-	coresPerUnit                           = 4
+	yieldRate, floorRate, overdueFloorRate, firstRate = 0.005, 0.05, 0.3, 0.25
+	coresPerUnit                                      = 4
 	// ceilingShare of the cores is the most, even with no call in sight. A read never reaches a leader, so its wait is not seen.
 	ceilingShare = 0.5
 
@@ -46,6 +50,7 @@ func DebtAfter(age, due time.Duration) Debt { return Debt(min(1, max(0, float64(
 // Account is one piece of work's standing with a Budget. The zero value is ready to use, and it needs no closing.
 type Account struct {
 	// Patient work gains nothing by ending sooner. While it has no debt its rests do not raise the rate, which would turn it into bursts.
+	// It keeps its floor through a Yield: it is the upkeep of calls' own writes, and those would stop if it did.
 	Patient bool
 
 	readyAt time.Duration
@@ -64,7 +69,9 @@ type Budget struct {
 	accounts []*Account // those in use
 	weights  float64    // their sum
 	delay    delay
+	yield    yield
 	total    time.Duration
+	yielded  time.Duration
 
 	began  time.Duration // the period
 	spent  time.Duration // in it
@@ -85,6 +92,16 @@ func (b *Budget) Observe(now, wait, standing time.Duration) {
 	b.delay.add(wait, standing)
 }
 
+// Yield says that calls are being held back, or are about to be. It must be repeated in each period for as long as that lasts.
+func (b *Budget) Yield(now time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.advance(now)
+	if b.yield.ask(now); b.yield.active(now) {
+		b.rate = b.floorFor(now, 0)
+	}
+}
+
 // Charge counts work that began at now, and returns when the account may do more.
 func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt Debt) (readyAt time.Duration) {
 	b.mu.Lock()
@@ -97,16 +114,27 @@ func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt 
 	}
 	a.debt = min(1, max(0, debt))
 	b.weights += a.weight()
-	b.rate = max(b.rate, b.floorFor(a.debt))
+	b.rate = max(b.rate, b.floorFor(now, a.debt))
 	b.spent, b.total = b.spent+cost, b.total+cost
 
-	rest := time.Duration(float64(cost) * b.weights / a.weight() / b.rate)
+	rate := b.rate
+	if a.Patient {
+		rate = max(rate, b.usualFloor(a.debt))
+	}
+	rest := time.Duration(float64(cost) * b.weights / a.weight() / rate)
 	a.readyAt = min(max(a.readyAt, now-burst)+rest, now+longestRest)
 	b.rested = b.rested || a.readyAt > now+cost && (!a.Patient || a.debt > 0)
 	return a.readyAt
 }
 
-func (b *Budget) floorFor(debt Debt) float64 {
+func (b *Budget) floorFor(now time.Duration, debt Debt) float64 {
+	if b.yield.active(now) {
+		return b.unit * yieldRate
+	}
+	return b.usualFloor(debt)
+}
+
+func (b *Budget) usualFloor(debt Debt) float64 {
 	return b.unit * (floorRate + (overdueFloorRate-floorRate)*float64(debt))
 }
 
@@ -116,10 +144,13 @@ func (b *Budget) advance(now time.Duration) {
 	if elapsed < period {
 		return
 	}
-	floor := b.floorFor(b.dropIdleAccounts(now))
+	b.yield.count(b.began, now)
+	floor, yields := b.floorFor(now, b.dropIdleAccounts(now)), b.yield.active(now)
 	used, first := float64(b.spent)/float64(elapsed), firstRate*b.unit
 	// Timers fire late and steps come whole, so work at the floor may be a little over it.
-	switch verdict := b.delay.judge(used <= 1.5*floor); {
+	switch verdict := b.delay.judge(used <= 1.5*floor && !yields); {
+	case yields:
+		b.rate, b.yielded = floor, b.yielded+elapsed
 	case verdict == late:
 		b.rate = min(b.rate, used) * 2 / 3
 	case b.rested && verdict == noCalls:
@@ -150,6 +181,8 @@ type Stats struct {
 	Rate  float64       // in threads
 	Spent time.Duration // since the start
 	Delay time.Duration // of calls, in the last period
+
+	Yielded time.Duration // since the start
 }
 
 // Stats returns the present figures.
@@ -157,5 +190,5 @@ func (b *Budget) Stats(now time.Duration) Stats {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.advance(now)
-	return Stats{Rate: b.rate, Spent: b.total, Delay: b.delay.last}
+	return Stats{Rate: b.rate, Spent: b.total, Delay: b.delay.last, Yielded: b.yielded}
 }
