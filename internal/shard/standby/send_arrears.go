@@ -71,7 +71,7 @@ func (o *outbound) reviewArrears() {
 // oweYoungBacklog follows the proof that writers outrun the holder. What passed for a cut just now was probably its slowness,
 // and it will have no spare time. An older backlog may be of any size, and writers must not wait for that.
 func (o *outbound) oweYoungBacklog() {
-	if slices.ContainsFunc(o.s.ordered, func(ns *namespace) bool { return ns.mark.beat == 0 || ns.lag >= backlogDue }) {
+	if slices.ContainsFunc(o.s.ordered, func(ns *namespace) bool { return ns.mark.beat == 0 || ns.lag >= soonestDue }) {
 		return
 	}
 	for _, a := range o.all {
