@@ -110,3 +110,24 @@ func TestALostNodesShardsAreSpreadUnlessTheClusterIsFromAnEarlierRelease(t *test
 		}
 	}
 }
+
+// Stores must agree on their first members, and a new node of an upgraded cluster works those out for itself.
+func TestAClusterFromAnEarlierReleaseKeepsItsOrderOfReplicas(t *testing.T) {
+	asIn030 := func(shard, nodes int) []wire.Addr {
+		second, third := wire.NodeAddr(0, (shard+1)%nodes), wire.NodeAddr(0, (shard+2)%nodes)
+		if shard/nodes%2 == 1 {
+			second, third = third, second
+		}
+		return []wire.Addr{wire.NodeAddr(0, shard%nodes), second, third}
+	}
+	for founded := range uint32(wire.Version4) {
+		for nodes := 3; nodes <= 16; nodes++ {
+			c := &Cluster{Shards: min(20*nodes, maxShards), FoundedAtVersion: founded, Datacenters: []Datacenter{{Nodes: make([]Node, nodes)}}}
+			for shard := range c.Shards {
+				if got, want := c.Replicas(0, wire.Shard(shard)), asIn030(shard, nodes); !slices.Equal(got, want) {
+					t.Fatalf("founded at version %d with %d nodes, shard %d is on %v; want %v", founded, nodes, shard, got, want)
+				}
+			}
+		}
+	}
+}

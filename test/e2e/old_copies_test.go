@@ -13,9 +13,10 @@ import (
 // watermarks, and a copy's host version. None of that shows until the home is lost, so check comes last.
 type oldCopies struct {
 	*oldWorld
-	home   string
-	counts map[string]int // of the counters, by key
-	reader *story         // its kind fails over, and its actor has only read on version 2
+	finished bool // the upgrade is
+	home     string
+	counts   map[string]int // of the counters, by key
+	reader   *story         // its kind fails over, and its actor has only read on version 2
 }
 
 // write adds one to a counter in each shard. The counters of one name are then left as that stage has stored them.
@@ -39,7 +40,9 @@ func (c *oldCopies) restartBehind(name, binary string) {
 	c.must(c.Cut(c.ctx, []string{c.home}, nil, false))
 	c.write(name)
 	nodes := c.processes("node", c.home)
-	c.each(c.Kill, nodes...)
+	if c.each(c.Kill, nodes...); !c.finished {
+		c.expectNothingNew(nodes...)
+	}
 	c.must(c.Heal(c.ctx))
 	c.install(binary, nodes...)
 	c.each(c.Start, nodes...)

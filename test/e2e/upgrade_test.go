@@ -384,9 +384,12 @@ func TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter(t *testing.T) 
 	if standbys := copies.standbys(); len(standbys) > 1 {
 		t.Errorf("the shards have spread over %s before the upgrade is finished", standbys)
 	}
+	w.refusesAsNotUpgraded(w.archiveCommand(euWest), "an archive")
 	w.finishUpgrade()
+	copies.finished = true
 	w.newBerth("namespace", "set", "default", "--standby", "on")
 	copies.restartBehind("finished", binary)
+	w.useWhatIsNew(euWest, euCentral)
 	copies.writeUntilSpread()
 	w.lose(usEast)
 	copies.check(euWest)
@@ -395,6 +398,7 @@ func TestAClusterGoesBackAfterNewNodesHaveRestoredALostDatacenter(t *testing.T) 
 			t.Errorf("%s has lost what it wrote under the old release: %s", s.kind, state)
 		}
 	}
+	w.expectAllThatIsNew(slices.Concat(w.processes("node", euWest), w.processes("node", euCentral), w.processes("node", apNortheast))...)
 }
 
 // lose destroys a datacenter, and declares that.
