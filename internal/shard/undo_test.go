@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/ops/archive"
 	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -168,5 +171,47 @@ func TestAnUndoTakesTheStateThatWasOverwrittenFirst(t *testing.T) {
 		if number := want.States[savedKey]; untouched || got.Generation != number.Generation || got.Seq != number.Seq {
 			t.Errorf("an undo takes the wrong state: {%v}, and not {%v}", got.ArchiveRecord, number)
 		}
+	}
+}
+
+// noteCounter counts the reads of actors' notes.
+type noteCounter struct {
+	memory
+	reads int
+}
+
+func (r *noteCounter) Get(key []byte) ([]byte, bool) {
+	if lead.Table(key[0]) == lead.States && string(key[1+states.PrefixLength:]) == wire.RestorationKey {
+		r.reads++
+	}
+	return r.memory.Get(key)
+}
+
+// Restores to a time are routine, and a shard never forgets that it has had one.
+func TestAnOverwriteCostsOtherActorsOneReadForEachWake(t *testing.T) {
+	t.Parallel()
+	s := newUndoStage(t)
+	s.replace(1, s.preserve())
+	counter := &noteCounter{memory: s.disk(0)}
+	s.leaders[0].t.Reader = counter
+	s.create(kind+"other", slices.Repeat([][]*wire.Entry{{smallEntry("u", 1)}}, 5)...)
+	if counter.reads != 1 {
+		t.Errorf("a wake and five Saves have read the actor's note %d times", counter.reads)
+	}
+}
+
+// The actor has been found to have no note, and then gets one by a write that shows only once it is durable.
+func TestANoteThatComesWithAStateIsSeen(t *testing.T) {
+	t.Parallel()
+	s := newUndoStage(t)
+	table, c := s.leaders[0].states, states.Of(s.latest())
+	if lacks, _ := table.LacksNote(c); !lacks {
+		t.Fatal("the story needs an actor with no note")
+	}
+	table.Write(c, &wire.Entry{Key: []byte(wire.RestorationKey), Value: wire.Marshal(&wire.Restoration{Token: 1})})
+	table.LacksNote(c)
+	s.run(time.Second)
+	if lacks, _ := table.LacksNote(c); lacks {
+		t.Error("the note is hidden by its earlier absence")
 	}
 }

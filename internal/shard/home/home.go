@@ -111,6 +111,7 @@ type actor struct {
 	note           *wire.Restoration // as of its last Save, or nil
 	afterDismissal bool              // see wire.State
 	movedFrom      wire.Addr         // the host that it has left for a wire.Spread, or 0
+	lacksNote      bool              // see overwritten
 	afresh         bool              // it was woken with no state, and an operator has accepted that
 
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake

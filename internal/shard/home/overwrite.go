@@ -35,11 +35,20 @@ func (h *Home) beginOverwrite(b *wire.Binding, in *incoming) {
 }
 
 // overwritten goes by the restore's note, which an actor that has lost nothing has for no other reason.
-// A shard in which no such actor was ever overwritten is spared the read.
+// A shard in which no such actor was ever overwritten is spared the read. In any other, each wake asks a dozen times, and each Save
+// once. So an actor that runs remembers the answer: it must stop before it can be overwritten.
 func (h *Home) overwritten(b *wire.Binding) bool {
 	if !h.losses.AnyOverwritten {
 		return false
 	}
-	_, noted := h.states.Read(states.Of(b), wire.RestorationKey)
-	return noted
+	a := h.awake[b.Key]
+	runs := a != nil && states.Of(a.binding) == states.Of(b)
+	if runs && a.lacksNote {
+		return false
+	}
+	lacks, lasting := h.states.LacksNote(states.Of(b))
+	if runs {
+		a.lacksNote = lasting
+	}
+	return !lacks
 }

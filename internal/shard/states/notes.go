@@ -10,7 +10,13 @@ const keptNotes, keptNoteBytes = 4096, 256
 
 // notes has the last that this term has written. An actor that has just been recovered has its note read a dozen times, on its way
 // to its host and to the standby, and the term's own memo leaves the table of states out.
-type notes struct{ young, older map[Copy][]byte }
+// It likewise has the copies that were last found to have none.
+type notes struct {
+	young, older map[Copy][]byte
+	absent       map[Copy]struct{}
+	// unseen counts the notes that have been written, and that no read shows yet. Meanwhile no absence is remembered.
+	unseen int
+}
 
 func (n *notes) get(c Copy) []byte {
 	if value := n.young[c]; value != nil {
@@ -39,6 +45,26 @@ func (n *notes) written(c Copy, key string) {
 func (n *notes) forget(c Copy) {
 	delete(n.young, c)
 	delete(n.older, c)
+	delete(n.absent, c)
+}
+
+// LacksNote reports whether a read finds no note in a copy, and whether that holds until one is next written.
+func (s *Table) LacksNote(c Copy) (lacks, lasting bool) {
+	n := &s.notes
+	if _, known := n.absent[c]; known {
+		return true, true
+	}
+	if n.get(c) != nil {
+		return false, false
+	}
+	if _, has := s.Read(c, wire.RestorationKey); has || n.unseen > 0 {
+		return !has, false
+	}
+	if n.absent == nil || len(n.absent) == keptNotes {
+		n.absent = map[Copy]struct{}{}
+	}
+	n.absent[c] = struct{}{}
+	return true, true
 }
 
 // Note returns what a loss or a restore has recorded about a copy, which is empty if neither has touched it.

@@ -224,6 +224,10 @@ func (s *Table) Write(c Copy, entries ...*wire.Entry) {
 		} else {
 			s.t.Write(kv.Put, lead.States, prefix, e.Key, e.Value)
 		}
+		if string(e.Key) == wire.RestorationKey {
+			s.notes.unseen++
+			s.t.Then(func() { s.notes.unseen-- })
+		}
 	}
 }
 
