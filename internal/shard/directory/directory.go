@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/consensus"
 	"berth.dev/berth/internal/shard/lead"
@@ -46,14 +47,14 @@ type Directory struct {
 
 	pulled lead.Job // learns the pages of their feeds
 
-	cache     lead.Cache
+	cache     kv.Cache
 	filter    filter
 	open      map[string]*version // those in flight, by key
 	undecided undecided           // their bytes
 	deadVotes bool                // some have been deleted since the last sweep
 	reads     map[uint64]*read
 	readSeq   uint64
-	fences    map[string]time.Duration // the age at which each ends, by fenceName
+	fences    *createFences
 
 	marks      []*mark
 	remind     timer.Timer // sends them to the holders of leases again
@@ -87,7 +88,7 @@ type Copies interface {
 func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
 	d.undecided.byNamespace = map[string]int{}
-	d.cache = lead.NewCache(t.CacheBytes)
+	d.cache = kv.NewCache(t.CacheBytes)
 	d.Deletions = newDeletions(d)
 	d.consensus.Self = t.DC()
 	d.seatPeers()
@@ -102,7 +103,7 @@ func Open(t *lead.Term) *Directory {
 	d.Failover, d.Takeovers = newFailover(d), newTakeovers(d)
 	d.Promises, d.Bulletins = newPromises(d), newBulletins(t)
 	d.loadNamespaces()
-	d.loadCreateFences()
+	d.fences = loadCreateFences(d)
 	if t.Suspect || t.Progress.Rejoining {
 		d.startRejoin()
 	} else {
