@@ -117,9 +117,7 @@ func (cmd command) lastWords() string {
 // observe waits for the child's next change, and reports whether it is still there.
 // Unlike os.Process.Wait it sees pauses, which the kernel reports once every thread has stopped.
 func (c *child) observe() bool {
-	var status syscall.WaitStatus
-	_, err := syscall.Wait4(c.pid, &status, syscall.WUNTRACED|syscall.WCONTINUED, nil)
-	c.mu.Lock()
+	status, err := lockAtNextChange(c.pid, &c.mu)
 	defer c.mu.Unlock()
 	defer c.changed.Broadcast()
 	switch {
@@ -221,6 +219,10 @@ func (c *child) signalWhileSlowing(fault chan struct{}, signal syscall.Signal) b
 		return false
 	}
 	_ = c.process.Signal(signal) // fails only if it has ended, which observe will see
+	// A thaw is immediate. Until it is reported, a pause would otherwise take the last freeze for its own, and return too soon.
+	if signal == syscall.SIGCONT {
+		c.paused = false
+	}
 	return true
 }
 

@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"sync"
 	"syscall"
 	"time"
 
@@ -13,6 +14,13 @@ const kernelEndsOrphans = false
 // childAttributes gives a child its own process group, so that Ctrl-C leaves the order of stopping to us.
 // It also ends a paused child, which cannot watch its parent: an orphaned group with a stopped member is hung up on.
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// lockAtNextChange may return a change that a signal has just undone, since waitid needs cgo here. The next one then says so.
+func lockAtNextChange(pid int, mu *sync.Mutex) (status syscall.WaitStatus, err error) {
+	_, err = syscall.Wait4(pid, &status, syscall.WUNTRACED|syscall.WCONTINUED, nil)
+	mu.Lock()
+	return status, err
+}
 
 // isPause reads the signal itself, since WaitStatus here takes a stop by SIGSTOP for a continuation.
 func isPause(status syscall.WaitStatus) bool { return syscall.Signal(status>>8) != syscall.SIGCONT }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -16,6 +17,18 @@ const kernelEndsOrphans = true
 // childAttributes gives a child its own process group, so that Ctrl-C leaves the order of stopping to us.
 func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// lockAtNextChange takes a child's next change only once it has the lock, under which signals are sent. So none has come since.
+func lockAtNextChange(pid int, mu *sync.Mutex) (status syscall.WaitStatus, err error) {
+	for {
+		_ = unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WSTOPPED|unix.WCONTINUED|unix.WNOWAIT, nil) // Wait4 fails too
+		mu.Lock()
+		if changed, err := syscall.Wait4(pid, &status, syscall.WUNTRACED|syscall.WCONTINUED|syscall.WNOHANG, nil); changed != 0 || err != nil {
+			return status, err
+		}
+		mu.Unlock()
+	}
 }
 
 func isPause(status syscall.WaitStatus) bool { return status.Stopped() }
