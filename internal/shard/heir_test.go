@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/shard/standby"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -505,5 +508,39 @@ func TestStoriesOfALossWithNoTakeover(t *testing.T) {
 	} {
 		name := runtime.FuncForPC(reflect.ValueOf(story).Pointer()).Name()
 		t.Run(name[strings.LastIndex(name, ".")+1:], story)
+	}
+}
+
+// stateScans counts the scans of one copy of a state.
+type stateScans struct {
+	memory
+	of    func() states.Copy
+	scans int
+}
+
+func (r *stateScans) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	if first, _ := r.of().Span(); bytes.HasPrefix(from, first) {
+		r.scans++
+	}
+	r.memory.Scan(from, to, visit)
+}
+
+func TestAnInheritedActorWakesWithTheStoredStateThoughThatIsNotReadBack(t *testing.T) {
+	s, heir := newOrphanStage(t, 1)
+	s.destroyDatacenter(dcA, prologue)
+	s.awaitTakeover(heir)
+	l := s.leaders[heir]
+	if l.dir.Owns(l.dir.Binding(orphan(0))) {
+		t.Fatal("the sweep came first")
+	}
+	reader := &stateScans{memory: s.disk(heir), of: func() states.Copy { return states.Of(l.dir.Binding(orphan(0))) }}
+	l.t.Reader = reader
+	woken := s.hosts[wire.Addr(s.tryCall(heir, orphan(0)).Host)].woken
+	if reader.scans != 0 {
+		t.Errorf("read back: its state was scanned %d times", reader.scans)
+	}
+	stored, _ := l.states.Page(reader.of(), []byte{wire.RestorationKey[0] + 1}, wire.PageBytes)
+	if len(stored) < 2 || !slices.EqualFunc(woken.Entries, stored, func(a, b *wire.Entry) bool { return bytes.Equal(wire.Marshal(a), wire.Marshal(b)) }) {
+		t.Errorf("it woke with %v, and the store has %v", woken.Entries, stored)
 	}
 }

@@ -134,6 +134,11 @@ func wantLoadPage(h *Home, b *wire.Binding, from []byte, keys wire.State_Keys) {
 
 // takeLoadPage is readLoadPage, unless the page is at hand.
 func takeLoadPage(h *Home, b *wire.Binding, from []byte, keys wire.State_Keys) (entries []*wire.Entry, next []byte) {
+	if len(from) == 0 && keys != wire.State_NONE {
+		if entries, whole := h.states.TakeWhole(states.Of(b)); whole {
+			return entries, nil
+		}
+	}
 	if h.t.AtHand() != nil {
 		if page, ok := h.t.OfState(loadPageName(b, from, keys)).(loadPage); ok {
 			return page.entries, page.next

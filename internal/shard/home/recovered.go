@@ -103,6 +103,9 @@ type copyWriter struct {
 	size   wire.Size // of what is in place
 	due    []*wire.Entry
 
+	pages int
+	all   []*wire.Entry // if there is only one, and a call waits for it
+
 	parties []string // that have connections
 	hasAge  bool
 }
@@ -139,6 +142,9 @@ func (w *copyWriter) Write(entries []*wire.Entry, last bool) {
 				w.copy.Complete, w.copy.Accepted = false, true
 			}
 		}
+	}
+	if w.pages++; last && w.pages == 1 && w.copy.Bare && w.copy.Awaited {
+		w.all = entries
 	}
 	if last {
 		w.finish()
@@ -202,6 +208,9 @@ func (w *copyWriter) finish() {
 		return
 	}
 	h.states.PutNote(own, note)
+	if w.all != nil && !w.copy.Complete {
+		h.states.KeepWhole(own, append(slices.Clip(w.all), olderMark(w.asOf)), firstPageBytes)
+	}
 	h.saveAlarm(b, w.due)
 	h.schedules.list(b)
 	if len(w.parties) > 0 {

@@ -130,6 +130,7 @@ func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 			r.keep(j, false, true)
 			return
 		}
+		f.copy.Awaited = j.urgent
 		f.write = r.home.Replace(j.binding, f.copy, last, func() {
 			if r.jobs[j.binding.Key] == j {
 				r.commit(j)

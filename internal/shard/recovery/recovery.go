@@ -79,6 +79,8 @@ type Copy struct {
 	Complete bool
 	// Bare says that the home is known to have no state of the actor, which spares it the reads.
 	Bare bool
+	// Awaited says that the actor is about to be woken.
+	Awaited bool
 	// NewerMayBeLost says that it may lack even writes that had been copied.
 	NewerMayBeLost bool
 }

@@ -107,6 +107,7 @@ type Table struct {
 	erasing map[Copy]bool // see EraseNow
 	watches watches
 	notes   notes
+	wholes  wholes
 
 	renumbered uint64 // counts calls of Renumber: see Known
 }
@@ -202,6 +203,7 @@ func IsPartial(key, value []byte) bool {
 func (s *Table) Put(c Copy, key string, value []byte) {
 	s.watches.written(c, key, len(value))
 	s.notes.written(c, key)
+	s.wholes.written(c, key)
 	s.t.PutValue(lead.States, c.prefix()+key, value)
 }
 
@@ -209,6 +211,7 @@ func (s *Table) Put(c Copy, key string, value []byte) {
 func (s *Table) Delete(c Copy, key string) {
 	s.watches.written(c, key, 0)
 	s.notes.written(c, key)
+	s.wholes.written(c, key)
 	s.t.Delete(lead.States, c.prefix()+key)
 }
 
@@ -219,6 +222,7 @@ func (s *Table) Write(c Copy, entries ...*wire.Entry) {
 		if len(s.watches.open) > 0 {
 			s.watches.written(c, string(e.Key), len(e.Value))
 		}
+		s.wholes.written(c, string(e.Key))
 		if s.notes.written(c, string(e.Key)); e.Deleted {
 			s.t.Write(kv.Delete, lead.States, prefix, e.Key, nil)
 		} else {
@@ -231,6 +235,7 @@ func (s *Table) Write(c Copy, entries ...*wire.Entry) {
 func (s *Table) Erase(c Copy) {
 	s.watches.erased(c)
 	s.notes.forget(c)
+	s.wholes.forget(c)
 	s.t.Erase(lead.States, c.prefix(), c.end())
 }
 
@@ -244,6 +249,7 @@ func (s *Table) EraseNow(c Copy) {
 // EraseRestorable removes all that a restore can write, which leaves the history and the posts.
 func (s *Table) EraseRestorable(c Copy) {
 	s.watches.erased(c)
+	s.wholes.forget(c)
 	s.t.Erase(lead.States, c.prefix()+wire.RestorationKey, c.end())
 	s.Delete(c, wire.RestorationKey)
 }
@@ -267,6 +273,7 @@ func (s *Table) EraseRange(c Copy, from, to string) {
 	if from <= wire.RestorationKey {
 		s.notes.forget(c)
 	}
+	s.wholes.forget(c)
 	s.t.Erase(lead.States, prefix+from, prefix+to)
 }
 
