@@ -22,12 +22,9 @@ func waitsItsTurn(err *wire.Error, b *wire.Binding, from wire.DC) bool {
 	return err.GetCode() == wire.CodeUnavailable && !err.Maybe && b.Live() && b.Home != from
 }
 
-// crowdedWait is half of the queue that a gateway lets stand.
-const crowdedWait = shardTarget / 2
-
-// crowded reports whether this gateway is short of room. See wire.Ask.Crowded.
+// crowded reports whether this gateway is short of room: as long a queue stands as its limit would aim at. See wire.Ask.Crowded.
 func (g *Gateway) crowded() bool {
-	return len(g.queueing) > 0 || max(g.sharedWait(), g.limit.Standing()) >= crowdedWait
+	return len(g.queueing) > 0 || max(g.sharedWait(), g.limit.Standing()) >= shardTarget
 }
 
 // awaitAdoption has a request wait for an orphan that some shard has no room for yet. Meanwhile it is no part of the load,

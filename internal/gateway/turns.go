@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/base/timer"
@@ -12,12 +13,16 @@ import (
 // refuse its own callers. So they wait at the gateway where they came in, and take turns: only a window of them is under way, which
 // follows the share that is put off. See journal/orphans-take-turns.md.
 //
+// The newest goes first. Otherwise a lasting shortage would give each its turn just before its deadline, and a busy actor would wait as long.
+//
 // Only a leader can tell such a request from others. So while turns are taken, it puts off each that has none (wire.Ask.LacksTurn).
 const (
 	leastTurns = 4
 	// The window changes once in each turnRound. It grows by turnGrowth if none is put off, and holds if one in five is.
 	turnRound  = 200 * time.Millisecond
 	turnGrowth = 1.25
+	// A request with less than turnTakes left gets no turn. It might time out at its actor, which would turn a sure no into a maybe.
+	turnTakes = time.Second
 	// Turns are taken until no request has needed one for turnsLast.
 	turnsLast = 5 * time.Second
 )
@@ -26,7 +31,8 @@ const (
 type turns struct {
 	window  float64 // 0 unless turns are taken
 	taken   int
-	waiting []uint64 // their numbers, oldest first; some may have ended
+	waiting []uint64 // their numbers, the next one last; some may have ended
+	again   []uint64 // those that have had a turn in this round. They go after all others, since their actors may be put off for good
 	sharing bool     // shareTurns is running
 
 	until time.Duration
@@ -47,7 +53,8 @@ func (g *Gateway) awaitTurn(r *request) {
 		t.window, t.round.Fire = leastTurns, func() { g.endRound(own) }
 		g.timers.Set(&t.round, g.now+turnRound)
 	}
-	if !r.endTurn(false) && len(t.waiting) == 0 && !t.full() {
+	hadTurn := r.endTurn(false)
+	if !hadTurn && !t.full() {
 		g.giveTurn(r)
 		return
 	}
@@ -55,7 +62,11 @@ func (g *Gateway) awaitTurn(r *request) {
 		g.giveBack(r)
 		return
 	}
-	r.inTurns, t.waiting = true, append(t.waiting, r.number)
+	if r.inTurns = true; hadTurn {
+		t.again = append(t.again, r.number)
+	} else {
+		t.waiting = append(t.waiting, r.number)
+	}
 	g.timers.Set(&r.timer, r.deadline)
 }
 
@@ -84,15 +95,16 @@ func (g *Gateway) giveBack(r *request) {
 	g.fail(r, &wire.Error{Code: r.lastErr.Code, Detail: r.lastErr.Detail, CutOff: true})
 }
 
-// shareTurns starts the oldest requests for which the window has room.
+// shareTurns starts the requests for which the window has room.
 func (g *Gateway) shareTurns(t *turns) {
 	if t.sharing { // a request may end as it starts, and the recursion would have no bound
 		return
 	}
 	t.sharing = true
 	for len(t.waiting) > 0 && !t.full() {
-		r := g.pending.get(t.waiting[0])
-		if t.waiting = t.waiting[1:]; r != nil && r.inTurns {
+		last := len(t.waiting) - 1
+		r := g.pending.get(t.waiting[last])
+		if t.waiting = t.waiting[:last]; r != nil && r.inTurns {
 			g.giveTurn(r)
 		}
 	}
@@ -101,14 +113,24 @@ func (g *Gateway) shareTurns(t *turns) {
 
 func (g *Gateway) endRound(own *tenant) {
 	t := &own.turns
-	if t.resize(); own.queue.patience.shedding() {
-		for _, number := range t.waiting {
-			if r := g.pending.get(number); r != nil && r.inTurns && r.fillsAWindow() {
-				g.giveBack(r)
-			}
+	t.waiting, t.again = slices.Insert(t.waiting, 0, t.again...), nil
+	var over []*request
+	t.waiting = slices.DeleteFunc(t.waiting, func(number uint64) bool {
+		r := g.pending.get(number)
+		if r == nil || !r.inTurns {
+			return true
 		}
+		waits := !r.fillsAWindow() && g.now < max(r.admitBy(), r.deadline-turnTakes)
+		if !waits {
+			r.inTurns, over = false, append(over, r)
+		}
+		return !waits
+	})
+	for _, r := range over {
+		g.giveBack(r)
 	}
-	if g.shareTurns(t); len(t.waiting) == 0 && g.now >= t.until {
+	t.resize()
+	if g.shareTurns(t); len(t.waiting)+len(t.again) == 0 && g.now >= t.until {
 		t.window, t.waiting = 0, nil
 		return
 	}

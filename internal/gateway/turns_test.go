@@ -88,7 +88,7 @@ func (s *rush) leavesNothing() {
 	own := s.g.tenantOf(wire.NamespaceOf(key))
 	s.wait(wire.MaxTimeout)
 	s.wait(turnRound)
-	if s.g.usage != (usage{}) || own.turns.taken != 0 || len(own.turns.waiting) != 0 {
+	if s.g.usage != (usage{}) || own.turns.taken != 0 || len(own.turns.waiting)+len(own.turns.again) != 0 {
 		s.Errorf("%+v and %+v are left", s.g.usage, own.turns)
 	}
 }
@@ -120,6 +120,47 @@ func TestAnHeirWithRoomSoonGetsAllTheCallsThatWaited(t *testing.T) {
 	}
 	if s.served() != 4000 || s.crossed != 4000 {
 		t.Errorf("held back: %d calls were served, and %d sent", s.served(), s.crossed)
+	}
+	s.leavesNothing()
+}
+
+func TestACallThatWaitedForATakeoverIsSentSoonAfterItsEnd(t *testing.T) {
+	s := newRush(t)
+	s.waitForTheTakeover(1, call())
+	for range 10 {
+		s.hearRemote()
+		s.wait(turnRound)
+		s.lead(true)
+	}
+	s.wait(2 * maxBackoff)
+	if s.lead(false); s.crossed != 1 {
+		t.Errorf("%d calls were sent", s.crossed)
+	}
+}
+
+func TestInALastingShortageTurnsGoToCallsThatHaveTimeLeft(t *testing.T) {
+	s := newRush(t)
+	s.hearRemote()
+	const steps, room = 200, 5
+	for range steps {
+		s.callOrphans(4*room, call())
+		s.step(room)
+		for _, m := range s.atHeir {
+			if left := time.Duration(m.TimeoutMs) * ms; left < turnTakes-turnRound {
+				t.Fatalf("too late: a call was sent with %v left", left)
+			}
+		}
+	}
+	prompt := 0
+	for _, r := range s.replies {
+		if r.Error == nil && r.Held() < time.Second {
+			prompt++
+		} else if r.Error != nil && (r.Error.Maybe || r.Error.Code != wire.CodeUnavailable) {
+			t.Fatalf("a call failed with %v", r.Error)
+		}
+	}
+	if prompt < steps*room*3/4 {
+		t.Errorf("too late: an heir with room for %d calls answered %d within a second", steps*room, prompt)
 	}
 	s.leavesNothing()
 }
