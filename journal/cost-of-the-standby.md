@@ -112,7 +112,7 @@ These are from the profiles of all 20 nodes of `ca6773fd` at the peak, with 40 m
 | The holder applies deltas | 5.8 | |
 | The steady stream | 7.2 | |
 | A new leader's scan | 5.6 | [Replaced](restarting-a-stream.md#storing-the-keys-of-each-batch), for 25 to 42 more bytes of log a write. The gain was not measured at this size. |
-| The holder's sweep | 5.3 | Each new leader hurries through all of its records. A saved position and count would end that. Not built. |
+| The holder's sweep | 5.3 | Each new leader hurries through all of its records. It now reads them [in fewer scans](#with-20-shards-a-node). A saved position and count would end that. Not built. |
 
 **So the targets of 120 µs for a write and 2.5 KB for an operation are missed,** and none of these was built:
 
@@ -124,3 +124,20 @@ These are from the profiles of all 20 nodes of `ca6773fd` at the peak, with 40 m
 | Keep brief receipts only in the memory of the holder's leader | The same, and a third of the holder's keys | Whenever that leader had just moved, a recovery would wait 30 s again. |
 
 With no copy at all an operation would still write about 2.1 KB. So 2.5 cannot come from the copy alone.
+
+## With 20 shards a node
+
+An operation then cost 18% more CPU than in 0.3.0, and the copy was suspected. These are shares of the profiles of all 20 nodes at the peak of one run, 464 s of CPU in all.
+
+| | Share | |
+|---|---|---|
+| Reads of the store beside the leaders | 12.7% | Most follow a leader's move. Copies' records are about a ninth of them, by the time spent in asking for them. |
+| The holder applies deltas | 1.5% | |
+| The sender, with its answers and its backlog | 2.3% | |
+| The holder's sweep | 0.9% | Three fifths of that were the start of each scan, in the store's write buffers. |
+
+**The holder's cache fits.** By arithmetic a node has 130 MB in its fresh shelves, for about 100,000 records of awake actors, which take 40 MB at most. More shards divide both alike. So the misses are a new leader's, and a larger cache would gain nothing.
+
+**The sweep** now reads eight steps' records at once, an eighth as often, while it finds little to do. A pass over 10,240 records takes at most 12 scans, where it took 40. That should save about 0.5% of a node whose leaders move, which was not timed.
+
+To fill the cache from that pass would spare the misses only if the pass came first. After a lost node, 20 shards would then scan at once, and take a core just when it is needed. Not built. Nor is the leaving out of replies, for the reasons above.

@@ -17,6 +17,8 @@ const (
 	restingShards = 4
 	// much is more records in one step than moves and large states account for.
 	much = 8
+	// Most of a short scan's cost is for its start. So a hurried pass that finds little reads so many steps' records at once, as seldom.
+	stepsAtOnce = 8
 	// abandonedAfter is how long a transfer may have no page before its pages are erased.
 	abandonedAfter = 10 * time.Minute
 )
@@ -34,7 +36,8 @@ type sweeper struct {
 	next      string                // empty between passes
 	reading   bool                  // its next page
 	restUntil time.Duration
-	hurry     int // passes that are yet to end before it rests between steps again
+	found     bool // the last page had much to do
+	hurry     int  // passes that are yet to end before it rests between steps again
 }
 
 func (s *sweeper) step() {
@@ -45,14 +48,21 @@ func (s *sweeper) step() {
 	if s.next == "" && changed {
 		s.settings, s.hurry = s.t.StandbySettings(), max(1, s.hurry)
 	}
-	s.reading = true
-	s.records.scanBeside(s.next, MaxSpares, s.onPage)
+	limit := MaxSpares
+	if s.reading = true; s.hurry > 0 && s.next != "" && !s.found {
+		limit *= stepsAtOnce
+	}
+	s.records.scanBeside(s.next, limit, s.onPage)
 }
 
 func (s *sweeper) onPage(page []keyedRecord, next string) {
 	s.reading, s.next = false, next
 	var keys []string
 	for _, r := range page {
+		if len(keys) == MaxSpares { // each costs the leader a read
+			s.next = r.key
+			break
+		}
 		if s.tally.visit(r.record); s.spares.spare(r.key, r.record) || r.record.Transfer != nil {
 			keys = append(keys, r.key)
 		}
@@ -62,7 +72,7 @@ func (s *sweeper) onPage(page []keyedRecord, next string) {
 			s.tend(key, r)
 		}
 	}
-	if len(keys) >= much || s.records.setAsideChanged { // which only a whole pass can count
+	if s.found = len(keys) >= much; s.found || s.records.setAsideChanged { // which only a whole pass can count
 		s.hurry, s.records.setAsideChanged = 2, false
 	}
 	if s.next == "" {
@@ -71,6 +81,8 @@ func (s *sweeper) onPage(page []keyedRecord, next string) {
 		s.rest(minRest)
 	} else if s.hurry == 0 {
 		s.rest((idleRest + (time.Duration(s.t.Shard)+time.Duration(s.t.DC()))%5) * sweepEvery)
+	} else if !s.found && len(page) > MaxSpares {
+		s.rest((stepsAtOnce - 1) * sweepEvery)
 	}
 }
 
