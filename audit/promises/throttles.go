@@ -44,14 +44,14 @@ func throttled(r *run, d T) {
 		r.heal("throttles", "R8", func() { each(undos, func(undo func()) { undo() }) })
 		return
 	}
-	dc, left, slow := o[0], o[1:], o[0]
+	dc, left, slow, cores := o[0], o[1:], o[0], 0.1
 	if strings.Contains(how, "standby") {
-		slow = r.nearest(dc)
+		slow, cores = r.nearest(dc), 0.04 // it has less to do
 	}
 	k := r.entrust(dc, d/2+10*sec)
 	r.fatten(dc, 4)
 	r.phase(Phase{Name: "throttled: all of " + slow}, 0, nil)
-	undo := r.throttle(machines[0], nodesOf(slow)...)
+	undo := r.throttle(map[string]any{"cores": cores}, nodesOf(slow)...)
 	time.Sleep(d / 2)
 	r.lastWords(dc, left)
 	l := r.demolish(dc, never)
