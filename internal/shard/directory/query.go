@@ -48,6 +48,8 @@ type Query struct {
 	AdoptHere bool
 	// Adoptions is optional. An orphan that it has no room for is the Binding of a Result with a retryable error.
 	Adoptions AdoptionLimit
+	// NoRoomToCreate is as in wire.Ask.
+	NoRoomToCreate bool
 	// These are as in wire.Ask, and need Adoptions.
 	Crowded, LacksTurn bool
 	// Repeat says that an earlier attempt at the same create may be on its way.
@@ -160,6 +162,10 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 // claim proposes a new actor for a key that has none. The query waits for the decision, and is answered with whichever claim
 // wins.
 func (d *Directory) claim(q *Query, record *wire.Record) {
+	if q.NoRoomToCreate { // first, since the other refusals may cost a read abroad
+		q.fail(wire.Errorf(wire.CodeOverloaded, "the key's shard is behind with its creates"))
+		return
+	}
 	home, err := d.mayClaim(q)
 	if err := cmp.Or(err, d.needRoom(q.Key, record.Binding), d.fences.needNone(q)); err != nil {
 		// These refuse only a create. The key may have an actor that this datacenter has missed, which the claim would have shown.
