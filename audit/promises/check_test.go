@@ -255,6 +255,10 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			r.Copied, r.Lost["x"], r.Faults = true, 15*sec, []*Fault{{"wipe", "x-node-2", 15 * sec, 15 * sec}}
 			a[11].Class, a[11].Done = "own", a[11].Done+5*sec
 		}},
+		{"Y7", "a local call fails for a copy, under another code", func(r *Record, a []*Attempt) {
+			refuse(a[4], "unavailable")
+			a[4].Detail = "the actor's home has restarted, and waits to hear whether y has a newer copy of its state"
+		}},
 		{"Y7", "a local call fails for its copy", func(r *Record, a []*Attempt) { refuse(a[4], "not_replicated") }},
 		{"Y8", "a replicated call fails for nothing", func(r *Record, a []*Attempt) {
 			refuse(a[4], "not_replicated")

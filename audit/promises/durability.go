@@ -72,8 +72,8 @@ func (v *verdict) behindARecovery(ring *Exec, due T) bool {
 func (v *verdict) durabilities() {
 	for _, a := range v.Attempts {
 		asks := a.Replicated || waits(a.Key)
-		if a.Code == "not_replicated" && !asks {
-			restarted := strings.Contains(a.Detail, "has restarted") // and its standby is slow to do so
+		restarted := strings.Contains(a.Detail, "has restarted") // and its standby is slow to do so
+		if !asks && (a.Code == "not_replicated" || a.Code == "unavailable" && restarted && strings.Contains(a.Detail, "newer copy")) {
 			v.fail(map[bool]string{true: v.ifTimed("Y7"), false: "Y7"}[restarted], "a call was refused for the sake of a copy that it had not asked for", a)
 		}
 		if a.Code == "held_for_restore" && v.Losses != nil && !slices.ContainsFunc(v.Losses, func(l *Loss) bool { return l.Released != 0 && a.Sent-10*sec < l.Released }) {
