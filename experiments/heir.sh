@@ -1,5 +1,5 @@
 #!/bin/bash
-# Loses us-east, declares that 14 s later, and prints what callers saw and what the leaders counted in the next 25 s.
+# Loses us-east, declares that GAP seconds later, or 14, and prints what callers saw and what the leaders counted in the next 25 s.
 # It needs Linux and jq. journal/an-heirs-pace.md reads it.
 #
 #   experiments/heir.sh bin/berth SCALE [region-loss-reconnect | region-brownout]
@@ -13,10 +13,10 @@ dir=$(mktemp -d)
 keep=${KEEP:-$dir} manifest=$dir/cluster/cluster.json
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
 
-jq --argjson scale "$scale" --argjson actors "${ACTORS:-100000}" '
+jq --argjson scale "$scale" --argjson actors "${ACTORS:-100000}" --argjson gap "${GAP:-14}" '
 	.awake = ($actors / $scale | ceil) | .population = (2 * .awake) | .sleep_after_s = 600
-	| .faults[].at_s -= 30 | (.faults[] | select(.do == "lose")).for_s = 14
-	| .phases[] |= (.duration_s = ({"warm-up": 4, "before": 6, "failing-over": 7, "failed-over": 7, "declared": 25}[.name] // .duration_s))' "workloads/$workload.json" >"$dir/workload.json"
+	| .faults[].at_s -= 30 | (.faults[] | select(.do == "lose")).for_s = $gap
+	| .phases[] |= (.duration_s = ({"warm-up": 4, "before": 6, "failing-over": 7, "failed-over": ($gap - 7), "declared": 25}[.name] // .duration_s))' "workloads/$workload.json" >"$dir/workload.json"
 
 "$berth" dev --dir "$dir/cluster" --port "${PORT:-7700}" --nodes-per-dc "${NODES:-3}" --hosts-per-dc "${HOSTS:-2}" --node-memory 4GiB >&2 &
 until [ -f "$manifest" ]; do kill -0 $! && sleep 0.3 || exit; done
