@@ -86,7 +86,7 @@ func TestSlowCreatesRefuseNoCallToAnActorThatExists(t *testing.T) {
 		refused += s.createAll(40, 900*ms)
 	}
 	if counted := s.g.stats.Refusals[createsBehind]; refused == 0 || counted != uint64(refused) {
-		t.Fatalf("%d creates were to be refused, and %d were counted", refused, counted)
+		t.Errorf("%d creates were to be refused, and %d were counted", refused, counted)
 	}
 	for actor := range crowdSize {
 		s.submit(callOf(actor))

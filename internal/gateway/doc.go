@@ -43,13 +43,17 @@
 // sent them (room.go). While a large call waits behind others, its gateway tells the home each second that it is
 // unanswered, but does not send the body again (large.go).
 //
+// Background work gives way first. While a gateway has a queue, or its shard's leader is far behind, it has the node's budget
+// all but stop that work for some seconds (queue.go: askBackgroundToYield).
+//
 // Nothing may add load meanwhile. A gateway does not repeat an attempt that is probably still queued
 // (admit.go: queued), and a host doubles its wait before each repeat of a Save (sdkcore/host/actor.go: ask). HTTP
 // requests take turns with the event loop, so that refusing them cannot starve Raft or leases
 // (base/loop/turnstile.go: AwaitTurn).
 //
 // A queue that only one destination has must not hold back calls to the others. So each host and each remote home has a
-// limiter of its own, as do creates, and these refuse at once. They let the backlog of a stall drain.
+// limiter of its own, and these refuse at once. They let the backlog of a stall drain. Creates have one too, which the leader
+// applies, since only it knows whether a key has an actor (admit.go: noRoomToCreate).
 // A host whose large states have waited 2 s for their turn
 // to load counts as full, and gets no more actors until it has caught up (shard/home/loadline.go). Each namespace may
 // also have limits (docs/operations/limits.md) of its own.
