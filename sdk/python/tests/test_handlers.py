@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import sqlite3
 import threading
 from collections.abc import AsyncIterator, Iterator
@@ -169,6 +170,30 @@ def test_calls_nest_deeper_than_any_pool_of_threads(host_of):
     a = host_of(kind).actor(kind, "a")
     assert a.call(gather) == list(range(40))
     assert a.call(loop_back) == "call_cycle"
+
+
+def test_a_call_fails_if_its_next_run_sends_another_body_where_the_first_wrote(host_of):
+    kind, amounts = new_kind(), iter([1, 2])
+
+    @kind.method
+    def charge(ctx: Context[Notes], amount: int) -> None:
+        ctx.state.count += amount
+
+    @kind.method
+    def order(ctx: Context[Notes]) -> None:
+        ctx.actor(kind, "account").call(charge, next(amounts))
+        raise berth.ActorError("the run ends unsaved")
+
+    @kind.method
+    def order_twice(ctx: Context[Notes]) -> None:
+        for _ in range(2):
+            with contextlib.suppress(berth.BerthError):
+                ctx.actor(kind, "shop", call_id="only").call(order)
+
+    host = host_of(kind)
+    with pytest.raises(berth.BerthError, match=r"idempotency_key_reused.*give each call an ID"):
+        host.actor(kind, "front").call(order_twice)
+    assert host.actor(kind, "account").state.count == 1
 
 
 def test_a_handler_that_overruns_is_cancelled_and_saves_nothing(host_of):
