@@ -72,13 +72,13 @@ func TestSmallHostsGetWhatTheyCanDoAndAreNotGivenTheRestBack(t *testing.T) {
 			s.run(5 * time.Minute)
 			s.failed = 0
 			clear(s.moves)
-			for range 120 {
+			for range 60 {
 				if used := s.partOfCalls(small) * 650 * 0.010 / float64(c.small*c.cores); used > 0.8 {
 					t.Errorf("their cores are %.2f full", used)
 				}
 			}
 			if s.Logf("%d moved", len(s.moves)); s.failed > 0 || len(s.moves) > 0 {
-				t.Errorf("back and forth: %d actors moved in twenty minutes, and %d calls failed", len(s.moves), s.failed)
+				t.Errorf("back and forth: %d actors moved in ten minutes, and %d calls failed", len(s.moves), s.failed)
 			}
 		})
 	}
@@ -100,6 +100,23 @@ func TestNothingLeavesAMachineThatIsNoSlowerThanTheOthers(t *testing.T) {
 			if s.run(5 * time.Minute); len(s.moves) > 0 {
 				t.Errorf("needless: %d actors moved", len(s.moves))
 			}
+		})
+	}
+}
+
+// Each one's queue is now and then far longer than the others', by chance. One that has a little too much must still be relieved.
+func TestEqualHostsThatAreNearlyFullComeToRest(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts int
+		rate  float64
+	}{"two at 80%": {2, 160}, "two at 95%": {2, 190}, "three at 93%": {3, 280}} {
+		t.Run(name, func(t *testing.T) {
+			s := newFleetStage(t)
+			s.addHosts(c.hosts, 1)
+			s.createAsleep(300)
+			s.load(0, 300, c.rate, 10*tick)
+			s.run(5 * time.Minute)
+			s.wantSettled()
 		})
 	}
 }

@@ -32,12 +32,22 @@ func (c *chooser) lateness(s *session, p *pool) estimate {
 		return estimate{}
 	}
 	good := c.standardOf(p)
-	limit := slowFactor*good.delay + delaySlack + slackOfHandler*m.GetMean()/max(m.GetRate(), 1)
+	limit := slowFactor*good.delay*c.crowding(s, p) + slackOf(s)
 	if over := m.GetDelay() - limit; over > 0 {
 		late := m.Delay - good.delay
 		return estimate{late, m.DelayError * late / over} // so it is surely above 0 just if the delay is surely over the limit
 	}
 	return estimate{}
+}
+
+func slackOf(s *session) float64 {
+	return delaySlack + slackOfHandler*s.concurrency.GetMean()/max(s.concurrency.GetRate(), 1)
+}
+
+// crowding is 1, or more if work waits even for a pool's good hosts. Those are then nearly full: their queues swing widely by chance,
+// and a little more load overwhelms them. So a host must be later by that factor to count as slow, and its steps are smaller by it.
+func (c *chooser) crowding(s *session, p *pool) float64 {
+	return max(1, c.standardOf(p).delay/slackOf(s))
 }
 
 // slow reports whether a host is surely slower than the others of a pool.

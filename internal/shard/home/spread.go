@@ -139,14 +139,14 @@ func (c *chooser) step(s *session, p *pool, surplus float64) *wire.Spread {
 	// A slow machine may have hundreds of hosts, whose wakes elsewhere all go through the same leaders.
 	allowance := stepOfNode * float64(len(c.h.t.Roster.NodesOf(c.h.t.DC()))) * surplus / max(surplus, l.excess)
 	m := &wire.Spread{
-		Concurrency: min(surplus/2/load.mean, stepOfLoad) * concurrency,
+		Concurrency: min(surplus/2/load.mean, stepOfLoad/c.crowding(s, p)) * concurrency,
 		Actors:      uint32(math.Ceil(min(max(stepOfActors*float64(s.load), fewestActors), mostActors, allowance))),
 		Largest:     largestPart * concurrency,
 		Again:       load.atLeast() > farAbove*l.all.partOf(s) || l.leastLoad() < farBelow*l.all.partOf(l.least),
 	}
 	if c.slow(s, p) {
 		m.Largest = max(m.Largest, harmless)
-		if l.prompt.load > 0 {
+		if l.prompt.load > 0 && c.crowding(s, p) == 1 {
 			m.Capacity = bearable * concurrency * l.prompt.capacity / l.prompt.load
 		}
 	}
