@@ -34,4 +34,21 @@ On macOS the loop polls no sockets, so each keeps its reader.
 The first row is from another program, which counted in a slightly different way, and each is one run. This one gave 29,600 bytes before and 5,050 now, and 11,900 under TLS, in three runs each on a quiet machine.
 
 What is left is our socket at 0.9 KB, the library's at 0.5, the connection's layers at 1, and the gateway's and the home's records.
-**Under TLS the target of 6 KB is missed.** Go keeps 2.8 KB of buffers, 1.9 of ciphers and 0.9 of state for each connection, and offers no way to give them back.
+
+## Under TLS
+
+**There the target of 6 KB is missed.** Go keeps 2.8 KB of buffers, 1.9 of ciphers and 0.9 of state for each connection, and offers no way to give them back. Two ways round that were built (`experiments/variants/own-tls-records.patch`).
+Each is one run of 9,000 sockets, among which the nodes' fixed costs add about 300 bytes to each.
+
+| | Bytes | A delivery's p99 at 20 posts a second, ms |
+|---|---|---|
+| `crypto/tls` | 12,700 | 379 |
+| Its buffers emptied at the upgrade, through `unsafe` | 9,700 | 367 |
+| Our own record layer after the handshake, which keeps 140 bytes of keys and makes a cipher for each record | 6,400 | 356 |
+| No TLS, with 6,000 and 15,000 sockets | 5,500; 5,200 | |
+
+The kernel's TLS was not tried, since this kernel has none. It would move the ciphers' memory, and needs the same keys.
+
+Neither is in the product. Both reach into private fields of `crypto/tls`, which any release of Go may change, and the first misses the target anyway.
+The second comes within 7% of it, for TLS 1.3 with AES-128 alone. But every browser's messages would then pass through 150 lines of cryptography that nobody has reviewed, and that Go's security fixes do not reach.
+That is a poor price for 400 MB on a node with 65,000 sockets. A proxy that ends TLS gives the last row.

@@ -28,7 +28,7 @@ Only the first and the last were built.
 | Tasks and streams count by the delay that they cause, and by their parts. | Counted as running handlers, a thousand idle streams would drown the calls' figures in their noise. |
 | A host that was slow reports less capacity for minutes. | Once it is well it looks underused, and would be given the same load back. The host remembers that, since most shards' leaders [do not read its heartbeats](idle-sessions.md). |
 | Capacity is only measured. | At first it began as `GOMAXPROCS`. The conformance suite then failed: a Go host of four cores kept its actors from a Python one, though their handlers only waited. Cores also mislead where many hosts share them. |
-| Each relapse makes the regaining four times slower. | With five minutes always, two small hosts were filled and emptied again every two minutes, which moved 362 of 900 actors in five. |
+| A host regains capacity only [below the load that made it slow](hosts-that-come-to-rest.md). | By time alone, two small hosts were filled and emptied again every two minutes, which moved 362 of 900 actors in five. |
 | A slow host is taken to bear two thirds of what it had. | It otherwise hovers at the edge of slowness. In the hour after the first two minutes, the case below moved 1,354 actors with all of it, 1,071 with four fifths, 436 with two thirds and 660 with half. Each is one run. |
 | A pool moves 512 actors a step for each node, those called twice first. | 200 slow hosts that each gave up a fifth would move 13,000 actors a second, where a datacenter wakes about 740. |
 
@@ -64,8 +64,8 @@ On the simulated clock (`internal/shard/slow_hosts_test.go`):
 | Case | Result |
 |---|---|
 | Two of six hosts are slow; four of six | They keep 2% of the calls; 4%. No actor moves twice, or back when they are well. |
-| Hosts of 2, 2 and 8 cores, where an even split would overload the first two | Those settle at 50 to 65% of their cores. **They do not come to rest:** as they try whether they can do more, under 1% of the actors move in a minute. |
-| One host of one core beside two of eight | It keeps 7% of the calls, which is half of its core. |
+| Hosts of 2, 2 and 8 cores, where an even split would overload the first two | Those settle at about half of their cores, and [come to rest](hosts-that-come-to-rest.md). |
+| One host of one core beside two of eight | It keeps 5% of the calls, which is a third of its core. |
 | All are slow; one pauses for 0.7 s every 20 | Nothing moves. |
 
 ## What is left
