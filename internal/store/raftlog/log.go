@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/wire"
@@ -34,8 +35,11 @@ const (
 	headerSize = 16
 	blockSize  = 4096
 
-	// maxIdleBuffer keeps one huge write from holding its memory for good.
-	maxIdleBuffer = 4 << 20
+	// A busy node's frames are large just when it is behind. To grow a buffer for each would take most of the store's thread, and keep
+	// it behind: see journal/bugs/large-frames-keep-a-store-behind.md. So a buffer of up to maxBusyBuffer is kept until idleWrites in a row
+	// have needed no more than maxIdleBuffer.
+	maxIdleBuffer, maxBusyBuffer = 4 << 20, 64 << 20
+	idleWrites                   = 256
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -62,6 +66,7 @@ type Log struct {
 	offset   int
 
 	spare    []byte
+	small    int // how many writes in a row have fitted maxIdleBuffer
 	writing  bool
 	marked   bool   // the disk says that the log has been written to, or the write under way will make it
 	durable  uint64 // the last sequence number synced
@@ -88,6 +93,14 @@ func (l *Log) record(kind byte, s *Shard, fields ...uint64) {
 		l.frame = binary.AppendUvarint(l.frame, f)
 	}
 	s.written = l.sequence
+}
+
+// addData doubles a buffer that is too small, where append would copy it five times over.
+func (l *Log) addData(data []byte) {
+	if len(l.frame)+len(data) > cap(l.frame) {
+		l.frame = slices.Grow(l.frame, len(data)+min(len(l.frame), maxBusyBuffer/4))
+	}
+	l.frame = append(l.frame, data...)
 }
 
 func (l *Log) beginFrame() {
@@ -164,7 +177,10 @@ func (w *Write) Run() error {
 // Done notes that a write has Run.
 func (l *Log) Done(w *Write) {
 	l.writing, l.durable = false, w.sequence
-	if cap(w.frame) <= maxIdleBuffer {
+	if l.small++; len(w.frame) > maxIdleBuffer {
+		l.small = 0
+	}
+	if size := cap(w.frame); size <= maxIdleBuffer || size <= maxBusyBuffer && l.small < idleWrites {
 		l.spare = w.frame
 	}
 }

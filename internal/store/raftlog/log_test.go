@@ -27,7 +27,7 @@ func must(t testing.TB, err error) {
 
 func data(term, index uint64) []byte { return bytes.Repeat([]byte{byte(term), byte(index)}, 3000) }
 
-func newLog(t *testing.T) *Log {
+func newLog(t testing.TB) *Log {
 	d, err := disk.Open(vfs.NewMem(), "data", disk.Owner{})
 	must(t, err)
 	l, err := Open(d, 1, segmentBytes)

@@ -163,7 +163,7 @@ func (s *Shard) Append(entries []pb.Entry) {
 	for _, e := range entries {
 		l.record(entryRecord, s, e.Term, e.Index, uint64(len(e.Data)))
 		s.add(placeOf(e.Term, l.segment, l.offset+len(l.frame), e.Data))
-		l.frame = append(l.frame, e.Data...)
+		l.addData(e.Data)
 	}
 }
 

@@ -1,0 +1,21 @@
+# A store that fell behind was kept there by its log's buffer
+
+**How it showed.** At full size, nearly all refusals after a declared loss came from one node. Its commits took 0.5 to 0.7 s for 3 to 9 s, with no slow sync and with a fifth of its cores idle. That went on while it refused nearly every call, and while its background work stood still.
+
+**Cause.** The log gathers a write in a buffer, and let go of any over 4 MiB. A node that logs 70 MB a second has such frames once a round takes 60 ms. Each then grew from nothing, by a quarter at a time, which copies it four and a half times into fresh pages.
+That is on the store's one thread, so rounds got longer and frames larger. Refusing calls did not end it, since most of a node's log is its neighbours' writes.
+
+| Profile of 8 s | `raftlog.Shard.Append`, s of CPU | The store's thread in all |
+|---|---|---|
+| That node before the loss | 0.17 | 1.5 |
+| Three other nodes after the declaration | 0.14 to 0.17 | 1.5 to 1.7 |
+| That node after the declaration, twice | 2.42, 2.65 | 3.9, 3.9 |
+| The worst node of two earlier runs | 1.27, 2.07 | 3.1, 3.6 |
+
+We had had those earlier profiles for hours. The line was far down a list sorted by cost, under the heir's scans, and was nobody's suspect. It stood out only in a run in which that node had inherited little.
+
+**Fix.** A buffer of up to 64 MiB is kept until 256 writes in a row have been small, and one that must grow doubles. `BenchmarkLargeFrames` fills frames of 24 MiB in 24 to 34 ms, where it took 104 to 117.
+
+**What it costs.** Up to two such buffers, for some seconds after a burst.
+
+**Test.** `TestLargeFramesReuseTheirBuffersUntilWritesAreSmallAgain`, with the mutant `log_drops_a_busy_buffer`.
