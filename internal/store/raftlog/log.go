@@ -34,8 +34,9 @@ const (
 	headerSize = 16
 	blockSize  = 4096
 
-	// maxIdleBuffer keeps one huge write from holding its memory for good.
-	maxIdleBuffer = 4 << 20
+	// A buffer over maxIdleBuffer is given up once so many writes in a row have had no need of it. If it went at once, a busy
+	// store would grow it again for each frame, on its only thread. That delay makes the next frame as large, and so never ends.
+	maxIdleBuffer, idleWrites = 4 << 20, 256
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -62,6 +63,7 @@ type Log struct {
 	offset   int
 
 	spare    []byte
+	small    int // writes since the last that took over half of maxIdleBuffer
 	writing  bool
 	marked   bool   // the disk says that the log has been written to, or the write under way will make it
 	durable  uint64 // the last sequence number synced
@@ -164,7 +166,10 @@ func (w *Write) Run() error {
 // Done notes that a write has Run.
 func (l *Log) Done(w *Write) {
 	l.writing, l.durable = false, w.sequence
-	if cap(w.frame) <= maxIdleBuffer {
+	if l.small++; len(w.frame) > maxIdleBuffer/2 {
+		l.small = 0
+	}
+	if cap(w.frame) <= maxIdleBuffer || l.small < idleWrites {
 		l.spare = w.frame
 	}
 }
