@@ -131,7 +131,7 @@ func (b *Budget) floorFor(now time.Duration, debt Debt) float64 {
 	if b.yield.active(now) {
 		return b.unit * yieldRate
 	}
-	return b.usualFloor(debt)
+	return b.usualFloor(b.yield.counted(now, debt))
 }
 
 func (b *Budget) usualFloor(debt Debt) float64 {

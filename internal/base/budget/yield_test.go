@@ -79,3 +79,19 @@ func TestUpkeepDoesNotStandAside(t *testing.T) {
 	m.hire(1).Patient = true
 	wantBetween(t, "threads used", m.run(5*time.Second), 0.9*overdueFloorRate, 1.1*overdueFloorRate)
 }
+
+// The floor for overdue work is five times what this node can spare. A queue forms at the excess, and drains at the room.
+func TestAnOverdueFloorThatIsTooHighNeverUsesUpTheYield(t *testing.T) {
+	const room = 0.06
+	m, queue, longest := newMachine(), 0.0, 0.0 // in seconds of a thread
+	m.calls = func(load float64) (time.Duration, time.Duration) {
+		queue = max(0, queue+(load-room)*ms.Seconds())
+		if longest = max(longest, queue); queue > 0.03 {
+			m.budget.Yield(m.now)
+		}
+		return 80 * ms, 60 * ms
+	}
+	m.hire(1)
+	wantBetween(t, "share of the room that was used", m.run(2*time.Minute)/room, 0.8, 1.1)
+	wantBetween(t, "the longest queue", longest, 0, 0.06)
+}
