@@ -12,10 +12,10 @@ That is on the store's one thread, so rounds got longer and frames larger. Refus
 | That node after the declaration, twice | 2.42, 2.65 | 3.9, 3.9 |
 | The worst node of two earlier runs | 1.27, 2.07 | 3.1, 3.6 |
 
-We had had those earlier profiles for hours. The line was far down a list sorted by cost, under the heir's scans, and was nobody's suspect. It stood out only in a run in which that node had inherited little.
+In the earlier profiles that line lay under the heir's scans, and we passed over it. It stood out only in a run in which that node had inherited little.
 
-**Fix.** A buffer of up to 64 MiB is kept until 256 writes in a row have been small, and one that must grow doubles. `BenchmarkLargeFrames` fills frames of 24 MiB in 24 to 34 ms, where it took 104 to 117.
+**Fix.** A large buffer is kept until 256 writes in a row have had no need of it. To fill a frame of 5 MiB took 19 ms, and takes 1.5. One of 16 MiB took 65, and takes 5.7.
 
 **What it costs.** Up to two such buffers, for some seconds after a burst.
 
-**Test.** `TestLargeFramesReuseTheirBuffersUntilWritesAreSmallAgain`, with the mutant `log_drops_a_busy_buffer`.
+**Test.** `TestLargeFramesShareTheirBuffersUntilTheBurstIsOver`, with the mutant `log_grows_a_buffer_for_each_large_frame`.

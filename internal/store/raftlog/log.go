@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/wire"
@@ -35,11 +34,9 @@ const (
 	headerSize = 16
 	blockSize  = 4096
 
-	// A busy node's frames are large just when it is behind. To grow a buffer for each would take most of the store's thread, and keep
-	// it behind: see journal/bugs/large-frames-keep-a-store-behind.md. So a buffer of up to maxBusyBuffer is kept until idleWrites in a row
-	// have needed no more than maxIdleBuffer.
-	maxIdleBuffer, maxBusyBuffer = 4 << 20, 64 << 20
-	idleWrites                   = 256
+	// A buffer over maxIdleBuffer is given up once so many writes in a row have had no need of it. If it went at once, a busy
+	// store would grow it again for each frame, on its only thread. That delay makes the next frame as large, and so never ends.
+	maxIdleBuffer, idleWrites = 4 << 20, 256
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -66,7 +63,7 @@ type Log struct {
 	offset   int
 
 	spare    []byte
-	small    int // how many writes in a row have fitted maxIdleBuffer
+	small    int // writes since the last that took over half of maxIdleBuffer
 	writing  bool
 	marked   bool   // the disk says that the log has been written to, or the write under way will make it
 	durable  uint64 // the last sequence number synced
@@ -93,14 +90,6 @@ func (l *Log) record(kind byte, s *Shard, fields ...uint64) {
 		l.frame = binary.AppendUvarint(l.frame, f)
 	}
 	s.written = l.sequence
-}
-
-// addData doubles a buffer that is too small, where append would copy it five times over.
-func (l *Log) addData(data []byte) {
-	if len(l.frame)+len(data) > cap(l.frame) {
-		l.frame = slices.Grow(l.frame, len(data)+min(len(l.frame), maxBusyBuffer/4))
-	}
-	l.frame = append(l.frame, data...)
 }
 
 func (l *Log) beginFrame() {
@@ -177,10 +166,10 @@ func (w *Write) Run() error {
 // Done notes that a write has Run.
 func (l *Log) Done(w *Write) {
 	l.writing, l.durable = false, w.sequence
-	if l.small++; len(w.frame) > maxIdleBuffer {
+	if l.small++; len(w.frame) > maxIdleBuffer/2 {
 		l.small = 0
 	}
-	if size := cap(w.frame); size <= maxIdleBuffer || size <= maxBusyBuffer && l.small < idleWrites {
+	if cap(w.frame) <= maxIdleBuffer || l.small < idleWrites {
 		l.spare = w.frame
 	}
 }
