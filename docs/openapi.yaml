@@ -1510,7 +1510,7 @@ components:
           description: With "no", the request never will take effect. With "maybe", it may have, or may yet.
         cut_off:
           type: boolean
-          description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters. Wait seconds before a retry, as after `no_majority`.
+          description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters, or the actor's home is lost and its heir has no room yet. Wait seconds before a retry, as after `no_majority`.
         fence:
           type: string
           description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has failed, or the actor cannot rule that out, as after a loss of state. So even a first try may get it. If you never had its answer, try again at once with this as `Berth-Fence`.

@@ -107,6 +107,8 @@ They were added after a run of `ca6773fd` at full size, on good machines, had a 
 
 ## What stands in the way
 
+The calls that were put off have since been found to be much of the load, and now [take turns](orphans-take-turns.md).
+
 - **One call in a thousand that takes a second, at any later time, sets both figures.** For actors that fail over that is 52 calls in 10 s at full size.
 - **The survivors' p99 is six to ten times the usual in the phase after a declaration,** against a target of twice. A call is put off only once a queue stands, and all that were put off come back when it has gone. A rate that rose gradually from the floor might do better.
 - A failover's sweep does not hear that another datacenter has no room.

@@ -15,7 +15,9 @@ It was eu-west each time only because its worst node was the cluster's. That nod
 
 **In the second run it began to refuse when it had inherited only 1,284 actors, and had put off 21,000 attempts.** Nodes with more room had inherited up to 6,000 by then, and refused nothing.
 
-**The cause was the pacing itself.** Each call that was put off asked again after 0.2 to 1.6 s, so the thousands that waited made as many attempts as the node's own callers did. An attempt crosses the wide area with its body, takes a place in admission, and costs the leader a question.
+There were two causes. **What kept the node behind was [its log's buffer](bugs/large-frames-keep-a-store-behind.md),** which we found only once the other had gone.
+
+**What pushed it there was probably the pacing itself.** Each call that was put off asked again after 0.2 to 1.6 s, so the thousands that waited made as many attempts as the node's own callers did. An attempt crosses the wide area with its body, takes a place in admission, and costs the leader a question.
 The less room a node had, the more it was sent. Two things made that worse.
 
 - A gateway that was shedding gave such calls back to their clients. Those try again after 10 ms, and each time at another node.
@@ -33,6 +35,7 @@ The less room a node had, the more it was sent. Two things made that worse.
 **Such a request waits at the gateway where it came in, and only a window of them is under way** (`gateway/turns.go`). Every 200 ms the window grows by a quarter, less the share that was put off. So it holds while one in five is, and an heir with no room gets 20 attempts a second from each gateway.
 
 Only a leader can tell which requests are for orphans. So while a gateway has a window, its questions say that they lack a turn, and its own leader sends those for orphans back. That costs a second question, inside one node.
+The newest request goes first, and one with under a second left is refused for certain. A gateway is crowded at a queue of 80 ms.
 Each namespace has its own window. Actors that fail over take no turns. A client that is short of room gets its call back as if across a cut, and tries twice more.
 
 | Other option | Why not |
@@ -41,18 +44,81 @@ Each namespace has its own window. Actors that fail over take no turns. A client
 | Tell each call when to come back | The heir's room is known only for the next moment. Times given out at its floor would lie 25 s ahead. |
 | Inherit only on the budget | That falls once calls wait half as long again as usual. At full size it stood at 0.2 to 1 thread, which seeding shares. And it does nothing about the attempts. |
 | Add one turn for each request that gets through, and take half a turn for each that does not | We built that first. It settles where two in three are put off, and an heir in the same datacenter would grow its window several times as fast. |
-| Let new requests go first, and queue only those that were put off | They take all the room that the heir has, and the queue never moves. |
+| Queue only those that were put off | New requests would come at their own rate, whatever room the heir had. |
+| Oldest first | We merged that first. Where an heir stayed short of room, each request got its turn just before its deadline: at full size 49,690 timed out. A busy actor waited as long as any. |
+| Crowded at 40 ms, as before | Busy machines have that much anyway. One node inherited 280 actors a second with 12,759 requests waiting, and refused nobody. |
+
+## A cheaper wake
+
+An inherited actor's state was read back for its wake, just after it had been written. That was 2.4 of the 11 s of CPU that the rush added to the worst node, all on leaders' threads.
+A state of one page is now kept until that wake, unless anything writes to it (`states/wholes.go`). With a check added, the simulator's takeovers found it equal to the store at each of its 100 uses. Its gain was not timed by itself.
 
 ## Figures
 
-`experiments/heir.sh` ran on four cores of a busy machine, with one node in each datacenter. Each row is one run, and none had a violation.
-In the first pair the two European nodes were moved to one core after the loss, so that only they were short of room. In the second all four cores were full before the declaration.
+### On four cores
+
+`experiments/heir.sh` ran on a busy machine, with one node in each datacenter. Each row is one run, and none had a violation.
+For a plain loss the two European nodes were then moved to one core, so that only they were short of room. Where users reconnect, all four cores were full before the declaration.
 
 | Workload; scale | Build | Steal, s | Put off for room | Survivors' calls that failed | Lost actors' | `recovery_s` | `declared_recovery_s` |
 |---|---|---|---|---|---|---|---|
 | A loss; 0.08 | Before | 48 | 27,992 | 4,024 | 659 | 37 | 26 |
-| | **Turns** | 58 | 4,388 | **0** | 1,656 | 28 | 25 |
+| | Turns, oldest first | 58 | 4,388 | **0** | 1,656 | 28 | 25 |
+| | Newest first, and the cheaper wake | 1 | 2,615 | **0** | 826 | 4.2 | 17 |
+| | The same | 821 | 6,298 | 98,464, and 61,206 before the declaration | 24,186 | 40 | 32 |
+| | **And crowded at 80 ms** | 28 | 1,111 | **0** | 0 | 19 | 8.9 |
+| | The same | 103 | 4,868 | **0** | 4,634 | 40 | 27 |
 | Its users reconnect; 0.085 | Before | 2 | 180,261 | 23,578 | 15,862 | 26 | 17 |
 | | The first window, beside a compiler | 4 | 74,171 | 6,659 | 12,448 | 32 | 25 |
 
-**What it costs.** Where a node has no room, the lost home's actors now bear all of that. And the window starts at four, so an heir with room takes one or two seconds longer over the first rush.
+Steal decides so much that only the first two rows compare well. The later builds also have others' changes to the store and the budget. The last workload was not run again with the final rule.
+
+### Against 0.3.0, at a quarter of the peak
+
+These ran alternately on 32 cores that did nothing else, with three nodes in each datacenter, the folders in memory, and this build's generator. `b0a394a2` has turns, oldest first, and the cheaper wake.
+**They had a million actors, and not the workload's ten million,** and the declaration came 14 s after the loss. No finished run had a violation, lost a replicated write, or failed a survivor's call.
+
+| Build | Steal, s | First answer, s | `recovery_s` | `declared_recovery_s` | Survivors' p99, ms: before the loss; failing over; declared |
+|---|---|---|---|---|---|
+| Target | | | 5 | 10 | Twice the first |
+| 0.3.0 | 353 | Stopped after 135 s, before its report | | | |
+| | 28 | 3.6 | 6.0 | 9.9 | 22; 106; 91 |
+| | 40 | 3.7 | 5.2 | 5.8 | 16; 84; 57 |
+| `b0a394a2` | 15 | 3.6 | **8.2** | 4.7 | 48; 49; 58 |
+| | 4 | 3.7 | 4.2 | 4.5 | 46; 40; 36 |
+| | 3 | 3.7 | 4.2 | 4.5 | 46; 39; 38 |
+
+The 8.2 is 15 calls that were held up in one second, beside 17 of the survivors' own. **This build's p99 before the loss is over twice 0.3.0's,** which we did not trace. Between the failover and the declaration it was 17 to 29 ms, and against that the declared phase is about twice.
+
+### A brown-out before the death
+
+These are `region-brownout.json` at scale 0.04, with 200,000 actors on four cores, and the final rule. Each is one run. Neither had a violation, or failed a survivor's call.
+
+| Declared after, s | Steal, s | `recovery_s` | `declared_recovery_s` | Lost actors' calls that failed once declared | Survivors' p99, ms: before; in the brown-out; declared |
+|---|---|---|---|---|---|
+| 14 | 1 | 4.0 | 16.5 | 532 | 38; 420; 29 |
+| 32 | 5 | 4.1 | 4.0 | 0 | 37; 412; 69 |
+
+The first run's failures ended 30 s after the loss. So they are almost surely copies that had fallen behind in the brown-out, and [waited for their receipts to expire](bugs/recovery-waits-for-receipts.md). That run lost 4,252 local writes.
+
+### At full size
+
+Each is one run, and neither has the log's fix.
+
+| Build | Time stolen, % | Put off for room; inherited, in the first 8 s | Survivors' calls that failed before; after the declaration | Lost actors' calls that timed out; failed in all | `declared_recovery_s` |
+|---|---|---|---|---|---|
+| Oldest first (`0a6bae04`) | 24 | 29,641; 60,859 | 96,419; 122,136 | 49,690; 147,404 | 55 |
+| Newest first, at 80 ms (`5fcc0122`) | 11 | 12,558; 95,532 | 72,294; 123,847 | 27; 18,129 | 55 |
+
+In the first, us-west lost up to 59% of its time, and refused its own callers before any fault. The European nodes refused none of theirs, though each datacenter there had only three that led shards.
+In the second, one node of eu-west refused 98,000 requests, after inheriting 2,939 actors and putting off 3,232 attempts. **So the storm had gone, and the refusals had not.** That run's profile showed the log's buffer.
+
+## What it costs
+
+Where a node has no room, the lost home's actors now bear all of that. The window starts at four, so an heir with room takes a second or two longer over the first rush.
+
+## What was left
+
+- **Adoption is not behind an interface, and none of it was deleted.** Failovers, exceptions and takeovers that are called off need it, and not only the roll from 0.3.0. That roll alone needs three tests of the cluster's version.
+- [An actor that has never saved](bugs/failover-lowers-the-version.md) can still fail over to an older version. It has no copy to carry that, and an empty one was tried and passed for a lost state.
+- State still has five ways to be installed.
