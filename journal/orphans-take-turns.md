@@ -110,8 +110,8 @@ Each is one run, and neither has the log's fix.
 | Oldest first (`0a6bae04`) | 24 | 29,641; 60,859 | 96,419; 122,136 | 49,690; 147,404 | 55 |
 | Newest first, at 80 ms (`5fcc0122`) | 11 | 12,558; 95,532 | 72,294; 123,847 | 27; 18,129 | 55 |
 
-In the first, us-west lost up to 59% of its time, and refused its own callers before any fault. The European nodes refused none of theirs, though each datacenter there had only three that led shards.
-In the second, one node of eu-west refused 98,000 requests, after inheriting 2,939 actors and putting off 3,232 attempts. **So the storm had gone, and the refusals had not.** That run's profile showed the log's buffer.
+In the first, us-west lost up to 59% of its time, and refused its own callers before any fault. In the 16 s that were sampled the European nodes refused nothing, though each datacenter there had only three that led shards.
+In the second, one node of eu-west refused 60,674 requests in the first 8 s, in which it inherited 2,939 actors and put off 3,232 attempts. **So the storm had gone, and the refusals had not.** That run's profile showed the log's buffer.
 
 ## What it costs
 

@@ -436,22 +436,6 @@ func TestAfterATakeoverTheHeirKeepsItsPaceThoughWritesQueue(t *testing.T) {
 	}
 }
 
-func TestAnHeirWithRoomStandsAsideWhileANeighbourHoldsCallsBack(t *testing.T) {
-	s, heir := newOrphanStage(t, 0)
-	shared := budget.New(noLock{}, 4)
-	s.leaders[heir].t.Budget = shared
-	s.destroyDatacenter(dcA, prologue)
-	s.awaitTakeover(heir)
-	shared.Yield(s.now)
-	if inherited := s.askHeir(heir, 0, 100, false); inherited > 2 {
-		t.Errorf("not paced: it takes %d actors", inherited)
-	}
-	s.run(time.Second)
-	if inherited := s.askHeir(heir, 0, 100, false); inherited != 100 {
-		t.Errorf("held back: afterwards it has only %d", inherited)
-	}
-}
-
 // The calls that it would pass on are refused at the same gateways as those to its own actors.
 func TestAfterATakeoverAnotherSurvivorWithNoRoomPassesFewCallsOn(t *testing.T) {
 	s, heir := newOrphanStage(t, 0)

@@ -102,14 +102,6 @@ func (b *Budget) Yield(now time.Duration) {
 	}
 }
 
-// Yields reports whether work is standing aside for calls.
-func (b *Budget) Yields(now time.Duration) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.advance(now)
-	return b.yield.active(now)
-}
-
 // Charge counts work that began at now, and returns when the account may do more.
 func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt Debt) (readyAt time.Duration) {
 	b.mu.Lock()

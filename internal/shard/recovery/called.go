@@ -120,7 +120,7 @@ func (r *Recoverer) MayInherit(crowded, heir bool) bool {
 		cost = inheritCost
 	}
 	switch {
-	case !crowded && !r.t.Budget.Yields(now): // a neighbour that is behind logs these writes too
+	case !crowded:
 	case c.inheritAt <= now+inheritAhead:
 		r.t.Budget.Observe(now, r.t.Queueing, fullQueueing) // it sees only the queues of leaders by itself
 		c.inheritAt = r.t.Budget.Charge(now, &c.account, cost, budget.DebtAfter(now-c.orphanedAt, inheritDue))
