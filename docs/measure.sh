@@ -4,6 +4,8 @@
 #
 #   docs/measure.sh quarter
 #   docs/measure.sh load 0.4      # at another scale
+#   docs/measure.sh ramp          # from 0.3 of the peak to all of it
+#   docs/measure.sh cost          # a short run, for CPU time and bytes; cost-reads is the same with no writes
 #   docs/measure.sh one-dc 1      # one datacenter alone, with its share of the peak at that scale, and AWAKE (80000) actors
 #
 #   docs/measure.sh surge         # twice what one core can carry, by the Go client
@@ -13,7 +15,7 @@
 # A surge's scale suits a core that carries 6,000 operations a second, or 3,500 over HTTP: the surge is 435,200 times the scale.
 # NODE_CORES and HOST_CORES are the surging datacenter's, OTHER_CORES are for all else, and PORT is the cluster's first.
 #
-# BERTH names another binary, and COMMIT the commit that it was built from.
+# SHARDS sets their number. BERTH names another binary, and COMMIT the commit that it was built from.
 set -euo pipefail
 
 name=$1 scale=${2:-0.25} berth=${BERTH:-bin/berth}
@@ -25,6 +27,11 @@ case $name in
 peak | region-loss) edit=. concurrency=4096 ;;
 quarter) file=peak edit="$tenth | .phases[1].duration_s = 45" ;;
 load) file=peak edit='.population = 1000000 | .awake = 400000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 15' ;;
+ramp) file=peak scale=1 edit='.population = 1000000 | .awake = 250000 | .phases[0] as $peak
+	| def step($scale): {name: "\($scale)", duration_s: 6, rates: ($peak.rates | map_values(. * $scale | floor))};
+	.phases = [$peak + step(0.3) + {name: "warm-up"}, step(0.3, 0.4, 0.5, 0.6, 0.8), step(1) + {duration_s: 10}]' ;;
+cost | cost-reads) file=peak edit='.population = 600000 | .awake = 300000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 12'
+	[ "$name" = cost ] || edit+=' | .phases[0].write_share = 0' ;;
 one-dc) file=peak concurrency=512 scale=${2:-1} edit="
 	.awake = (5 * ${AWAKE:-80000} / $scale | ceil) | .population = .awake + 500000 | .set_up_in = [\"us-east\"] | .phases[1].duration_s = 15
 	| .phases[0] |= (.duration_s = 5 | .weights = [1, 0, 0, 0, 0] | .locality = 1 | .rates[] /= 5 | .rates.move = 0)" ;;
@@ -43,6 +50,8 @@ surge-http) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.016} concurr
 surge-10) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.14} concurrency=64 ;;
 *) edit=$tenth concurrency=4096 ;;
 esac
+
+[ -z "${SHARDS:-}" ] || flags+=(--shards "$SHARDS")
 
 dir=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
@@ -89,6 +98,7 @@ def each(f): [.timeline[] | f];
   number_ms: (.p99_over_floor_ms | ms), cpu_us: (.cpu_us_per_op | round),
   p50_ms: (.timed.over_floor_ms.p50 | ms), p99_ms: (.timed.over_floor_ms.p99 | ms),
   read_ms: [.local_read_ms | .p50, .p99 | values | fine], write_ms: [.local_write_ms | .p50, .p99 | values | fine],
+  written_bytes: (.phases[1].disk_bytes_written_per_op // 0 | round),
   cores: (.timed.duration_s as $s | .usage | map_values(.cpu_s / $s | fine)),
   lateness_p99_ms: (.timed.generator_lateness_ms.p99 | ms), node_mib: (.usage.node.peak_rss_bytes | mib),
   p50_p99_ms: ([.timed.rows[] | select(.op == "call" or .op == "get_or_create")
@@ -100,6 +110,7 @@ def each(f): [.timeline[] | f];
 + if .turns then {turns: [.turns[] | {at_s: (.at_s | round), name: .what, failed: .calls.failed,
     max_ms: (.calls.over_floor_ms.max | ms), last_failure_s: (.last_failure_s | ms)}]} else {} end
 + if ($name | startswith("storm")) or $name == "failover" then {p99_each_second_ms: each(.over_floor_ms.p99 | round)} else {} end
++ if $name == "ramp" then {most_per_s: (each(.answered) | [range(length) as $i | .[$i:$i + 5] | add] | max / 5 | round)} else {} end
 + if $name == "failover" then {max_each_second_ms: each(.over_floor_ms.max | round)} else {} end
 + if ($name | startswith("surge")) then {timed_out: .timed.timed_out,
     others_local_p99_ms: [.phases[1:][].origins[0].local_calls.over_floor_ms.p99 | ms]} else {} end
