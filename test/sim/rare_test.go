@@ -76,6 +76,7 @@ var rareBranches = map[string]direction{
 	"began to seed a standby's successor":  {standbySeeds, shiftDistances},
 	"handed over to a standby's successor": {standbySeeds, shiftDistances},
 	"delayed a Save for the copy":          {standbySeeds, func(w *world) { crowdQueue(w, 64) }},
+	"found that writers outrun a standby":  {standbySeeds, slowStandbys},
 	"sent a call round a dead link to its host": {linkSeeds, func(w *world) {
 		onlyFaults(w, 200*time.Millisecond)
 		p := &w.plan
@@ -102,6 +103,21 @@ func crowdQueue(w *world, bytes int) {
 	p := &w.plan
 	p.length, p.keys, p.opGap, p.ops = 8*time.Second, 100, 10*time.Millisecond, []wire.Op{wire.Op_CALL}
 	p.bigState, p.standby.switched, p.standby.queueBytes = false, false, bytes
+}
+
+// slowStandbys has the answers to a crowded queue come late for a few seconds.
+func slowStandbys(w *world) {
+	crowdQueue(w, 64)
+	lengthen := func(by time.Duration) {
+		for a := range w.datacenters {
+			for b := range a {
+				w.network.delay[a][b] += by
+				w.network.delay[b][a] += by
+			}
+		}
+	}
+	w.after(warmUp+2*time.Second, func() { lengthen(150 * time.Millisecond) })
+	w.after(warmUp+6*time.Second, func() { lengthen(-150 * time.Millisecond) })
 }
 
 // rollBackBehindOneWitness loses a second that only one other datacenter has heard of, and cuts that one off until the end.

@@ -171,7 +171,7 @@ func (g *Senders) WritePause(namespace string) (pause time.Duration, slowed bool
 	}
 	k, bulky := &o.steady, now < l.bulkyUntil
 	switch {
-	case o.strain.proven(): // the next silence makes arrears of the whole line
+	case o.strain.pressing(now): // the next silence makes arrears of the whole line
 		if bulky || l.total.exceeds(amount{k.copied.saves / 2, k.copied.bytes / 2}) {
 			pause = max(k.advancedAt, o.backlog.advancedAt) + stallAfter - now
 			if o.onlySlow() {

@@ -17,7 +17,7 @@ const (
 	strainedQueue = 3 * sendEvery / 2
 	// Writers wait for so long at most for a holder that takes nothing, though its node is heard.
 	slowSilence = 2500 * time.Millisecond
-	// A strain ends once nothing has waited for this long.
+	// A strain ends once nothing has waited for this long, or no answer has been late for slowSilence.
 	calmAfter = time.Second
 )
 
@@ -26,6 +26,7 @@ type strain struct {
 	quickest time.Duration // of the answers to frames of deltas since the last tick, or 0
 	late     bool          // the last answer was late
 	since    time.Duration // earlier frames do not count: they were sent under another window, or a cut may have held them up
+	lateAt   time.Duration // when one last was late, or there were arrears
 	waitedAt time.Duration // when a Save last waited for the steady stream, or there were arrears
 
 	lateSince time.Duration // every answer has been late from then on, and the holder has not gained on its arrears; or 0
@@ -38,6 +39,11 @@ type strain struct {
 }
 
 func (k *strain) proven() bool { return k.window > 0 }
+
+// pressing reports whether the holder is strained and still late. Once it is prompt again, the usual limits apply.
+func (k *strain) pressing(now time.Duration) bool {
+	return k.proven() && (k.late || now-k.lateAt < calmAfter)
+}
 
 // onlySlow reports whether a silence of the holder is no cut, nor an election: it was slow already, and its node is still heard.
 // Writers then go on waiting.
@@ -55,30 +61,33 @@ func (k *strain) observe(now, trip time.Duration, f *flight) {
 		return
 	}
 	took := max(1, now-f.sentAt)
-	if k.late = took > trip+lateBy; f.sentAt >= k.since {
+	if k.late = took > trip+lateBy; k.late {
+		k.lateAt = now
+	}
+	if f.sentAt >= k.since {
 		k.quickest = min(cmp.Or(k.quickest, took), took)
 	}
 }
 
 // reviewStrain runs at each tick, after reviewArrears.
 func (o *outbound) reviewStrain() {
-	k, now := &o.strain, o.s.t.Now
+	k, now, least := &o.strain, o.s.t.Now, 2*max(o.leastLimit(), minWindow)
 	if o.arrears.actors > 0 {
-		k.waitedAt = now
+		k.waitedAt, k.lateAt = now, now
 	}
 	switch {
 	case o.arrears.cut:
 		*k = strain{}
-	case now-k.waitedAt >= calmAfter && o.flowing():
+	case now-k.waitedAt >= calmAfter && o.flowing(), now-k.lateAt >= slowSilence && !k.late:
 		*k = strain{late: k.late}
 	case k.quickest == 0 || o.s.succeeding: // nobody waits for a successor
 	case k.proven():
-		k.resize(now, 2*o.leastLimit(), o.highestLimit())
+		k.resize(now, least, o.highestLimit())
 	case o.arrears.actors == 0 && o.backlogBytes > 0: // background work gives way first
 		k.lateSince = 0
 	case k.weigh(now, k.quickest > o.s.trip(o.to)+lateBy, o.arrears.actors):
 		o.s.t.Note("found that writers outrun a standby")
-		k.window, k.since = 2*o.leastLimit(), now
+		k.window, k.since = least, now
 		o.oweYoungBacklog()
 	}
 	if k.quickest = 0; !o.answering() && k.lateSince == 0 {

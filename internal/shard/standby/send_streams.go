@@ -169,7 +169,7 @@ func (o *outbound) keeps(a *queued, bytes int) bool {
 // steadyLimit is how many bytes the steady stream may have before writers wait.
 func (o *outbound) steadyLimit() int {
 	most := o.highestLimit()
-	if o.strain.proven() {
+	if o.strain.pressing(o.s.t.Now) {
 		return min(o.strainedLimit(), most)
 	}
 	return min(cmp.Or(o.steady.limit, most), most)
