@@ -76,7 +76,7 @@ var rareBranches = map[string]direction{
 	"began to seed a standby's successor":  {standbySeeds, shiftDistances},
 	"handed over to a standby's successor": {standbySeeds, shiftDistances},
 	"delayed a Save for the copy":          {standbySeeds, func(w *world) { crowdQueue(w, 64) }},
-	"found that writers outrun a standby":  {standbySeeds, slowStandbys},
+	outrunStandby:                          {standbySeeds, slowStandbys},
 	"sent a call round a dead link to its host": {linkSeeds, func(w *world) {
 		onlyFaults(w, 200*time.Millisecond)
 		p := &w.plan

@@ -12,11 +12,14 @@ import (
 func TestStandby(t *testing.T) {
 	cover(t, seedsToRun(3), inTurn(standbySeeds, 0, 0, alarmSeeds, longSeeds, 0, spaceSeeds, agentSeeds, SocketSeeds, restoreSeeds),
 		append(slices.DeleteFunc(notesInSource(t, "internal/shard/standby", "internal/shard/recovery"), func(note string) bool {
-			return aboutFailover(note) || aboutEvacuation(note) || aboutTakeovers(note)
+			return aboutFailover(note) || aboutEvacuation(note) || aboutTakeovers(note) || note == outrunStandby
 		}), required(t, func(note string) bool {
 			return aboutStandby(note) && !aboutReplicatedKinds(note)
 		})...))
 }
+
+// outrunStandby takes a crowded queue and late answers. TestRareBranches reaches it.
+const outrunStandby = "found that writers outrun a standby"
 
 // aboutStandby tells the notes of corePackages that TestStandby must reach.
 var aboutStandby = regexp.MustCompile(`replicated|a recovery|standby`).MatchString
