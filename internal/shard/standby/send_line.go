@@ -19,7 +19,7 @@ import (
 const (
 	// A line must have stood for this long before anyone is refused. That is longer than any which a cut can cause.
 	refuseAfter = time.Second
-	// A pause of the hosts ends this long after the last acknowledgement.
+	// A pause of the hosts ends this long after the last acknowledgement, unless the holder is strained.
 	pauseFor = 2 * sendEvery
 	// A host sends no more Saves of minBulk or more while bulkWindow of them is unanswered.
 	minBulk, bulkWindow = 32 << 10, 512 << 10
@@ -99,6 +99,7 @@ func (g *Senders) mustWait(name lineName, bytes int) bool {
 	case !o.lacksRoom(ns, bytes) || !o.flowing():
 		return false
 	}
+	o.strain.waitedAt = g.t.Now
 	o.sendFresh()
 	return true
 }
@@ -136,9 +137,12 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 	if l.bulk >= bulkWindow {
 		l.bulkyUntil = g.t.Now + lineLingers
 	}
+	o := g.ofNamespace(name.namespace).main
 	for n := 0; n < savesPerStep && len(l.waiting) > 0 && !g.t.Congested(); n++ {
 		next := l.waiting[0]
-		if overdue := name.backlog && g.t.Now-next.since >= stallAfter; !overdue && g.mustWait(name, next.bytes) {
+		// A Save that one short cut has held up, or what that left to be sent, must not wait through all of the next too.
+		hadCut := o.steady.lostAt != 0 && next.since < o.steady.lostAt+refuseAfter && !o.strain.proven()
+		if overdue := (name.backlog || hadCut) && g.t.Now-next.since >= stallAfter; !overdue && g.mustWait(name, next.bytes) {
 			break
 		}
 		l.waiting[0], l.waiting, l.emptiedAt = waitingSave{}, l.waiting[1:], g.t.Now
@@ -146,7 +150,7 @@ func (g *Senders) advanceLine(name lineName, l *line) {
 		l.bulk -= bulkOf(next.bytes)
 		next.write()
 	}
-	if !g.ofNamespace(name.namespace).main.flowing() {
+	if o.noRoom || !o.answering() {
 		l.since = g.t.Now
 	}
 	if len(l.waiting) == 0 && g.t.Now >= l.emptiedAt+lineLingers {
@@ -161,14 +165,22 @@ func (g *Senders) WritePause(namespace string) (pause time.Duration, slowed bool
 	if len(g.lines) == 0 {
 		return 0, false
 	}
-	l, k, now := g.lines[lineName{namespace: namespace}], &g.ofNamespace(namespace).main.steady, g.t.Now
+	l, o, now := g.lines[lineName{namespace: namespace}], g.ofNamespace(namespace).main, g.t.Now
 	if l == nil {
 		return 0, false
 	}
+	k, bulky := &o.steady, now < l.bulkyUntil
+	switch {
+	case o.strain.proven(): // the next silence makes arrears of the whole line
+		if bulky || l.total.exceeds(amount{k.copied.saves / 2, k.copied.bytes / 2}) {
+			pause = max(k.advancedAt, o.backlog.advancedAt) + stallAfter - now
+			if o.onlySlow() {
+				pause = max(pause, sendEvery)
+			}
+		}
 	// Only an acknowledgement shows that the line has stood because of load, and not because of a cut.
-	stood := k.advancedAt-max(l.since, k.lostAt) >= refuseAfter
-	if stood && (l.total.exceeds(k.copied) || now < l.bulkyUntil) {
-		pause = max(0, k.advancedAt+pauseFor-now)
+	case k.advancedAt-max(l.since, k.lostAt) >= refuseAfter && (bulky || l.total.exceeds(k.copied)):
+		pause = k.advancedAt + pauseFor - now
 	}
-	return pause, true
+	return max(0, pause), true
 }
