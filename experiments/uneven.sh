@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs workloads/uneven-steady.json, and prints the calls that failed from 8 s on, and how often leaders changed.
-# It needs jq. journal/uneven-machines-measured.md reads it.
+# It needs jq. journal/load-and-leases.md reads it.
 #
 #   experiments/uneven.sh bin/berth [FLAGS]
 #

@@ -17,9 +17,11 @@ With a home frozen for 7 s during a small setup, 80 actors were moved back, and 
 **A third cause.** A leader whose store was far behind dropped those frames, on the guess that it could not use them before a commit anyway. But under a flood it is nearly always that far behind, though it commits all the time.
 With commits of 0.4 s it lost its lease within 3 s. It now takes them as it does hosts' heartbeats.
 
+**A fourth and a fifth.** A node whose flushes were behind took no writes for seconds at a time, and a leader with slow followers went on taking others' claims until its commits took 9 s. [Both are now slowed in time](../load-and-leases.md).
+
 **What is left.** A failover from a full inbox was not reproduced on one machine.
 In the same setup a leader of us-west took over 3 s to begin serving after a handover, and its hosts' leases lapsed. That was not looked into, and a silence so long can cause a failover too.
 
-**Tests.** `TestAFloodOfClaimsCostsNoLease`, with the mutant `leases_wait_behind_claims`, `TestAHomeWhoseStoreIsFarBehindKeepsItsLease`, and `TestAFailoverIsLoggedOnceWithItsReason`.
+**Tests.** `TestAFloodOfClaimsCostsNoLease`, with the mutant `leases_wait_behind_claims`, `TestAHomeWhoseStoreIsFarBehindKeepsItsLease`, `TestAFailoverIsLoggedOnceWithItsReason`, `TestSlowFlushesSlowCommitsDownAndNeverStopThem` and `TestAFloodOfCreatesElsewhereCostsASlowHomeNoLease`.
 
 `TestSlowCommitsAloneCauseNoFailover`, in which each of a home's commits takes 3 s, is expected to fail. No fix was built. The others could wait longer for a home that is heard, but its actors stop meanwhile, and a home whose disks have stalled for good would then miss the ten seconds.
