@@ -132,10 +132,11 @@ func place(nodes []Node, shards []weighed, fine bool) *placement {
 
 // room reports whether a handover's second node can take the shard. A hot shard counts as an ordinary one, or no node could.
 // A full node takes one only from a node that leads more, that could carry far less, or that must lead nothing.
+// The limit is a precaution against refusals, and so is no reason to leave a shard with a node that refuses calls already.
 func (p *placement) room(h handover) bool {
 	from, to := h.from, h.to
 	switch {
-	case h.shard.Leader == to.Addr:
+	case h.shard.Leader == to.Addr, from.Told.GetFull() && !to.Told.GetFull():
 		return true
 	case to.led+min(p.cost(h.shard), p.meanCost) > p.mostLed:
 		return false

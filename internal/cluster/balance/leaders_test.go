@@ -384,3 +384,21 @@ func TestSpeedsThatWanderMoveFewLeaders(t *testing.T) {
 		t.Fatalf("%d leaders moved in two minutes", moved)
 	}
 }
+
+// Two machines are bad, and the good ones have all that they would lead if one node were lost.
+func TestANodeThatRefusesCallsIsRelievedBeyondTheOthersLimit(t *testing.T) {
+	d := foundedWith(4, 80)
+	d.setRates(busy / 5)
+	d.run(time.Minute)
+	d.nodes[0].Told.Speed, d.nodes[3].Told.Speed = 0.4, 0.1
+	d.run(time.Minute)
+	before := d.leads()
+	d.nodes[0].Told.Full = true
+	if d.run(3 * time.Second); slices.Max(before) > 32 || d.leads()[0] > before[0]-5 {
+		t.Fatalf("the nodes led %v, and 3 s after the first began to refuse calls they lead %v", before, d.leads())
+	}
+	d.moves, d.nodes[0].Told.Full = nil, false
+	if d.run(time.Minute); len(d.handovers()) > 0 {
+		t.Fatalf("%d leaders moved once it had ceased to", len(d.handovers()))
+	}
+}
