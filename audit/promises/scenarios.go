@@ -57,7 +57,7 @@ var scenarios = map[string]scenario{
 	"lazysqlawaited": {lazy, 30 * sec},
 	"lazytasks":      {tasks, 35 * sec}, "evacuated": {evacuated, sec}, "retired": {retired, sec}, "erased": {erased, sec}, "imported": {imported, 25 * sec},
 	"short": {short, 12 * sec}, "shortuncopied": {short, 12 * sec}, "stories": {stories, 30 * sec}, "upgradeincut": {upgradeInCut, 10 * sec},
-	"upgradespread": {upgradeSpread, 4 * sec}, "following": {following, 40 * sec}, "throttled": {throttled, 40 * sec},
+	"upgradespread": {upgradeSpread, 4 * sec}, "following": {following, 40 * sec}, "throttled": {throttled, 40 * sec}, "rush": {rush, 6 * sec}, "lazysqlrush": {rush, 6 * sec},
 	"past": {past, 8 * sec}, "pastof1": {past, 8 * sec}, "pastof4": {past, 8 * sec}, "pastof5": {past, 8 * sec}, "secondof4": {secondOfFour, 5 * sec},
 	"archivedloss": {backup, 5 * sec}, "archived": {archived, 40 * sec}, "lazysqlarchived": {archived, 40 * sec}, "failoverarchived": {archived, 40 * sec},
 	"live": {live, 35 * sec}, "sized": {sized, 25 * sec}, "grown": {grown, sec}, "revoted": {revoted, 20 * sec},
