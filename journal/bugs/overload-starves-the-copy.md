@@ -133,7 +133,7 @@ The median of the last row's 27 samples is 1.6 s. In the shards' model the lag f
 
 **What failed on the way.** A window that shrank at every slow answer left writers a tenth of what a holder could take, if that also stood still by itself. Counting prompt answers as weak evidence refused writers among short cuts that lose no frame.
 The simulator then showed a strain that outlived the late answers for as long as any line stood, and a least window of one Save. Both refused writers whom the old rules served, in 5 seeds of 60.
-Two of those seeds still do, with pauses on top of the late answers. In the one that was traced the copy was 3.6 s behind by then, and a cut elsewhere began during the refusals. The direction `slowStandbys` therefore has no pauses.
+[Two of those seeds still do](slow-copy-refuses-in-a-cut.md), with pauses on top of the late answers.
 
 **What is left.** The lag is at least as long as the holder's slowest answer. A node that is not heard at all for a second, or takes nothing for 2.5 s, still cannot be told from a cut, and the writes of that silence are answered: hence the 10 s. Writers then wait until those are copied.
 A starved standby slows its home's writers until it is replaced, which needs another that is twice as quick for a minute.

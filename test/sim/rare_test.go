@@ -105,8 +105,7 @@ func crowdQueue(w *world, bytes int) {
 	p.bigState, p.standby.switched, p.standby.queueBytes = false, false, bytes
 }
 
-// slowStandbys has the answers to a crowded queue come late for a few seconds. Pauses on top of that would leave
-// the copy seconds behind, and writers would then be refused for load, which the check of P5 cannot tell from a cut's doing.
+// slowStandbys has the answers to a crowded queue come late for a few seconds. TestASlowCopyRefusesNoWriterDuringACut adds pauses.
 func slowStandbys(w *world) {
 	crowdQueue(w, 64)
 	w.plan.faults = named("kill", "depose")
