@@ -103,15 +103,21 @@ The first run's failures ended 30 s after the loss. So they are almost surely co
 
 ### At full size
 
-Each is one run, and neither has the log's fix.
+Each is one run, on other machines, and only the last has the log's fix. No run has that fix without turns, so what turns add to it at this size is not known.
 
 | Build | Time stolen, % | Put off for room; inherited, in the first 8 s | Survivors' calls that failed before; after the declaration | Lost actors' calls that timed out; failed in all | `declared_recovery_s` |
 |---|---|---|---|---|---|
 | Oldest first (`0a6bae04`) | 24 | 29,641; 60,859 | 96,419; 122,136 | 49,690; 147,404 | 55 |
 | Newest first, at 80 ms (`5fcc0122`) | 11 | 12,558; 95,532 | 72,294; 123,847 | 27; 18,129 | 55 |
+| **And the log's buffer** (`d49ac3f5`) | 18 to 29 | 18,604; 104,943 | 42,358; 6,874 | 5; 2,390 | 52 |
 
 In the first, us-west lost up to 59% of its time, and refused its own callers before any fault. In the 16 s that were sampled the European nodes refused nothing, though each datacenter there had only three that led shards.
 In the second, one node of eu-west refused 60,674 requests in the first 8 s, in which it inherited 2,939 actors and put off 3,232 attempts. **So the storm had gone, and the refusals had not.** That run's profile showed the log's buffer.
+
+**In the third, the heirs' callers had under a hundred refusals.** Nearly all that failed were at ap-northeast, which is no heir. It had begun to refuse before the declaration, and stopped 6 s after it. One busy actor's calls also timed out, from 11 to 24 s after it.
+Nearly all of the lost actors' failures were over 12 s after the declaration.
+
+**Both figures still miss: `recovery_s` was 108.** The rush held up to 3,900 of the survivors' calls a second for over a second, 5 to 12 s after the declaration. Later bouts held up all kinds of calls alike, on machines that lost up to 56% of their time. The survivors' p99 was 0.5 to 0.9 s in every phase.
 
 ## What it costs
 
@@ -121,4 +127,5 @@ Where a node has no room, the lost home's actors now bear all of that. The windo
 
 - **Adoption is not behind an interface, and none of it was deleted.** Failovers, exceptions and takeovers that are called off need it, and not only the roll from 0.3.0. That roll alone needs three tests of the cluster's version.
 - [An actor that has never saved](bugs/failover-lowers-the-version.md) can still fail over to an older version. It has no copy to carry that, and an empty one was tried and passed for a lost state.
+- An heir with room goes on inheriting while a neighbour, which logs those writes too, is behind. We wrote a line by which it would stand aside, as background work does (`1270fc96b`). It was left out, since the last run showed no need.
 - State still has five ways to be installed.

@@ -15,6 +15,7 @@ That is on the store's one thread, so rounds got longer and frames larger. Refus
 In the earlier profiles that line lay under the heir's scans, and we passed over it. It stood out only in a run in which that node had inherited little.
 
 **Fix.** A large buffer is kept until 256 writes in a row have had no need of it. To fill a frame of 5 MiB took 19 ms, and takes 1.5. One of 16 MiB took 65, and takes 5.7.
+In [the next run at full size](../orphans-take-turns.md#at-full-size), on worse machines, that datacenter's callers had 57 refusals after the declaration, where they had had 113,053.
 
 **What it costs.** Up to two such buffers, for some seconds after a burst.
 
