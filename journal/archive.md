@@ -73,6 +73,41 @@ A destroy has no such comparison. It wakes the actor for its hook, so a claim co
 
 ## Measurements
 
+These are of `ae13463c`, against SeaweedFS behind a proxy that adds 30 ms to each round trip. [The program](../experiments/README.md#archive-what-an-archive-costs) made 10 million counters in one node of 12 shards, with no standby.
+The node, its host, the load, the archive and SeaweedFS shared three cores of a machine whose load average was 40 to 150 on 32, and all disks were in memory. Times are those of the whole command.
+
+| | Target | Measured | Steal | |
+|---|---|---|---|---|
+| A pass in which 1,000 of 10 million have changed | Seconds, and bytes for only those | 1.9, 1.9 and 1.7 s, and 146 KiB | 6% | Met |
+| One changed row of a database of 1.11 GB | Under 1 MB | 70 and 72 KiB. A third pass, which also had 9,376 counters, stored 859 KiB. | Not taken | Met |
+| One actor's earlier state, among 10 million | 2 s | 0.64, 0.66 and 0.69 s, with five passes in the archive | 6% | Met, but not with a week of them |
+| Putting 100,000 back, with the archiving of their present states | A minute | 46 s | 6% | Met |
+| Calls' p99 at a quarter of the peak, in a minute that has a pass | A fifth higher | −23%, +9% and +5% | 0% | Met |
+| The same, in the seconds of the pass | A fifth higher | −54%, +150% and +118% | 0% | **Missed** |
+| The first pass after a restart, which lists every key | Seconds | 225 s | 14% | **Missed** |
+
+**Calls** came at 8,000 a second, over 20,000 keys of which a few were far busier, and 30% wrote. The cores carried 21,000 writes or 40,000 reads a second. Each pass had 16,000 to 19,000 actors, and took about 4 s. None of 1.48 million calls failed.
+
+| The p99, in ms | The 28 s before a pass | Those and the next 28 | The pass alone |
+|---|---|---|---|
+| 1 | 10.49 | 8.05 | 4.83 |
+| 2 | 2.32 | 2.53 | 5.81 |
+| 3 | 1.93 | 2.02 | 4.20 |
+
+The first followed the writing of a gigabyte. At 5,000 calls a second the passes alone had −18%, +103% and +69%. The median never rose.
+The budget slows a pass only once calls are late at a leader, which 3 ms is not. The archive's own process, which compresses and encrypts on the same three cores, is on no budget. Which of the two it is was not found out.
+
+**The listing** takes 22 µs a key, on the node's one thread for slow reads, and most passes after it take seconds again. So a restart of every leader leaves a gap of minutes, which a restore names.
+The keys that a leader stores for its standby would spare that, but they last for only a minute, and only where the standby is on.
+
+**The first pass** took 1,017 s and stored 747 MB, with builds and tests on the same cores. Alone it stored about 15,000 actors a second. The database's first pass took 49 s.
+
+**Undoing** the restore of 100,000 gave each its count back, in 76 s. Most of that was reading the histories of all 10 million, since no prefix was given. An undo now reads only what restores have stored, and has not been timed since.
+
+An actor that goes to sleep saves, and so counts as changed: 100,000 that had only been read were in the next passes again.
+
+### The first measurements
+
 One datacenter of one node, with 12 shards, no standby, and 10 million counters of about 30 bytes. The node, its host, the load and the archive shared four cores of a busy machine, whose load average was 30 to 50 on 32 cores.
 The disks and the place were folders in memory. So these figures leave out a disk's and a bucket's latency, and the actors are far smaller than most. Each is one run, unless several are given.
 
@@ -98,4 +133,4 @@ The first pair's median rose too, by a fifth, which a pass of 2.4 s cannot expla
 The database's first pass took 17 s, and its export 3 s.
 
 **A listing after a restart** had not ended after 338 s, when it was stopped. For a key that fell between two blocks of a run, the archive decoded both, each time. `BenchmarkComparingAListing` went from 176 µs a key to 1 µs when it no longer did.
-The listing of 10 million has not been timed since. By the first pass's profile, the node's part is about 8 µs a key.
+By the first pass's profile, the node's part was expected to be 8 µs a key.

@@ -42,6 +42,12 @@ func (a *Archiver) Preserve(ctx context.Context, home string, keys []string) (*P
 	return a.newPass(undo, here).only(keys)
 }
 
+// OfRestores returns a Reader of only what restores have stored. That is all that BeforeRestores needs, and usually a small part.
+func (r *Reader) OfRestores() *Reader {
+	own := slices.DeleteFunc(slices.Clone(r.series), func(s *series) bool { return !s.isUndo() })
+	return &Reader{Cluster: r.Cluster, Shards: r.Shards, series: own}
+}
+
 // BeforeRestores returns how a key stood just before a restore first changed it after the moment, or nil if none has tried.
 // If none has succeeded, that is how it stood at the last try: see State.Untouched.
 //

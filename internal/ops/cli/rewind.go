@@ -149,7 +149,11 @@ func (r *rewinder) plan(ctx context.Context) (err error) {
 		}
 	}
 	r.nameGaps(r.outcome.Gaps...)
-	targets, err := r.targets(ctx)
+	find := r.targets
+	if r.Undo {
+		find = r.targetsOfUndo
+	}
+	targets, err := find(ctx)
 	if err != nil {
 		return err
 	}
@@ -172,15 +176,6 @@ func (r *rewinder) targets(ctx context.Context) (map[string]*target, error) {
 	var mu sync.Mutex
 	targets, seen := map[string]*target{}, false
 	err := r.each(ctx, r.moment.Reader, func(key string, h archive.History) error {
-		if r.Undo {
-			state := r.moment.BeforeRestores(h)
-			mu.Lock()
-			defer mu.Unlock()
-			if state != nil {
-				targets[key] = &target{state: state, written: true}
-			}
-			return nil
-		}
 		state := r.moment.Choose(h)
 		written := r.WrittenBy == nil || r.moment.WrittenBy(*r.WrittenBy, h)
 		mu.Lock()
@@ -192,10 +187,25 @@ func (r *rewinder) targets(ctx context.Context) (map[string]*target, error) {
 		}
 		return nil
 	})
-	if err == nil && r.Undo && len(targets) == 0 {
-		err = notFound("the archive has no restore of such an actor since then")
-	} else if err == nil && !r.Undo && !seen {
+	if err == nil && !seen {
 		err = notFound("the archive has no such actor")
+	}
+	return targets, err
+}
+
+func (r *rewinder) targetsOfUndo(ctx context.Context) (map[string]*target, error) {
+	var mu sync.Mutex
+	targets := map[string]*target{}
+	err := r.each(ctx, r.moment.OfRestores(), func(key string, h archive.History) error {
+		if state := r.moment.BeforeRestores(h); state != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			targets[key] = &target{state: state, written: true}
+		}
+		return nil
+	})
+	if err == nil && len(targets) == 0 {
+		err = notFound("the archive has no restore of such an actor since then")
 	}
 	return targets, err
 }
