@@ -56,6 +56,8 @@ With three of four nodes held to 0.1 of a core, it failed 15,264 and 7,622 calls
 
 ## What is left
 
+[A later page](load-and-leases.md) goes on from here.
+
 - **Most of a datacenter's machines being bad at once,** as above.
 - **A node with a third to a half stolen leads nothing,** where it could lead about a tenth of the shards. The others then have 10% more to do.
 - **Leaders still move under an even load,** because stolen time changes. At full size that is a shard every few seconds.

@@ -1,11 +1,12 @@
 # Load, leases and the moves of leaders
 <!-- topic: Speed -->
 
-Five bouts of trouble at full size were traced from their logs, metrics and profiles. The gains below are from models and from one machine.
+Several bouts of trouble at full size were traced from their logs, metrics and profiles. The gains below are from models and from one machine.
+In the next run on 35 machines, with a fifth of their time stolen, no lease lapsed and nothing failed over. That had a lighter load than the one on 80 nodes, which was not run again.
 
 ## Flushes that stopped every commit
 
-`nine.json` ran on 80 nodes with 3% of their time stolen. Load alone failed shards over, three times in the run and dozens of times in its setup, and the failover lease lapsed 884 times.
+`nine.json` ran on 80 nodes with 3% of their time stolen. Load alone failed shards over, three times in the run and 56 times in its setup, and the failover lease lapsed 884 times.
 The node that lost two of the three had 1.64 GB in its write buffers, where the store takes nothing from 1.61 on. In 8 s it made 176 syncs of 8 ms, and a fifth of its commits took over a second. Every node of its datacenter was past the mark at which writes are slowed.
 
 That slowing never acted. Its least pace was an eighth of the buffers each second from each leader, or 100 MB/s, and that node's flushes wrote about 40. So a node went at full speed until it was full, and then took nothing for a whole flush, of about 3 s. A lease lasts 2.8.
@@ -74,14 +75,45 @@ A node gave up its 18 leaders at once, and calls waited up to 2.4 s. **The hando
 In another run the slowest 1% of calls waited 560 ms in the gateways of two slow nodes. Clients do not linger there: they follow each shard's leader at once. That wait was the queue for admission to a leader which was behind, and any other gateway would have kept the same one.
 Three of that datacenter's four nodes had 25 to 55% of their time stolen, and a fifth of its cores were idle. The worst was given seven more shards, because it was no worse than twice the median, and then refused most of the calls that failed.
 
+In a later run two nodes refused calls for 6 and 12 s while the good ones each led 31 shards, which was their bound. The bound now gives way to a node that refuses calls. In the model, leaders go from 17, 32, 31, 0 to 8, 36, 36, 0. That was not timed.
+
+## The checks of uneven machines
+
+These compare `23b5464d` with `58ce7869`, which has other changes too. They ran three times in turn on a machine of 32 cores, seven clusters at a time (`experiments/uneven.sh`).
+
+| `uneven-steady.json`, 16 shards | Stolen, % | Failed from 8 s on, of 440,000 | Leaders that moved twice |
+|---|---|---|---|
+| Before: 8 runs | 0 | 1,200 to 27,000 | 1 to 8 |
+| Before: 4 runs | 25 | 170,000 to 299,000 | 2 to 12 |
+| After: 8 runs | 0 to 1 | 3,600 to 38,000 | 2 to 6 |
+| After: 4 runs | 7 | 44,000 to 59,000 | 5 to 9 |
+
+**The aim, of no failure and no leader moved twice, is missed in all twelve.** The three nodes that are left have 0.51 of a core for 11,000 calls a second, which is about what those cost. A node that has spent its share is stopped, and so looks paused, and its shards move.
+On four cores of another machine, with nothing stolen, one run met the aim. Two that shared those cores failed 9,700 and 14,400 calls.
+
+**A node's return showed no gain.** With 80 shards and 0.18 of a core each, one node was dead for 10 s. From its return on, 65,000 and 84,000 calls failed before, and 75,000 and 96,000 after, in the runs with under 2% stolen.
+That workload is a poor test: the returning node has no more of a core to catch up with than the others have to serve, and a run with 0.15 refused calls with all four up.
+
+Awake actors were called beside wakes of a million sleepers, on three nodes and eight cores, with the files dropped from the page cache each second:
+
+| Wakes offered a second | 1 | 5,000 | 40,000 |
+|---|---|---|---|
+| Their p99 before, ms | 3.4, 3.5, 3.5 | 5.2, 5.8, 5.2 | 54, 98, 119 |
+| After | 3.2, 3.5, 3.7 | 5.2, 6.1, 5.5 | **365, 224, 365** |
+
+**The aim of twice the usual is met at 5,000, and missed by far at the limit.** The cores were that limit, and not the disk: a wake fetched about 1 KiB.
+**The later build is worse there, and why is not known.** The new pace was the suspect. But the buffers were under its mark throughout the wakes of one traced run, and on four busy cores it gave 138 and 247 ms, against 66 and 152 with the old pace and 444 on `23b5464d`.
+
+The scripts for a blocked log, large replies, a move on a narrow link, a slow link, a deaf leader and a flapping node all passed, once each, and so did three variations.
+
 ## What lost
 
 **Counting a node as slower while it refuses calls** (`experiments/variants/full-is-slower.patch`), which was meant for that case. [A rule like it](enough-shards.md#what-lost) had lost before, and this one has no memory and keeps the bound on what a node may lead.
-Three nodes of four had 0.15 of a core and froze for 30% of the time. In two pairs of runs, side by side, it failed 161,000 calls against 134,000, and 118,000 against 127,000. It gave the good node 13 shards of 40, which is the bound, and that is not enough to matter.
+Three nodes of four had 0.15 of a core and froze for 30% of the time. In two pairs of runs, side by side, it failed 161,000 calls against 134,000, and 118,000 against 127,000. It gave the good node 13 shards of 40, which was then the bound. It was not tried again without that.
 
 ## What is left
 
-- **Most of a datacenter's machines being bad at once.** Speed is relative to the median node, and a node may lead no more than it would if one were lost.
+- **Most of a datacenter's machines being bad at once.** Speed is relative to the median node, so the one good machine is given no more than its share.
 - **A disk whose sync takes 12 ms, beside others' 3, makes its node slow,** and it gives away all its shards. A flood of creates does that to several nodes, which is much of the 240 to 450 moves of a setup.
 - **Flushes are the limit of writes** on such machines.
 - A home whose commits take 3 s [still fails over](bugs/flood-of-creates-caused-a-failover.md).
