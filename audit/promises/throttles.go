@@ -25,7 +25,8 @@ func (r *run) throttle(how map[string]any, nodes ...string) (undo func()) {
 
 // throttled runs the whole load on bad machines, so that leaders are handed over and copies queue. That may cost time, but no answer or write.
 func throttled(r *run, d T) {
-	how := r.variant("one node in each datacenter", "one node in each, amid other faults", "a home's standby, and the home is then destroyed", "a home, which is then destroyed")
+	how := r.variant("one node in each datacenter", "one node in each, amid other faults", "a home's standby, and the home is then destroyed", "a home, which is then destroyed",
+		"a home that cannot keep up for a minute, and is then destroyed")
 	o := r.beginCopied()
 	r.shuttle(6)
 	machines := []map[string]any{{"cores": 0.1}, {"freeze": 60 * ms, "frozen_share": 0.5}, {"freeze": 250 * ms, "frozen_share": 0.3}}
@@ -47,6 +48,9 @@ func throttled(r *run, d T) {
 	dc, left, slow, cores := o[0], o[1:], o[0], 0.1
 	if strings.Contains(how, "standby") {
 		slow, cores = r.nearest(dc), 0.04 // it has less to do
+	}
+	if strings.Contains(how, "minute") { // its leaders change all the time, and calls queue
+		cores, d = 0.05, 2*time.Minute
 	}
 	k := r.entrust(dc, d/2+10*sec)
 	r.fatten(dc, 4)
