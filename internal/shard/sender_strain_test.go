@@ -170,3 +170,47 @@ func TestAHostWhoseSaveMustWaitHearsOfThePauseAtOnce(t *testing.T) {
 		t.Fatal("no host was told")
 	}
 }
+
+// The home has next to no spare time, and its leader changes every 20 s, each time with the last Saves yet to be sent.
+// Six actors of 200 KB write every 2 s. Four larger ones come first in the scan, and never write again.
+func TestAStarvedHomeGoesOnCopyingTheActorsThatWrite(t *testing.T) {
+	s := newSenderStage(t)
+	all := s.newSavers(10)
+	savers := all[4:]
+	for i, w := range all {
+		if s.fill(w, 3); i < 4 {
+			s.fill(w, 12)
+		}
+	}
+	s.run(3 * time.Second)
+	var watch time.Duration
+	for term := range 3 {
+		s.loses = isDeltas
+		s.writeAtOnce(all)
+		s.run(10 * tick)
+		s.loses = nil
+		s.elect()
+		home := s.leaders[0].t
+		home.StandbyQueueBytes, home.Stopwatch = 64<<10, func() time.Duration {
+			watch += time.Minute
+			return watch
+		}
+		s.run(6 * time.Second)
+		copiedAt := map[*saver]time.Duration{}
+		for range 7 {
+			s.writeAtOnce(savers)
+			for end := s.now + 2*time.Second; s.now < end; s.run(250 * time.Millisecond) {
+				for _, w := range savers {
+					if s.isCopied(w, 1) {
+						copiedAt[w] = s.now
+					}
+				}
+			}
+		}
+		for _, w := range savers {
+			if s.now-copiedAt[w] > 5*time.Second {
+				t.Fatalf("in term %d, the copy of %s stood still", term, w.state.Key)
+			}
+		}
+	}
+}

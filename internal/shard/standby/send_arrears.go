@@ -62,7 +62,7 @@ func (o *outbound) reviewArrears() {
 	for i := 0; i < len(o.all) && o.backlog.actors > 0; i++ {
 		// Every shard has a backlog after a cut, and to send them all at once would fail calls.
 		a := o.all[i]
-		if a.owed = a.owed && !becameCut; a.owed && !a.inBackground() && (a.inFlight > 0 || a.listed != nil) {
+		if a.owed = a.owed && !becameCut; a.owed && !a.pressed && !a.inBackground() && (a.inFlight > 0 || a.listed != nil) {
 			k.actors++
 		}
 	}
