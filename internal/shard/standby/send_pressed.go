@@ -11,25 +11,20 @@ func (o *outbound) press() {
 	if o.backlog.actors == 0 || !o.answering() || o.noRoom || o.s.succeeding {
 		return
 	}
-	places, needsUpload := maxPressed, false
+	places := maxPressed
 	for _, a := range o.all {
 		if a.pressed = a.pressed && a.owed; a.pressed {
-			places, needsUpload = places-1, needsUpload || a.large && a.upload == nil
+			places--
 		}
-	}
-	if needsUpload && len(o.uploads) == maxUploads && !o.awaitsUpload() {
-		o.uploads[0].actor.press() // to make way
 	}
 	for ; places > 0; places-- {
 		a := o.oldestWritten()
 		if a == nil {
 			return
 		}
-		a.press()
+		a.pressed, a.owed = true, true
 	}
 }
-
-func (a *queued) press() { a.pressed, a.owed = true, true }
 
 // oldestWritten returns the next actor to press, or nil. A seeding has none.
 func (o *outbound) oldestWritten() (oldest *queued) {
