@@ -10,7 +10,7 @@
 //
 // A node's own calls do not show all the harm. What it writes is also logged by two neighbours, and its commits need only the
 // quicker one. So gateways call Yield while calls are held back anywhere in the datacenter, and for some seconds the work then all
-// but stops, whatever is overdue. journal/background-budget.md has the measurements.
+// but stops, unless its Account says otherwise. journal/background-budget.md has the measurements.
 package budget
 
 import (
@@ -52,6 +52,8 @@ type Account struct {
 	// Patient work gains nothing by ending sooner. While it has no debt its rests do not raise the rate, which would turn it into bursts.
 	// It keeps its floor through a Yield: it is the upkeep of calls' own writes, and those would stop if it did.
 	Patient bool
+	// Insistent work keeps its floor through a Yield too. It is for work that loses data if it is put off.
+	Insistent bool
 
 	readyAt time.Duration
 	debt    Debt
@@ -118,7 +120,7 @@ func (b *Budget) Charge(now time.Duration, a *Account, cost time.Duration, debt 
 	b.spent, b.total = b.spent+cost, b.total+cost
 
 	rate := b.rate
-	if a.Patient {
+	if a.Patient || a.Insistent {
 		rate = max(rate, b.usualFloor(a.debt))
 	}
 	rest := time.Duration(float64(cost) * b.weights / a.weight() / rate)

@@ -73,11 +73,13 @@ func TestTheDelayOfCallsThatAreHeldBackDoesNotBecomeUsual(t *testing.T) {
 }
 
 // A flush that rested for a second at each step would let the buffers fill, and stop the very calls that wait.
-func TestUpkeepDoesNotStandAside(t *testing.T) {
-	m := newMachine()
-	m.heldBack(func() bool { return true })
-	m.hire(1).Patient = true
-	wantBetween(t, "threads used", m.run(5*time.Second), 0.9*overdueFloorRate, 1.1*overdueFloorRate)
+func TestUpkeepAndInsistentWorkDoNotStandAside(t *testing.T) {
+	for _, account := range []Account{{Patient: true}, {Insistent: true}} {
+		m := newMachine()
+		m.heldBack(func() bool { return true })
+		m.hire(1).Account = account
+		wantBetween(t, "threads used", m.run(5*time.Second), 0.9*overdueFloorRate, 1.1*overdueFloorRate)
+	}
 }
 
 // The floor for overdue work is five times what this node can spare. A queue forms at the excess, and drains at the room.

@@ -77,6 +77,9 @@ func (t *Term) Charge(j *Job, work func()) {
 	j.readyAt = max(t.Now+1, t.Budget.Charge(t.Now, &j.account, cost+time.Duration(bytes)*byteCost, j.Debt))
 }
 
+// Insist sets budget.Account.Insistent.
+func (j *Job) Insist(insistent bool) { j.account.Insistent = insistent }
+
 // Causes counts, within a job's step, what that sets in motion: work in later turns, and bytes that will be copied.
 func (j *Job) Causes(work time.Duration, bytes int64) {
 	j.caused += work + time.Duration(bytes)*byteCost

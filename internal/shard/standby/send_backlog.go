@@ -1,7 +1,6 @@
 package standby
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ import (
 const (
 	// The queue is topped up while fewer actors than this wait to be sent.
 	readAhead = 256
-	// A backlog is overdue, and gets more of the budget, once it has taken as long to send as it took to build, within these.
-	// If a long cut's were due at once, it would press on a home just while that serves the calls which have waited for the heal.
-	soonestDue, latestDue = 10 * time.Second, 5 * time.Minute
 )
 
 // These size a step, in about the microseconds that reading takes. The budget charges for the time that the step really took.
@@ -34,8 +30,7 @@ type backlog struct {
 	checking   int // see queued.checking
 	stale      staleUsage
 	advancedAt time.Duration // when the holder last acknowledged some of it
-	since      time.Duration // it has had work, and a standby to take that, from then on; or 0
-	builtIn    time.Duration // its greatest lag by then
+	deadline
 
 	// growth is by how many bytes the Saves of large states have outrun half of what was sent. See send_line.go.
 	growth int
@@ -119,6 +114,7 @@ func (s *sender) wakeBacklog() {
 	}
 	if waiting(s.main) || slices.ContainsFunc(s.detours, waiting) || (s.main.backlog.stale.keys > 0 || len(s.scans.active) > 0) && s.main.wantsMore() {
 		s.job.Debt = s.debt()
+		s.job.Insist(s.job.Debt >= 1)
 		s.t.Background(&s.job, 0)
 	}
 }
@@ -174,21 +170,14 @@ func (o *outbound) hasWindowFor(a *queued) bool {
 func (s *sender) reviewBacklog() {
 	k := &s.main.backlog
 	// A seeding is never overdue. It may take hours, just when the home has taken over a lost datacenter's actors.
-	var lag time.Duration
-	for _, ns := range s.ordered {
-		if ns.mark.beat != 0 || ns.shortcut.takenAt != 0 {
-			lag = max(lag, ns.lag)
-		}
-	}
+	late := slices.ContainsFunc(s.ordered, func(ns *namespace) bool {
+		return (ns.mark.beat != 0 || ns.shortcut.takenAt != 0) && ns.lag > targetLag
+	})
 	s.reviewTrend()
 	if !s.main.flowing() || k.actors == 0 && k.stale.keys == 0 {
 		k.growth = 0
 	}
-	if lag <= targetLag || !s.main.open() {
-		k.since = 0
-	} else if k.since == 0 {
-		k.since, k.builtIn = s.t.Now, lag
-	}
+	k.deadline.review(s.t.Now, s.main.open(), late)
 	if !s.main.open() {
 		k.window.restart()
 	}
@@ -201,6 +190,5 @@ func (s *sender) debt() budget.Debt {
 	if awaited(s.main) || slices.ContainsFunc(s.detours, awaited) {
 		return 1
 	}
-	k := &s.main.backlog
-	return budget.DebtAfter(s.t.Now-cmp.Or(k.since, s.t.Now), min(max(k.builtIn, soonestDue), latestDue))
+	return s.main.backlog.deadline.debt(s.t.Now)
 }

@@ -33,7 +33,7 @@ type pacedWindow struct {
 	filled         bool // in this round trip
 
 	restUntil  time.Duration // nothing is sent before this, since the holder is over its own budget
-	leastUntil time.Duration // and before this the window is at its smallest, whatever the debt
+	leastUntil time.Duration // and before this the window is at its smallest, unless the backlog is overdue
 
 	roundEnd time.Duration
 	inRound  time.Duration // the quickest answer in this round trip
@@ -46,7 +46,7 @@ func (w *pacedWindow) hasRoom(now time.Duration, debt budget.Debt) bool {
 	if now < w.restUntil {
 		return false
 	}
-	if now < w.leastUntil {
+	if now < w.leastUntil && debt < 1 {
 		w.size, w.shrunk = leastPacedWindow, true
 		return w.inFlight < w.size
 	}
