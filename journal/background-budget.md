@@ -27,9 +27,24 @@ A node has one rate, in seconds of work for each second (`base/budget`). Pure co
 **A standing queue is late however usual it is.** An overloaded gateway holds the wait steady by refusing calls. A controller that only compares with the usual delay would
 then see no harm, and would take the place of every refused call. That is the collapse that we began with.
 
+## Standing aside
+
+A node's own calls do not show all the harm. Two neighbours log what it writes, and its commits need only the quicker one. And the floor for overdue work held even while calls were refused. [After a cut](bugs/returning-home-refuses-its-own.md#the-trace-at-full-size) both mattered.
+
+So a gateway calls `Yield` while it has calls in its admission queue, or while its shard's leader, on whichever node, reports a wait of 180 ms. Leaders were sending those reports already. The rate is then 0.005 threads, which leaves each job a step a second.
+
+| Question | Choice | Why |
+|---|---|---|
+| For how long? | 10 s, which come back three times as fast | That outlasts a cut's repeats. A longer queue is not the background's doing |
+| Why not from 80 ms? | Not tried | Stolen cores cause such waits all the time, and a queue has 2 s of room after 180 |
+| What never stands aside? | Flushes, compactions, and a standby's backlog once it is overdue | The first two would stop the calls' own writes. The last is data at risk |
+| What follows? | Debts count again over 10 s | A floor that is too high would otherwise use up the time for yielding |
+
+The cost is that sweeps, feeds and young backlogs can pause for 10 s in any overload, whatever caused it.
+
 ## What is on it, and what is known
 
-The standby's backlog is on it at both ends, and so are the sweeps that `lead.Pace` used to stretch. `Pace` is deleted. [The store](#the-store) is on it too. Moves and backups are not.
+The standby's backlog is on it at both ends, and so are the sweeps that `lead.Pace` used to stretch. `Pace` is deleted. [The store](#the-store) is on it too. So are backups and exports. Moves are not.
 
 The budget has been measured alone only for the store. With [the copy's two streams](two-streams.md), one cut was caught up in 11 s with no refusal, where 0.3.0 took 53 to 60 s and refused over 130,000 calls.
 At full size [the heal of a 90 s cut](first-runs-at-full-size.md#through-the-faults) failed 1.7% and then 3.6%, beside 2.6% before any fault.
@@ -58,5 +73,9 @@ Flushes and compactions went at twice the rate of the writes plus 8 MB/s, whatev
 
 The machine's load average went from 190 to 310 during the second row, so that shows nothing. No run sent a snapshot, or was long enough for compactions to have a debt.
 
-**Moves and backups keep their own pace.** A moving actor is stopped, so its callers do wait for its pages. At the budget's first rate those would go at about 10 MB/s, not 64. Only a large actor's first rounds are background work, and they would not replace the pacer.
-A backup's rate is its operator's flag, and its reads happen aside, where a term cannot time them.
+## Backups and moves
+
+**A backup rests as each answer tells it,** as the archive does, and is overdue after 10 s. Its default of 32 MB/s is gone, and `--rate` stays for an operator's own link. Its effect on calls and on its own length has not been measured. A node of 0.3.0 tells it no rest.
+
+**Moves keep their own pace.** A moving actor is stopped, so its callers do wait for its pages. At the budget's first rate those would go at about 10 MB/s, not 64. Only a large actor's first rounds are background work.
+That pace protects the next home's log, which the old home's budget cannot see. To replace it, each page's answer would need a rest, and the window a rule like the backlog's. That is more code than the pacer, and was not built.

@@ -30,7 +30,7 @@ type backlog struct {
 	checking   int // see queued.checking
 	stale      staleUsage
 	advancedAt time.Duration // when the holder last acknowledged some of it
-	deadline
+	deadline   deadline
 
 	// growth is by how many bytes the Saves of large states have outrun half of what was sent. See send_line.go.
 	growth int
