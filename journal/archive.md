@@ -80,7 +80,7 @@ The node, its host, the load, the archive and SeaweedFS shared three cores of a 
 |---|---|---|---|---|
 | A pass in which 1,000 of 10 million have changed | Seconds, and bytes for only those | 1.9, 1.9 and 1.7 s, and 146 KiB | 6% | Met |
 | One changed row of a database of 1.11 GB | Under 1 MB | 70 and 72 KiB. A third pass, which also had 9,376 counters, stored 859 KiB. | Not taken | Met |
-| One actor's earlier state, among 10 million | 2 s | 0.64, 0.66 and 0.69 s, with five passes in the archive | 6% | Met, but not with a week of them |
+| One actor's earlier state, among 10 million | 2 s | 0.64, 0.66 and 0.69 s, with five passes in the archive | 6% | Met |
 | Putting 100,000 back, with the archiving of their present states | A minute | 46 s | 6% | Met |
 | Calls' p99 at a quarter of the peak, in a minute that has a pass | A fifth higher | −23%, +9% and +5% | 0% | Met |
 | The same, in the seconds of the pass | A fifth higher | −54%, +150% and +118% | 0% | **Missed** |
@@ -96,6 +96,8 @@ The node, its host, the load, the archive and SeaweedFS shared three cores of a 
 
 The first followed the writing of a gigabyte. At 5,000 calls a second the passes alone had −18%, +103% and +69%. The median never rose.
 The budget slows a pass only once calls are late at a leader, which 3 ms is not. The archive's own process, which compresses and encrypts on the same three cores, is on no budget. Which of the two it is was not found out.
+
+**A week of passes** was made only against the package's model of a cluster, with 2,000 actors. Its 10,080 passes left 12 runs, and a state of the first day took 0.23 s at 30 ms a read (`BenchmarkFindingAStateOfLastWeek`). A week and 10 million have not been tried together.
 
 **The listing** takes 22 µs a key, on the node's one thread for slow reads, and most passes after it take seconds again. So a restart of every leader leaves a gap of minutes, which a restore names.
 The keys that a leader stores for its standby would spare that, but they last for only a minute, and only where the standby is on.

@@ -443,3 +443,47 @@ func BenchmarkComparingAListing(b *testing.B) {
 		}
 	}
 }
+
+// distant is a place that takes a round trip for each read.
+type distant struct{ *memory }
+
+const roundTrip = 30 * time.Millisecond
+
+func (d distant) Read(ctx context.Context, name string, offset, length int64) ([]byte, int64, error) {
+	time.Sleep(roundTrip)
+	return d.memory.Read(ctx, name, offset, length)
+}
+
+func (d distant) List(ctx context.Context, folder string) ([]Object, error) {
+	time.Sleep(roundTrip)
+	return d.memory.List(ctx, folder)
+}
+
+// It first makes a week's passes, which takes minutes.
+func BenchmarkFindingAStateOfLastWeek(b *testing.B) {
+	const passes, actors, changed = 7 * 24 * 60, 2000, 50
+	w, r, at := newWorld(b), rand.New(rand.NewPCG(1, 1)), uint64(0)
+	for pass := range passes {
+		for range changed {
+			w.write(fmt.Sprint("n/k/", r.IntN(actors)), "u", noise(r, 20))
+		}
+		w.write(one, "u", fmt.Sprint(pass))
+		if w.pass("a", month); pass == 60 {
+			at = w.clock.mark()
+		}
+		w.clock.pass(time.Minute)
+	}
+	for b.Loop() {
+		reader, err := Open(b.Context(), Archive{distant{w.place}, w.Key})
+		w.must(err)
+		m, err := reader.At(at)
+		w.must(err)
+		state, err := m.Find(one)
+		w.must(err)
+		entries, err := state.series.shelf("n").entries(state.Content)
+		if w.must(err); string(entries[0].Value) != "60" {
+			b.Fatalf("it has %q", entries[0].Value)
+		}
+		b.ReportMetric(float64(len(indexIn(state.series.head, "n").Runs)), "runs")
+	}
+}

@@ -110,7 +110,7 @@ type fakeActor struct {
 
 // world is a cluster that answers as leaders do, with a place to archive it in.
 type world struct {
-	*testing.T
+	testing.TB
 	Archive
 	clock *clock
 	place *memory
@@ -131,8 +131,8 @@ func newKey(t testing.TB) *Key {
 	return &Key{identity.Recipient(), []age.Identity{identity}}
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{T: t, clock: new(clock), actors: map[string]*fakeActor{}, log: 1, readings: map[string][]*wire.Entry{}}
+func newWorld(t testing.TB) *world {
+	w := &world{TB: t, clock: new(clock), actors: map[string]*fakeActor{}, log: 1, readings: map[string][]*wire.Entry{}}
 	w.clock.millis.Store(1_800_000_000_000)
 	w.place = &memory{clock: w.clock, objects: map[string][]byte{}, modified: map[string]time.Time{}}
 	w.Archive = Archive{w.place, newKey(t)}
