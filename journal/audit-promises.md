@@ -591,7 +591,7 @@ The same person read each change, and ran none of these for it.
 
 ## What the fixes gave up
 
-Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
+Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/promises/PROMISES.md) is at the end of its promises.
 
 | Promise | For | In this case | Checked instead |
 |---|---|---|---|
