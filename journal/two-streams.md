@@ -92,6 +92,22 @@ All ran again with [arrears](bugs/overload-starves-the-copy.md#a-starved-home-to
 
 The 31,759 failures did not come back, and so are still not traced. At full size, before these changes, a healed datacenter refused 8,800 calls while its leaders moved, and its backlog took a fifth of its CPU.
 
+All ran once more with [the strain](bugs/overload-starves-the-copy.md#a-starved-standby), on four cores of a machine at a load of 30 to 90, with the folders in memory. Each figure is one run. None has the later fix for [many elections](bugs/overload-starves-the-copy.md#a-starved-home-with-many-elections).
+
+| Case | Target | | |
+|---|---|---|---|
+| The cut of 10 s under 20,000 writes a second: caught up; refused | 30 s; 5% | 5.8 s; none | Met |
+| There, the oldest write lost with the home | 1 s | 0.08 s | Met |
+| `cutoff.json` as above, with the cores 70 to 77% busy: failed after the heal; the backlog is gone | None; 270 s | 0; 6 s | Met |
+| There, p99 before, in the 10 s after the heal, and later | Twice | 16, **56** and 8 ms | **Missed** |
+| `uneven-heal.json`: failed after the heal; p99 of the copies' lag, after a cut of 20 s | None; 80 s | 0; 30 to 45 s | Met |
+| There, p99 before the cut and after the heal | Twice | 226 and **940** ms | **Missed** |
+| The lag of a home beside 2 busy loops, and beside 12: median, and most | About 1 s | 0.35 and 1.0; 0.5 and 2.5 | Met at the median |
+| The lag of a standby beside 12, in two runs | About 1 s | 2.0 and **6.5**; 1.8 and 2.3 | **Missed,** but bounded |
+| New actors a second, against the standby off | 0.8 | 0.93 | Met |
+| The lag after a restart, with 330,000 actors | Seconds | 4.3 s | Met |
+| A standby whose round trip rises to 540 ms is replaced | | Not run again | |
+
 ## A cheaper copy
 
 **The holder's cache** of copies' records was divided among all the shards that a node holds, of which it leads a third. It is now divided among those that it leads. That was not timed. An earlier trial of four times the cache took a holder's reads from 18 µs a write to 7.

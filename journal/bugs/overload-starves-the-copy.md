@@ -139,3 +139,15 @@ The simulator then showed a strain that outlived the late answers for as long as
 A starved standby slows its home's writers until it is replaced, which needs another that is twice as quick for a minute.
 
 The tests are in `internal/shard/sender_strain_test.go`, with four mutants. The change also moved the timing of the test of short cuts, where a Save then waited through two of them, for 1.14 s. One that a lost frame has held up now goes after 0.9 s in all.
+
+## A starved home with many elections
+
+An audit with 60 shards, on a machine at a load of 166, lost writes of 14 actors that were 62 to 105 s old, with no cut. The home had 367 elections in 117 s, and went on answering. Those that were read had 200 KB of state.
+
+**The cause,** by its logs and the shards' model. Each election leaves a backlog, and once that is 5 s old, even the actors that go on writing are background work. That stood aside for calls, and a large state needs many steps.
+
+**The fix.** An overdue backlog keeps its floor while calls queue. And four written actors at a time, the oldest first, are sent outside the budget (`standby/send_pressed.go`).
+`TestAStarvedHomeGoesOnCopyingTheActorsThatWrite` fails without the second. To make arrears of all written actors would send a whole cut's backlog at once, wherever a leader moves after the heal. That was not tried.
+
+**Not shown on real processes.** The audit's load was not repeated. A home throttled to 0.05 of a core a node stopped answering writes within 10 s. Destroyed a minute in, it lost the last writes of three actors, which were 57 s old by then. That breaks Y3 as it is worded, and was not traced.
+Writes that a former leader had yet to send are still found only by a scan, on the budget. The writers of a backlog are still not made to wait for it.
