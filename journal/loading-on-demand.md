@@ -60,7 +60,7 @@ We left that, because the memory is really taken, and a lazy actor wakes cheaply
 
 ## Measured
 
-[The figures](../docs/performance.md#large-state) are of `0d65b6b5`. A wake that reads one key waits for no commit. It has the hops of any wake and two more, which cost 0.5 ms in Go and 0.8 in TypeScript.
+[The figures](past-performance.md#waking-ten-gibibytes) are of `0d65b6b5`. A wake that reads one key waits for no commit. It has the hops of any wake and two more, which cost 0.5 ms in Go and 0.8 in TypeScript.
 They cannot be removed, since only the handler knows its key. The rest is the wake itself, on processes that had been idle for 350 ms. In TypeScript that is 1.9 ms, which we did not profile.
 
 A call of another kind takes about 0.2 µs more in Go's core, or 0.5 if it writes, of 100 to 180 µs in all. That is from `BenchmarkCall` on a busy machine. TypeScript's was not measured.

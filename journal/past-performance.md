@@ -452,3 +452,123 @@ The difference is [what fixes of bugs cost](second-bug-round.md#what-the-fixes-c
 | The slowest call when a node is killed, s | not run | not run | **0.38** (0.38–0.46) |
 | When a host is | not run | not run | **2.3** (2.2–2.5) |
 | Recovery from a lost datacenter, s | its state is lost | only from a backup | **5.2** (5.1–46) |
+
+## The manual's figures for 0.3.0
+
+These stood in the manual until `23b5464d`. They are of release 0.3.0 or earlier, on a quiet machine of 32 cores unless they say otherwise.
+
+### Targets that were missed then
+
+| Work | Target | Measured |
+|---|---|---|
+| At a quarter: a read, a write and a create at p50; p99 overhead | 0.6, 1.5 and 3.5; 8 ms | 1.9, 5.4 and 10; 20 ms |
+| `agents.json` at a quarter | 250 µs; 25 ms | 620 to 685 µs; 26 to 70 ms |
+| The slowest call when a host is killed | 1.5 s | 2.3 s |
+| `berth dev`, idle | 0.2 cores | 0.63 to 0.72 |
+| The survivors' p99 overhead on one machine | at most twice as high | four to eight times |
+| Evacuating 2.1 million actors | 180 s, with no pause over 1 s | 180 to 185 s; 2.5 s |
+| The standby copy | no more p99 overhead | 20 ms against 16 |
+| A replicated kind's write, with 1,000 callers | 15 ms over its round trip at p99 | 14 to 17 ms |
+| Cancelling a TypeScript task | 25 ms at p99 | 18 to 23 ms, but 33 and 41 in the two runs of six with most steal |
+| Growth: a node's 6,000 idle hosts | half a core | 0.55 |
+| Others' p99 overhead while a datacenter is added | at most twice as high | 29 times, on three shared cores |
+
+### A lost datacenter
+
+    docs/measure.sh region-loss
+    docs/measure.sh evacuate
+
+The loss ran three times, on two builds, at a quarter of the peak, with its 10 million actors, and with the nodes' folders in memory (`TMPDIR=/dev/shm`). On one virtual disk, which it keeps nearly saturated, one run had later stalls that made the second figure 79 s and the third 21 ([journal](callers-first-after-a-loss.md#figures)). The evacuation ran once.
+
+| | Target | Measured |
+|---|---|---|
+| The first answer of an actor that fails over | 5 s | 3.5 to 3.8 s |
+| 99.9% of their calls prompt | 5 s | 4.2 to 4.3 s |
+| The same for all other actors, from the declaration | 10 s | 6.1 to 8.0 s |
+| Replicated writes lost; survivors' calls that failed | none | None. Of the writes that do not wait for the standby, 250 to 280 are lost |
+| The survivors' p99 overhead: before; failing over; once declared | twice | 17 to 24; 38 to 67; 45 to 73 ms |
+| Evacuating 100,000 awake and 2 million sleeping actors | no failed call | None |
+
+Those builds adopted each actor by itself. With the takeover and a million actors, the third figure was 3.3 and 4.8 s in two runs. Where the lost datacenter's users reconnect it is 6.6 to 7.1 s, with 500,000 actors awake. No call fails then, but the survivors' p99 rises six to ten times ([journal](an-heirs-pace.md)).
+
+Survivors that are short of cores serve their own actors first, so recovery takes longer. These are three runs each of a build before release 0.3.0, on seven cores of a busy machine, with the nodes' folders in memory ([journal](recovering-with-no-room.md)).
+
+    experiments/loss.sh bin/berth 0.06
+
+| With the survivors' cores 90% busy | Target | Measured |
+|---|---|---|
+| Calls to their own actors that failed | none | None |
+| Their p99 overhead: before; failing over; once declared | twice | 36 to 42; 305 to 581; 345 to 470 ms |
+| Other operations that failed once declared, of 424,000 | | 4,722 to 7,380, nearly all within 20 s |
+| 99.9% of calls prompt, for kinds that fail over | 10 s | 7.6 to 50 s, with the declaration at 30 s |
+
+Among [3 million idle keys](../experiments/README.md), a declaration took the worst survivor's p99 for local writes from 2.3 to 3.3 ms up to 4.1 to 5.4: 1.3, 1.3 and 2.3 times as high. The target is twice, with 10 million.
+
+### The copy
+
+    bin/berth bench workloads/peak.json --scale 0.25 --standby on     # and off; with 150,000 actors, and 12 s timed
+    go run ./experiments/replicated .berth/cluster.json
+    BERTH_SOAK=1 go test ./test/e2e -v -clusters 1 -run TestHowLongRecoveryTakes
+
+| Three runs each ([journal](cost-of-the-standby.md)) | Target | Measured |
+|---|---|---|
+| Lag at a quarter of the peak, p99 | 1 s | 0.4 s |
+| CPU for an operation, against copying off | 10% more | Not settled: 2% in the one quiet pair of runs, and 14% between medians |
+| A `replicated` write, p99 over the round trip to the standby | 15 ms | 5 to 6 ms with 4 callers, 9 with 200, and 12 to 14 with 1,000 |
+| After `declare-lost`, with 100,000 actors all called: the slowest call; all recovered | 2 s; 15 s | 0.7 s; 8.6 to 8.8 s. [Under heavy steal,](recovering-with-no-room.md#on-32-cores) 5.5 s; 12.5 s |
+
+### Agents and tldraw
+
+    experiments/agents/measure.sh -agents 1000 -language go     # and typescript
+
+1,000 agents each send 50 tokens a second to a reader in another datacenter. These are [three runs in Go](task-output.md#a-thousand-agents), and [six in TypeScript](typescript-host.md#a-hosts-first-cancel), of which the two with most steal are in parentheses. Every token came, in order.
+
+| | Target | Go | TypeScript |
+|---|---|---|---|
+| A token's p99 overhead | 25 ms | 16 to 20 | 14 to 21 (22, 26) |
+| A call to such an actor | 25 ms | 15 to 19 | 12 to 21 (22, 26) |
+| A cancel | 25 ms | 13 to 15 | 18 to 23 (41, 33) |
+| The last task to resume after its host is killed | 3 s | 1.3 to 1.6 | 1.4 to 2.2 (2.2, 2.2) |
+
+    make tldraw && BERTH_SOAK=1 go test ./test/e2e -run TestTldrawLatency -v
+
+With 50 users of tldraw who move their cursors at 30 Hz, the median latency is 18 to 21 ms. That is 1.4 to 1.6 times a bare WebSocket server's, against a target of 2, in three short runs on a busy machine ([journal](typescript-host.md#tldraw)). A cursor writes once in 1,000 moves.
+
+### Waking ten gibibytes
+
+    BERTH_SOAK=1 go test ./test/e2e -v -count=3 -timeout 0 -run TestTimeHugeWakes -huge-mib 10240 -huge-dir /var/tmp/huge -wake-rounds 40
+
+These are calls over HTTP to [a lazy kind](../docs/large-state.md) on one node, whose files fit in memory, while its host serves 1,000 other actors unevenly. Each is the worst of three runs of 40 wakes ([journal](ten-gibibytes.md)). The target is 10 / 50 ms.
+
+| p50 / p99, ms | Go | TypeScript |
+|---|---|---|
+| Wake 1 MiB, and read a key | 1.6 / 3.2 | 2.5 / 7.1 |
+| The same at 10 GiB | 1.9 / 5.4 | 3.0 / 6.4 |
+| Wake a database of 1 MiB, and read a row | 3.2 / 4.7 | 5.0 / 16 |
+| The same at 10 GiB | 5.4 / 11 | 7.1 / 13 |
+
+A kind that is not lazy takes 150 ms to wake 50 MB in Go, and 272 in TypeScript. A move of 1 GiB under writes pauses its actor for 0.26 s. On a busy machine, 10 GiB take about three minutes to move, back up or restore.
+
+### Queries
+
+    go test ./test/e2e -run TestTimeSQL -v -wake-mb 1,500 -wake-rounds 50
+
+These are calls over HTTP to an awake [database](../docs/sql.md) of 500 MB with rows of 1 KB, on three nodes. Each is the worst of three runs on eight cores.
+
+| p50 / p99, ms | Go | TypeScript |
+|---|---|---|
+| Read any row | 2.0 / 3.6 | 3.9 / 11 |
+| Insert a row | 2.1 / 3.3 | 3.0 / 7.2 |
+| Write a key, for comparison | 1.7 / 2.5 | 2.6 / 6.7 |
+
+### Growth
+
+[experiments/growth.sh](../experiments/README.md) makes most of these. They are single runs ([adding a datacenter](adding-a-datacenter.md#timed), [large meshes](large-meshes.md)).
+
+| | Target | Measured |
+|---|---|---|
+| CPU for an operation in nine datacenters, against five | 25% more | 23% |
+| With 120 shards, against 12 | 5% more | 5 to 12% ([journal](enough-shards.md)) |
+| A create in a datacenter that does not vote, over its round trip to a voter | 10 ms | 3 ms |
+| Adding a datacenter to 10 million bindings | 3 minutes under load | 38 s with no load |
+| The largest cluster | 360 nodes | 96 have served. 360 do not start on one machine |

@@ -58,4 +58,19 @@ Each run took 3 s, after a warm-up of 3 s, which leaves out long compactions. No
 - **Writes a second.** The host used 0.9 cores, or 82 µs a write, and has one thread for handlers. Eight times Rivet is 18,600 a second, which leaves it 54 µs. See [the host's profile](typescript-host.md).
 - **CPU time.** The nodes took the other 266 µs, which is more than the whole target of 238. In one node's profile, on a busy machine, system calls were 29%, and the callers' connections 27% with theirs.
   Parsing HTTP was 2%. No one function is worth a tenth of the gap, but for those calls.
-- **A wake.** These are the first three of their kind in each process, after 12 idle seconds. Wakes in a row [took 4.2 ms at 1 MB](../docs/performance.md#large-state) on another machine. We did not find why one round took 14.
+- **A wake.** These are the first three of their kind in each process, after 12 idle seconds. Wakes in a row [took 4.2 ms at 1 MB](past-performance.md#waking-ten-gibibytes) on another machine. We did not find why one round took 14.
+
+## On the way to 0.4.0
+
+The same harness ran on four cores of a machine of 32 that was busy with other work, so **only the ratios mean anything.** Wakes and slow syncs were left out, and no count was wrong.
+The first figure is one round of 2 s, with [the second pass's changes](twice-the-load.md#the-second-pass), at a load average of 63 to 80. Then come the median and range of three rounds of 3 s, with `7864e913`, at 88 to 162.
+
+| | Berth | Rivet | workerd | Restate |
+|---|---|---|---|---|
+| 1 caller: a write, p50, ms | 1.31; 2.94 (1.59–3.45) | 6.46; 12.4 (7.16–13.1) | 0.83; 1.20 (0.90–1.26) | 6.16; 12.2 (8.35–21.5) |
+| A read | 0.52; 0.86 (0.62–1.08) | 1.64; 2.53 (1.80–2.81) | 0.52; 0.67 (0.56–0.70) | 5.77; 12.2 (12.2–16.9) |
+| 2,000 actors: writes a second | 9,678; 3,060 (1,877–5,043) | 2,018; 920 (788–1,142) | 1,538; 862 (778–1,519) | 885; 558 (479–670) |
+| CPU time for each, µs | 216; 559 (397–735) | 1,656; 3,517 (3,212–3,902) | 387; 558 (420–616) | 3,142; 3,986 (3,532–3,988) |
+| 1 actor: writes a second | 17,103; 4,422 (3,367–7,653) | 2,818; 1,282 (1,251–1,917) | 1,995; 807 (801–2,021) | 239; 96 (69–143) |
+
+That is 4.8 and 3.3 times the best rival's writes, against a target of 8. In turn with 0.3.0, this build made 4,577, 5,217 and 6,791 a second, against 5,389, 5,840 and 6,170.

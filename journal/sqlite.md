@@ -54,7 +54,7 @@ It is the entry `@berth/sdk/sqlite`, with SQLite as an optional peer, so other p
 
 ## Measured
 
-[The figures](../docs/performance.md#sql) are from one run on a busy machine. An insert writes one page and the header, and took 1.15 to 1.22 times as long as a key's write in the same run.
+[The figures](past-performance.md#queries) are from one run on a busy machine. An insert writes one page and the header, and took 1.15 to 1.22 times as long as a key's write in the same run.
 TypeScript's cold query at 500 MB just missed our 10 ms there. It has a miss for each level of the table, each through the second thread.
 
 At first the header, the schema and the table's root were three misses. They now come in one read of 32 KiB. At 1 MB the median went from 4.2 to 3.6 ms in Go, and from 11.8 to 8.7 in TypeScript, but the machine's load differed.

@@ -100,6 +100,49 @@ The second series has all the changes, and the new generator for both builds. `3
 Both builds now keep up with 0.9 of the peak for 6 s, with a twentieth of the machine idle. The whole peak was not tried. **Neither is within 25 ms at 0.55.**
 0.3.0 lost far more to steal, which lengthens its tail and, by making batches larger, lowers its CPU time. So these runs show neither a better tail nor the size of the gap in CPU. In the pair with the least steal, this build took 3% more.
 
+## The second pass
+
+At full size an operation had [become 18% dearer](where-the-time-goes.md#the-changes-one-after-another). The largest part of that was [reads by leaders that had moved](records-on-every-replica.md), and the next was Raft's work for 80 shards' smaller batches.
+The 18% is from one pair of runs, of which the later was overloaded for 50 s. With 16 shards on other machines, an earlier build had taken 210 µs against 0.3.0's 208.
+
+| Change | Its own gain |
+|---|---|
+| [Records in memory on every replica](records-on-every-replica.md) | 4 to 5% of the nodes while leaders move. Nothing otherwise. |
+| A buffer's keys in a flat table, and not in Go's map (`store/state/index.go`) | Applying took 1.9 s of `BenchmarkPeak`, and not 3.8. The map was about 0.5% of a node at full size. |
+| A flush fetches 64 entries into the processor's cache at a time | Writing its batch took 2.5 s there, and not 4.8. In a second pair, 1.6 and 2.5. That copy was 1.3 to 2.4% of a node. |
+| A flush goes to Pebble in batches of 8 MiB, so one is written while the next is sorted | With the row above, `BenchmarkFlush` made 281, 318 and 262 MB a second, against 245, 178 and 213. Flushes were [the limit of writes](load-and-leases.md#flushes-that-stopped-every-commit) with 200 shards. |
+
+**That has not won it all back.** These pairs ran side by side on four cores of a busy machine, with two datacenters. Each is one run, in µs an operation for all processes.
+
+| | 0.3.0 | Before this pass | After it |
+|---|---|---|---|
+| The peak's mix, with 12 shards | 185.8 | 190.5 | |
+| The same, in another run | 147.7 | | 154.0 |
+| With 12 shards for 0.3.0, and 60 for this build | 176.7 | 206.5 | |
+| This build with 12 shards, and with 60 | | 149.9, and 161.7 | |
+| `big-payloads.json` | 730 | | 739 |
+| `big-states.json` | 748 | | 779 |
+
+So with no leader moving, **this pass gained nothing that the meter can see,** and the build is 1 to 4% dearer than 0.3.0. No package has more than 1.1 points of that. Filling the records' cache takes about what the other changes save.
+Over HTTP, side by side, a write to a TypeScript counter took 191 and 167 µs in the nodes, against 0.3.0's 180 and 161. In three runs in turn, a lone write took 1.65, 1.41 and 1.44 ms against 1.61, 1.45 and 1.36, and a lone read 0.72, 0.51 and 0.52 against 0.58, 0.57 and 0.50.
+
+**The ramp was not timed again.** In the one attempt, the 32 cores lost 1,000 to 1,400 s to other tenants in each run of 115, and neither build finished a run in that time. Nor were a surge, a write's own CPU time, or its bytes on one machine.
+Before this pass, `23b5464d` had p99 overheads of 18.0 to 20.6 ms at 0.35 of the peak, and 0.3.0 had 15.9 to 33.5, in three alternate runs.
+
+### Other workloads
+
+Each ran once on 32 cores with each build, at a quarter of its rate, with the folders in memory, for 12 to 15 timed seconds. No call failed. Each cell has 0.3.0, and then `23b5464d`.
+
+| | Actors; awake | Steal, s | µs an operation | p99 overhead, ms | A write, p50, ms |
+|---|---|---|---|---|---|
+| `agents.json` | 150,000; 50,000 | 4, 1 | 764, 736 | 39, 23 | 7.9, 5.2 |
+| `creates.json` | 250,000; 100,000 | 26, 11 | 237, 245 | 24, 21 | 7.3, 6.7 |
+| `storm.json` | 250,000; 100,000 | 1, 1 | 229, 228 | 10.5, 11.3 | 2.9, 3.2 |
+| `big-payloads.json` | 50,000; 5,000 | 0, 1 | 557, 639 | 42, 48 | 2.0, 2.3 |
+| `big-states.json` | 1,000; 250 | 0, 2 | 616, 703 | 176, 191 | 1.7, 2.0 |
+
+The last two looked like regressions of 14%. But the delay proxy took 11% more in those runs too, and side by side the gaps were 1 and 4%.
+
 ## What lost
 
 | Option | Result | Verdict |
@@ -110,13 +153,16 @@ Both builds now keep up with 0.9 of the peak for 6 s, with a twentieth of the ma
 | Looking at the wall clock only every 200 µs | Not built: 31 ns of each of about 16 readings, or 0.4% | Leases would rest on how quickly a machine can suspend. |
 | A path through the gateway that does not decode | Not built. A prototype gained 4%, and all of a gateway with its decoding is under 12 µs | It states every rule of admission twice. |
 | Records of our own in place of `crypto/tls` | Not built: at most 3 µs | A cipher layer to keep right. |
+| More garbage between collections, where the budget has room | Not built: marking is 1.9% of a node at full size, so three times the garbage would save 1.3 | It touches 2 GB more, and first touches are dear on those machines. |
+| Reusing the memory of a flush's batch | Not built: under 1% | Pebble does not say when the last iterator has let go of it. |
 
 ## What stands in the way
 
 - **Cache and TLB misses, spread over everything.** A call through a gateway takes about 9 µs here. Huge pages alone give 8%, and better code gives nothing, which is what memory-bound work looks like.
 - **Six replicas of each write.** The store's three rows and the standby are 28 µs, or 100 for each write.
 - **Small batches.** Side by side, where each cluster has half of the rate, an operation costs 137 µs and not 118. Larger batches need longer waits, and the p99 has no room for those.
-- **Over HTTP, the TypeScript host's one thread.** Its profile is as flat: socket writes are 8%, the clock 5%, and none of Berth's functions over 3%. Eight times the best rival needs a third off. The rivals were not run again.
+- **More shards make batches smaller still.** Of the 24 points by which nodes with 60 shards were dearer than 0.3.0's with 12, 8.5 were the store's turns, 5 the leaders', and 2 the ticks. An idle shard takes 1.8 ms a second in each datacenter, and its profile is flat too.
+- **Over HTTP, the TypeScript host's one thread.** Its profile is as flat: socket writes are 8%, the clock 5%, and none of Berth's functions over 3%. Eight times the best rival needs [a third off or more](rivals-side-by-side.md#on-the-way-to-040).
 
 ## Wrong guesses
 
