@@ -161,7 +161,7 @@ The last two looked like regressions of 14%. But the delay proxy took 11% more i
 - **Cache and TLB misses, spread over everything.** A call through a gateway takes about 9 µs here. Huge pages alone give 8%, and better code gives nothing, which is what memory-bound work looks like.
 - **Six replicas of each write.** The store's three rows and the standby are 28 µs, or 100 for each write.
 - **Small batches.** Side by side, where each cluster has half of the rate, an operation costs 137 µs and not 118. Larger batches need longer waits, and the p99 has no room for those.
-- **More shards make batches smaller still.** Of the 24 points by which nodes with 60 shards were dearer than 0.3.0's with 12, 8.5 were the store's turns, 5 the leaders', and 2 the ticks. An idle shard takes 1.8 ms a second in each datacenter, and its profile is flat too.
+- **More shards make batches smaller still.** Of the 24 points by which nodes with 60 shards were dearer than 0.3.0's with 12, 8.5 were the store's turns, 5 the leaders', and 2 the ticks. An idle shard takes at most 1.8 ms a second in each datacenter, and its profile is flat too.
 - **Over HTTP, the TypeScript host's one thread.** Its profile is as flat: socket writes are 8%, the clock 5%, and none of Berth's functions over 3%. Eight times the best rival needs [a third off or more](rivals-side-by-side.md#on-the-way-to-040).
 
 ## Wrong guesses
