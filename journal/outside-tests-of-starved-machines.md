@@ -11,13 +11,15 @@ The simulator passed 500 fresh mixed seeds.
 
 | Runs | What the record shows | Since |
 |---|---|---|
-| `upgradespread 1`, 60 shards, on `26d4de31`: **Y3** | The machine was overloaded for two minutes, and the home's calls took 3 to 7 s. Its copy stood still for 117 s, with no cut. 14 actors lost writes that were 62 to 105 s old. The status was true. | STARVEDHOME |
+| `upgradespread 1`, 60 shards, on `26d4de31`: **Y3** | The machine was overloaded for two minutes, and the home's calls took 3 to 7 s. Its copy stood still for 117 s, with no cut. 14 actors lost writes that were 62 to 105 s old. The status was true. | [Mended in part](bugs/overload-starves-the-copy.md#a-starved-home-with-many-elections), and a known issue. The same seed passes on idle cores, so only the shards' model shows the fix. |
 | `throttled 2` on `fa86af03`: **Y3** | The standby's nodes had 0.04 of a core. 54 actors lost writes, some 8 s old. | [Fixed](bugs/overload-starves-the-copy.md). That seed and one other pass. |
 | `short` in Python, `archived 0`, `copiedmayhem`: Y7 | 2, 18 and 221 calls were refused while their restarted home waited to hear from another datacenter. | [Fixed](bugs/restart-refuses-local-calls.md) for a standby that is only late. `short`, `copiedmayhem` and the earlier seed of `cargo 1` pass. |
 | `throttled 1` on `21ceb764`: Y7 | 18 such calls, where the standby was cut off and then dead | [Open](bugs/one-replicated-call-stops-its-kind.md). That wait keeps a replicated write from being lost. |
 | `rebuild`, `cargo 0`, `copiedmayhem`: H5 | Four harmless actors were quarantined while hosts were paused or killed in quick succession. | [Open](bugs/two-kills-cost-a-quarantine.md), and old |
 | `throttled 2`, `upgradespread 1`, `rush` in TypeScript: progress | Local calls took 0.2 to 1 s at the median with no fault in force, and some were refused. | Put down to the shared cores. `upgradespread` passed with the same seed once it had them to itself. The TypeScript run was not repeated. |
 | `lazysqlrush`: Y5 | The new scenario demanded writes that it had made 0.2 s before the loss. | It now waits 2 s, as the others do. That seed passes. |
+
+`throttled 4` was written for the first, and starves one home for a minute. In its one run, with both fixes, it **still broke Y3** for three small actors, and E3 120 times. That run is not counted above.
 
 **A wrong guess:** the first of these was at first put down to the machine, like the three of progress. Its Y3 was read only ten minutes later.
 
