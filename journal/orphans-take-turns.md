@@ -3,7 +3,7 @@
 
 ## The problem
 
-At [full size](where-the-time-goes.md#a-lost-datacenter), a declared loss refused 43,000 or more of the survivors' own calls, and about as many under [three ways of pacing the heir](an-heirs-pace.md#who-comes-first). So we read the saved runs again, node by node.
+At [full size](third-runs-at-full-size.md#a-lost-datacenter), a declared loss refused 43,000 or more of the survivors' own calls, and about as many under [three ways of pacing the heir](an-heirs-pace.md#who-comes-first). So we read the saved runs again, node by node.
 
 | Run | Refusals in 8 s: the worst node; the next; all others | The worst node's cores before the declaration, % busy | Actors that it inherited in those 8 s | Attempts that it put off for room | Its own callers' requests |
 |---|---|---|---|---|---|

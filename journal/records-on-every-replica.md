@@ -1,7 +1,7 @@
 # Actors' records stay in memory on every replica
 <!-- topic: Speed -->
 
-**Most of what made an operation [dearer at full size](where-the-time-goes.md#the-changes-one-after-another) was leaders that had moved.** Every replica now keeps the records that a new leader will read.
+**Most of what made an operation [dearer at full size](third-runs-at-full-size.md#the-changes-one-after-another) was leaders that had moved.** Every replica now keeps the records that a new leader will read.
 That saves about 4% of the nodes' CPU time while leaders move, and nothing while they do not.
 
 ## The problem

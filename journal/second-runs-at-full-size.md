@@ -1,7 +1,7 @@
 # The second runs at full size
 <!-- topic: Speed -->
 
-[Later runs](where-the-time-goes.md) have replaced these figures.
+[Later runs](third-runs-at-full-size.md) have replaced these figures.
 
 **The questions, written before the runs.** With spread standbys, slots for packets, shares of hosts and the mended placement, is the peak carried within twice the limit, beside 0.3.0 on the same machines?
 Does the takeover recover a lost datacenter in 10 s, and does the sweep then find every key? Do 40 million actors get through the brief's faults? Fewer datacenters have no choice of standby, and no majority after a loss.

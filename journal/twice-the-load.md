@@ -102,7 +102,7 @@ Both builds now keep up with 0.9 of the peak for 6 s, with a twentieth of the ma
 
 ## The second pass
 
-At full size an operation had [become 18% dearer](where-the-time-goes.md#the-changes-one-after-another). The largest part of that was [reads by leaders that had moved](records-on-every-replica.md), and the next was Raft's work for 80 shards' smaller batches.
+At full size an operation had [become 18% dearer](third-runs-at-full-size.md#the-changes-one-after-another). The largest part of that was [reads by leaders that had moved](records-on-every-replica.md), and the next was Raft's work for 80 shards' smaller batches.
 The 18% is from one pair of runs, of which the later was overloaded for 50 s. With 16 shards on other machines, an earlier build had taken 210 µs against 0.3.0's 208.
 
 | Change | Its own gain |

@@ -27,7 +27,7 @@ With no core to spare its queue passes two seconds, and the gateway refuses whoe
 **At full size it was mostly something else.** [That run](../first-runs-at-full-size.md#through-the-faults) broke P5 548,152 times, but the datacenter that was cut off refused only 5,430 calls in the cut, and 9,054 after it.
 The other four refused 1.3 million in the cut. us-west had been doing so all along, and us-east began a minute before it.
 
-**With nothing else refused, it is still there.** In [two later runs](../where-the-time-goes.md#the-briefs-faults) the healed datacenter refused 8,800 and 17,900 of its own calls, 7 to 16 s after the heal, which broke P5 41 and 11,028 times.
+**With nothing else refused, it is still there.** In [two later runs](../third-runs-at-full-size.md#the-briefs-faults) the healed datacenter refused 8,800 and 17,900 of its own calls, 7 to 16 s after the heal, which broke P5 41 and 11,028 times.
 No actor there fails over, so the cause above cannot be the whole of it.
 
 ## The trace at full size

@@ -1,5 +1,7 @@
-# Where the time goes at full size
+# The third runs at full size
 <!-- topic: Speed -->
+
+[Later runs](where-the-time-goes.md) have replaced these figures.
 
 **The questions.** Why did 40 million actors [fail 3% of the peak](second-runs-at-full-size.md), and does their record pass the check? Do more shards end the refusals beside idle cores, and at what cost?
 With its scans gone, does an heir recover a lost datacenter in 10 s? One machine can carry neither that load nor that population.
