@@ -98,14 +98,10 @@ func (c *eventLogger) background() {
 	if c.budgeted = c.budget.Stats(clock.Now()); c.budgeted.Yielded == before.Yielded {
 		return
 	}
-	var unsent uint64
-	for _, peer := range c.nodes().NodesOf(c.self.DC()) {
-		unsent = max(unsent, c.store.Lag(peer).Unsent)
-	}
 	_, buffered := c.store.Memory()
 	c.log.Info("background work stood aside for calls", "for", (c.budgeted.Yielded - before.Yielded).Round(time.Millisecond),
 		"background_took", (c.budgeted.Spent - before.Spent).Round(time.Millisecond), "call_delay", c.budgeted.Delay.Round(time.Millisecond),
-		"uncommitted_bytes", c.memory.commits.Used()/commitCopies, "most_unsent_to_a_peer", unsent, "unflushed_bytes", buffered)
+		"uncommitted_bytes", c.memory.commits.Used()/commitCopies, "unflushed_bytes", buffered)
 }
 
 func (c *eventLogger) requests() {

@@ -15,7 +15,6 @@ import (
 type Lag struct {
 	Entries uint64
 	Bytes   uint64 // of the log, and of the data of each shard for which it needs a snapshot
-	Unsent  uint64 // the bytes of appends, committed or not, that wait for room on the link
 }
 
 // SnapshotCounts are totals since the store was opened.
@@ -54,15 +53,6 @@ func (n *node) lags() map[wire.Addr]Lag {
 				}
 				lags[wire.Addr(id)] = lag
 			})
-			for _, p := range r.peers {
-				lag := lags[p.addr]
-				for _, o := range p.queue {
-					for _, e := range o.Entries {
-						lag.Unsent += uint64(len(e.Data))
-					}
-				}
-				lags[p.addr] = lag
-			}
 		}
 	}
 	return lags
