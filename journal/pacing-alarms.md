@@ -50,9 +50,25 @@ Calls pay about 10 ms for the gain, as the window allows. Those figures are from
 **With 50,000 alarms, `e5f44cf5` meets it.** `go run ./experiments/backlog -one-shard` has one node, whose folder was in memory, on four cores of a machine with a load average of 50. Three runs rang 10,700, 11,300 and 13,300 a second. Calls meanwhile had a p99 of 19 to 23 ms, and the other alarm was 11 to 18 ms late.
 The ringer had not changed. The program, the machine and the leader's reads had, and their parts were not told apart.
 
-**A million are still unproven.** Two runs with `-actors 1000000` had alarms left after 125 and 130 s, so they were under 8,000 a second, and printed no figure for the other alarm. Both shared their four cores with builds or other clusters for much of that time.
+## A million
+
+Two early runs had alarms left after 125 and 130 s. A third showed that the program could still be setting alarms as they fell due, which it now reports.
+Once all were set, they rang at 8,200 a second for ten seconds, with the leader's thread a third full and half of the three cores idle. So the window was the limit. It was filled once in each step, and a ring that was out just then kept its place for all of the next.
+
+- The window is now refilled every millisecond. A step may start twice as many as the last ones answered, and 32 more.
+- The Save that answers a ring read the actor's due time again, on the leader's own thread, which was a fifth to a third of that thread's work. It now takes that from the ring.
+
+| On three cores of a machine with a load average of 55 to 160 | Alarms a second |
+|---|---|
+| 12 s after a restart amid the backlog: before | 4,700 and 5,900 |
+| The same, with the refill | 5,300 and 6,400 |
+| A whole million, with both changes | **6,078** |
+
+The gain of the refill is within the noise, since the cores were then full, and the second change was not timed alone. In the whole run the other alarm was 13 ms late, and calls had a p50 of 12 ms and a p99 of 41.
+
+**The target of 8,000 is missed.** Two tries on 32 cores gave no figure: setting the alarms outlasted `-due-in`, the second time because the machine lost over a quarter of its time to its host.
 
 ## What stands in the way
 
-The leader's thread is nearly full, and half of that is reading each actor's first page and revision, as for any wake. The time at which an actor is due is read twice, which is an eighth more. A cache for that was written, and dropped as not worth its state.
+Reading each actor's records and first page, as for any wake, is a third to a half of the node's CPU, and after a restart compactions are a fifth more.
 A kind whose own alarms fall due faster than a shard can ring them has no way to tell an urgent one: half of its turns go to the newest, and half to the oldest.
