@@ -63,3 +63,11 @@ For that move there are two suspects. The disk [stalls](the-stalls.md) once buil
 Of 964 moves on a busy machine the slowest took 0.5 s. With nodes slowed in turn, the slowest of 909 took 4.0 s. Neither reached 10.
 
 **So `e2e` runs alone again,** after the simulators. An idle cluster uses 2.4 cores under the race detector, which is about half of all that `e2e` uses. More clusters at once must wait until that is less.
+
+## Eight clusters at once
+
+One whole run with `CLUSTERS=8` took 22 minutes, of which `e2e` took 10, where it takes 18. The load average passed 150.
+It found a real data race. But four tests also failed as they do on a starved machine, by a late link or a slow call, so the default stays at four. Even so it missed the target of 20 minutes: the simulator alone takes eight.
+
+Two tests had races of their own. A mutant could fail its test in either of two ways, and now has one with no goroutine. And `berth dev` could take a throttled process's last freeze for the pause that it had just asked for.
+Each of the mutants of the packages that have clocks was then run up to 150 times on crowded cores, and none failed in another way.

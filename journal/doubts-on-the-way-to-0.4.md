@@ -1,45 +1,40 @@
 # Doubts on the way to 0.4.0
 <!-- topic: Knowing that it is right -->
 
-The links, the placing of leaders and of actors, the standby's sender, a leader's reads, recovery from a declared loss, fan-out and the pacing of background work were all redesigned after 0.3.0, and the archive is new. This page has what is unproven about them, and what is not built.
-[Where the time goes](where-the-time-goes.md) has the figures at full size, and [the last outside test](outside-tests-of-the-archive.md) its verdicts.
+The links, the placing of leaders and of actors, the standby's sender, a leader's reads, recovery from a declared loss, fan-out and the pacing of background work were all redesigned after 0.3.0, and the archive is new. This page has what is unproven about them, each target's result, and what is not built.
+[Where the time goes](where-the-time-goes.md) has the figures at full size, and [the last outside test](outside-tests-of-starved-machines.md) its verdicts.
 
 ## Open, the worst first
 
-- **[A starved standby's copy falls behind without bound](bugs/overload-starves-the-copy.md),** and all of that is lost with the home. It is as old as `ca6773fd` at least. A starved home's no longer does, though its lag reached 2 and 4 s.
-- **One audit found a wrong state after a restore to a time, and its record was deleted unread.** [A fault of the checker](bugs/archive-wrong-once-after-old-disks.md) gives the same verdict, and is the likely cause. That is not proven. A real wrong state was found and fixed before it.
-- **[Undoing a restore](bugs/undo-lacks-the-last-writes.md) lacks the writes that came during it.** That has no test.
-- **A declaration at full size refused 43,000 or more of the survivors' calls in each of the last four runs,** mostly in one datacenter. On `ca6773fd`, with its tighter window, 1,099 failed, in one run. So the quicker recovery may be at their cost.
-  The sweep for uncalled actors no longer hears of other datacenters' queues, and its test is looser for that.
-- **[A healed datacenter refuses its own calls](bugs/returning-home-refuses-its-own.md).** At full size that broke P5 11,028 times, where `ca6773fd` did 41 times on better machines. Neither was traced.
-- **On the worst machines, one killed node failed 826,000 calls in 50 s,** as many as 0.3.0 did in its whole run there. The node was back, and led nothing for 20 s. An operation cost 18% more CPU than in 0.3.0.
-- **Twenty shards a node rest on one pair of runs.** They cost 8% more CPU in nodes, and give each shard less memory for its standby. The tests' clusters still have four a node, and the audit has run with at most 60 in all.
-  Setup's load stalled shards for seconds in three of the four runs of a loss that had 80, and [failed some over](bugs/flood-of-creates-caused-a-failover.md) in one. It did not in the one that had 16.
-- **Reads beside the leader have met no slow disk.** The disks here answer in 0.1 ms. Awake actors' p99 still rises to several times the usual under a flood of wakes.
-- **Moving actors away from slow hosts** showed its gain only in an early form, on one machine. With hosts that are small for good, a few actors go back and forth in the simulator.
-- **The archive was timed with tiny actors, in memory, on one node.** It has never met a real bucket's latency, or a week of passes. Its listing of 10 million keys after a restart has not been timed since it was mended. The simulator runs none.
-- **Three of the last 22 audits failed, and were not run again.** After power cuts, 112 calls that had asked for no copy were refused as `not_replicated`. Two echoes came 5 s late in a cut. One actor was told of a loss, which is probably a gap in the checker.
-  Python has no timed verdict from the audit, and its install by `venv` and `pip` has never run.
-- **The roll from 0.3.0 refuses a few calls on a starved machine.** After `finish` all shards change their standbys and build their index of copies at once, which is untested at size. That index has no row in the tests of old folders.
-- **`uneven-steady.json` failed 2,805 calls in one run of four,** untraced. Leaders still move under an even load.
-- **Spread standbys send a replicated write up to 35 ms further.**
-- **The ceilings of a write's bytes were raised by 5 to 14%,** for the keys that spare a new leader its scan.
-- **The scripts of earlier bugs last ran on `ca6773fd`.** Of the 165, 157 passed. Seven rest on one standby, on release 0.1.0 or on the ports in nginx's file, and the eighth was the starved home.
-- **Releases ask for Go 1.26.12, and nothing has been built with it.** Nodes and hosts before 0.3.0 are refused. What they stored still opens.
+- **[A home that is starved of CPU can leave writes uncopied for minutes,](bugs/overload-starves-the-copy.md#a-starved-home-with-many-elections)** and they are lost with it. One audit lost writes that were 105 s old. Having background work stand aside for calls probably made that worse.
+  Two fixes followed, which only the shards' model shows. The audit's `throttled 4` still breaks Y3 with them, and that is untraced. They give a backlog more room again, and have not met a heal at full size.
+- **The bound on a starved standby's lag has a price.** It refuses most writers meanwhile, and [so breaks P5](bugs/slow-copy-refuses-in-a-cut.md) in 2 of 60 seeds that passed without it.
+- **Recovery at full size takes 48 s from a declaration,** even on good machines. No survivor's call fails there, but bouts of calls that take over a second are untraced.
+- **The clean runs at full size had 3 to 5% of their time stolen.** With 20%, calls were refused, and P5 was broken 53,823 times. That run lacked the last fixes, and was not repeated.
+- **At 1.5 million operations a second, [load alone failed shards over](eight-datacenters.md),** which the check counted as 470 violations of P3. Only three of those records were read. The fix has not run at that size.
+- **An operation costs 12% more CPU than in 0.3.0 at full size,** and writes 12% more, in one pair of runs. At a quarter of the peak on one machine, [the p99 before a loss](orphans-take-turns.md#against-030-at-a-quarter-of-the-peak) was over twice 0.3.0's, untraced.
+- **A board that posts far faster than its sockets read [still causes elections](boards-and-hosts-measured.md).** So does a lasting overload. Equal hosts that are 95% full trade actors.
+- **Several changes were timed only in a model, or only together:** the handing back of shards, the margin for moving a leader, turns without the log's buffer, and hosts' capacity. A returning node showed no gain on real processes.
+- **Sweeps and feeds can pause for 10 s** whenever calls queue. A backup's `--rate` no longer has a default, so against nodes of 0.3.0 it has no pace.
+- **An undo destroys the actors that its restore made,** and keeps none of what they write between being archived and that. A restore to a time may also put back an actor that has only dropped its receipts. One slow run of a test suggests that.
+- **One audit found a wrong state after a restore to a time, and its record was deleted unread.** [A fault of the checker](bugs/archive-wrong-once-after-old-disks.md) gives the same verdict, and is the likely cause. That is not proven.
+- **Never tried:** a slow disk under reads beside the leader, real losses of power since 0.3.0, the audit with over 60 shards, the roll from 0.3.0 at size, an archive in the simulator, and Python's install by `pip`.
+  The balancer's older tests have four shards a node, and not the default of 20. Releases ask for Go 1.26.12, and nothing has been built with it.
 
-## Targets that were missed
+## The targets
 
-| | Target | Now |
-|---|---|---|
-| `recovery_s`; `declared_recovery_s`, at full size | 10; 10 | 68 to 112; 13 to 55 |
-| The load that one machine carries within 25 ms | Twice 0.3.0's | [The same, for 3 to 7% more CPU](twice-the-load.md) |
-| Bytes written for an operation | 2.5 KB | 4.2 at full size |
-| CPU with 120 shards, against 12 | 5% more | 5 to 12% |
-| Alarms a second on one shard | 8,000 | Over 10,000 of 50,000, and under 8,000 of a million |
-| An idle socket under TLS | 6 KB | 12.7 |
-| Methods of `Directory`; of `host.Shard` | 276; 230 | 282; 232 |
-| `make test` | 20 minutes | 29 |
+Most figures are single runs. [The page on performance](../docs/performance.md#missed-targets) has the misses' figures and links.
+
+| Work | Met | Missed | Not measured again |
+|---|---|---|---|
+| [Uneven machines](load-and-leases.md) | The peak with none failed, and twice the limit at p50. The brief's faults. The four grey failures. | Twice the limit at p99. All of those, with 20% stolen. `uneven-steady.json`. Awake calls beside 40,000 wakes a second. | |
+| [The standby](two-streams.md) | Catching up, with no older write lost. No failure after a heal. New actors. A restart. | The lag when either end is starved. The p99 after a heal. | A slow standby's replacement |
+| [Load](twice-the-load.md) | Packets. A lone caller. | The whole peak on one machine. Twice 0.3.0's load. Bytes. Cheap shards. Eight times the best rival. | A write's CPU, and `surge.json` |
+| [Recovery](orphans-take-turns.md) | No survivor's call fails on good machines. No replicated write is lost. `declared_recovery_s` at a quarter of the peak. | Both times at full size. `recovery_s` at a quarter, in one run of three, and those had a tenth of the actors. The survivors' p99. | Users who reconnect; an old home's return to actors that failed over |
+| [Boards and hosts](boards-and-hosts-measured.md) | Fan-out. Hosts that join. An unrelated alarm. Actors that follow, in one run of three. | An idle socket under TLS. A million alarms. | |
+| [The archive](archive.md#measurements) | A small pass. One row. One old state. 100,000 put back. The p99 over a minute. | The p99 during a pass. The first pass after a restart. | |
+| The code | `Directory` has 274 methods, and `host.Shard` 227. The README has under 1,300 words. | `make test` takes [29 minutes](ci-in-lanes.md#eight-clusters-at-once), against 20. | |
 
 ## Not built
 
-One way to install state. Adoption behind one interface. Moves by hand and backups on the budget. A cheaper copy. `nine.json` has not been run. Much of [the page on performance](../docs/performance.md) is still of earlier releases.
+One way to install state. Moves on the budget. A copy without its replies. The end of `like-index-misses-blobs`, for tables over 16 MiB. Adoption behind one interface, since failovers need it too.

@@ -44,3 +44,5 @@ All but two were of actors that had been made in us-east or us-central, whose sh
 
 - Ten such nodes are too few for us-east's 264,000 operations a second. At this cost for an operation it needs about fourteen, which we did not try.
 - Five hundred million actors would take about half an hour to make, and more disk than these machines have. These 20 million took 0.9 TB with their replicas and copies.
+
+The leases were [traced to flushes](load-and-leases.md) that had fallen behind. This run has not been repeated with that fix, or with [the log's buffer](bugs/large-frames-keep-a-store-behind.md).
